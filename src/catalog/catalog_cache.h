@@ -1,0 +1,63 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "catalog/etcd_client.h"
+#include "common/ids.h"
+#include "protocol/catalog.pb.h"
+
+namespace baton::catalog {
+
+using TenantPtr = std::shared_ptr<const proto::TenantRecord>;
+using NodePtr = std::shared_ptr<const proto::NodeRecord>;
+
+/// Creates or updates a node's record, keeping its is_draining flag. Blocks.
+Status register_node(EtcdClient& etcd, const proto::NodeRecord& record);
+
+/// Reads the whole catalog at one revision. Blocks.
+StatusOr<proto::CatalogSnapshot> read_catalog(EtcdClient& etcd);
+
+/// A copy of the catalog that a background thread keeps current and saves to `cache_file`, from which
+/// it starts, so that a node restarts while etcd is down. Thread-safe; only `refresh` blocks.
+class CatalogCache {
+ public:
+  /// Either pointer is null for a creation or a deletion. Runs on a thread of the cache, in revision
+  /// order: post to an event loop.
+  using TenantListener = std::function<void(TenantPtr previous, TenantPtr current)>;
+
+  CatalogCache(std::shared_ptr<EtcdClient> etcd, std::filesystem::path cache_file);
+  ~CatalogCache();
+
+  /// Return null if there is no such record.
+  [[nodiscard]] TenantPtr find_tenant(const std::string& name) const;
+  [[nodiscard]] TenantPtr find_tenant(TimelineId timeline) const;
+  [[nodiscard]] NodePtr find_node(const std::string& id) const;
+
+  [[nodiscard]] std::vector<TenantPtr> list_tenants() const;
+  [[nodiscard]] std::vector<NodePtr> list_nodes(const std::string& role) const;
+  [[nodiscard]] proto::CatalogSnapshot get_snapshot() const;
+
+  /// Whether the copy came from etcd or from the cache file. Before that, absence proves nothing.
+  [[nodiscard]] bool is_loaded() const;
+
+  /// Returns once the copy has every change made before the call. Use it when a request names a tenant
+  /// that the copy lacks. Concurrent calls share requests.
+  Status refresh();
+
+  /// Reports every known tenant as a creation, then each change.
+  void add_tenant_listener(TenantListener listener);
+  void add_node_listener(std::function<void(NodePtr)> listener);
+
+  /// Adopts another node's copy if it is newer. For a node that has neither etcd nor a cache file.
+  void adopt_snapshot(const proto::CatalogSnapshot& snapshot);
+
+ private:
+  struct Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace baton::catalog

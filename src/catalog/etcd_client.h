@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/status.h"
+#include "common/units.h"
+
+namespace baton::catalog {
+
+struct KeyValue {
+  std::string key;
+  std::string value;
+  /// The revision of the key's last modification.
+  int64_t revision = 0;
+};
+
+struct KeyRange {
+  /// The store's revision at the time of the read.
+  int64_t revision = 0;
+  std::vector<KeyValue> entries;
+};
+
+struct WatchEvent {
+  KeyValue entry;
+  bool is_deleted = false;
+};
+
+/// A client of etcd's v3 JSON gateway. Methods block, are thread-safe and try each endpoint within
+/// `timeout`; then they return Unavailable, after which a write may or may not have happened.
+class EtcdClient {
+ public:
+  /// `endpoints` are URLs such as http://127.0.0.1:2379. Performs no request.
+  explicit EtcdClient(std::vector<std::string> endpoints, Duration timeout = 2s);
+  ~EtcdClient();
+
+  /// Reads are linearizable.
+  StatusOr<std::optional<KeyValue>> get(const std::string& key);
+  StatusOr<KeyRange> get_prefix(const std::string& prefix);
+
+  /// Returns the new revision. With `expected_revision` (0: the key does not exist), returns Aborted
+  /// if the key's revision differs.
+  StatusOr<int64_t> put(const std::string& key, const std::string& value,
+                        std::optional<int64_t> expected_revision = std::nullopt);
+  Status remove(const std::string& key, std::optional<int64_t> expected_revision = std::nullopt);
+
+  /// Delivers changes from `start_revision` on until `should_stop` returns true or the stream fails.
+  /// Returns OutOfRange if that revision was compacted.
+  Status watch_prefix(const std::string& prefix, int64_t start_revision,
+                      const std::function<void(std::vector<WatchEvent>)>& handle_events,
+                      const std::function<bool()>& should_stop);
+
+ private:
+  struct Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace baton::catalog

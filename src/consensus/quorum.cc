@@ -1,0 +1,100 @@
+#include "consensus/quorum.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <functional>
+
+namespace baton::consensus {
+namespace {
+
+using Members = google::protobuf::RepeatedPtrField<proto::NodeAddress>;
+using ValueGetter = absl::FunctionRef<std::optional<uint64_t>(const std::string&)>;
+
+bool contains_keeper(const auto& keepers, const std::string& keeper_id) {
+  return std::any_of(keepers.begin(), keepers.end(), [&](const auto& keeper) { return keeper.id() == keeper_id; });
+}
+
+std::optional<uint64_t> get_majority_value(const Members& members, ValueGetter get_value) {
+  absl::InlinedVector<uint64_t, 8> values;
+  for (const auto& member : members) {
+    if (const auto value = get_value(member.id())) values.push_back(*value);
+  }
+  const size_t majority_count = members.size() / 2 + 1;
+  if (values.size() < majority_count) return std::nullopt;
+  std::sort(values.begin(), values.end(), std::greater());
+  return values[majority_count - 1];
+}
+
+}  // namespace
+
+std::vector<proto::NodeAddress> list_keepers(const proto::Configuration& configuration) {
+  std::vector<proto::NodeAddress> keepers;
+  for (const Members* members : {&configuration.members(), &configuration.new_members(), &configuration.learners()}) {
+    for (const auto& member : *members) {
+      if (!contains_keeper(keepers, member.id())) keepers.push_back(member);
+    }
+  }
+  return keepers;
+}
+
+bool is_voter(const proto::Configuration& configuration, const std::string& keeper_id) {
+  return contains_keeper(configuration.members(), keeper_id) || contains_keeper(configuration.new_members(), keeper_id);
+}
+
+std::optional<uint64_t> get_quorum_value(const proto::Configuration& configuration, ValueGetter get_value) {
+  const auto value = get_majority_value(configuration.members(), get_value);
+  if (configuration.new_members().empty()) return value;
+  // An empty optional compares below every value.
+  return std::min(value, get_majority_value(configuration.new_members(), get_value));
+}
+
+bool has_quorum(const proto::Configuration& configuration, absl::FunctionRef<bool(const std::string&)> predicate) {
+  const auto get_value = [&](const std::string& keeper_id) {
+    return predicate(keeper_id) ? std::optional<uint64_t>(1) : std::nullopt;
+  };
+  return get_quorum_value(configuration, get_value).has_value();
+}
+
+void QuorumView::update_state(const proto::LogState& state) {
+  update_configuration(state.configuration());
+  for (const auto& [keeper_id, incarnation] : state.incarnations()) {
+    uint64_t& known_incarnation = incarnations_[keeper_id];
+    known_incarnation = std::max(known_incarnation, incarnation);
+  }
+  states_[state.keeper_id()] = state;
+}
+
+bool QuorumView::update_configuration(const proto::Configuration& configuration) {
+  if (configuration.generation() <= configuration_.generation()) return false;
+  configuration_ = configuration;
+  return true;
+}
+
+const proto::LogState* QuorumView::find_state(const std::string& keeper_id) const {
+  const auto state = states_.find(keeper_id);
+  return state == states_.end() ? nullptr : &state->second;
+}
+
+const proto::LogState* QuorumView::find_counting_state(const std::string& keeper_id) const {
+  const proto::LogState* state = find_state(keeper_id);
+  if (state == nullptr || state->status() != proto::LogState::ACTIVE ||
+      state->configuration().generation() != configuration_.generation()) {
+    return nullptr;
+  }
+  const auto own_incarnation = state->incarnations().find(keeper_id);
+  const auto known_incarnation = incarnations_.find(keeper_id);
+  const bool is_superseded = known_incarnation != incarnations_.end() &&
+                             (own_incarnation == state->incarnations().end() ||
+                              own_incarnation->second < known_incarnation->second);
+  return is_superseded ? nullptr : state;
+}
+
+bool QuorumView::has_quorum(absl::FunctionRef<bool(const proto::LogState&)> predicate) const {
+  return consensus::has_quorum(configuration_, [&](const std::string& keeper_id) {
+    const proto::LogState* state = find_counting_state(keeper_id);
+    return state != nullptr && predicate(*state);
+  });
+}
+
+}  // namespace baton::consensus

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/keeper.pb.h"
+
+namespace baton::consensus {
+
+/// Returns members, new members and learners, each once.
+std::vector<proto::NodeAddress> list_keepers(const proto::Configuration& configuration);
+
+/// Returns whether `keeper_id` is a member or a new member.
+bool is_voter(const proto::Configuration& configuration, const std::string& keeper_id);
+
+/// Returns whether the keepers that satisfy `predicate` include a majority of each member set.
+bool has_quorum(const proto::Configuration& configuration,
+                absl::FunctionRef<bool(const std::string& keeper_id)> predicate);
+
+/// Returns the greatest value that a quorum has reached. Keepers without a value have reached nothing.
+std::optional<uint64_t> get_quorum_value(
+    const proto::Configuration& configuration,
+    absl::FunctionRef<std::optional<uint64_t>(const std::string& keeper_id)> get_value);
+
+/// The latest LogState of each keeper of one log, and the rule for which of them count toward a quorum.
+class QuorumView {
+ public:
+  explicit QuorumView(proto::Configuration configuration) : configuration_(std::move(configuration)) {}
+
+  /// Records `state`, and adopts its configuration and incarnations where they are newer.
+  void update_state(const proto::LogState& state);
+  /// Forgets a keeper's state, as when its connection closes. Incarnations are kept.
+  void clear_state(const std::string& keeper_id) { states_.erase(keeper_id); }
+  /// Returns whether `configuration` was newer and has been adopted.
+  bool update_configuration(const proto::Configuration& configuration);
+
+  /// Returns the keeper's latest state, or null.
+  [[nodiscard]] const proto::LogState* find_state(const std::string& keeper_id) const;
+  /// Returns the keeper's latest state if it counts: ACTIVE, in the current generation, and not from
+  /// an incarnation that another keeper reported as superseded. Otherwise null.
+  [[nodiscard]] const proto::LogState* find_counting_state(const std::string& keeper_id) const;
+  /// Returns whether the counting keepers whose state satisfies `predicate` form a quorum.
+  [[nodiscard]] bool has_quorum(absl::FunctionRef<bool(const proto::LogState&)> predicate) const;
+
+  [[nodiscard]] const proto::Configuration& get_configuration() const { return configuration_; }
+  [[nodiscard]] const absl::btree_map<std::string, proto::LogState>& get_states() const { return states_; }
+
+ private:
+  proto::Configuration configuration_;
+  absl::btree_map<std::string, proto::LogState> states_;
+  absl::btree_map<std::string, uint64_t> incarnations_;
+};
+
+}  // namespace baton::consensus

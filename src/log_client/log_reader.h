@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "log_client/wal_archive.h"
+#include "protocol/keeper.pb.h"
+#include "rpc/client.h"
+
+namespace baton::log_client {
+
+/// Returns the states of the keepers of a log, as soon as those that count form a quorum in the newest
+/// configuration that any of them reports; Unavailable, naming the missing keepers, after `timeout`.
+/// `client` must outlive `timeout`.
+Task<StatusOr<std::vector<proto::LogState>>> read_quorum_states(rpc::Client* client, TimelineId timeline,
+                                                                proto::Configuration configuration,
+                                                                Duration timeout);
+
+/// Returns a committed position at or above every commit that was acknowledged before the call. Waits up
+/// to `timeout` for the keepers to learn one.
+Task<StatusOr<Lsn>> find_current_commit_lsn(rpc::Client* client, TimelineId timeline,
+                                            proto::Configuration configuration, Duration timeout);
+
+/// Reads one timeline's committed WAL from whichever keeper has it, or from object storage once the
+/// keepers have trimmed it. It belongs to the event loop of `client`. One read runs at a time.
+class LogReader {
+ public:
+  struct Chunk {
+    /// Starts at the requested position and may end anywhere. Empty if there is no new WAL.
+    std::string wal;
+    /// The highest commit position seen so far.
+    Lsn commit_lsn;
+  };
+
+  /// Object storage is read on `blocking_executor`. Keepers in `zone` are tried first.
+  LogReader(rpc::Client* client, WalArchive archive, Executor blocking_executor, TimelineId timeline,
+            const proto::Configuration& configuration, std::string zone);
+
+  void set_configuration(const proto::Configuration& configuration);
+
+  /// Waits up to `wait` for WAL at `lsn`. After an empty result or an error, the next read uses
+  /// another keeper, because this one may be cut off from the writer.
+  Task<StatusOr<Chunk>> read(Lsn lsn, Duration wait);
+
+  /// Sends `progress` to every keeper, without waiting.
+  void report_progress(const proto::ReaderProgress& progress);
+
+ private:
+  Task<StatusOr<Chunk>> read_from_archive(Lsn lsn);
+
+  rpc::Client* client_;
+  WalArchive archive_;
+  Executor blocking_executor_;
+  TimelineId timeline_;
+  std::string zone_;
+  std::vector<proto::NodeAddress> keepers_;
+  size_t keeper_index_ = 0;
+  Lsn commit_lsn_;
+};
+
+}  // namespace baton::log_client

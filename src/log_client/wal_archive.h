@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/ids.h"
+#include "object_store/object_store.h"
+
+namespace baton::log_client {
+
+/// The committed WAL of one timeline in object storage: immutable objects named
+/// <timeline>/wal/<end LSN>-<start LSN>. Objects may overlap. Methods block and are thread-safe.
+class WalArchive {
+ public:
+  struct Segment {
+    Lsn start_lsn;
+    Lsn end_lsn;
+  };
+
+  WalArchive(std::shared_ptr<object_store::ObjectStore> store, TimelineId timeline);
+
+  /// Stores `wal`, which starts at `start_lsn`, is committed and ends at a frame end.
+  Status upload(Lsn start_lsn, std::string_view wal) const;
+
+  /// Returns up to `max_count` objects that end above `lsn`, ordered by their end.
+  StatusOr<std::vector<Segment>> list_segments(Lsn lsn, size_t max_count = SIZE_MAX) const;
+  /// Returns the verified WAL of one listed object.
+  StatusOr<std::string> read_segment(const Segment& segment) const;
+
+  /// Returns the WAL from `lsn` to the end of an object that contains it; NotFound without one.
+  StatusOr<std::string> read_from(Lsn lsn) const;
+
+  /// Returns the end of the gapless run of objects that starts at or below `lsn`, or `lsn` without one.
+  StatusOr<Lsn> find_contiguous_end(Lsn lsn) const;
+
+  /// Deletes the objects that end at or below `lsn`.
+  Status remove_below(Lsn lsn) const;
+
+ private:
+  [[nodiscard]] std::string get_key(const Segment& segment) const;
+
+  std::shared_ptr<object_store::ObjectStore> store_;
+  std::string prefix_;
+};
+
+}  // namespace baton::log_client

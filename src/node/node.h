@@ -1,0 +1,73 @@
+#pragma once
+
+#include <spdlog/spdlog.h>
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "catalog/catalog_cache.h"
+#include "object_store/object_store.h"
+#include "rpc/client.h"
+#include "rpc/router.h"
+#include "runtime/async.h"
+#include "runtime/settings.h"
+
+namespace baton::node {
+
+/// What every role's process has. It lives until the process exits, which runs no destructors.
+struct Node {
+  /// This node's catalog record, registered after Service::start, which may fill in its role's fields.
+  proto::NodeRecord record;
+  /// Exists and is locked by this process.
+  std::filesystem::path data_directory;
+  /// Hosts for further listeners: the one to bind, and the one that other nodes reach it at.
+  std::string listen_host;
+  std::string advertised_host;
+  rpc::ClusterSecret secret;
+
+  /// The main thread's event loop.
+  Executor executor;
+  /// The event loops that RPC connections are spread over: `executor` unless Service::start replaces it.
+  std::vector<Executor> connection_executors;
+  /// A small thread pool for run_blocking. Roles with bulk I/O create their own.
+  Executor blocking_executor;
+  /// Service::start adds its handlers; the listener accepts connections afterwards.
+  std::shared_ptr<rpc::Router> router;
+  /// For calls from `executor`.
+  std::unique_ptr<rpc::Client> client;
+
+  std::shared_ptr<catalog::EtcdClient> etcd;
+  std::shared_ptr<catalog::CatalogCache> catalog;
+  /// Null for roles that are configured without object storage.
+  std::shared_ptr<object_store::ObjectStore> object_store;
+
+  [[nodiscard]] const std::string& get_id() const { return record.node().id(); }
+};
+
+/// Starts `count` event loops, each on its own thread, that run until the process exits.
+std::vector<Executor> start_event_loops(const std::string& thread_name, size_t count);
+
+/// One role. All methods run on the main event loop.
+class Service {
+ public:
+  virtual ~Service() = default;
+
+  /// Opens local state and spawns the role's tasks. Must not wait for any other node.
+  virtual Status start(Node& node) = 0;
+  /// Whether the node is running but has not yet caught up on every tenant.
+  [[nodiscard]] virtual bool is_recovering() const { return false; }
+  /// Runs on SIGTERM; the process exits when it returns, or after 15 s.
+  virtual Task<> stop() { co_return; }
+};
+
+/// Reads the role's settings and has no side effect. Each role declares one as
+/// `baton::ROLE::make_service` in ROLE/service.h.
+using ServiceFactory = std::unique_ptr<Service> (*)(Settings& settings);
+
+/// Runs a node until it is stopped, then exits the process. Returns only if it cannot start.
+Status run_node(const std::string& role, ServiceFactory make_service, Settings settings);
+
+}  // namespace baton::node

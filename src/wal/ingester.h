@@ -1,0 +1,60 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/status.h"
+#include "wal/version.h"
+
+namespace baton::wal {
+
+/// What a start-up archive needs besides pages: control data, directories, relation maps and prepared
+/// transactions at one position. Immutable.
+struct StartupState;
+
+/// Turns one timeline's WAL into versions, and tracks the state that has no pages. Performs no I/O, no
+/// page read and no redo. Deterministic, so every page server derives the same versions. Not thread-safe.
+class Ingester {
+ public:
+  /// Continues at the get_record_end_lsn of the ingester that made `snapshot`.
+  static StatusOr<std::unique_ptr<Ingester>> restore(std::string_view snapshot);
+  ~Ingester();
+
+  /// Consumes `wal`, which starts at get_received_lsn and may end anywhere. The sink receives the
+  /// versions of all shards. After an error (a damaged or unknown record) the ingester is unusable.
+  Status ingest(std::string_view wal, VersionSink& sink);
+
+  /// Like `ingest`, but stops before the first commit whose timestamp is after `unix_time_us`, and then
+  /// returns true and accepts no more WAL. Finds branch points.
+  StatusOr<bool> ingest_until_time(std::string_view wal, int64_t unix_time_us, VersionSink& sink);
+
+  /// The end of the consumed bytes. Every version at or below it has been emitted.
+  [[nodiscard]] Lsn get_received_lsn() const;
+  /// The end of the last complete record, where a restored ingester or a branch continues.
+  /// Never above get_received_lsn.
+  [[nodiscard]] Lsn get_record_end_lsn() const;
+  /// The greatest commit timestamp so far, as Unix time; 0 without one.
+  [[nodiscard]] int64_t get_last_commit_time_us() const;
+
+  /// Returns the state at get_record_end_lsn, with a version and a checksum.
+  [[nodiscard]] std::string make_snapshot() const;
+
+  /// Returns the current size of the fork that contains `page`, or nullopt if it does not exist.
+  [[nodiscard]] std::optional<uint32_t> get_relation_size(const PageKey& page) const;
+  /// 0 matches every database or tablespace.
+  [[nodiscard]] uint64_t get_database_block_count(uint32_t database, uint32_t tablespace) const;
+
+  /// The state from which a primary continues the log at get_received_lsn.
+  [[nodiscard]] std::shared_ptr<const StartupState> get_primary_state() const;
+  /// The state at the redo position of the latest checkpoint.
+  [[nodiscard]] std::shared_ptr<const StartupState> get_replica_state() const;
+
+ private:
+  struct Implementation;
+  explicit Ingester(std::unique_ptr<Implementation> implementation);
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace baton::wal

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <span>
+
+#include "common/postgres_runtime.h"
+#include "wal/version.h"
+
+namespace baton::wal {
+
+/// Rebuilds pages from versions. Thread-safe. Records without native redo block the calling thread on a
+/// PostgreSQL redo process, which is started on demand, serves one timeline and exits when idle.
+class PageRebuilder {
+ public:
+  PageRebuilder(PostgresRuntime runtime, std::filesystem::path scratch_directory);
+  ~PageRebuilder();
+
+  /// `versions` are in LSN order, and only the first is not a kRecord. Not for kRelationSize keys.
+  Status rebuild_page(TimelineId timeline, const PageKey& key, std::span<const Version> versions,
+                      std::span<char, kPageSize> page);
+
+  /// Returns whether rebuild_page would use a redo process, and so must not run on an event loop.
+  static bool needs_redo_process(const PageKey& key, std::span<const Version> versions);
+
+ private:
+  struct Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace baton::wal
