@@ -16,7 +16,8 @@ namespace baton::log_client {
 class LogWatcher {
  public:
   struct Handlers {
-    /// The view of `timeline` changed. Runs in stream order with handle_pong.
+    /// The view of `timeline` changed. Runs in stream order with handle_pong, never inside a call to the
+    /// watcher, and may call the watcher. Either handler may be empty.
     std::function<void(TimelineId timeline)> handle_change;
     /// `keeper_id` answered ping `ping_id`, which reaffirms its current state in every view.
     std::function<void(const std::string& keeper_id, uint64_t ping_id)> handle_pong;
@@ -37,7 +38,7 @@ class LogWatcher {
 
  private:
   struct Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  std::shared_ptr<Implementation> implementation_;
 };
 
 }  // namespace baton::log_client
