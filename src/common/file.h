@@ -40,7 +40,7 @@ Status read_at(int descriptor, std::span<char> output, uint64_t offset);
 Status write_at(int descriptor, std::string_view data, uint64_t offset);
 Status sync_directory(const std::filesystem::path& path);
 /// Creates `path` and its parents, and syncs each new directory entry.
-Status create_directories(const std::filesystem::path& path);
+Status make_directories(const std::filesystem::path& path);
 /// Removes `path` recursively; a missing path is no error.
 Status remove_tree(const std::filesystem::path& path);
 

@@ -47,8 +47,6 @@ class LogReader {
   void report_progress(const proto::ReaderProgress& progress);
 
  private:
-  Task<StatusOr<Chunk>> read_from_archive(Lsn lsn);
-
   rpc::Client* client_;
   WalArchive archive_;
   Executor blocking_executor_;
@@ -56,6 +54,7 @@ class LogReader {
   std::string zone_;
   std::vector<proto::NodeAddress> keepers_;
   size_t keeper_index_ = 0;
+  Duration reply_timeout_;
   Lsn commit_lsn_;
 };
 

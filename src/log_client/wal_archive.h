@@ -43,6 +43,7 @@ class WalArchive {
   [[nodiscard]] std::string get_key(const Segment& segment) const;
 
   std::shared_ptr<object_store::ObjectStore> store_;
+  TimelineId timeline_;
   std::string prefix_;
 };
 

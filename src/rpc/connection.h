@@ -16,6 +16,9 @@ namespace baton::rpc {
 
 class Router;
 
+/// Opens a TCP connection to "host:port" on the caller's event loop and applies configure_socket.
+Task<StatusOr<asio::ip::tcp::socket>> connect_socket(std::string address, Duration timeout);
+
 template <class Message>
 struct Response {
   Message message;

@@ -15,6 +15,9 @@ struct Credential {
   std::string token;
 };
 
+/// Appends the first frame of a connection.
+void append_handshake(std::string& output, const Credential& credential);
+
 /// The secret that the nodes of one cluster share. Computes never see it, only tokens derived from it.
 class ClusterSecret {
  public:

@@ -52,6 +52,10 @@ struct Frame {
     return parse_as(get_message_type<Message>(), output);
   }
   Status parse_as(uint32_t expected_type, google::protobuf::Message& output) const;
+
+  [[nodiscard]] bool is_connection_error() const { return kind == FrameKind::kError && request_id == 0; }
+  /// Returns the error that a kError frame carries.
+  [[nodiscard]] Status get_error() const;
 };
 
 /// Pieces that are concatenated to form a frame's payload.

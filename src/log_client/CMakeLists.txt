@@ -1,0 +1,1 @@
+baton_add_library(log_client DEPENDS baton_consensus baton_rpc)

@@ -1,0 +1,140 @@
+#include "log_client/log_reader.h"
+
+#include <absl/container/btree_set.h>
+
+#include <algorithm>
+
+#include "consensus/quorum.h"
+
+namespace baton::log_client {
+namespace {
+
+constexpr uint32_t kMaxReadBytes = 4 * kMiB;
+/// Added to a read's own wait. A frozen keeper delays page reads by this much.
+constexpr Duration kReplyTimeout = 700ms;
+
+struct StateQuery {
+  consensus::QuorumView view;
+  AsyncCondition changed;
+  absl::btree_set<std::string> asked_keepers;
+  size_t pending_count = 0;
+};
+
+Task<> query_keeper(rpc::Client* client, std::shared_ptr<StateQuery> query, proto::NodeAddress keeper,
+                    TimelineId timeline, Duration timeout) {
+  proto::GetLogStateRequest request;
+  request.set_timeline(timeline.value);
+  const auto state = co_await client->call<proto::LogState>(keeper.address(), request, timeout);
+  if (state.ok()) query->view.update_state(*state);
+  --query->pending_count;
+  query->changed.notify_all();
+}
+
+Status make_quorum_error(const consensus::QuorumView& view) {
+  std::vector<std::string> missing;
+  for (const auto& keeper : consensus::list_keepers(view.get_configuration())) {
+    if (view.find_counting_state(keeper.id()) != nullptr) continue;
+    missing.push_back(keeper.id() + (view.find_state(keeper.id()) == nullptr ? " is unreachable" : " is recovering"));
+  }
+  return make_error(StatusCode::kUnavailable, "no quorum of keepers: {}", fmt::join(missing, ", "));
+}
+
+Task<> send_progress(rpc::Client* client, std::string address, proto::ReaderProgress progress) {
+  const auto connection = co_await client->get_connection(std::move(address), kReplyTimeout);
+  if (connection.ok() && (*connection)->get_pending_output_bytes() < kMiB) (*connection)->send(progress);
+}
+
+}  // namespace
+
+Task<StatusOr<std::vector<proto::LogState>>> read_quorum_states(rpc::Client* client, TimelineId timeline,
+                                                                proto::Configuration configuration, Duration timeout) {
+  const TimePoint deadline = Clock::now() + timeout;
+  const auto query = std::make_shared<StateQuery>(consensus::QuorumView(std::move(configuration)),
+                                                  AsyncCondition(client->get_executor()));
+  while (!query->view.has_quorum([](const proto::LogState&) { return true; })) {
+    for (const auto& keeper : consensus::list_keepers(query->view.get_configuration())) {
+      if (!query->asked_keepers.insert(keeper.id()).second) continue;
+      ++query->pending_count;
+      spawn(client->get_executor(), query_keeper(client, query, keeper, timeline, deadline - Clock::now()));
+    }
+    if (query->pending_count == 0 || !co_await query->changed.wait(deadline)) co_return make_quorum_error(query->view);
+  }
+  std::vector<proto::LogState> states;
+  for (const auto& [keeper_id, state] : query->view.get_states()) {
+    if (query->view.find_counting_state(keeper_id) != nullptr) states.push_back(state);
+  }
+  co_return states;
+}
+
+Task<StatusOr<Lsn>> find_current_commit_lsn(rpc::Client* client, TimelineId timeline,
+                                            proto::Configuration configuration, Duration timeout) {
+  const TimePoint deadline = Clock::now() + timeout;
+  // Every acknowledged commit is on a member of every quorum, so any quorum's greatest flush_lsn bounds it.
+  // The bound can fall, because an election may discard an uncommitted tail.
+  uint64_t bound = UINT64_MAX;
+  while (true) {
+    const auto states = co_await read_quorum_states(client, timeline, configuration, deadline - Clock::now());
+    Status status = states.status();
+    if (states.ok()) {
+      uint64_t flush_lsn = 0;
+      uint64_t commit_lsn = 0;
+      for (const auto& state : *states) {
+        flush_lsn = std::max(flush_lsn, state.flush_lsn());
+        commit_lsn = std::max(commit_lsn, state.commit_lsn());
+      }
+      bound = std::min(bound, flush_lsn);
+      if (commit_lsn >= bound) co_return Lsn(commit_lsn);
+      status = make_error(StatusCode::kUnavailable, "no writer has committed the WAL from {} to {}", Lsn(commit_lsn), Lsn(bound));
+    }
+    const Duration delay = states.ok() ? 5ms : 100ms;
+    if (Clock::now() + 2 * delay >= deadline) co_return status;
+    co_await sleep_for(delay);
+  }
+}
+
+LogReader::LogReader(rpc::Client* client, WalArchive archive, Executor blocking_executor, TimelineId timeline,
+                     const proto::Configuration& configuration, std::string zone)
+    : client_(client), archive_(std::move(archive)), blocking_executor_(std::move(blocking_executor)),
+      timeline_(timeline), zone_(std::move(zone)), reply_timeout_(kReplyTimeout) {
+  set_configuration(configuration);
+}
+
+void LogReader::set_configuration(const proto::Configuration& configuration) {
+  keepers_ = consensus::list_keepers(configuration);
+  std::ranges::stable_partition(keepers_, [&](const auto& keeper) { return keeper.zone() == zone_; });
+}
+
+Task<StatusOr<LogReader::Chunk>> LogReader::read(Lsn lsn, Duration wait) {
+  proto::ReadWalRequest request;
+  request.set_timeline(timeline_.value);
+  request.set_start_lsn(lsn.value);
+  request.set_max_bytes(kMaxReadBytes);
+  request.set_wait_ms(to_milliseconds(wait));
+  request.set_is_local_only(true);
+
+  Status error = make_error(StatusCode::kUnavailable, "timeline {} has no keepers", timeline_);
+  for (size_t attempt = 0; attempt < keepers_.size(); ++attempt, ++keeper_index_) {
+    const std::string address = keepers_[keeper_index_ % keepers_.size()].address();
+    auto response = co_await client_->call_with_payload<proto::ReadWalReply>(address, request, wait + reply_timeout_);
+    if (response.ok()) {
+      reply_timeout_ = std::max<Duration>(kReplyTimeout, reply_timeout_ * 15 / 16);
+      commit_lsn_ = std::max(commit_lsn_, Lsn(response->message.commit_lsn()));
+      if (response->payload.empty()) ++keeper_index_;
+      co_return Chunk{std::move(response->payload), commit_lsn_};
+    }
+    error = response.status();
+  }
+  // On a slow network every keeper can exceed the timeout.
+  if (absl::IsDeadlineExceeded(error)) reply_timeout_ = std::min<Duration>(2 * reply_timeout_ + kReplyTimeout, 20s);
+  auto wal = co_await run_blocking(blocking_executor_, [archive = archive_, lsn] { return archive.read_from(lsn); });
+  if (absl::IsNotFound(wal.status())) co_return make_error(StatusCode::kUnavailable, "{}; {}", error, wal.status());
+  CO_RETURN_IF_ERROR(wal.status());
+  commit_lsn_ = std::max(commit_lsn_, lsn + wal->size());
+  co_return Chunk{*std::move(wal), commit_lsn_};
+}
+
+void LogReader::report_progress(const proto::ReaderProgress& progress) {
+  for (const auto& keeper : keepers_) spawn(client_->get_executor(), send_progress(client_, keeper.address(), progress));
+}
+
+}  // namespace baton::log_client

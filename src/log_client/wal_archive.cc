@@ -1,0 +1,116 @@
+#include "log_client/wal_archive.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "common/bytes.h"
+#include "common/checksum.h"
+
+namespace baton::log_client {
+namespace {
+
+struct SegmentHeader {
+  uint32_t magic = 0x574e5442;  // "BTNW"
+  uint32_t format_version = 1;
+  uint64_t timeline = 0;
+  uint64_t start_lsn = 0;
+  uint32_t size_bytes = 0;
+  uint32_t crc = 0;
+
+  bool operator==(const SegmentHeader&) const = default;
+};
+
+constexpr size_t kLsnDigitCount = 16;
+constexpr size_t kListPageCount = 1000;
+
+SegmentHeader make_header(TimelineId timeline, Lsn start_lsn, std::string_view wal) {
+  return {.timeline = timeline.value, .start_lsn = start_lsn.value, .size_bytes = static_cast<uint32_t>(wal.size()),
+          .crc = compute_crc32c(wal)};
+}
+
+Lsn parse_key_lsn(std::string_view name, size_t index) {
+  Lsn lsn;
+  std::from_chars(name.data() + index, name.data() + index + kLsnDigitCount, lsn.value, 16);
+  return lsn;
+}
+
+}  // namespace
+
+WalArchive::WalArchive(std::shared_ptr<object_store::ObjectStore> store, TimelineId timeline)
+    : store_(std::move(store)), timeline_(timeline), prefix_(fmt::format("{}/wal/", timeline)) {}
+
+std::string WalArchive::get_key(const Segment& segment) const {
+  return fmt::format("{}{:016x}-{:016x}", prefix_, segment.end_lsn.value, segment.start_lsn.value);
+}
+
+Status WalArchive::upload(Lsn start_lsn, std::string_view wal) const {
+  std::string content;
+  content.reserve(sizeof(SegmentHeader) + wal.size());
+  append_value(content, make_header(timeline_, start_lsn, wal));
+  content.append(wal);
+  return store_->put(get_key({start_lsn, start_lsn + wal.size()}), content);
+}
+
+StatusOr<std::vector<WalArchive::Segment>> WalArchive::list_segments(Lsn lsn, size_t max_count) const {
+  ASSIGN_OR_RETURN(const auto objects, store_->list(prefix_, get_key({Lsn(UINT64_MAX), lsn}), max_count));
+  std::vector<Segment> segments;
+  for (const auto& object : objects) {
+    const std::string_view name = std::string_view(object.key).substr(prefix_.size());
+    if (name.size() != 2 * kLsnDigitCount + 1) {
+      return make_error(StatusCode::kDataLoss, "object {} is not a WAL segment", object.key);
+    }
+    segments.push_back({parse_key_lsn(name, kLsnDigitCount + 1), parse_key_lsn(name, 0)});
+  }
+  return segments;
+}
+
+StatusOr<std::string> WalArchive::read_segment(const Segment& segment) const {
+  ASSIGN_OR_RETURN(auto object, store_->get(get_key(segment)));
+  std::string& content = object.content;
+  if (content.size() != sizeof(SegmentHeader) + (segment.end_lsn - segment.start_lsn) ||
+      load_value<SegmentHeader>(content.data()) !=
+          make_header(timeline_, segment.start_lsn, std::string_view(content).substr(sizeof(SegmentHeader)))) {
+    return make_error(StatusCode::kDataLoss, "object {} is damaged or has an unknown format", get_key(segment));
+  }
+  content.erase(0, sizeof(SegmentHeader));
+  return std::move(content);
+}
+
+StatusOr<std::string> WalArchive::read_from(Lsn lsn) const {
+  Status error = make_error(StatusCode::kNotFound, "object storage has no WAL of timeline {} at {}", timeline_, lsn);
+  // Unless uploads overlapped, the first object that ends above `lsn` contains it.
+  for (const size_t max_count : {size_t{1}, kListPageCount}) {
+    ASSIGN_OR_RETURN(const auto segments, list_segments(lsn, max_count));
+    for (const Segment& segment : segments) {
+      if (segment.start_lsn > lsn) continue;
+      auto wal = read_segment(segment);
+      if (wal.ok()) return std::move(wal->erase(0, lsn - segment.start_lsn));
+      if (is_retryable(wal.status())) return wal;
+      error = wal.status();
+    }
+    if (segments.empty()) break;
+  }
+  return error;
+}
+
+StatusOr<Lsn> WalArchive::find_contiguous_end(Lsn lsn) const {
+  ASSIGN_OR_RETURN(const auto segments, list_segments(lsn));
+  for (const Segment& segment : segments) {
+    if (segment.start_lsn <= lsn) lsn = segment.end_lsn;
+  }
+  return lsn;
+}
+
+Status WalArchive::remove_below(Lsn lsn) const {
+  while (true) {
+    ASSIGN_OR_RETURN(const auto segments, list_segments(Lsn(), kListPageCount));
+    std::vector<std::string> keys;
+    for (const Segment& segment : segments) {
+      if (segment.end_lsn <= lsn) keys.push_back(get_key(segment));
+    }
+    if (!keys.empty()) RETURN_IF_ERROR(store_->remove(keys));
+    if (keys.size() < kListPageCount) return OkStatus();
+  }
+}
+
+}  // namespace baton::log_client

@@ -1,0 +1,237 @@
+#include "rpc/connection.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/write.hpp>
+
+#include "common/address.h"
+#include "protocol/common.pb.h"
+#include "rpc/channel.h"
+#include "rpc/router.h"
+
+namespace baton::rpc {
+namespace {
+
+using asio::ip::tcp;
+using boost::system::error_code;
+
+constexpr size_t kMaxHandshakeBytes = 1024;
+constexpr Duration kHandshakeTimeout = 10s;
+/// Output beyond this is written at once, while it is still in the CPU cache.
+constexpr size_t kEagerFlushBytes = 256 * kKiB;
+constexpr size_t kRetainedOutputBytes = 32 * kMiB;
+
+void clear_buffer(std::string& buffer) {
+  buffer.clear();
+  if (buffer.capacity() > kRetainedOutputBytes) buffer.shrink_to_fit();
+}
+
+Task<StatusOr<tcp::endpoint>> resolve_address(std::string address) {
+  CO_ASSIGN_OR_RETURN(const HostPort peer, parse_address(address));
+  error_code error;
+  if (const auto ip_address = asio::ip::make_address(peer.host, error); !error) co_return tcp::endpoint(ip_address, peer.port);
+  tcp::resolver resolver(co_await asio::this_coro::executor);
+  const auto results = co_await resolver.async_resolve(peer.host, std::to_string(peer.port), tcp::resolver::numeric_service,
+                                                       asio::redirect_error(asio::use_awaitable, error));
+  if (error) co_return make_error(StatusCode::kUnavailable, "cannot resolve {}: {}", peer.host, error.message());
+  co_return results.begin()->endpoint();
+}
+
+}  // namespace
+
+Task<StatusOr<tcp::socket>> connect_socket(std::string address, Duration timeout) {
+  const TimePoint deadline = Clock::now() + timeout;
+  CO_ASSIGN_OR_RETURN(const tcp::endpoint endpoint, co_await resolve_address(address));
+  const auto socket = std::make_shared<tcp::socket>(co_await asio::this_coro::executor);
+  asio::steady_timer timer(socket->get_executor(), deadline);
+  timer.async_wait([socket](error_code cancellation) {
+    if (!cancellation) socket->close(cancellation);  // NOLINT(bugprone-unused-return-value)
+  });
+  error_code error;
+  co_await socket->async_connect(endpoint, asio::redirect_error(asio::use_awaitable, error));
+  if (!socket->is_open() && Clock::now() >= deadline) error = asio::error::timed_out;
+  if (error) co_return make_error(StatusCode::kUnavailable, "cannot connect to {}: {}", address, error.message());
+  configure_socket(socket->native_handle());
+  co_return std::move(*socket);
+}
+
+struct Connection::PendingCall {
+  asio::steady_timer timer;
+  uint32_t reply_type;
+  google::protobuf::Message* reply;
+  std::string* reply_payload;
+  std::optional<Status> result;
+};
+
+Connection::Connection(tcp::socket socket, std::shared_ptr<const Router> router, size_t max_frame_bytes)
+    : socket_(std::move(socket)), router_(std::move(router)), reader_(max_frame_bytes) {
+  error_code error;
+  const tcp::endpoint peer = socket_.remote_endpoint(error);
+  peer_address_ = to_string(HostPort{peer.address().to_string(), peer.port()});
+}
+
+Task<StatusOr<ConnectionPtr>> Connection::connect(std::string address, Credential credential, Duration timeout,
+                                                  std::shared_ptr<const Router> router) {
+  CO_ASSIGN_OR_RETURN(auto socket, co_await connect_socket(std::move(address), timeout));
+  auto connection = std::make_shared<Connection>(std::move(socket), std::move(router), kMaxReplyBytes);
+  append_handshake(connection->output_, credential);
+  connection->schedule_flush();
+  connection->start_read();
+  co_return connection;
+}
+
+ConnectionPtr Connection::accept(tcp::socket socket, const ClusterSecret& secret, std::shared_ptr<const Router> router) {
+  configure_socket(socket.native_handle());
+  auto connection = std::make_shared<Connection>(std::move(socket), std::move(router), kMaxHandshakeBytes);
+  connection->handshake_secret_ = secret;
+  auto timer = std::make_shared<asio::steady_timer>(connection->get_executor(), kHandshakeTimeout);
+  timer->async_wait([timer, weak_connection = connection->weak_from_this()](error_code) {
+    if (const auto self = weak_connection.lock(); self && self->handshake_secret_) {
+      self->close(make_error(StatusCode::kDeadlineExceeded, "the peer sent no handshake"));
+    }
+  });
+  connection->start_read();
+  return connection;
+}
+
+void Connection::start_read() {
+  const std::span<char> space = reader_.prepare();
+  socket_.async_read_some(asio::buffer(space.data(), space.size()), [this, self = shared_from_this()](error_code error, size_t size) {
+    if (!is_open()) return;
+    if (error) {
+      close(make_error(StatusCode::kUnavailable, "lost the connection to {}: {}", peer_address_, error.message()));
+      return;
+    }
+    reader_.commit(size);
+    // Replies of synchronous handlers leave right after the batch, without a posted flush.
+    is_flush_scheduled_ = true;
+    const Status status = handle_frames();
+    if (!status.ok()) queue_error(0, status);
+    flush();
+    status.ok() ? start_read() : close(status);
+  });
+}
+
+Status Connection::handle_frames() {
+  while (is_open()) {
+    ASSIGN_OR_RETURN(const auto frame, reader_.read_frame());
+    if (!frame) break;
+    ++received_frame_count_;
+    if (handshake_secret_) {
+      RETURN_IF_ERROR(authenticate_peer(*frame));
+    } else if (frame->is_connection_error()) {
+      close(add_context(frame->get_error(), peer_address_));
+    } else if (frame->kind == FrameKind::kReply || frame->kind == FrameKind::kError) {
+      complete_call(*frame);
+    } else if (router_ != nullptr) {
+      const Responder responder(shared_from_this(), frame->kind == FrameKind::kRequest ? frame->request_id : 0);
+      const Status status = router_->dispatch(responder, *frame);
+      // An unknown notification may come from a newer version, so it is ignored.
+      if (frame->kind == FrameKind::kNotification && !absl::IsUnimplemented(status)) RETURN_IF_ERROR(status);
+      if (!status.ok()) responder.fail(status);
+    }
+  }
+  return OkStatus();
+}
+
+Status Connection::authenticate_peer(const Frame& frame) {
+  proto::Hello hello;
+  if (!frame.parse(hello).ok() || !handshake_secret_->is_valid({TimelineId(hello.timeline()), hello.token()})) {
+    spdlog::warn("rejected a connection from {}: invalid credential", peer_address_);
+    return make_error(StatusCode::kUnauthenticated, "the credential does not belong to this cluster");
+  }
+  handshake_secret_.reset();
+  peer_timeline_ = TimelineId(hello.timeline());
+  reader_.set_max_frame_bytes(kMaxRequestBytes);
+  return OkStatus();
+}
+
+void Connection::complete_call(const Frame& frame) {
+  const auto entry = pending_calls_.extract(frame.request_id);
+  if (entry.empty()) return;
+  PendingCall& call = *entry.mapped();
+  call.result = frame.parse_as(call.reply_type, *call.reply);
+  call.reply_payload->assign(frame.payload);
+  call.timer.cancel();
+}
+
+Task<Status> Connection::exchange(uint32_t request_type, const google::protobuf::Message* request, uint32_t reply_type,
+                                  google::protobuf::Message* reply, std::string* reply_payload, Duration timeout) {
+  const auto self = shared_from_this();
+  const uint64_t request_id = ++last_request_id_;
+  queue_frame(FrameKind::kRequest, request_type, request_id, *request, {});
+  if (!is_open()) co_return close_reason_;
+  const auto call = std::make_shared<PendingCall>(asio::steady_timer(get_executor(), timeout), reply_type, reply, reply_payload);
+  pending_calls_[request_id] = call;
+  error_code cancellation;
+  co_await call->timer.async_wait(asio::redirect_error(asio::use_awaitable, cancellation));
+  if (call->result) co_return *call->result;
+  pending_calls_.erase(request_id);
+  co_return make_error(StatusCode::kDeadlineExceeded, "{} did not answer a {} within {} ms", peer_address_,
+                       request->GetDescriptor()->name(), to_milliseconds(timeout + 500us));
+}
+
+void Connection::queue_frame(FrameKind kind, uint32_t type, uint64_t request_id,
+                             const google::protobuf::Message& message, Payload payload) {
+  if (get_pending_output_bytes() > kMaxReplyBytes) {
+    close(make_error(StatusCode::kUnavailable, "{} does not read its connection", peer_address_));
+  }
+  if (!is_open()) return;
+  append_frame(output_, kind, type, request_id, message, payload);
+  output_.size() >= kEagerFlushBytes ? flush() : schedule_flush();
+}
+
+void Connection::queue_error(uint64_t request_id, const Status& error) {
+  if (!is_open()) return;
+  append_error_frame(output_, request_id, error);
+  schedule_flush();
+}
+
+void Connection::schedule_flush() {
+  if (std::exchange(is_flush_scheduled_, true)) return;
+  asio::post(socket_.get_executor(), [self = shared_from_this()] { self->flush(); });
+}
+
+void Connection::flush() {
+  is_flush_scheduled_ = false;
+  if (output_.empty() || !output_in_flight_.empty() || !is_open()) return;
+  // The socket usually takes everything, which saves a completion handler. Errors recur in async_write.
+  const ssize_t size = ::send(socket_.native_handle(), output_.data(), output_.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+  if (size == static_cast<ssize_t>(output_.size())) {
+    clear_buffer(output_);
+    return;
+  }
+  std::swap(output_, output_in_flight_);
+  const auto write_all = [](error_code error, size_t) { return error ? 0 : kMaxReplyBytes; };
+  asio::async_write(socket_, asio::buffer(output_in_flight_) + std::max<ssize_t>(size, 0), write_all,
+                    [this, self = shared_from_this()](error_code error, size_t) {
+    clear_buffer(output_in_flight_);
+    if (error) close(make_error(StatusCode::kUnavailable, "cannot send to {}: {}", peer_address_, error.message()));
+    flush();
+  });
+}
+
+void Connection::close(const Status& reason) {
+  BATON_CHECK(!reason.ok());
+  if (!is_open()) return;
+  close_reason_ = reason;
+  error_code ignored;
+  socket_.close(ignored);  // NOLINT(bugprone-unused-return-value)
+  for (const auto& [request_id, call] : std::exchange(pending_calls_, {})) {
+    call->result = reason;
+    call->timer.cancel();
+  }
+  for (auto& handler : std::exchange(close_handlers_, {})) add_close_handler(std::move(handler));
+}
+
+void Connection::add_close_handler(std::function<void(const Status&)> handler) {
+  if (is_open()) {
+    close_handlers_.push_back(std::move(handler));
+  } else {
+    asio::post(get_executor(), [self = shared_from_this(), handler = std::move(handler)] { handler(self->close_reason_); });
+  }
+}
+
+}  // namespace baton::rpc

@@ -1,0 +1,45 @@
+#include "rpc/credential.h"
+
+#include <absl/strings/ascii.h>
+
+#include "common/crypto.h"
+#include "common/file.h"
+#include "protocol/common.pb.h"
+#include "rpc/frame.h"
+
+namespace baton::rpc {
+
+void append_handshake(std::string& output, const Credential& credential) {
+  proto::Hello hello;
+  hello.set_timeline(credential.timeline.value);
+  hello.set_token(credential.token);
+  append_frame(output, FrameKind::kNotification, 0, hello);
+}
+
+StatusOr<ClusterSecret> ClusterSecret::load(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(std::string secret, read_file(path));
+  absl::StripAsciiWhitespace(&secret);
+  if (secret.size() < 32) {
+    return make_error(StatusCode::kInvalidArgument, "the secret in {} has {} characters; at least 32 are required",
+                      path.string(), secret.size());
+  }
+  return ClusterSecret(std::move(secret));
+}
+
+Credential ClusterSecret::get_timeline_credential(TimelineId timeline) const {
+  return {timeline, derive_secret(fmt::format("rpc {}", timeline))};
+}
+
+bool ClusterSecret::is_valid(const Credential& credential) const {
+  return is_equal_in_constant_time(credential.token, get_timeline_credential(credential.timeline).token);
+}
+
+std::string ClusterSecret::get_proxy_token(TimelineId timeline, Term term) const {
+  return derive_secret(fmt::format("proxy {} {}", timeline, term));
+}
+
+std::string ClusterSecret::derive_secret(std::string_view purpose) const {
+  return encode_hex(compute_hmac_sha256(secret_, purpose));
+}
+
+}  // namespace baton::rpc
