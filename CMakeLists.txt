@@ -9,8 +9,9 @@ set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1 ccache)
 set(BATON_SANITIZERS "" CACHE STRING "Value of -fsanitize")
 
-add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -Wthread-safety
-                    -fno-omit-frame-pointer -fno-semantic-interposition)
+# libstdc++ 12's own std::stable_sort triggers -Wdeprecated-declarations under clang 19.
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -Wno-deprecated-declarations
+                    -Wthread-safety -fno-omit-frame-pointer -fno-semantic-interposition)
 add_link_options(-fuse-ld=lld-19 -Wl,--as-needed)
 if(BATON_SANITIZERS)
   add_compile_options(-fsanitize=${BATON_SANITIZERS} -fno-sanitize-recover=all)

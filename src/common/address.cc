@@ -11,14 +11,16 @@ StatusOr<HostPort> parse_address(std::string_view text) {
     uint16_t port = 0;
     const char* end = text.data() + text.size();
     const auto result = std::from_chars(text.data() + colon_index + 1, end, port);
-    if (!host.empty() && result.ec == std::errc() && result.ptr == end) return HostPort{std::string(host), port};
+    if (!host.empty() && result.ec == std::errc() && result.ptr == end)
+      return HostPort{std::string(host), port};
   }
   return make_error(StatusCode::kInvalidArgument, "{:?} is not an address such as 127.0.0.1:6450", text);
 }
 
 std::string to_string(const HostPort& address) {
   const bool is_ipv6 = address.host.find(':') != std::string::npos;
-  return is_ipv6 ? fmt::format("[{}]:{}", address.host, address.port) : fmt::format("{}:{}", address.host, address.port);
+  return is_ipv6 ? fmt::format("[{}]:{}", address.host, address.port)
+                 : fmt::format("{}:{}", address.host, address.port);
 }
 
 }  // namespace baton

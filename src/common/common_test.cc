@@ -19,12 +19,14 @@ TEST(ChecksumTest, MatchesTheStandardCheckValueWhenContinued) {
 TEST(IdsTest, LsnRoundTripsInPostgresNotation) {
   EXPECT_EQ(to_string(Lsn(0x1A016B3748)), "1A/16B3748");
   EXPECT_EQ(*parse_lsn("1a/16B3748"), Lsn(0x1A016B3748));
-  for (const char* text : {"", "1", "/", "1/", "1/2/3", "100000000/0", "-1/0"}) EXPECT_FALSE(parse_lsn(text).ok()) << text;
+  for (const char* text : {"", "1", "/", "1/", "1/2/3", "100000000/0", "-1/0"})
+    EXPECT_FALSE(parse_lsn(text).ok()) << text;
 }
 
 TEST(IdsTest, RejectsInvalidTenantNames) {
   EXPECT_OK(validate_tenant_name("depot-7_north"));
-  for (const std::string& name : std::vector<std::string>{"", "7up", "Main", "a b", "a/b", "postgres", std::string(64, 'a')}) {
+  for (const std::string& name :
+       std::vector<std::string>{"", "7up", "Main", "a b", "a/b", "postgres", std::string(64, 'a')}) {
     EXPECT_FALSE(validate_tenant_name(name).ok()) << name;
   }
 }
@@ -35,12 +37,14 @@ TEST(UnitsTest, ParsesSizesAndDurationsAsTyped) {
   EXPECT_EQ(*parse_duration("7 days"), 168h);
   EXPECT_EQ(*parse_duration("0"), 0s);
   EXPECT_FALSE(parse_duration("30").ok());
-  for (const char* text : {"", "MB", "-1MB", "1,5GB", "99999999TB"}) EXPECT_FALSE(parse_size(text).ok()) << text;
+  for (const char* text : {"", "MB", "-1MB", "1,5GB", "99999999TB"})
+    EXPECT_FALSE(parse_size(text).ok()) << text;
 }
 
 TEST(AddressTest, ParsesHostAndPort) {
   EXPECT_EQ(to_string(*parse_address("[::1]:6450")), "[::1]:6450");
-  for (const char* text : {"host", ":1", "host:", "host:65536"}) EXPECT_FALSE(parse_address(text).ok()) << text;
+  for (const char* text : {"host", ":1", "host:", "host:65536"})
+    EXPECT_FALSE(parse_address(text).ok()) << text;
 }
 
 TEST(PageKeyTest, DoublingTheShardCountKeepsKeysInChildShards) {

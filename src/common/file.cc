@@ -27,7 +27,8 @@ Status make_path_error(int error_number, std::string_view operation, const std::
 Status write_and_rename(int descriptor, const std::string& temporary_path, const std::filesystem::path& path,
                         std::string_view content, Durability durability) {
   RETURN_IF_ERROR(add_context(write_at(descriptor, content, 0), path.string()));
-  if (durability == Durability::kSynced && fsync(descriptor) != 0) return make_path_error(errno, "sync", path);
+  if (durability == Durability::kSynced && fsync(descriptor) != 0)
+    return make_path_error(errno, "sync", path);
   if (rename(temporary_path.c_str(), path.c_str()) != 0) return make_path_error(errno, "replace", path);
   return OkStatus();
 }
@@ -48,7 +49,8 @@ Status read_at(int descriptor, std::span<char> output, uint64_t offset) {
   while (!output.empty()) {
     const ssize_t size = TEMP_FAILURE_RETRY(pread(descriptor, output.data(), output.size(), offset));
     if (size < 0) return make_errno_error(errno, "cannot read file");
-    if (size == 0) return make_error(StatusCode::kOutOfRange, "cannot read file: it ends at offset {}", offset);
+    if (size == 0)
+      return make_error(StatusCode::kOutOfRange, "cannot read file: it ends at offset {}", offset);
     output = output.subspan(size);
     offset += size;
   }
@@ -98,7 +100,8 @@ StatusOr<std::string> read_file(const std::filesystem::path& path) {
   return content;
 }
 
-Status write_file_atomically(const std::filesystem::path& path, std::string_view content, Durability durability) {
+Status write_file_atomically(const std::filesystem::path& path, std::string_view content,
+                             Durability durability) {
   std::string temporary_path = path.string() + ".tmp.XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
   if (!file.is_open()) return make_path_error(errno, "create", path);
@@ -125,7 +128,8 @@ Status decode_stored_message(std::string_view bytes, google::protobuf::Message& 
                       message.GetTypeName(), header.format_version);
   }
   bytes.remove_prefix(sizeof(header));
-  if (compute_crc32c(bytes) != header.crc || !message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+  if (compute_crc32c(bytes) != header.crc ||
+      !message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return make_error(StatusCode::kDataLoss, "stored {} fails its checksum", message.GetTypeName());
   }
   return OkStatus();

@@ -17,7 +17,9 @@ std::optional<Integer> parse_hexadecimal(std::string_view text) {
 
 }  // namespace
 
-std::string to_string(Lsn lsn) { return fmt::format("{:X}/{:X}", lsn.value >> 32, static_cast<uint32_t>(lsn.value)); }
+std::string to_string(Lsn lsn) {
+  return fmt::format("{:X}/{:X}", lsn.value >> 32, static_cast<uint32_t>(lsn.value));
+}
 std::string to_string(Term term) { return std::to_string(term.value); }
 std::string to_string(TimelineId timeline) { return fmt::format("{:016x}", timeline.value); }
 
@@ -31,19 +33,23 @@ StatusOr<Lsn> parse_lsn(std::string_view text) {
 }
 
 StatusOr<TimelineId> parse_timeline_id(std::string_view text) {
-  if (const auto value = parse_hexadecimal<uint64_t>(text); value && text.size() == 16) return TimelineId(*value);
-  return make_error(StatusCode::kInvalidArgument, "\"{}\" is not a timeline id of 16 hexadecimal digits", text);
+  if (const auto value = parse_hexadecimal<uint64_t>(text); value && text.size() == 16)
+    return TimelineId(*value);
+  return make_error(StatusCode::kInvalidArgument, "\"{}\" is not a timeline id of 16 hexadecimal digits",
+                    text);
 }
 
 Status validate_tenant_name(std::string_view name) {
   const auto is_letter = [](char character) { return character >= 'a' && character <= 'z'; };
   const auto is_allowed = [&](char character) {
-    return is_letter(character) || (character >= '0' && character <= '9') || character == '_' || character == '-';
+    return is_letter(character) || (character >= '0' && character <= '9') || character == '_' ||
+           character == '-';
   };
   if (name.empty() || name.size() > 63 || !is_letter(name[0]) || !std::ranges::all_of(name, is_allowed)) {
     return make_error(StatusCode::kInvalidArgument,
                       "invalid tenant name {:?}: use 1 to 63 lowercase letters, digits, '_' or '-', "
-                      "starting with a letter", name);
+                      "starting with a letter",
+                      name);
   }
   if (name == "postgres" || name == "template0" || name == "template1") {
     return make_error(StatusCode::kInvalidArgument,

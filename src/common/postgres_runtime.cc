@@ -22,7 +22,8 @@ StatusOr<UserId> find_user(const std::string& name) {
   std::array<char, 4096> buffer;
   getpwnam_r(name.c_str(), &entry, buffer.data(), buffer.size(), &result);
   if (result == nullptr || entry.pw_uid == 0) {
-    return make_error(StatusCode::kInvalidArgument, "cannot run PostgreSQL as {:?}: no such unprivileged user", name);
+    return make_error(StatusCode::kInvalidArgument,
+                      "cannot run PostgreSQL as {:?}: no such unprivileged user", name);
   }
   return UserId{entry.pw_uid, entry.pw_gid};
 }
@@ -40,11 +41,13 @@ StatusOr<fs::path> update_public_copy(const fs::path& source) {
   const fs::path parent = "/var/cache/baton";
   const fs::path copy = parent / ("postgres-" + encode_hex(compute_sha256(source.string())).substr(0, 16));
   RETURN_IF_ERROR(make_directories(parent));
-  if (chmod(parent.c_str(), 0755) != 0) return make_errno_error(errno, "cannot set the mode of " + parent.string());
+  if (chmod(parent.c_str(), 0755) != 0)
+    return make_errno_error(errno, "cannot set the mode of " + parent.string());
   ASSIGN_OR_RETURN(const auto lock, open_file(parent, O_RDONLY));
   TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_EX));
-  RETURN_IF_ERROR(run_process({.arguments = {"/usr/bin/rsync", "-rlpt", "--delete", "--chmod=a+rX", "--exclude=/include",
-                                             source.string() + "/", copy}}).status());
+  RETURN_IF_ERROR(run_process({.arguments = {"/usr/bin/rsync", "-rlpt", "--delete", "--chmod=a+rX",
+                                             "--exclude=/include", source.string() + "/", copy}})
+                      .status());
   return copy;
 }
 
@@ -77,7 +80,8 @@ Status PostgresRuntime::transfer_ownership(const fs::path& path) const {
   if (!user_) return OkStatus();
   std::error_code error;
   if (fs::is_directory(fs::symlink_status(path, error))) {
-    for (const auto& entry : fs::directory_iterator(path, error)) RETURN_IF_ERROR(transfer_ownership(entry.path()));
+    for (const auto& entry : fs::directory_iterator(path, error))
+      RETURN_IF_ERROR(transfer_ownership(entry.path()));
   }
   if (lchown(path.c_str(), user_->uid, user_->gid) == 0) return OkStatus();
   return make_errno_error(errno, "cannot change the owner of " + path.string());
@@ -86,7 +90,8 @@ Status PostgresRuntime::transfer_ownership(const fs::path& path) const {
 Status PostgresRuntime::create_private_directory(const fs::path& path) const {
   RETURN_IF_ERROR(remove_tree(path));
   RETURN_IF_ERROR(make_directories(path.parent_path()));
-  if (mkdir(path.c_str(), 0700) != 0) return make_errno_error(errno, "cannot create directory " + path.string());
+  if (mkdir(path.c_str(), 0700) != 0)
+    return make_errno_error(errno, "cannot create directory " + path.string());
   return transfer_ownership(path);
 }
 

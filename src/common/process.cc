@@ -28,15 +28,17 @@ int execute_child(const ProcessOptions& options, int null_descriptor, pid_t pare
                   char** environment) {
   std::array descriptors = {options.input_descriptor, options.output_descriptor, options.error_descriptor};
   // Copying first keeps a source among 0 to 2 from being overwritten before it is used.
-  for (int& descriptor : descriptors) descriptor = fcntl(descriptor < 0 ? null_descriptor : descriptor, F_DUPFD, 3);
+  for (int& descriptor : descriptors)
+    descriptor = fcntl(descriptor < 0 ? null_descriptor : descriptor, F_DUPFD, 3);
   for (int target = 0; target < 3; ++target) {
     if (dup2(descriptors[target], target) < 0) return errno;
   }
   if (close_range(3, ~0U, 0) != 0 || setsid() < 0) return errno;
   if (!options.working_directory.empty() && chdir(options.working_directory.c_str()) != 0) return errno;
   // glibc's wrappers would change the credentials of the parent's threads too.
-  if (options.user && (syscall(SYS_setgroups, 0, nullptr) != 0 || syscall(SYS_setgid, options.user->gid) != 0 ||
-                       syscall(SYS_setuid, options.user->uid) != 0)) {
+  if (options.user &&
+      (syscall(SYS_setgroups, 0, nullptr) != 0 || syscall(SYS_setgid, options.user->gid) != 0 ||
+       syscall(SYS_setuid, options.user->uid) != 0)) {
     return errno;
   }
   if (options.parent_death_signal != 0) {
@@ -62,7 +64,8 @@ StatusOr<FileDescriptor> create_memory_file() {
 StatusOr<Process> spawn_process(const ProcessOptions& options) {
   ASSIGN_OR_RETURN(const auto null_file, open_file("/dev/null", O_RDWR));
   std::vector<char*> arguments = make_pointer_array(options.arguments);
-  std::vector<char*> environment = options.environment ? make_pointer_array(*options.environment) : std::vector<char*>();
+  std::vector<char*> environment =
+      options.environment ? make_pointer_array(*options.environment) : std::vector<char*>();
   const pid_t parent_pid = getpid();
 
   // The child shares this memory until exec, so no signal handler may run in it.

@@ -30,19 +30,44 @@ std::optional<int64_t> parse_quantity(std::string_view text, UnitTable units) {
 }  // namespace
 
 StatusOr<uint64_t> parse_size(std::string_view text) {
-  const auto size = parse_quantity(text, {{"", 1}, {"b", 1}, {"k", 0x1p10}, {"kb", 0x1p10}, {"kib", 0x1p10},
-      {"m", 0x1p20}, {"mb", 0x1p20}, {"mib", 0x1p20}, {"g", 0x1p30}, {"gb", 0x1p30}, {"gib", 0x1p30},
-      {"t", 0x1p40}, {"tb", 0x1p40}, {"tib", 0x1p40}});
+  const auto size = parse_quantity(text, {{"", 1},
+                                          {"b", 1},
+                                          {"k", 0x1p10},
+                                          {"kb", 0x1p10},
+                                          {"kib", 0x1p10},
+                                          {"m", 0x1p20},
+                                          {"mb", 0x1p20},
+                                          {"mib", 0x1p20},
+                                          {"g", 0x1p30},
+                                          {"gb", 0x1p30},
+                                          {"gib", 0x1p30},
+                                          {"t", 0x1p40},
+                                          {"tb", 0x1p40},
+                                          {"tib", 0x1p40}});
   if (!size) return make_error(StatusCode::kInvalidArgument, "{:?} is not a size such as 256MB or 2GB", text);
   return *size;
 }
 
 StatusOr<Duration> parse_duration(std::string_view text) {
-  const auto nanoseconds = parse_quantity(text, {{"us", 1e3}, {"ms", 1e6}, {"s", 1e9}, {"sec", 1e9},
-      {"second", 1e9}, {"seconds", 1e9}, {"m", 60e9}, {"min", 60e9}, {"minute", 60e9}, {"minutes", 60e9},
-      {"h", 3600e9}, {"hour", 3600e9}, {"hours", 3600e9}, {"d", 86400e9}, {"day", 86400e9}, {"days", 86400e9}});
+  const auto nanoseconds = parse_quantity(text, {{"us", 1e3},
+                                                 {"ms", 1e6},
+                                                 {"s", 1e9},
+                                                 {"sec", 1e9},
+                                                 {"second", 1e9},
+                                                 {"seconds", 1e9},
+                                                 {"m", 60e9},
+                                                 {"min", 60e9},
+                                                 {"minute", 60e9},
+                                                 {"minutes", 60e9},
+                                                 {"h", 3600e9},
+                                                 {"hour", 3600e9},
+                                                 {"hours", 3600e9},
+                                                 {"d", 86400e9},
+                                                 {"day", 86400e9},
+                                                 {"days", 86400e9}});
   if (!nanoseconds) {
-    return make_error(StatusCode::kInvalidArgument, "{:?} is not a duration such as 500ms, 30s, 5min or 7d", text);
+    return make_error(StatusCode::kInvalidArgument, "{:?} is not a duration such as 500ms, 30s, 5min or 7d",
+                      text);
   }
   return std::chrono::nanoseconds(*nanoseconds);
 }

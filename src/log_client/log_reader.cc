@@ -34,7 +34,8 @@ Status make_quorum_error(const consensus::QuorumView& view) {
   std::vector<std::string> missing;
   for (const auto& keeper : consensus::list_keepers(view.get_configuration())) {
     if (view.find_counting_state(keeper.id()) != nullptr) continue;
-    missing.push_back(keeper.id() + (view.find_state(keeper.id()) == nullptr ? " is unreachable" : " is recovering"));
+    missing.push_back(keeper.id() +
+                      (view.find_state(keeper.id()) == nullptr ? " is unreachable" : " is recovering"));
   }
   return make_error(StatusCode::kUnavailable, "no quorum of keepers: {}", fmt::join(missing, ", "));
 }
@@ -47,7 +48,8 @@ Task<> send_progress(rpc::Client* client, std::string address, proto::ReaderProg
 }  // namespace
 
 Task<StatusOr<std::vector<proto::LogState>>> read_quorum_states(rpc::Client* client, TimelineId timeline,
-                                                                proto::Configuration configuration, Duration timeout) {
+                                                                proto::Configuration configuration,
+                                                                Duration timeout) {
   const TimePoint deadline = Clock::now() + timeout;
   const auto query = std::make_shared<StateQuery>(consensus::QuorumView(std::move(configuration)),
                                                   AsyncCondition(client->get_executor()));
@@ -57,7 +59,8 @@ Task<StatusOr<std::vector<proto::LogState>>> read_quorum_states(rpc::Client* cli
       ++query->pending_count;
       spawn(client->get_executor(), query_keeper(client, query, keeper, timeline, deadline - Clock::now()));
     }
-    if (query->pending_count == 0 || !co_await query->changed.wait(deadline)) co_return make_quorum_error(query->view);
+    if (query->pending_count == 0 || !co_await query->changed.wait(deadline))
+      co_return make_quorum_error(query->view);
   }
   std::vector<proto::LogState> states;
   for (const auto& [keeper_id, state] : query->view.get_states()) {
@@ -84,7 +87,8 @@ Task<StatusOr<Lsn>> find_current_commit_lsn(rpc::Client* client, TimelineId time
       }
       bound = std::min(bound, flush_lsn);
       if (commit_lsn >= bound) co_return Lsn(commit_lsn);
-      status = make_error(StatusCode::kUnavailable, "no writer has committed the WAL from {} to {}", Lsn(commit_lsn), Lsn(bound));
+      status = make_error(StatusCode::kUnavailable, "no writer has committed the WAL from {} to {}",
+                          Lsn(commit_lsn), Lsn(bound));
     }
     const Duration delay = states.ok() ? 5ms : 100ms;
     if (Clock::now() + 2 * delay >= deadline) co_return status;
@@ -94,8 +98,12 @@ Task<StatusOr<Lsn>> find_current_commit_lsn(rpc::Client* client, TimelineId time
 
 LogReader::LogReader(rpc::Client* client, WalArchive archive, Executor blocking_executor, TimelineId timeline,
                      const proto::Configuration& configuration, std::string zone)
-    : client_(client), archive_(std::move(archive)), blocking_executor_(std::move(blocking_executor)),
-      timeline_(timeline), zone_(std::move(zone)), reply_timeout_(kReplyTimeout) {
+    : client_(client),
+      archive_(std::move(archive)),
+      blocking_executor_(std::move(blocking_executor)),
+      timeline_(timeline),
+      zone_(std::move(zone)),
+      reply_timeout_(kReplyTimeout) {
   set_configuration(configuration);
 }
 
@@ -115,7 +123,8 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read(Lsn lsn, Duration wait) {
   Status error = make_error(StatusCode::kUnavailable, "timeline {} has no keepers", timeline_);
   for (size_t attempt = 0; attempt < keepers_.size(); ++attempt, ++keeper_index_) {
     const std::string address = keepers_[keeper_index_ % keepers_.size()].address();
-    auto response = co_await client_->call_with_payload<proto::ReadWalReply>(address, request, wait + reply_timeout_);
+    auto response =
+        co_await client_->call_with_payload<proto::ReadWalReply>(address, request, wait + reply_timeout_);
     if (response.ok()) {
       reply_timeout_ = std::max<Duration>(kReplyTimeout, reply_timeout_ * 15 / 16);
       commit_lsn_ = std::max(commit_lsn_, Lsn(response->message.commit_lsn()));
@@ -125,16 +134,20 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read(Lsn lsn, Duration wait) {
     error = response.status();
   }
   // On a slow network every keeper can exceed the timeout.
-  if (absl::IsDeadlineExceeded(error)) reply_timeout_ = std::min<Duration>(2 * reply_timeout_ + kReplyTimeout, 20s);
-  auto wal = co_await run_blocking(blocking_executor_, [archive = archive_, lsn] { return archive.read_from(lsn); });
-  if (absl::IsNotFound(wal.status())) co_return make_error(StatusCode::kUnavailable, "{}; {}", error, wal.status());
+  if (absl::IsDeadlineExceeded(error))
+    reply_timeout_ = std::min<Duration>(2 * reply_timeout_ + kReplyTimeout, 20s);
+  auto wal =
+      co_await run_blocking(blocking_executor_, [archive = archive_, lsn] { return archive.read_from(lsn); });
+  if (absl::IsNotFound(wal.status()))
+    co_return make_error(StatusCode::kUnavailable, "{}; {}", error, wal.status());
   CO_RETURN_IF_ERROR(wal.status());
   commit_lsn_ = std::max(commit_lsn_, lsn + wal->size());
   co_return Chunk{*std::move(wal), commit_lsn_};
 }
 
 void LogReader::report_progress(const proto::ReaderProgress& progress) {
-  for (const auto& keeper : keepers_) spawn(client_->get_executor(), send_progress(client_, keeper.address(), progress));
+  for (const auto& keeper : keepers_)
+    spawn(client_->get_executor(), send_progress(client_, keeper.address(), progress));
 }
 
 }  // namespace baton::log_client

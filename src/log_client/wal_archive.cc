@@ -24,7 +24,9 @@ constexpr size_t kLsnDigitCount = 16;
 constexpr size_t kListPageCount = 1000;
 
 SegmentHeader make_header(TimelineId timeline, Lsn start_lsn, std::string_view wal) {
-  return {.timeline = timeline.value, .start_lsn = start_lsn.value, .size_bytes = static_cast<uint32_t>(wal.size()),
+  return {.timeline = timeline.value,
+          .start_lsn = start_lsn.value,
+          .size_bytes = static_cast<uint32_t>(wal.size()),
           .crc = compute_crc32c(wal)};
 }
 
@@ -69,15 +71,18 @@ StatusOr<std::string> WalArchive::read_segment(const Segment& segment) const {
   std::string& content = object.content;
   if (content.size() != sizeof(SegmentHeader) + (segment.end_lsn - segment.start_lsn) ||
       load_value<SegmentHeader>(content.data()) !=
-          make_header(timeline_, segment.start_lsn, std::string_view(content).substr(sizeof(SegmentHeader)))) {
-    return make_error(StatusCode::kDataLoss, "object {} is damaged or has an unknown format", get_key(segment));
+          make_header(timeline_, segment.start_lsn,
+                      std::string_view(content).substr(sizeof(SegmentHeader)))) {
+    return make_error(StatusCode::kDataLoss, "object {} is damaged or has an unknown format",
+                      get_key(segment));
   }
   content.erase(0, sizeof(SegmentHeader));
   return std::move(content);
 }
 
 StatusOr<std::string> WalArchive::read_from(Lsn lsn) const {
-  Status error = make_error(StatusCode::kNotFound, "object storage has no WAL of timeline {} at {}", timeline_, lsn);
+  Status error =
+      make_error(StatusCode::kNotFound, "object storage has no WAL of timeline {} at {}", timeline_, lsn);
   // Unless uploads overlapped, the first object that ends above `lsn` contains it.
   for (const size_t max_count : {size_t{1}, kListPageCount}) {
     ASSIGN_OR_RETURN(const auto segments, list_segments(lsn, max_count));

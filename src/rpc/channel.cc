@@ -20,7 +20,9 @@ Status make_socket_error(std::string_view operation) {
 }  // namespace
 
 void configure_socket(int descriptor) {
-  const auto set_option = [&](int level, int name, int value) { setsockopt(descriptor, level, name, &value, sizeof(value)); };
+  const auto set_option = [&](int level, int name, int value) {
+    setsockopt(descriptor, level, name, &value, sizeof(value));
+  };
   set_option(IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, 5);
@@ -32,7 +34,8 @@ StatusOr<Channel> Channel::connect(std::string_view address, const Credential& c
   ASSIGN_OR_RETURN(const HostPort peer, parse_address(address));
   const addrinfo hints = {.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* first_result = nullptr;
-  if (const int code = getaddrinfo(peer.host.c_str(), std::to_string(peer.port).c_str(), &hints, &first_result)) {
+  if (const int code =
+          getaddrinfo(peer.host.c_str(), std::to_string(peer.port).c_str(), &hints, &first_result)) {
     return make_error(StatusCode::kUnavailable, "cannot resolve {}: {}", peer.host, gai_strerror(code));
   }
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> result(first_result, freeaddrinfo);
@@ -50,7 +53,8 @@ StatusOr<Channel> Channel::connect(std::string_view address, const Credential& c
 
 Status Channel::flush() {
   if (!has_pending_output()) return OkStatus();
-  const ssize_t size = send(socket_.get(), output_.data() + sent_bytes_, get_pending_output_bytes(), MSG_NOSIGNAL);
+  const ssize_t size =
+      send(socket_.get(), output_.data() + sent_bytes_, get_pending_output_bytes(), MSG_NOSIGNAL);
   if (size < 0) return errno == EAGAIN || errno == EINTR ? OkStatus() : make_socket_error("send");
   sent_bytes_ += size;
   if (sent_bytes_ >= get_pending_output_bytes()) output_.erase(0, std::exchange(sent_bytes_, 0));

@@ -31,11 +31,14 @@ void clear_buffer(std::string& buffer) {
 Task<StatusOr<tcp::endpoint>> resolve_address(std::string address) {
   CO_ASSIGN_OR_RETURN(const HostPort peer, parse_address(address));
   error_code error;
-  if (const auto ip_address = asio::ip::make_address(peer.host, error); !error) co_return tcp::endpoint(ip_address, peer.port);
+  if (const auto ip_address = asio::ip::make_address(peer.host, error); !error)
+    co_return tcp::endpoint(ip_address, peer.port);
   tcp::resolver resolver(co_await asio::this_coro::executor);
-  const auto results = co_await resolver.async_resolve(peer.host, std::to_string(peer.port), tcp::resolver::numeric_service,
-                                                       asio::redirect_error(asio::use_awaitable, error));
-  if (error) co_return make_error(StatusCode::kUnavailable, "cannot resolve {}: {}", peer.host, error.message());
+  const auto results =
+      co_await resolver.async_resolve(peer.host, std::to_string(peer.port), tcp::resolver::numeric_service,
+                                      asio::redirect_error(asio::use_awaitable, error));
+  if (error)
+    co_return make_error(StatusCode::kUnavailable, "cannot resolve {}: {}", peer.host, error.message());
   co_return results.begin()->endpoint();
 }
 
@@ -52,7 +55,8 @@ Task<StatusOr<tcp::socket>> connect_socket(std::string address, Duration timeout
   error_code error;
   co_await socket->async_connect(endpoint, asio::redirect_error(asio::use_awaitable, error));
   if (!socket->is_open() && Clock::now() >= deadline) error = asio::error::timed_out;
-  if (error) co_return make_error(StatusCode::kUnavailable, "cannot connect to {}: {}", address, error.message());
+  if (error)
+    co_return make_error(StatusCode::kUnavailable, "cannot connect to {}: {}", address, error.message());
   configure_socket(socket->native_handle());
   co_return std::move(*socket);
 }
@@ -72,8 +76,8 @@ Connection::Connection(tcp::socket socket, std::shared_ptr<const Router> router,
   peer_address_ = to_string(HostPort{peer.address().to_string(), peer.port()});
 }
 
-Task<StatusOr<ConnectionPtr>> Connection::connect(std::string address, Credential credential, Duration timeout,
-                                                  std::shared_ptr<const Router> router) {
+Task<StatusOr<ConnectionPtr>> Connection::connect(std::string address, Credential credential,
+                                                  Duration timeout, std::shared_ptr<const Router> router) {
   CO_ASSIGN_OR_RETURN(auto socket, co_await connect_socket(std::move(address), timeout));
   auto connection = std::make_shared<Connection>(std::move(socket), std::move(router), kMaxReplyBytes);
   append_handshake(connection->output_, credential);
@@ -82,7 +86,8 @@ Task<StatusOr<ConnectionPtr>> Connection::connect(std::string address, Credentia
   co_return connection;
 }
 
-ConnectionPtr Connection::accept(tcp::socket socket, const ClusterSecret& secret, std::shared_ptr<const Router> router) {
+ConnectionPtr Connection::accept(tcp::socket socket, const ClusterSecret& secret,
+                                 std::shared_ptr<const Router> router) {
   configure_socket(socket.native_handle());
   auto connection = std::make_shared<Connection>(std::move(socket), std::move(router), kMaxHandshakeBytes);
   connection->handshake_secret_ = secret;
@@ -98,20 +103,23 @@ ConnectionPtr Connection::accept(tcp::socket socket, const ClusterSecret& secret
 
 void Connection::start_read() {
   const std::span<char> space = reader_.prepare();
-  socket_.async_read_some(asio::buffer(space.data(), space.size()), [this, self = shared_from_this()](error_code error, size_t size) {
-    if (!is_open()) return;
-    if (error) {
-      close(make_error(StatusCode::kUnavailable, "lost the connection to {}: {}", peer_address_, error.message()));
-      return;
-    }
-    reader_.commit(size);
-    // Replies of synchronous handlers leave right after the batch, without a posted flush.
-    is_flush_scheduled_ = true;
-    const Status status = handle_frames();
-    if (!status.ok()) queue_error(0, status);
-    flush();
-    status.ok() ? start_read() : close(status);
-  });
+  socket_.async_read_some(asio::buffer(space.data(), space.size()),
+                          [this, self = shared_from_this()](error_code error, size_t size) {
+                            if (!is_open()) return;
+                            if (error) {
+                              close(make_error(StatusCode::kUnavailable, "lost the connection to {}: {}",
+                                               peer_address_, error.message()));
+                              return;
+                            }
+                            reader_.commit(size);
+                            // Replies of synchronous handlers leave right after the batch, without a posted
+                            // flush.
+                            is_flush_scheduled_ = true;
+                            const Status status = handle_frames();
+                            if (!status.ok()) queue_error(0, status);
+                            flush();
+                            status.ok() ? start_read() : close(status);
+                          });
 }
 
 Status Connection::handle_frames() {
@@ -126,7 +134,8 @@ Status Connection::handle_frames() {
     } else if (frame->kind == FrameKind::kReply || frame->kind == FrameKind::kError) {
       complete_call(*frame);
     } else if (router_ != nullptr) {
-      const Responder responder(shared_from_this(), frame->kind == FrameKind::kRequest ? frame->request_id : 0);
+      const Responder responder(shared_from_this(),
+                                frame->kind == FrameKind::kRequest ? frame->request_id : 0);
       const Status status = router_->dispatch(responder, *frame);
       // An unknown notification may come from a newer version, so it is ignored.
       if (frame->kind == FrameKind::kNotification && !absl::IsUnimplemented(status)) RETURN_IF_ERROR(status);
@@ -138,7 +147,8 @@ Status Connection::handle_frames() {
 
 Status Connection::authenticate_peer(const Frame& frame) {
   proto::Hello hello;
-  if (!frame.parse(hello).ok() || !handshake_secret_->is_valid({TimelineId(hello.timeline()), hello.token()})) {
+  if (!frame.parse(hello).ok() ||
+      !handshake_secret_->is_valid({TimelineId(hello.timeline()), hello.token()})) {
     spdlog::warn("rejected a connection from {}: invalid credential", peer_address_);
     return make_error(StatusCode::kUnauthenticated, "the credential does not belong to this cluster");
   }
@@ -157,13 +167,15 @@ void Connection::complete_call(const Frame& frame) {
   call.timer.cancel();
 }
 
-Task<Status> Connection::exchange(uint32_t request_type, const google::protobuf::Message* request, uint32_t reply_type,
-                                  google::protobuf::Message* reply, std::string* reply_payload, Duration timeout) {
+Task<Status> Connection::exchange(uint32_t request_type, const google::protobuf::Message* request,
+                                  uint32_t reply_type, google::protobuf::Message* reply,
+                                  std::string* reply_payload, Duration timeout) {
   const auto self = shared_from_this();
   const uint64_t request_id = ++last_request_id_;
   queue_frame(FrameKind::kRequest, request_type, request_id, *request, {});
   if (!is_open()) co_return close_reason_;
-  const auto call = std::make_shared<PendingCall>(asio::steady_timer(get_executor(), timeout), reply_type, reply, reply_payload);
+  const auto call = std::make_shared<PendingCall>(asio::steady_timer(get_executor(), timeout), reply_type,
+                                                  reply, reply_payload);
   pending_calls_[request_id] = call;
   error_code cancellation;
   co_await call->timer.async_wait(asio::redirect_error(asio::use_awaitable, cancellation));
@@ -198,7 +210,8 @@ void Connection::flush() {
   is_flush_scheduled_ = false;
   if (output_.empty() || !output_in_flight_.empty() || !is_open()) return;
   // The socket usually takes everything, which saves a completion handler. Errors recur in async_write.
-  const ssize_t size = ::send(socket_.native_handle(), output_.data(), output_.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+  const ssize_t size =
+      ::send(socket_.native_handle(), output_.data(), output_.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
   if (size == static_cast<ssize_t>(output_.size())) {
     clear_buffer(output_);
     return;
@@ -207,10 +220,12 @@ void Connection::flush() {
   const auto write_all = [](error_code error, size_t) { return error ? 0 : kMaxReplyBytes; };
   asio::async_write(socket_, asio::buffer(output_in_flight_) + std::max<ssize_t>(size, 0), write_all,
                     [this, self = shared_from_this()](error_code error, size_t) {
-    clear_buffer(output_in_flight_);
-    if (error) close(make_error(StatusCode::kUnavailable, "cannot send to {}: {}", peer_address_, error.message()));
-    flush();
-  });
+                      clear_buffer(output_in_flight_);
+                      if (error)
+                        close(make_error(StatusCode::kUnavailable, "cannot send to {}: {}", peer_address_,
+                                         error.message()));
+                      flush();
+                    });
 }
 
 void Connection::close(const Status& reason) {
@@ -230,7 +245,8 @@ void Connection::add_close_handler(std::function<void(const Status&)> handler) {
   if (is_open()) {
     close_handlers_.push_back(std::move(handler));
   } else {
-    asio::post(get_executor(), [self = shared_from_this(), handler = std::move(handler)] { handler(self->close_reason_); });
+    asio::post(get_executor(),
+               [self = shared_from_this(), handler = std::move(handler)] { handler(self->close_reason_); });
   }
 }
 

@@ -20,8 +20,9 @@ StatusOr<ClusterSecret> ClusterSecret::load(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(std::string secret, read_file(path));
   absl::StripAsciiWhitespace(&secret);
   if (secret.size() < 32) {
-    return make_error(StatusCode::kInvalidArgument, "the secret in {} has {} characters; at least 32 are required",
-                      path.string(), secret.size());
+    return make_error(StatusCode::kInvalidArgument,
+                      "the secret in {} has {} characters; at least 32 are required", path.string(),
+                      secret.size());
   }
   return ClusterSecret(std::move(secret));
 }

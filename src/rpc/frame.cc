@@ -40,8 +40,10 @@ Status Frame::get_error() const {
 
 Status Frame::parse_as(uint32_t expected_type, google::protobuf::Message& output) const {
   if (kind == FrameKind::kError) return get_error();
-  if (type == expected_type && output.ParseFromArray(message.data(), static_cast<int>(message.size()))) return OkStatus();
-  return make_error(StatusCode::kInvalidArgument, "frame of type {:#x} is not a valid {}", type, output.GetTypeName());
+  if (type == expected_type && output.ParseFromArray(message.data(), static_cast<int>(message.size())))
+    return OkStatus();
+  return make_error(StatusCode::kInvalidArgument, "frame of type {:#x} is not a valid {}", type,
+                    output.GetTypeName());
 }
 
 void append_frame(std::string& output, FrameKind kind, uint32_t type, uint64_t request_id,
@@ -52,10 +54,14 @@ void append_frame(std::string& output, FrameKind kind, uint32_t type, uint64_t r
   for (const std::string_view piece : payload) payload_bytes += piece.size();
   BATON_CHECK(message_bytes + payload_bytes <= kMaxReplyBytes, "payload_bytes={}", payload_bytes);
 
-  append_value(output, FrameHeader{.kind = kind, .type = type, .message_bytes = static_cast<uint32_t>(message_bytes),
-                                   .payload_bytes = static_cast<uint32_t>(payload_bytes), .request_id = request_id});
+  append_value(output, FrameHeader{.kind = kind,
+                                   .type = type,
+                                   .message_bytes = static_cast<uint32_t>(message_bytes),
+                                   .payload_bytes = static_cast<uint32_t>(payload_bytes),
+                                   .request_id = request_id});
   output.resize(output.size() + message_bytes);
-  message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(output.data() + start + sizeof(FrameHeader)));
+  message.SerializeWithCachedSizesToArray(
+      reinterpret_cast<uint8_t*>(output.data() + start + sizeof(FrameHeader)));
   for (const std::string_view piece : payload) output.append(piece);
   const uint32_t crc = compute_crc32c(std::string_view(output).substr(start + sizeof(crc)));
   std::memcpy(output.data() + start, &crc, sizeof(crc));
@@ -92,11 +98,13 @@ StatusOr<std::optional<Frame>> FrameReader::read_frame() {
   if (bytes.size() < sizeof(FrameHeader)) return std::nullopt;
   const auto header = load_value<FrameHeader>(bytes.data());
   if (header.magic != kMagic || header.version != kVersion || header.kind > FrameKind::kError) {
-    return make_error(StatusCode::kInvalidArgument, "the peer does not speak version {} of Baton's protocol", kVersion);
+    return make_error(StatusCode::kInvalidArgument, "the peer does not speak version {} of Baton's protocol",
+                      kVersion);
   }
   const size_t body_bytes = size_t{header.message_bytes} + header.payload_bytes;
   if (body_bytes > max_frame_bytes_) {
-    return make_error(StatusCode::kInvalidArgument, "a frame of {} bytes exceeds the limit of {}", body_bytes, max_frame_bytes_);
+    return make_error(StatusCode::kInvalidArgument, "a frame of {} bytes exceeds the limit of {}", body_bytes,
+                      max_frame_bytes_);
   }
   const size_t frame_bytes = sizeof(header) + body_bytes;
   incomplete_frame_bytes_ = bytes.size() < frame_bytes ? frame_bytes : 0;
@@ -105,7 +113,9 @@ StatusOr<std::optional<Frame>> FrameReader::read_frame() {
     return make_error(StatusCode::kDataLoss, "a frame of {} bytes fails its checksum", body_bytes);
   }
   begin_ += frame_bytes;
-  return Frame{.kind = header.kind, .type = header.type, .request_id = header.request_id,
+  return Frame{.kind = header.kind,
+               .type = header.type,
+               .request_id = header.request_id,
                .message = bytes.substr(sizeof(header), header.message_bytes),
                .payload = bytes.substr(sizeof(header) + header.message_bytes, header.payload_bytes)};
 }

@@ -14,17 +14,20 @@ class RpcTest : public testing::Test {
         [](const Responder& responder, proto::ReadWalRequest&& request, std::string_view) {
           responder.reply(proto::ReadWalReply(), {std::string(request.max_bytes(), 'w')});
         });
-    router->add_async_handler<proto::DeleteLogRequest>([](proto::DeleteLogRequest) -> Task<StatusOr<proto::Empty>> {
-      co_await sleep_for(200ms);
-      co_return absl::NotFoundError("no such log");
-    });
-    auto listener = std::make_shared<asio::ip::tcp::acceptor>(*open_listener(context_.get_executor(), "127.0.0.1:0"));
+    router->add_async_handler<proto::DeleteLogRequest>(
+        [](proto::DeleteLogRequest) -> Task<StatusOr<proto::Empty>> {
+          co_await sleep_for(200ms);
+          co_return absl::NotFoundError("no such log");
+        });
+    auto listener =
+        std::make_shared<asio::ip::tcp::acceptor>(*open_listener(context_.get_executor(), "127.0.0.1:0"));
     address_ = fmt::format("127.0.0.1:{}", listener->local_endpoint().port());
     spawn(context_.get_executor(), serve(listener, {context_.get_executor()}, secret_, router));
   }
 
   template <class Reply, class Request>
-  StatusOr<Response<Reply>> call(const Credential& credential, const Request& request, Duration timeout = 30s) {
+  StatusOr<Response<Reply>> call(const Credential& credential, const Request& request,
+                                 Duration timeout = 30s) {
     Client client(context_.get_executor(), credential);
     return run_until_complete(context_, client.call_with_payload<Reply>(address_, request, timeout));
   }
@@ -44,14 +47,18 @@ TEST_F(RpcTest, ReturnsAPayloadLargerThanTheSocketBuffers) {
 
 TEST_F(RpcTest, ReportsHandlerErrorsTimeoutsAndUnknownRequests) {
   const Credential credential = secret_.get_cluster_credential();
-  EXPECT_EQ(call<proto::Empty>(credential, proto::DeleteLogRequest()).status(), absl::NotFoundError("no such log"));
+  EXPECT_EQ(call<proto::Empty>(credential, proto::DeleteLogRequest()).status(),
+            absl::NotFoundError("no such log"));
   EXPECT_TRUE(is_retryable(call<proto::Empty>(credential, proto::DeleteLogRequest(), 20ms).status()));
   EXPECT_EQ(call<proto::Empty>(credential, proto::VoteRequest()).status().code(), StatusCode::kUnimplemented);
 }
 
 TEST_F(RpcTest, RejectsAnotherClustersCredential) {
-  EXPECT_EQ(call<proto::ReadWalReply>(ClusterSecret("other").get_cluster_credential(), proto::ReadWalRequest()).status().code(),
-            StatusCode::kUnauthenticated);
+  EXPECT_EQ(
+      call<proto::ReadWalReply>(ClusterSecret("other").get_cluster_credential(), proto::ReadWalRequest())
+          .status()
+          .code(),
+      StatusCode::kUnauthenticated);
 }
 
 TEST_F(RpcTest, TimelineCredentialReachesOnlyItsTimeline) {

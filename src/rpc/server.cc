@@ -13,10 +13,12 @@ using asio::ip::tcp;
 StatusOr<tcp::acceptor> open_listener(const Executor& executor, std::string_view address) {
   ASSIGN_OR_RETURN(const HostPort local, parse_address(address));
   try {
-    const auto results = tcp::resolver(executor).resolve(local.host, std::to_string(local.port), tcp::resolver::numeric_service);
+    const auto results = tcp::resolver(executor).resolve(local.host, std::to_string(local.port),
+                                                         tcp::resolver::numeric_service);
     return tcp::acceptor(executor, results.begin()->endpoint());
   } catch (const boost::system::system_error& error) {
-    return make_error(StatusCode::kFailedPrecondition, "cannot listen on {}: {}", address, error.code().message());
+    return make_error(StatusCode::kFailedPrecondition, "cannot listen on {}: {}", address,
+                      error.code().message());
   }
 }
 
@@ -28,7 +30,8 @@ Task<> accept_sockets(std::shared_ptr<tcp::acceptor> listener, std::vector<Execu
     boost::system::error_code error;
     co_await listener->async_accept(socket, asio::redirect_error(asio::use_awaitable, error));
     if (!error) {
-      asio::post(executor, [handle_socket, socket = std::move(socket)]() mutable { handle_socket(std::move(socket)); });
+      asio::post(executor,
+                 [handle_socket, socket = std::move(socket)]() mutable { handle_socket(std::move(socket)); });
     } else if (listener->is_open()) {
       spdlog::warn("cannot accept a connection: {}", error.message());
       co_await sleep_for(100ms);

@@ -17,14 +17,16 @@ namespace {
 std::string format_value(const toml::node& node) {
   if (const auto* text = node.as_string()) return text->get();
   if (const auto* array = node.as_array()) {
-    return absl::StrJoin(*array, ",", [](std::string* output, const toml::node& item) { *output += format_value(item); });
+    return absl::StrJoin(*array, ",",
+                         [](std::string* output, const toml::node& item) { *output += format_value(item); });
   }
   std::ostringstream stream;
   node.visit([&](const auto& value) { stream << value; });
   return stream.str();
 }
 
-void flatten_table(const toml::table& table, const std::string& prefix, std::map<std::string, std::string>& values) {
+void flatten_table(const toml::table& table, const std::string& prefix,
+                   std::map<std::string, std::string>& values) {
   for (const auto& [key, node] : table) {
     const std::string name = prefix + std::string(key.str());
     if (node.is_table()) {
@@ -93,10 +95,13 @@ std::vector<std::string> Settings::get_list(const std::string& key) {
   return absl::StrSplit(get_string(key, ""), absl::ByAnyChar(", "), absl::SkipEmpty());
 }
 
-int64_t Settings::get_integer(const std::string& key, int64_t default_value, int64_t minimum, int64_t maximum) {
+int64_t Settings::get_integer(const std::string& key, int64_t default_value, int64_t minimum,
+                              int64_t maximum) {
   return get_parsed(key, default_value, [&](const std::string& text) -> StatusOr<int64_t> {
-    if (int64_t value = 0; absl::SimpleAtoi(text, &value) && value >= minimum && value <= maximum) return value;
-    return make_error(StatusCode::kInvalidArgument, "{:?} is not an integer from {} to {}", text, minimum, maximum);
+    if (int64_t value = 0; absl::SimpleAtoi(text, &value) && value >= minimum && value <= maximum)
+      return value;
+    return make_error(StatusCode::kInvalidArgument, "{:?} is not an integer from {} to {}", text, minimum,
+                      maximum);
   });
 }
 
@@ -125,8 +130,8 @@ Status Settings::validate() const {
   // An unknown key comes first, because a misspelled key also causes a missing one.
   for (const auto& [key, entry] : entries_) {
     if (!known_keys_.contains(key)) {
-      return make_error(StatusCode::kInvalidArgument, "{}: unknown key {}; the valid keys are {}", entry.origin, key,
-                        absl::StrJoin(known_keys_, ", "));
+      return make_error(StatusCode::kInvalidArgument, "{}: unknown key {}; the valid keys are {}",
+                        entry.origin, key, absl::StrJoin(known_keys_, ", "));
     }
   }
   return error_;

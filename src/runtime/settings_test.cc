@@ -15,8 +15,9 @@ StatusOr<Settings> load_text(std::string_view text, const std::vector<std::strin
 }
 
 TEST(SettingsTest, FlagsOverrideAFileWithByteOrderMarkAndCrlf) {
-  auto settings = load_text("\xEF\xBB\xBFthread_count = 2\r\netcd = ['a', 'b']\r\n[cache]\r\nsize = '1GB'\r\n",
-                            {"--thread-count", "3"});
+  auto settings =
+      load_text("\xEF\xBB\xBFthread_count = 2\r\netcd = ['a', 'b']\r\n[cache]\r\nsize = '1GB'\r\n",
+                {"--thread-count", "3"});
   ASSERT_OK(settings);
   EXPECT_EQ(settings->get_integer("thread_count", 1, 1, 8), 3);
   EXPECT_THAT(settings->get_list("etcd"), ElementsAre("a", "b"));
