@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "catalog/etcd_client.h"
+#include "catalog/records.h"
 #include "common/ids.h"
 #include "protocol/catalog.pb.h"
 
@@ -15,18 +16,13 @@ namespace baton::catalog {
 using TenantPtr = std::shared_ptr<const proto::TenantRecord>;
 using NodePtr = std::shared_ptr<const proto::NodeRecord>;
 
-/// Creates or updates a node's record, keeping its is_draining flag. Blocks.
-Status register_node(EtcdClient& etcd, const proto::NodeRecord& record);
-
-/// Reads the whole catalog at one revision. Blocks.
-StatusOr<proto::CatalogSnapshot> read_catalog(EtcdClient& etcd);
-
 /// A copy of the catalog that a background thread keeps current and saves to `cache_file`, from which
 /// it starts, so that a node restarts while etcd is down. Thread-safe; only `refresh` blocks.
+/// It ignores an etcd whose catalog_id differs from its own, so lost etcd data never reads as deletions.
 class CatalogCache {
  public:
-  /// Either pointer is null for a creation or a deletion. Runs on a thread of the cache, in revision
-  /// order: post to an event loop.
+  /// Either pointer is null for a creation or a deletion. Runs in revision order on the cache's thread
+  /// or inside a call of refresh, adopt_snapshot or add_tenant_listener: post to an event loop.
   using TenantListener = std::function<void(TenantPtr previous, TenantPtr current)>;
 
   CatalogCache(std::shared_ptr<EtcdClient> etcd, std::filesystem::path cache_file);
@@ -50,6 +46,7 @@ class CatalogCache {
 
   /// Reports every known tenant as a creation, then each change.
   void add_tenant_listener(TenantListener listener);
+  /// Reports every known node, then each registration or change.
   void add_node_listener(std::function<void(NodePtr)> listener);
 
   /// Adopts another node's copy if it is newer. For a node that has neither etcd nor a cache file.

@@ -9,6 +9,7 @@
 
 #include "common/status.h"
 #include "common/units.h"
+#include "http/client.h"
 
 namespace baton::catalog {
 
@@ -23,6 +24,8 @@ struct KeyRange {
   /// The store's revision at the time of the read.
   int64_t revision = 0;
   std::vector<KeyValue> entries;
+  /// The number of keys in the range, including those that a filter left out of `entries`.
+  size_t key_count = 0;
 };
 
 struct WatchEvent {
@@ -35,21 +38,28 @@ struct WatchEvent {
 class EtcdClient {
  public:
   /// `endpoints` are URLs such as http://127.0.0.1:2379. Performs no request.
-  explicit EtcdClient(std::vector<std::string> endpoints, Duration timeout = 2s);
+  explicit EtcdClient(std::vector<std::string> endpoints, Duration timeout = 2s,
+                      http::TlsFiles tls_files = {});
   ~EtcdClient();
 
   /// Reads are linearizable.
   StatusOr<std::optional<KeyValue>> get(const std::string& key);
-  StatusOr<KeyRange> get_prefix(const std::string& prefix);
+  /// Returns the keys with `prefix` that were last modified at `min_revision` or later.
+  StatusOr<KeyRange> get_prefix(const std::string& prefix, int64_t min_revision = 0);
 
   /// Returns the new revision. With `expected_revision` (0: the key does not exist), returns Aborted
-  /// if the key's revision differs.
+  /// if the key's revision differs, unless the key already has the requested state. After Aborted, an
+  /// attempt on another endpoint may have taken effect and been overwritten: make updates idempotent.
   StatusOr<int64_t> put(const std::string& key, const std::string& value,
                         std::optional<int64_t> expected_revision = std::nullopt);
   Status remove(const std::string& key, std::optional<int64_t> expected_revision = std::nullopt);
 
+  /// Discards the history below `revision`. An already compacted revision is no error.
+  Status compact(int64_t revision);
+
   /// Delivers changes from `start_revision` on until `should_stop` returns true or the stream fails.
-  /// Returns OutOfRange if that revision was compacted.
+  /// Returns OutOfRange if that revision was compacted, and Unavailable within a few seconds if the
+  /// member freezes or loses its quorum.
   Status watch_prefix(const std::string& prefix, int64_t start_revision,
                       const std::function<void(std::vector<WatchEvent>)>& handle_events,
                       const std::function<bool()>& should_stop);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "common/units.h"
 
 namespace baton::object_store {
 
@@ -45,7 +46,8 @@ class ObjectStore {
 
   /// Returns, in key order, up to `max_count` objects whose keys start with `prefix` and sort after
   /// `start_after`.
-  virtual StatusOr<std::vector<ObjectInfo>> list(const std::string& prefix, const std::string& start_after = {},
+  virtual StatusOr<std::vector<ObjectInfo>> list(const std::string& prefix,
+                                                 const std::string& start_after = {},
                                                  size_t max_count = SIZE_MAX) = 0;
 
   /// Missing keys are no error.
@@ -59,6 +61,10 @@ struct S3Options {
   std::string region;
   std::string access_key;
   std::string secret_key;
+  /// CA certificates for an https endpoint; empty selects the system's.
+  std::string ca_file;
+  /// No further attempt starts this long after the first.
+  Duration retry_timeout = 3s;
 };
 
 /// Performs no request.

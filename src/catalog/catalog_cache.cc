@@ -1,0 +1,330 @@
+#include "catalog/catalog_cache.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <google/protobuf/util/message_differencer.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <shared_mutex>
+#include <thread>
+
+namespace baton::catalog {
+namespace {
+
+using google::protobuf::util::MessageDifferencer;
+
+constexpr Duration kReconnectDelay = 100ms;
+/// After saving the cache file, the next save waits this many times as long as that one took.
+constexpr int kSaveDelayFactor = 10;
+
+template <class Map, class Key>
+typename Map::mapped_type find_record(const Map& records, const Key& key) {
+  const auto record = records.find(key);
+  return record == records.end() ? nullptr : record->second;
+}
+
+}  // namespace
+
+struct CatalogCache::Implementation {
+  std::shared_ptr<EtcdClient> etcd;
+  std::filesystem::path cache_file;
+
+  /// Serializes updates together with their listener calls. Its holder reads the records without
+  /// `records_mutex`, which it takes only to change them.
+  std::mutex update_mutex;
+  std::vector<TenantListener> tenant_listeners;
+  std::vector<std::function<void(NodePtr)>> node_listeners;
+  /// Whether the records came from etcd since the last failure, so that revisions are comparable.
+  std::atomic<bool> is_synchronized = false;
+
+  mutable std::shared_mutex records_mutex;
+  std::map<std::string, TenantPtr> tenants_by_name;
+  absl::flat_hash_map<TimelineId, TenantPtr> tenants_by_timeline;
+  std::map<std::string, NodePtr> nodes;
+  std::atomic<int64_t> revision = 0;
+  std::atomic<uint64_t> catalog_id = 0;
+  std::atomic<bool> is_loaded = false;
+
+  std::mutex refresh_mutex;
+  std::atomic<uint64_t> refresh_count = 0;
+  Status refresh_status;
+
+  std::mutex background_mutex;
+  std::condition_variable background_event;
+  bool has_unsaved_changes = false;
+  std::atomic<bool> is_stopping = false;
+  std::thread watch_thread;
+  std::thread save_thread;
+
+  void set_tenant(const std::string& name, const TenantPtr& current) {
+    TenantPtr previous = find_record(tenants_by_name, name);
+    if (previous && current && previous->timeline() != current->timeline()) {
+      set_tenant(name, nullptr);
+      previous = nullptr;
+    }
+    if (previous == current || (previous && current && MessageDifferencer::Equals(*previous, *current)))
+      return;
+    {
+      const std::lock_guard lock(records_mutex);
+      if (current) {
+        tenants_by_name[name] = tenants_by_timeline[TimelineId(current->timeline())] = current;
+      } else {
+        tenants_by_timeline.erase(TimelineId(previous->timeline()));
+        tenants_by_name.erase(name);
+      }
+    }
+    for (const TenantListener& listener : tenant_listeners) listener(previous, current);
+  }
+
+  void set_node(const std::string& id, const NodePtr& current) {
+    const NodePtr previous = find_record(nodes, id);
+    if (previous && current && MessageDifferencer::Equals(*previous, *current)) return;
+    {
+      const std::lock_guard lock(records_mutex);
+      nodes.erase(id);
+      if (!current) return;
+      nodes.emplace(id, current);
+    }
+    for (const auto& listener : node_listeners) listener(current);
+  }
+
+  void store_records(const proto::CatalogSnapshot& records) {
+    if (records.catalog_id() != 0) catalog_id = records.catalog_id();
+    for (const auto& node : records.nodes())
+      set_node(node.node().id(), std::make_shared<proto::NodeRecord>(node));
+    for (const auto& tenant : records.tenants()) {
+      set_tenant(tenant.name(), std::make_shared<proto::TenantRecord>(tenant));
+    }
+  }
+
+  void finish_update(int64_t new_revision) {
+    revision = new_revision;
+    is_loaded = true;
+    const std::lock_guard lock(background_mutex);
+    has_unsaved_changes = true;
+    background_event.notify_all();
+  }
+
+  void replace_records(const proto::CatalogSnapshot& snapshot) {
+    auto removed_tenants = tenants_by_name;
+    for (const auto& tenant : snapshot.tenants()) removed_tenants.erase(tenant.name());
+    for (const auto& [name, tenant] : removed_tenants) set_tenant(name, nullptr);
+    auto removed_nodes = nodes;
+    for (const auto& node : snapshot.nodes()) removed_nodes.erase(node.node().id());
+    for (const auto& [id, node] : removed_nodes) set_node(id, nullptr);
+    store_records(snapshot);
+    finish_update(snapshot.revision());
+  }
+
+  Status check_catalog_id(uint64_t other_id) const {
+    if (catalog_id == 0 || catalog_id == other_id) return OkStatus();
+    return make_error(StatusCode::kFailedPrecondition,
+                      "etcd has catalog_id={:x} but {} has catalog_id={:x}: etcd lost its data or belongs to "
+                      "another cluster",
+                      other_id, cache_file.string(), catalog_id.load());
+  }
+
+  /// Requires refresh_mutex.
+  Status load_all_records() {
+    ASSIGN_OR_RETURN(const proto::CatalogSnapshot snapshot, read_catalog(*etcd));
+    const std::lock_guard lock(update_mutex);
+    if (is_synchronized && snapshot.revision() <= revision) return OkStatus();
+    RETURN_IF_ERROR(check_catalog_id(snapshot.catalog_id()));
+    replace_records(snapshot);
+    is_synchronized = true;
+    return OkStatus();
+  }
+
+  /// Transfers only the modified records. Returns false if the key count reveals a deletion.
+  StatusOr<bool> load_modified_records() {
+    const int64_t known_revision = revision;
+    ASSIGN_OR_RETURN(const KeyRange range, etcd->get_prefix(kCatalogPrefix, known_revision + 1));
+    ASSIGN_OR_RETURN(const proto::CatalogSnapshot records, decode_catalog(range));
+    const std::lock_guard lock(update_mutex);
+    if (range.revision <= revision) return true;
+    size_t key_count = tenants_by_name.size() + nodes.size() + (catalog_id != 0 ? 1 : 0);
+    for (const auto& tenant : records.tenants()) key_count += tenants_by_name.contains(tenant.name()) ? 0 : 1;
+    for (const auto& node : records.nodes()) key_count += nodes.contains(node.node().id()) ? 0 : 1;
+    if (key_count != range.key_count || records.catalog_id() != 0) return false;
+    if (range.entries.empty()) return true;
+    store_records(records);
+    finish_update(range.revision);
+    return true;
+  }
+
+  Status refresh() {
+    const uint64_t earlier_refresh_count = refresh_count;
+    const std::lock_guard lock(refresh_mutex);
+    if (refresh_count > earlier_refresh_count) return refresh_status;
+    ++refresh_count;
+    const StatusOr<bool> is_current = is_synchronized ? load_modified_records() : false;
+    refresh_status = !is_current.ok() || *is_current ? is_current.status() : load_all_records();
+    return refresh_status;
+  }
+
+  Status apply_events(const std::vector<WatchEvent>& events) {
+    const std::lock_guard lock(update_mutex);
+    const int64_t known_revision = revision;
+    for (const auto& [entry, is_deleted] : events) {
+      if (entry.revision <= known_revision) continue;
+      const std::string name = entry.key.substr(entry.key.rfind('/') + 1);
+      if (!is_deleted) {
+        ASSIGN_OR_RETURN(const proto::CatalogSnapshot records, decode_catalog({.entries = {entry}}));
+        store_records(records);
+      } else if (entry.key.starts_with(kTenantPrefix)) {
+        set_tenant(name, nullptr);
+      } else if (entry.key.starts_with(kNodePrefix)) {
+        set_node(name, nullptr);
+      } else if (entry.key == kIdentityKey) {
+        return check_catalog_id(0);
+      }
+    }
+    finish_update(std::max(known_revision, events.back().entry.revision));
+    return OkStatus();
+  }
+
+  Status watch_changes() {
+    Status status;
+    RETURN_IF_ERROR(etcd->watch_prefix(
+        kCatalogPrefix, revision + 1,
+        [&](const std::vector<WatchEvent>& events) {
+          if (status.ok()) status = apply_events(events);
+        },
+        [&] { return is_stopping || !status.ok(); }));
+    return status;
+  }
+
+  /// Returns false if the cache is being destroyed.
+  bool wait_for_delay(Duration delay) {
+    std::unique_lock lock(background_mutex);
+    return !background_event.wait_for(lock, delay, [this] { return is_stopping.load(); });
+  }
+
+  /// Every watch starts from a full read, which covers compaction and a restored etcd alike.
+  void follow_etcd() {
+    StatusCode reported_code = StatusCode::kOk;
+    do {
+      Status status = refresh();
+      if (status.ok()) {
+        if (std::exchange(reported_code, StatusCode::kOk) != StatusCode::kOk)
+          spdlog::info("the catalog is current");
+        status = watch_changes();
+      }
+      is_synchronized = false;
+      if (std::exchange(reported_code, status.code()) != status.code() && !status.ok()) {
+        spdlog::warn("using the cached catalog: {}", status);
+      }
+    } while (wait_for_delay(kReconnectDelay));
+  }
+
+  void save_changes() {
+    while (true) {
+      {
+        std::unique_lock lock(background_mutex);
+        background_event.wait(lock, [this] { return has_unsaved_changes || is_stopping; });
+        if (!std::exchange(has_unsaved_changes, false)) return;
+      }
+      const TimePoint start_time = Clock::now();
+      const Status status = write_message_file(cache_file, get_snapshot());
+      if (!status.ok()) spdlog::warn("cannot save the catalog: {}", status);
+      wait_for_delay(std::min<Duration>(kSaveDelayFactor * (Clock::now() - start_time), 2s));
+    }
+  }
+
+  [[nodiscard]] proto::CatalogSnapshot get_snapshot() const {
+    proto::CatalogSnapshot snapshot;
+    const std::shared_lock lock(records_mutex);
+    snapshot.set_revision(revision);
+    snapshot.set_catalog_id(catalog_id);
+    for (const auto& [id, node] : nodes) *snapshot.add_nodes() = *node;
+    for (const auto& [name, tenant] : tenants_by_name) *snapshot.add_tenants() = *tenant;
+    return snapshot;
+  }
+};
+
+CatalogCache::CatalogCache(std::shared_ptr<EtcdClient> etcd, std::filesystem::path cache_file)
+    : implementation_(new Implementation{std::move(etcd), std::move(cache_file)}) {
+  Implementation& cache = *implementation_;
+  proto::CatalogSnapshot snapshot;
+  if (const Status status = read_message_file(cache.cache_file, snapshot); status.ok()) {
+    cache.replace_records(snapshot);
+    cache.has_unsaved_changes = false;
+  } else if (!absl::IsNotFound(status)) {
+    spdlog::warn("ignoring the cached catalog: {}", status);
+  }
+  cache.watch_thread = std::thread([&cache] { cache.follow_etcd(); });
+  cache.save_thread = std::thread([&cache] { cache.save_changes(); });
+}
+
+CatalogCache::~CatalogCache() {
+  {
+    const std::lock_guard lock(implementation_->background_mutex);
+    implementation_->is_stopping = true;
+  }
+  implementation_->background_event.notify_all();
+  implementation_->watch_thread.join();
+  implementation_->save_thread.join();
+}
+
+TenantPtr CatalogCache::find_tenant(const std::string& name) const {
+  const std::shared_lock lock(implementation_->records_mutex);
+  return find_record(implementation_->tenants_by_name, name);
+}
+
+TenantPtr CatalogCache::find_tenant(TimelineId timeline) const {
+  const std::shared_lock lock(implementation_->records_mutex);
+  return find_record(implementation_->tenants_by_timeline, timeline);
+}
+
+NodePtr CatalogCache::find_node(const std::string& id) const {
+  const std::shared_lock lock(implementation_->records_mutex);
+  return find_record(implementation_->nodes, id);
+}
+
+std::vector<TenantPtr> CatalogCache::list_tenants() const {
+  const std::shared_lock lock(implementation_->records_mutex);
+  std::vector<TenantPtr> tenants;
+  tenants.reserve(implementation_->tenants_by_name.size());
+  for (const auto& [name, tenant] : implementation_->tenants_by_name) tenants.push_back(tenant);
+  return tenants;
+}
+
+std::vector<NodePtr> CatalogCache::list_nodes(const std::string& role) const {
+  const std::shared_lock lock(implementation_->records_mutex);
+  std::vector<NodePtr> nodes;
+  for (const auto& [id, node] : implementation_->nodes) {
+    if (node->role() == role) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+proto::CatalogSnapshot CatalogCache::get_snapshot() const { return implementation_->get_snapshot(); }
+
+bool CatalogCache::is_loaded() const { return implementation_->is_loaded; }
+
+Status CatalogCache::refresh() { return implementation_->refresh(); }
+
+void CatalogCache::add_tenant_listener(TenantListener listener) {
+  const std::lock_guard lock(implementation_->update_mutex);
+  for (const auto& [name, tenant] : implementation_->tenants_by_name) listener(nullptr, tenant);
+  implementation_->tenant_listeners.push_back(std::move(listener));
+}
+
+void CatalogCache::add_node_listener(std::function<void(NodePtr)> listener) {
+  const std::lock_guard lock(implementation_->update_mutex);
+  for (const auto& [id, node] : implementation_->nodes) listener(node);
+  implementation_->node_listeners.push_back(std::move(listener));
+}
+
+void CatalogCache::adopt_snapshot(const proto::CatalogSnapshot& snapshot) {
+  Implementation& cache = *implementation_;
+  const std::lock_guard lock(cache.update_mutex);
+  if (snapshot.revision() > cache.revision && cache.check_catalog_id(snapshot.catalog_id()).ok()) {
+    cache.replace_records(snapshot);
+  }
+}
+
+}  // namespace baton::catalog

@@ -1,0 +1,227 @@
+#include "catalog/etcd_client.h"
+
+#include <absl/strings/escaping.h>
+
+#include <atomic>
+#include <nlohmann/json.hpp>
+
+namespace baton::catalog {
+namespace {
+
+using Json = nlohmann::json;
+
+/// How often a watch checks that its member still answers linearizable reads.
+constexpr Duration kWatchProbeInterval = 1s;
+
+/// The gateway omits default values, so an absent member reads as null.
+const Json& get_member(const Json& object, const char* name) {
+  static const Json null_value;
+  return object.contains(name) ? object[name] : null_value;
+}
+
+std::string get_text(const Json& object, const char* name) {
+  const Json& member = get_member(object, name);
+  return member.is_string() ? member.get<std::string>() : std::string();
+}
+
+/// The gateway quotes 64-bit integers.
+int64_t get_integer(const Json& object, const char* name) {
+  return std::strtoll(get_text(object, name).c_str(), nullptr, 10);
+}
+
+int64_t get_store_revision(const Json& reply) { return get_integer(get_member(reply, "header"), "revision"); }
+
+KeyValue parse_entry(const Json& object) {
+  KeyValue entry{.revision = get_integer(object, "mod_revision")};
+  absl::Base64Unescape(get_text(object, "key"), &entry.key);
+  absl::Base64Unescape(get_text(object, "value"), &entry.value);
+  return entry;
+}
+
+KeyRange parse_range(const Json& reply) {
+  KeyRange range{.revision = get_store_revision(reply),
+                 .key_count = static_cast<size_t>(get_integer(reply, "count"))};
+  for (const Json& entry : get_member(reply, "kvs")) range.entries.push_back(parse_entry(entry));
+  return range;
+}
+
+Json select_key(const std::string& key) { return {{"key", absl::Base64Escape(key)}}; }
+
+Json select_prefix(const std::string& prefix) {
+  BATON_CHECK(!prefix.empty() && prefix.back() != '\xff');
+  std::string range_end = prefix;
+  ++range_end.back();
+  Json request = select_key(prefix);
+  request["range_end"] = absl::Base64Escape(range_end);
+  return request;
+}
+
+Status handle_watch_message(const Json& message,
+                            const std::function<void(std::vector<WatchEvent>)>& handle_events) {
+  const Json& result = get_member(message, "result");
+  if (const int64_t revision = get_integer(result, "compact_revision"); revision != 0) {
+    return make_error(StatusCode::kOutOfRange, "etcd compacted the history below revision {}", revision);
+  }
+  if (result.is_null() || result.contains("canceled")) {
+    return make_error(StatusCode::kUnavailable, "etcd ended the watch: {}{}",
+                      get_text(result, "cancel_reason"), get_text(get_member(message, "error"), "message"));
+  }
+  std::vector<WatchEvent> events;
+  for (const Json& event : get_member(result, "events")) {
+    events.push_back({parse_entry(get_member(event, "kv")), get_text(event, "type") == "DELETE"});
+  }
+  if (!events.empty()) handle_events(std::move(events));
+  return OkStatus();
+}
+
+}  // namespace
+
+struct EtcdClient::Implementation {
+  std::vector<std::string> endpoints;
+  Duration timeout;
+  http::Client client;
+  /// The endpoint that is tried first. It advances when that endpoint fails.
+  std::atomic<size_t> preferred_index = 0;
+
+  void demote_endpoint(size_t index) {
+    preferred_index.compare_exchange_strong(index, (index + 1) % endpoints.size());
+  }
+
+  [[nodiscard]] http::ClientRequest make_request(size_t index, std::string_view path,
+                                                 std::string_view body) const {
+    return {.method = "POST",
+            .url = fmt::format("{}/v3/{}", endpoints[index], path),
+            // A member without a leader then fails at once instead of waiting for an election.
+            .headers = {{"grpc-metadata-hasleader", "true"}},
+            .body = body};
+  }
+
+  StatusOr<Json> call_endpoint(size_t index, std::string_view path, const std::string& body,
+                               Duration idle_timeout) {
+    http::ClientRequest request = make_request(index, path, body);
+    request.idle_timeout = idle_timeout;
+    ASSIGN_OR_RETURN(const http::Response response, client.send(request));
+    Json reply = Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
+    if (response.status == 200 && reply.contains("header")) return reply;
+    const bool is_rejected = response.status == 400 && reply.contains("code");
+    return make_error(is_rejected ? StatusCode::kInvalidArgument : StatusCode::kUnavailable, "HTTP {} {}",
+                      response.status, get_text(reply, "message"));
+  }
+
+  StatusOr<Json> call(std::string_view path, const Json& request) {
+    const std::string body = request.dump();
+    const TimePoint deadline = Clock::now() + timeout;
+    // One frozen member must leave time for another.
+    const Duration attempt_timeout = endpoints.size() == 1 ? timeout : timeout / 2;
+    const size_t first_index = preferred_index;
+    Status error = absl::UnavailableError("no etcd endpoint is configured");
+    for (size_t attempt = 0; attempt < endpoints.size() && Clock::now() < deadline; ++attempt) {
+      const size_t index = (first_index + attempt) % endpoints.size();
+      StatusOr<Json> reply =
+          call_endpoint(index, path, body, std::min(attempt_timeout, deadline - Clock::now()));
+      if (reply.ok()) return reply;
+      error = add_context(reply.status(), fmt::format("etcd request to {} failed", endpoints[index]));
+      if (!absl::IsUnavailable(error)) break;
+      demote_endpoint(index);
+    }
+    return error;
+  }
+
+  /// Stores `value` under `key`, or deletes the key without one.
+  StatusOr<int64_t> write(const std::string& key, const std::optional<std::string>& value,
+                          std::optional<int64_t> expected_revision) {
+    Json operation = select_key(key);
+    if (value) operation["value"] = absl::Base64Escape(*value);
+    Json transaction;
+    transaction["success"][0][value ? "request_put" : "request_delete_range"] = operation;
+    if (expected_revision) {
+      Json comparison = select_key(key);
+      comparison.update({{"target", "MOD"}, {"result", "EQUAL"}, {"mod_revision", *expected_revision}});
+      transaction["compare"][0] = comparison;
+      transaction["failure"][0]["request_range"] = select_key(key);
+    }
+    ASSIGN_OR_RETURN(const Json reply, call("kv/txn", transaction));
+    if (get_member(reply, "succeeded") == true) return get_store_revision(reply);
+
+    KeyRange current;
+    for (const Json& response : get_member(reply, "responses")) {
+      current = parse_range(get_member(response, "response_range"));
+    }
+    const KeyValue entry = current.entries.empty() ? KeyValue() : current.entries.front();
+    if (entry.revision == 0 ? !value : entry.value == value) return entry.revision;
+    return make_error(StatusCode::kAborted, "cannot write {}: revision={} differs from expected_revision={}",
+                      key, entry.revision, expected_revision.value_or(0));
+  }
+};
+
+EtcdClient::EtcdClient(std::vector<std::string> endpoints, Duration timeout, http::TlsFiles tls_files)
+    : implementation_(new Implementation{std::move(endpoints), timeout, http::Client(std::move(tls_files))}) {
+}
+
+EtcdClient::~EtcdClient() = default;
+
+StatusOr<std::optional<KeyValue>> EtcdClient::get(const std::string& key) {
+  ASSIGN_OR_RETURN(const Json reply, implementation_->call("kv/range", select_key(key)));
+  KeyRange range = parse_range(reply);
+  return range.entries.empty() ? std::nullopt : std::optional(std::move(range.entries.front()));
+}
+
+StatusOr<KeyRange> EtcdClient::get_prefix(const std::string& prefix, int64_t min_revision) {
+  Json request = select_prefix(prefix);
+  request["min_mod_revision"] = min_revision;
+  ASSIGN_OR_RETURN(const Json reply, implementation_->call("kv/range", request));
+  return parse_range(reply);
+}
+
+StatusOr<int64_t> EtcdClient::put(const std::string& key, const std::string& value,
+                                  std::optional<int64_t> expected_revision) {
+  return implementation_->write(key, value, expected_revision);
+}
+
+Status EtcdClient::remove(const std::string& key, std::optional<int64_t> expected_revision) {
+  return implementation_->write(key, std::nullopt, expected_revision).status();
+}
+
+Status EtcdClient::compact(int64_t revision) {
+  const Status status = implementation_->call("kv/compaction", {{"revision", revision}}).status();
+  return status.message().find("has been compacted") != absl::string_view::npos ? OkStatus() : status;
+}
+
+Status EtcdClient::watch_prefix(const std::string& prefix, int64_t start_revision,
+                                const std::function<void(std::vector<WatchEvent>)>& handle_events,
+                                const std::function<bool()>& should_stop) {
+  Implementation& etcd = *implementation_;
+  if (etcd.endpoints.empty()) return absl::UnavailableError("no etcd endpoint is configured");
+  const size_t index = etcd.preferred_index;
+  Json selection = select_prefix(prefix);
+  selection["start_revision"] = start_revision;
+  const std::string body = Json{{"create_request", selection}}.dump();
+
+  Status status;
+  std::string pending_text;
+  TimePoint probe_time = Clock::now() + kWatchProbeInterval;
+  http::ClientRequest request = etcd.make_request(index, "watch", body);
+  request.idle_timeout = Duration::max();
+  request.handle_body = [&](std::string_view text) {
+    for (size_t end = 0; (end = text.find('\n')) != std::string_view::npos; text.remove_prefix(end + 1)) {
+      const std::string line = std::exchange(pending_text, {}).append(text.substr(0, end));
+      if (status.ok()) status = handle_watch_message(Json::parse(line, nullptr, false), handle_events);
+    }
+    pending_text += text;
+  };
+  // A frozen member leaves the stream open and silent, which looks like an idle prefix.
+  request.should_stop = [&] {
+    if (status.ok() && Clock::now() >= probe_time) {
+      status = etcd.call_endpoint(index, "kv/range", select_key(prefix).dump(), etcd.timeout).status();
+      probe_time = Clock::now() + kWatchProbeInterval;
+    }
+    return !status.ok() || should_stop();
+  };
+  const Status stream_status = etcd.client.send(request).status();
+  if (status.ok() && absl::IsCancelled(stream_status)) return OkStatus();
+  status.Update(stream_status.ok() ? absl::UnavailableError("the stream ended") : stream_status);
+  if (absl::IsUnavailable(status)) etcd.demote_endpoint(index);
+  return add_context(status, fmt::format("etcd watch on {} failed", etcd.endpoints[index]));
+}
+
+}  // namespace baton::catalog

@@ -1,0 +1,40 @@
+#include "catalog/records.h"
+
+namespace baton::catalog {
+
+Status register_node(EtcdClient& etcd, const proto::NodeRecord& record) {
+  const auto replace_record = [&](std::optional<proto::NodeRecord>& current) {
+    if (current && current->role() != record.role()) {
+      return make_error(StatusCode::kAlreadyExists, "node id {} is registered with role {}",
+                        record.node().id(), current->role());
+    }
+    const bool is_draining = current && current->is_draining();
+    current = record;
+    current->set_is_draining(is_draining);
+    return OkStatus();
+  };
+  return modify_record<proto::NodeRecord>(etcd, get_node_key(record.node().id()), replace_record).status();
+}
+
+StatusOr<proto::CatalogSnapshot> decode_catalog(const KeyRange& range) {
+  proto::CatalogSnapshot snapshot;
+  proto::CatalogIdentity identity;
+  for (const KeyValue& entry : range.entries) {
+    google::protobuf::Message* record = nullptr;
+    if (entry.key.starts_with(kTenantPrefix)) record = snapshot.add_tenants();
+    if (entry.key.starts_with(kNodePrefix)) record = snapshot.add_nodes();
+    if (entry.key == kIdentityKey) record = &identity;
+    if (record != nullptr)
+      RETURN_IF_ERROR(add_context(decode_stored_message(entry.value, *record), entry.key));
+  }
+  snapshot.set_revision(range.revision);
+  snapshot.set_catalog_id(identity.id());
+  return snapshot;
+}
+
+StatusOr<proto::CatalogSnapshot> read_catalog(EtcdClient& etcd) {
+  ASSIGN_OR_RETURN(const KeyRange range, etcd.get_prefix(kCatalogPrefix));
+  return decode_catalog(range);
+}
+
+}  // namespace baton::catalog

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "catalog/etcd_client.h"
+#include "common/file.h"
+#include "protocol/catalog.pb.h"
+
+/// The catalog's keys in etcd and blocking access to its records; see docs/formats/catalog.md.
+namespace baton::catalog {
+
+/// Every node watches this prefix. Frequently written keys belong elsewhere under /baton/v1/.
+inline constexpr const char* kCatalogPrefix = "/baton/v1/catalog/";
+inline constexpr const char* kIdentityKey = "/baton/v1/catalog/identity";
+inline constexpr const char* kNodePrefix = "/baton/v1/catalog/nodes/";
+inline constexpr const char* kTenantPrefix = "/baton/v1/catalog/tenants/";
+
+inline std::string get_node_key(const std::string& id) { return kNodePrefix + id; }
+inline std::string get_tenant_key(const std::string& name) { return kTenantPrefix + name; }
+
+template <class Record>
+struct VersionedRecord {
+  /// Empty, with revision 0, if the key does not exist.
+  std::optional<Record> record;
+  int64_t revision = 0;
+};
+
+template <class Record>
+StatusOr<VersionedRecord<Record>> read_record(EtcdClient& etcd, const std::string& key) {
+  ASSIGN_OR_RETURN(const std::optional<KeyValue> entry, etcd.get(key));
+  VersionedRecord<Record> result;
+  if (!entry) return result;
+  result.revision = entry->revision;
+  RETURN_IF_ERROR(add_context(decode_stored_message(entry->value, result.record.emplace()), key));
+  return result;
+}
+
+/// Replaces the record under `key` by compare-and-swap and returns the stored result. `modify` receives
+/// the current record and may change, create or reset it, or return an error to write nothing. It runs
+/// again after each conflict, possibly on its own output, so it must be idempotent.
+template <class Record>
+StatusOr<std::optional<Record>> modify_record(EtcdClient& etcd, const std::string& key,
+                                              const std::function<Status(std::optional<Record>&)>& modify) {
+  constexpr int kMaxAttemptCount = 32;
+  Status status;
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    ASSIGN_OR_RETURN(VersionedRecord<Record> current, read_record<Record>(etcd, key));
+    RETURN_IF_ERROR(modify(current.record));
+    status = current.record ? etcd.put(key, encode_stored_message(*current.record), current.revision).status()
+                            : etcd.remove(key, current.revision);
+    if (status.ok()) return current.record;
+    if (!absl::IsAborted(status)) break;
+  }
+  return status;
+}
+
+/// Creates or updates a node's record, keeping its is_draining flag.
+Status register_node(EtcdClient& etcd, const proto::NodeRecord& record);
+
+/// Decodes entries under kCatalogPrefix. Keys that a later version added are ignored.
+StatusOr<proto::CatalogSnapshot> decode_catalog(const KeyRange& range);
+
+/// Reads the whole catalog at one revision.
+StatusOr<proto::CatalogSnapshot> read_catalog(EtcdClient& etcd);
+
+}  // namespace baton::catalog

@@ -1,0 +1,126 @@
+#include "object_store/s3_transport.h"
+
+#include <absl/time/clock.h>
+
+#include <algorithm>
+#include <pugixml.hpp>
+#include <thread>
+
+#include "common/checksum.h"
+#include "common/crypto.h"
+#include "http/url.h"
+
+namespace baton::object_store {
+namespace {
+
+/// A larger payload is protected by a signed CRC-32C instead of SHA-256, which costs 10 times the CPU.
+constexpr size_t kMaxHashedPayloadBytes = 256 * kKiB;
+constexpr Duration kMinHedgeDelay = 50ms;
+constexpr Duration kIdleTimeout = 10s;
+/// The slowest rate at which a server is expected to make a received object durable.
+constexpr uint64_t kMinSyncBytesPerSecond = 8 * kMiB;
+constexpr Duration kInitialBackoff = 20ms;
+constexpr Duration kMaxBackoff = 500ms;
+
+bool is_transient(const http::Response& response) {
+  if (response.status == 400) {
+    const std::string code = get_error_code(response);
+    return code == "RequestTimeout" || code == "BadDigest" || code == "IncompleteBody";
+  }
+  return (response.status >= 500 && response.status != 501) || response.status == 408 ||
+         response.status == 409 || response.status == 429;
+}
+
+http::Fields make_payload_headers(std::string_view body) {
+  if (body.size() <= kMaxHashedPayloadBytes) return {{kPayloadHashHeader, encode_hex(compute_sha256(body))}};
+  return {{kPayloadHashHeader, kUnsignedPayload}, {kCrc32cHeader, encode_crc32c(compute_crc32c(body))}};
+}
+
+std::string get_error_field(const http::Response& response, const char* name) {
+  pugi::xml_document document;
+  document.load_buffer(response.body.data(), response.body.size());
+  return document.child("Error").child_value(name);
+}
+
+}  // namespace
+
+std::string get_error_code(const http::Response& response) { return get_error_field(response, "Code"); }
+
+void ConcurrencyLimiter::acquire_slot() {
+  std::unique_lock lock(mutex_);
+  slot_released_.wait(lock, [this] { return active_count_ < limit_; });
+  ++active_count_;
+}
+
+void ConcurrencyLimiter::release_slot(bool was_throttled) {
+  const std::lock_guard lock(mutex_);
+  --active_count_;
+  limit_ = std::clamp(was_throttled ? limit_ / 2 : limit_ + 0.25, kMinLimit, kMaxLimit);
+  slot_released_.notify_all();
+}
+
+S3Transport::S3Transport(S3Options options)
+    : options_(std::move(options)),
+      credentials_{options_.access_key, options_.secret_key,
+                   options_.region.empty() ? "us-east-1" : options_.region},
+      client_({.ca_file = options_.ca_file}) {
+  while (options_.endpoint.ends_with('/')) options_.endpoint.pop_back();
+}
+
+StatusOr<http::Response> S3Transport::send(const S3Request& request) {
+  SignedRequest signed_request{request.method, "/" + options_.bucket, request.query, request.headers};
+  if (!request.key.empty()) signed_request.path += "/" + request.key;
+  signed_request.headers.merge(make_payload_headers(request.body));
+  signed_request.headers["host"] = options_.endpoint.substr(options_.endpoint.rfind('/') + 1);
+
+  const TimePoint deadline = Clock::now() + options_.retry_timeout;
+  for (Duration backoff = kInitialBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
+    limiter_.acquire_slot();
+    StatusOr<http::Response> response = send_once(signed_request, request.body);
+    limiter_.release_slot(response.ok() && response->status == 503 &&
+                          get_error_code(*response) == "SlowDown");
+    if (response.ok() && !is_transient(*response)) return response;
+    if (Clock::now() >= deadline) {
+      return response.ok() ? make_response_error(request, *response)
+                           : add_context(response.status(), describe_request(request));
+    }
+    std::this_thread::sleep_for(Duration(generate_random_id() % backoff.count()));
+  }
+}
+
+StatusOr<http::Response> S3Transport::send_once(SignedRequest signed_request, std::string_view body) {
+  signed_request.headers[kDateHeader] = absl::FormatTime(kDateFormat, absl::Now(), absl::UTCTimeZone());
+  http::ClientRequest request{
+      .method = signed_request.method,
+      .url = options_.endpoint + http::encode_percent(signed_request.path, "/"),
+      .headers = signed_request.headers,
+      .body = body,
+      .idle_timeout = kIdleTimeout + std::chrono::seconds(body.size() / kMinSyncBytesPerSecond)};
+  if (!signed_request.query.empty()) request.url += "?" + http::encode_query(signed_request.query);
+  request.headers["authorization"] = make_authorization(signed_request, credentials_);
+  if (request.method != "GET") return client_.send(request);
+
+  const Duration read_latency = read_latency_;
+  request.hedge_delay = std::max(kMinHedgeDelay, 4 * read_latency);
+  const TimePoint start_time = Clock::now();
+  StatusOr<http::Response> response = client_.send(request);
+  if (response.ok() && response->status < 500 && response->body.size() <= kMiB) {
+    read_latency_ = read_latency + (Clock::now() - start_time - read_latency) / 8;
+  }
+  return response;
+}
+
+Status S3Transport::make_response_error(const S3Request& request, const http::Response& response) const {
+  StatusCode code = is_transient(response) ? StatusCode::kUnavailable : StatusCode::kUnknown;
+  if (response.status == 403) code = StatusCode::kPermissionDenied;
+  if (response.status == 416) code = StatusCode::kOutOfRange;
+  return make_error(code, "{}: HTTP {} {}: {}", describe_request(request), response.status,
+                    get_error_code(response), get_error_field(response, "Message"));
+}
+
+std::string S3Transport::describe_request(const S3Request& request) const {
+  return fmt::format("object storage request {} {}/{}/{} failed", request.method, options_.endpoint,
+                     options_.bucket, request.key);
+}
+
+}  // namespace baton::object_store

@@ -1,0 +1,71 @@
+#include "object_store/signature.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <openssl/evp.h>
+
+#include <array>
+
+#include "common/bytes.h"
+#include "common/crypto.h"
+#include "http/url.h"
+
+namespace baton::object_store {
+namespace {
+
+std::string get_day(const SignedRequest& request) {
+  return http::get_field(request.headers, kDateHeader).substr(0, std::string_view("YYYYMMDD").size());
+}
+
+std::string get_scope(const SignedRequest& request, const Credentials& credentials) {
+  return fmt::format("{}/{}/s3/aws4_request", get_day(request), credentials.region);
+}
+
+std::string join_header_names(const http::Fields& headers) {
+  std::string names;
+  for (const auto& [name, value] : headers) names += (names.empty() ? "" : ";") + name;
+  return names;
+}
+
+std::string make_canonical_request(const SignedRequest& request) {
+  std::string header_lines;
+  for (auto [name, value] : request.headers) {
+    absl::RemoveExtraAsciiWhitespace(&value);
+    header_lines += fmt::format("{}:{}\n", name, value);
+  }
+  return fmt::format("{}\n{}\n{}\n{}\n{}\n{}", request.method, http::encode_percent(request.path, "/"),
+                     http::encode_query(request.query), header_lines, join_header_names(request.headers),
+                     http::get_field(request.headers, kPayloadHashHeader));
+}
+
+}  // namespace
+
+std::string compute_signature(const SignedRequest& request, const Credentials& credentials) {
+  std::string key = "AWS4" + credentials.secret_key;
+  for (const std::string& part : {get_day(request), credentials.region, {"s3"}, {"aws4_request"}}) {
+    key = compute_hmac_sha256(key, part);
+  }
+  const std::string text = fmt::format(
+      "{}\n{}\n{}\n{}", kSignatureAlgorithm, http::get_field(request.headers, kDateHeader),
+      get_scope(request, credentials), encode_hex(compute_sha256(make_canonical_request(request))));
+  return encode_hex(compute_hmac_sha256(key, text));
+}
+
+std::string make_authorization(const SignedRequest& request, const Credentials& credentials) {
+  return fmt::format("{} Credential={}/{}, SignedHeaders={}, Signature={}", kSignatureAlgorithm,
+                     credentials.access_key, get_scope(request, credentials),
+                     join_header_names(request.headers), compute_signature(request, credentials));
+}
+
+std::string encode_crc32c(uint32_t crc) {
+  const uint32_t big_endian_crc = __builtin_bswap32(crc);
+  return absl::Base64Escape(std::string(view_bytes(big_endian_crc)));
+}
+
+std::string compute_content_md5(std::string_view content) {
+  std::array<unsigned char, 16> digest{};
+  BATON_CHECK(EVP_Digest(content.data(), content.size(), digest.data(), nullptr, EVP_md5(), nullptr) == 1);
+  return absl::Base64Escape(std::string(view_bytes(digest)));
+}
+
+}  // namespace baton::object_store
