@@ -57,6 +57,7 @@ void Proposer::handle_attach_reply(size_t index, const proto::LogState& state, T
   stream.flush_lsn = stream.sent_lsn = Lsn(state.flush_lsn());
   stream.receive_time = stream.progress_time = now;
   stream.send_time = TimePoint::min();
+  if (is_isolated_) update_isolation(now);
   advance_commit_lsn();
 }
 
@@ -78,6 +79,7 @@ void Proposer::handle_ack(size_t index, const proto::AppendAck& ack, TimePoint n
   Stream& stream = keepers_[index].stream;
   if (!stream.is_attached || ack.term() != append_.term() || ack.generation() != append_.generation()) return;
   stream.receive_time = now;
+  if (is_isolated_) update_isolation(now);
   if (ack.has_pressure()) stream.pressure = ack.pressure();
 
   const Lsn flush_lsn(ack.flush_lsn());
@@ -88,7 +90,8 @@ void Proposer::handle_ack(size_t index, const proto::AppendAck& ack, TimePoint n
     if (flush_lsn > commit_lsn_) advance_commit_lsn();
   }
   const bool is_new_gap = ack.has_gap() && stream.gap_lsn != stream.flush_lsn;
-  if (is_new_gap || now >= stream.progress_time + options_.retransmission_timeout) {
+  if (stream.sent_lsn > stream.flush_lsn &&
+      (is_new_gap || now >= stream.progress_time + options_.retransmission_timeout)) {
     stream.gap_lsn = stream.sent_lsn = stream.flush_lsn;
     stream.progress_time = now;
   }
@@ -122,7 +125,8 @@ void Proposer::set_writer(const proto::Writer& writer) {
 const proto::AttachRequest* Proposer::take_attach_request(size_t index, TimePoint now) {
   Stream& stream = keepers_[index].stream;
   if (stream.is_attached || now < get_next_deadline(index)) return nullptr;
-  stream.attach_time = now + options_.retransmission_timeout;
+  update_isolation(now);
+  stream.attach_time = now + (is_isolated_ ? options_.isolation_timeout : options_.retransmission_timeout);
   return &attach_;
 }
 
@@ -130,7 +134,10 @@ std::optional<Proposer::Append> Proposer::take_append(size_t index, TimePoint no
   Stream& stream = keepers_[index].stream;
   if (!stream.is_attached || is_fenced_) return std::nullopt;
   const Append append{.message = &append_, .start_lsn = stream.sent_lsn, .end_lsn = find_frame_end(stream)};
-  if (append.start_lsn == append.end_lsn && now < get_next_deadline(index)) return std::nullopt;
+  if (append.start_lsn == append.end_lsn) {
+    if (now < get_next_deadline(index)) return std::nullopt;
+    update_isolation(now);
+  }
 
   if (stream.sent_lsn == stream.flush_lsn) stream.progress_time = now;
   stream.sent_lsn = append.end_lsn;
@@ -149,6 +156,7 @@ TimePoint Proposer::get_next_deadline(size_t index) const {
     return TimePoint::max();
   }
   if (!stream.is_attached) return stream.attach_time;
+  if (is_isolated_) return stream.send_time + options_.isolation_timeout;
   const bool is_commit_unsent = stream.sent_commit_lsn < commit_lsn_;
   return stream.send_time +
          (is_commit_unsent ? options_.commit_notification_delay : options_.heartbeat_interval);
@@ -165,6 +173,13 @@ bool Proposer::is_attached_to_quorum(TimePoint since) const {
   return has_quorum(attach_.configuration(), [&](const std::string& keeper_id) {
     const Stream& stream = find_keeper(keeper_id).stream;
     return stream.is_attached && stream.is_counting && stream.receive_time >= since;
+  });
+}
+
+bool Proposer::is_commit_lsn_sent_to_quorum() const {
+  return has_quorum(attach_.configuration(), [&](const std::string& keeper_id) {
+    const Stream& stream = find_keeper(keeper_id).stream;
+    return stream.is_attached && stream.sent_commit_lsn == commit_lsn_;
   });
 }
 
@@ -207,6 +222,11 @@ Lsn Proposer::find_frame_end(const Stream& stream) const {
   if (end_lsn_ - stream.sent_lsn <= options_.frame_size_bytes) return end_lsn_;
   const auto split_lsn = std::upper_bound(split_lsns_.begin(), split_lsns_.end(), stream.sent_lsn);
   return split_lsn == split_lsns_.end() ? end_lsn_ : *split_lsn;
+}
+
+void Proposer::update_isolation(TimePoint now) {
+  if (!unanswered_time_ || is_attached_to_quorum(*unanswered_time_)) unanswered_time_ = now;
+  is_isolated_ = now - *unanswered_time_ >= options_.isolation_timeout;
 }
 
 void Proposer::record_state(size_t index, const proto::LogState& state) {

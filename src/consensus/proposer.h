@@ -18,6 +18,9 @@ struct ProposerOptions {
   Duration attach_retry_delay = 100ms;
   /// An unanswered AttachRequest, or WAL that a responsive keeper has not flushed, is resent after this.
   Duration retransmission_timeout = 1s;
+  /// A writer that no quorum has answered for this long sends heartbeats only this often. The keepers
+  /// that still hear it then report it as silent, so that a candidate with a quorum can replace it.
+  Duration isolation_timeout = 2500ms;
   /// A backlog is split at declared boundaries about this far apart.
   uint64_t frame_size_bytes = 512 * kKiB;
   /// Limit on sent but unacknowledged WAL, per keeper.
@@ -91,6 +94,7 @@ class Proposer {
   [[nodiscard]] bool is_fenced() const { return is_fenced_; }
   /// Whether a quorum has stored the writer's current phase and has answered at or after `since`.
   [[nodiscard]] bool is_attached_to_quorum(TimePoint since = TimePoint::min()) const;
+  [[nodiscard]] bool is_commit_lsn_sent_to_quorum() const;
   /// Combines the keepers' reports: the greatest ingested_lsn, the oldest replica_xmin, and the
   /// quota_usage of the least loaded quorum.
   [[nodiscard]] proto::LogPressure get_pressure() const;
@@ -124,6 +128,7 @@ class Proposer {
 
   [[nodiscard]] const Keeper& find_keeper(const std::string& keeper_id) const;
   [[nodiscard]] Lsn find_frame_end(const Stream& stream) const;
+  void update_isolation(TimePoint now);
   void record_state(size_t index, const proto::LogState& state);
   void apply_configuration();
   void detach_all_streams();
@@ -141,6 +146,9 @@ class Proposer {
   Lsn commit_lsn_;
   /// Declared boundaries above retained_lsn_, at least frame_size_bytes apart.
   std::vector<Lsn> split_lsns_;
+  /// When the first message left that no quorum has answered yet.
+  std::optional<TimePoint> unanswered_time_;
+  bool is_isolated_ = false;
   bool is_fenced_ = false;
 };
 

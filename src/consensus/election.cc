@@ -1,0 +1,127 @@
+#include "consensus/election.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace baton::consensus {
+namespace {
+
+constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kRetransmissionTimeout = 500ms;
+
+}  // namespace
+
+Election::Election(ElectionParameters parameters) : view_(std::move(parameters.configuration)) {
+  request_.set_timeline(parameters.timeline.value);
+  request_.set_nonce(parameters.nonce);
+  request_.set_term(std::max(parameters.known_term, parameters.replaces_term).value + 1);
+  request_.set_replaces_term(parameters.replaces_term.value);
+  start_round();
+}
+
+std::vector<Election::Request> Election::take_requests(TimePoint now) {
+  std::vector<Request> requests;
+  if (is_finished()) return requests;
+  for (auto& [keeper_id, voter] : voters_) {
+    if (has_granted(keeper_id) || now < voter.send_time) continue;
+    voter.send_time = now + kRetransmissionTimeout;
+    requests.push_back({voter.keeper, request_});
+  }
+  return requests;
+}
+
+void Election::handle_reply(const Request& request, const proto::VoteReply& reply, TimePoint now) {
+  const proto::LogState& state = reply.state();
+  if (!is_current(request) || state.keeper_id() != request.keeper.id() || has_granted(state.keeper_id())) {
+    return;
+  }
+  handle_error(request, now);
+  view_.update_state(state);
+  const bool is_term_taken = phase_ == Phase::kPreVote && state.term() >= request_.term();
+  if (is_term_taken) request_.set_term(state.term() + 1);
+  if (is_term_taken || get_configuration().generation() != request_.configuration().generation()) {
+    start_round();
+    return;
+  }
+  // A keeper that does not count may do so later, so its answer is neither a grant nor a refusal.
+  const bool is_counting = view_.find_counting_state(state.keeper_id()) != nullptr;
+  voters_.at(state.keeper_id()).answer =
+      !is_counting ? Answer::kNone : (reply.is_granted() ? Answer::kGranted : Answer::kRefused);
+  count_answers();
+}
+
+void Election::handle_error(const Request& request, TimePoint now) {
+  if (!is_current(request)) return;
+  TimePoint& send_time = voters_.at(request.keeper.id()).send_time;
+  send_time = std::min(send_time, now + kRetryDelay);
+}
+
+TimePoint Election::get_next_deadline() const {
+  TimePoint deadline = TimePoint::max();
+  if (is_finished()) return deadline;
+  for (const auto& [keeper_id, voter] : voters_) {
+    if (!has_granted(keeper_id)) deadline = std::min(deadline, voter.send_time);
+  }
+  return deadline;
+}
+
+proto::AttachRequest Election::make_attach_request(const std::string& agent_id) const {
+  BATON_CHECK(phase_ == Phase::kWon);
+  const proto::LogState* donor = nullptr;
+  for (const auto& [keeper_id, voter] : voters_) {
+    if (!has_granted(keeper_id)) continue;
+    const proto::LogState* state = view_.find_state(keeper_id);
+    if (donor == nullptr || std::pair(state->last_log_term(), state->flush_lsn()) >
+                                std::pair(donor->last_log_term(), donor->flush_lsn())) {
+      donor = state;
+    }
+  }
+  proto::AttachRequest attach;
+  attach.set_timeline(request_.timeline());
+  attach.set_nonce(request_.nonce());
+  *attach.mutable_configuration() = get_configuration();
+  *attach.mutable_history() = donor->history();
+  proto::TermStart& term_start = *attach.add_history();
+  term_start.set_term(request_.term());
+  term_start.set_start_lsn(donor->flush_lsn());
+  attach.mutable_writer()->set_term(request_.term());
+  attach.mutable_writer()->set_phase(proto::Writer::STARTING);
+  attach.mutable_writer()->set_agent_id(agent_id);
+  return attach;
+}
+
+bool Election::is_current(const Request& request) const {
+  return !is_finished() && request.message.term() == request_.term() &&
+         request.message.is_pre_vote() == request_.is_pre_vote() &&
+         request.message.configuration().generation() == request_.configuration().generation();
+}
+
+bool Election::has_granted(const std::string& keeper_id) const {
+  return voters_.at(keeper_id).answer == Answer::kGranted && view_.find_counting_state(keeper_id) != nullptr;
+}
+
+void Election::start_round() {
+  *request_.mutable_configuration() = get_configuration();
+  request_.set_is_pre_vote(phase_ == Phase::kPreVote);
+  voters_.clear();
+  for (const proto::NodeAddress& keeper : list_keepers(get_configuration())) {
+    if (is_voter(get_configuration(), keeper.id())) voters_[keeper.id()].keeper = keeper;
+  }
+}
+
+void Election::count_answers() {
+  if (has_quorum(get_configuration(), [&](const std::string& keeper_id) { return has_granted(keeper_id); })) {
+    if (phase_ == Phase::kVote) {
+      phase_ = Phase::kWon;
+      return;
+    }
+    phase_ = Phase::kVote;
+    start_round();
+  } else if (!has_quorum(get_configuration(), [&](const std::string& keeper_id) {
+               return voters_.at(keeper_id).answer != Answer::kRefused;
+             })) {
+    phase_ = Phase::kLost;
+  }
+}
+
+}  // namespace baton::consensus

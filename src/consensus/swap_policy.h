@@ -1,0 +1,96 @@
+#pragma once
+
+#include <optional>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/units.h"
+#include "consensus/quorum.h"
+
+namespace baton::consensus {
+
+/// Returns the READY writer that a quorum follows and does not report as silent, or null.
+const proto::Writer* find_ready_writer(const QuorumView& view);
+
+/// Returns the highest term that any keeper in `view` has promised.
+Term get_highest_term(const QuorumView& view);
+
+/// Returns whether the writer of `term` can never commit again.
+bool is_term_fenced(const QuorumView& view, Term term);
+
+struct SwapPolicyOptions {
+  /// Each rank waits this much longer before it replaces a silent writer.
+  Duration rank_delay = 200ms;
+  /// Limit on a compute's start; it doubles with each consecutive failure, up to 32 times this value.
+  Duration start_timeout = 4s;
+  /// Delay after a failed start. It exceeds the keepers' silence timeout, so that others can elect.
+  Duration failure_backoff = 1500ms;
+  /// How long a keeper stays in a higher term before the live writer is replaced to regain it.
+  Duration higher_term_delay = 2s;
+};
+
+/// Decides when one agent runs an election for one tenant. Its decisions affect only liveness: the
+/// keepers refuse an election that would depose a live holder of a term above `replaces_term`.
+class SwapPolicy {
+ public:
+  struct Decision {
+    Term replaces_term;
+    Duration start_timeout;
+    std::string reason;
+  };
+
+  SwapPolicy(std::string agent_id, uint32_t seed, SwapPolicyOptions options = {})
+      : agent_id_(std::move(agent_id)), options_(options), random_(seed) {}
+
+  /// Best first. An agent that is not listed ignores silent writers.
+  void set_candidates(std::vector<std::string> agent_ids) { candidates_ = std::move(agent_ids); }
+
+  /// Asks, until `expiry`, for a READY writer in a term above `replaces_term`.
+  void request_primary(Term replaces_term, std::string reason, TimePoint expiry);
+
+  /// Call it after every event and at get_next_deadline. A decision starts an attempt; there is no
+  /// further one until handle_start_success or handle_start_failure ends it.
+  [[nodiscard]] std::optional<Decision> evaluate(const QuorumView& view, TimePoint now);
+  [[nodiscard]] TimePoint get_next_deadline() const { return next_deadline_; }
+
+  void handle_start_success(Term term);
+  /// `elected_term` is unset if the attempt did not win a term. `cause` is TermSequence::get_error.
+  void handle_start_failure(std::optional<Term> elected_term, const Status& cause, TimePoint now);
+  /// This agent's READY writer of `term` has ended, because of `cause` unless it was suspended.
+  void handle_writer_end(Term term, const Status& cause);
+
+ private:
+  struct Demand {
+    Term replaces_term;
+    std::string reason;
+    TimePoint expiry = TimePoint::max();
+  };
+  struct Plan {
+    TimePoint due_time;
+    Demand demand;
+  };
+
+  void observe_keepers(const QuorumView& view, TimePoint now);
+  [[nodiscard]] std::optional<Plan> make_plan(const QuorumView& view) const;
+  [[nodiscard]] std::optional<size_t> get_rank(const QuorumView& view) const;
+
+  std::string agent_id_;
+  SwapPolicyOptions options_;
+  std::minstd_rand random_;
+  std::vector<std::string> candidates_;
+
+  std::optional<Demand> request_;
+  /// The last term of this agent that ended without a successor, so it needs no silence timeout.
+  std::optional<Demand> failed_term_;
+  std::optional<Term> running_term_;
+  std::optional<TimePoint> silence_start_;
+  std::optional<TimePoint> higher_term_start_;
+  bool is_attempt_running_ = false;
+  uint32_t failure_count_ = 0;
+  TimePoint retry_time_ = TimePoint::min();
+  TimePoint next_deadline_ = TimePoint::max();
+};
+
+}  // namespace baton::consensus

@@ -1,0 +1,116 @@
+#include "consensus/term_sequence.h"
+
+#include <algorithm>
+#include <array>
+
+namespace baton::consensus {
+namespace {
+
+constexpr Duration kElectionTimeout = 2s;
+constexpr Duration kSuspensionTimeout = 2s;
+/// Page servers ingest only what keepers know to be committed, and the start waits for them.
+constexpr ProposerOptions kProposerOptions{.commit_notification_delay = 0ms, .attach_retry_delay = 50ms};
+
+}  // namespace
+
+TermSequence::TermSequence(ElectionParameters parameters, std::string agent_id, Duration start_timeout,
+                           TimePoint now)
+    : agent_id_(std::move(agent_id)),
+      start_timeout_(start_timeout),
+      deadline_(now + std::max(kElectionTimeout, start_timeout / 2)),
+      election_(std::move(parameters)) {}
+
+bool TermSequence::advance(TimePoint now) {
+  const Phase initial_phase = phase_;
+  if (phase_ == Phase::kElecting) {
+    advance_election(now);
+  } else if (is_replicating()) {
+    advance_replication();
+  }
+  if (now >= deadline_) {
+    abandon(make_error(StatusCode::kDeadlineExceeded, "timeout in phase {}", get_phase_name(phase_)));
+  }
+  return phase_ != initial_phase;
+}
+
+TimePoint TermSequence::get_next_deadline() const {
+  if (phase_ == Phase::kElecting) return std::min(deadline_, election_.get_next_deadline());
+  return is_replicating() ? std::min(deadline_, proposer_->get_next_deadline()) : TimePoint::max();
+}
+
+void TermSequence::append_term_start(uint64_t size_bytes) {
+  BATON_CHECK(phase_ == Phase::kFetchingArchive);
+  proposer_->extend_log(get_term_start_lsn() + size_bytes);
+  phase_ = Phase::kCommittingTermStart;
+}
+
+void TermSequence::publish_compute(const std::string& address, int32_t pid) {
+  BATON_CHECK(phase_ == Phase::kStartingCompute);
+  proto::Writer writer = get_attach_request().writer();
+  writer.set_phase(proto::Writer::READY);
+  writer.set_address(address);
+  writer.set_pid(pid);
+  proposer_->set_writer(writer);
+  phase_ = Phase::kPublishing;
+}
+
+void TermSequence::suspend(Lsn commit_lsn, const proto::Writer& writer, TimePoint now) {
+  BATON_CHECK(phase_ == Phase::kReady);
+  suspended_writer_ = writer;
+  suspended_writer_.set_term(get_term().value);
+  suspended_writer_.set_phase(proto::Writer::SUSPENDED);
+  suspended_writer_.set_agent_id(agent_id_);
+  proto::AttachRequest attach = get_attach_request();
+  proposer_.emplace(std::move(attach), commit_lsn, commit_lsn, kProposerOptions);
+  deadline_ = now + kSuspensionTimeout;
+  phase_ = Phase::kSendingFinalCommit;
+}
+
+void TermSequence::abandon(Status cause) {
+  if (is_finished()) return;
+  error_ = std::move(cause);
+  phase_ = Phase::kAbandoned;
+}
+
+void TermSequence::advance_election(TimePoint now) {
+  if (election_.get_phase() == Election::Phase::kLost) {
+    abandon(make_error(StatusCode::kAborted, "the keepers refused term {}", election_.get_term()));
+  } else if (election_.get_phase() == Election::Phase::kWon) {
+    proto::AttachRequest attach = election_.make_attach_request(agent_id_);
+    const Lsn term_start_lsn(attach.history().rbegin()->start_lsn());
+    proposer_.emplace(std::move(attach), term_start_lsn, Lsn(), kProposerOptions);
+    deadline_ = now + start_timeout_;
+    phase_ = Phase::kCommittingTail;
+  }
+}
+
+void TermSequence::advance_replication() {
+  if (proposer_->is_fenced()) {
+    abandon(make_error(StatusCode::kAborted, "term {} was fenced", get_term()));
+    return;
+  }
+  const bool is_attached = proposer_->is_attached_to_quorum();
+  const bool is_committed = is_attached && proposer_->get_commit_lsn() >= proposer_->get_end_lsn();
+  if (phase_ == Phase::kCommittingTail && is_committed) {
+    phase_ = Phase::kFetchingArchive;
+  } else if (phase_ == Phase::kCommittingTermStart && is_committed) {
+    phase_ = Phase::kStartingCompute;
+  } else if (phase_ == Phase::kPublishing && is_attached) {
+    deadline_ = TimePoint::max();
+    phase_ = Phase::kReady;
+  } else if (phase_ == Phase::kSendingFinalCommit && proposer_->is_commit_lsn_sent_to_quorum()) {
+    proposer_->set_writer(suspended_writer_);
+    phase_ = Phase::kSuspending;
+  } else if (phase_ == Phase::kSuspending && is_attached) {
+    phase_ = Phase::kSuspended;
+  }
+}
+
+std::string_view get_phase_name(TermSequence::Phase phase) {
+  static constexpr std::array<std::string_view, 11> kNames = {
+      "election", "tail_commit",  "archive",    "term_start_commit", "compute_start", "publication",
+      "ready",    "final_commit", "suspension", "suspended",         "abandoned"};
+  return kNames.at(static_cast<size_t>(phase));
+}
+
+}  // namespace baton::consensus

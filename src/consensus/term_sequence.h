@@ -1,0 +1,91 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "consensus/election.h"
+#include "consensus/proposer.h"
+
+namespace baton::consensus {
+
+/// An agent's side of one term, from the election to the end. Any failure abandons the term: its
+/// term-start WAL is generated once and its compute is started once.
+///
+/// The driver exchanges the messages of get_election while the phase is kElecting, and those of
+/// get_proposer while is_replicating holds. After every event and at get_next_deadline it calls
+/// `advance`, sends what is due, and repeats both until `advance` returns false.
+class TermSequence {
+ public:
+  /// In order of occurrence.
+  enum class Phase {
+    kElecting,
+    /// A quorum is brought up to the term's start LSN, which commits the inherited tail.
+    kCommittingTail,
+    /// The driver gets the start-up archive at get_term_start_lsn and calls append_term_start.
+    kFetchingArchive,
+    kCommittingTermStart,
+    /// The driver starts and provisions the compute, then calls publish_compute.
+    kStartingCompute,
+    kPublishing,
+    /// Only the compute talks to the keepers, so its heartbeats alone keep the term alive.
+    kReady,
+    kSendingFinalCommit,
+    kSuspending,
+    kSuspended,
+    kAbandoned,
+  };
+
+  /// `start_timeout` limits the time from winning the election to kReady.
+  TermSequence(ElectionParameters parameters, std::string agent_id, Duration start_timeout, TimePoint now);
+
+  /// Returns whether the phase changed.
+  bool advance(TimePoint now);
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+  /// The driver holds `size_bytes` of WAL at get_term_start_lsn, which are sent as one frame.
+  void append_term_start(uint64_t size_bytes);
+  void publish_compute(const std::string& address, int32_t pid);
+  /// Requires that the compute has been killed and that `commit_lsn` is its last flush position.
+  /// `writer` supplies the fields that describe a suspended writer. The driver uses new connections.
+  void suspend(Lsn commit_lsn, const proto::Writer& writer, TimePoint now);
+  /// Ends the term; the driver kills its compute. Does nothing once is_finished holds.
+  void abandon(Status cause);
+
+  [[nodiscard]] Phase get_phase() const { return phase_; }
+  [[nodiscard]] bool is_finished() const { return phase_ >= Phase::kSuspended; }
+  [[nodiscard]] bool is_elected() const { return proposer_.has_value(); }
+  [[nodiscard]] bool is_replicating() const {
+    return is_elected() && phase_ != Phase::kReady && !is_finished();
+  }
+  /// Why the term was abandoned: Aborted if another writer prevailed, DeadlineExceeded after a timeout.
+  [[nodiscard]] const Status& get_error() const { return error_; }
+  [[nodiscard]] Election& get_election() { return election_; }
+
+  /// These require is_elected.
+  [[nodiscard]] Proposer& get_proposer() { return *proposer_; }
+  [[nodiscard]] Term get_term() const { return proposer_->get_term(); }
+  [[nodiscard]] const proto::AttachRequest& get_attach_request() const {
+    return proposer_->get_attach_request();
+  }
+  [[nodiscard]] Lsn get_term_start_lsn() const {
+    return Lsn(get_attach_request().history().rbegin()->start_lsn());
+  }
+
+ private:
+  void advance_election(TimePoint now);
+  void advance_replication();
+
+  Phase phase_ = Phase::kElecting;
+  std::string agent_id_;
+  Duration start_timeout_;
+  TimePoint deadline_;
+  Election election_;
+  std::optional<Proposer> proposer_;
+  proto::Writer suspended_writer_;
+  Status error_;
+};
+
+std::string_view get_phase_name(TermSequence::Phase phase);
+
+}  // namespace baton::consensus
