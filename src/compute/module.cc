@@ -1,4 +1,5 @@
 #include "compute/spec.h"
+#include "compute/storage/storage.h"
 
 #include "compute/postgres_api.h"
 
@@ -10,6 +11,7 @@ PG_MODULE_MAGIC;
 void _PG_init() {  // NOLINT(bugprone-reserved-identifier): PostgreSQL prescribes the name.
   if (!process_shared_preload_libraries_in_progress) return;
   baton::compute::load_spec();
+  baton::compute::init_storage();
 }
 
 }  // extern "C"

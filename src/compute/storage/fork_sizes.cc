@@ -1,0 +1,70 @@
+#include "compute/storage/fork_sizes.h"
+
+#include <algorithm>
+
+#include "compute/storage/remote_calls.h"
+#include "compute/storage/shared_state.h"
+
+namespace baton::compute {
+namespace {
+
+constexpr auto kLastFork = static_cast<uint32_t>(KeyKind::kInitFork);
+
+LastWrittenLsns& get_lsns() { return storage.shared->last_written_lsns; }
+
+}  // namespace
+
+ForkSize get_fork_size(const ForkId& fork) {
+  if (const auto cached = storage.size_cache->find_size(fork)) return *cached;
+
+  const ReadPosition position = make_read_position(get_read_lsn(), get_lsns().get_size_lsn(fork));
+  ForkSize size = fetch_fork_size(fork, position);
+  // A change raises the LSN before it updates the entry. So a slow reply neither overwrites a newer entry
+  // nor takes the place of one that was evicted meanwhile.
+  storage.size_cache->update_size(fork, [&](std::optional<ForkSize> current) -> std::optional<ForkSize> {
+    if (current) return size = *current;
+    if (get_lsns().get_size_lsn(fork) > position.not_modified_since) return std::nullopt;
+    return size;
+  });
+  return size;
+}
+
+void record_creation(const ForkId& fork, Lsn lsn) {
+  if (fork != fork.get_main_fork()) {
+    record_minimum_size(fork, 0, lsn);
+    return;
+  }
+  get_lsns().raise_relation_lsn(fork, lsn);
+  for (ForkId other = fork; other.fork <= kLastFork; ++other.fork) {
+    storage.size_cache->set_size(other, ForkSize{.exists = other == fork});
+  }
+}
+
+void record_extension(const ForkId& fork, uint32_t block_count, Lsn lsn) {
+  get_lsns().raise_size_lsn(fork, lsn);
+  storage.size_cache->update_size(fork, [&](std::optional<ForkSize> current) {
+    return ForkSize{true, std::max(block_count, current.value_or(ForkSize()).block_count)};
+  });
+}
+
+void record_minimum_size(const ForkId& fork, uint32_t block_count, Lsn lsn) {
+  const auto cached = storage.size_cache->find_size(fork);
+  if (cached && cached->exists && cached->block_count >= block_count) return;
+  get_lsns().raise_size_lsn(fork, lsn);
+  storage.size_cache->update_size(fork, [&](std::optional<ForkSize> current) {
+    if (current) current = ForkSize{true, std::max(block_count, current->block_count)};
+    return current;
+  });
+}
+
+void record_truncation(const ForkId& fork, uint32_t block_count, Lsn lsn) {
+  get_lsns().raise_relation_lsn(fork, lsn);
+  storage.size_cache->set_size(fork, ForkSize{true, block_count});
+}
+
+void record_drop(const ForkId& fork, Lsn lsn) {
+  get_lsns().raise_relation_lsn(fork, lsn);
+  storage.size_cache->set_size(fork, std::nullopt);
+}
+
+}  // namespace baton::compute

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <cstdint>
+
+#include "common/ids.h"
+#include "compute/storage/fork_id.h"
+
+namespace baton::compute {
+
+/// An upper bound on the LSN of the last change to each page that is not in shared buffers, and to each fork
+/// size. Keys share slots by hash, so a collision only overestimates. Lock-free; zeroed memory is a valid
+/// initial state, in which every bound is 0.
+class LastWrittenLsns {
+ public:
+  [[nodiscard]] Lsn get_page_lsn(const ForkId& fork, uint32_t block) const {
+    return std::max(load_slot(fork, block), load_slot(fork.get_main_fork(), kResetBlock));
+  }
+  [[nodiscard]] Lsn get_size_lsn(const ForkId& fork) const { return get_page_lsn(fork, kSizeBlock); }
+
+  void raise_page_lsn(const ForkId& fork, uint32_t block, Lsn lsn) {
+    auto& slot = slots_[fork.compute_hash(block) % kSlotCount];
+    uint64_t current = slot.load();
+    while (current < lsn.value && !slot.compare_exchange_weak(current, lsn.value)) {
+    }
+  }
+  void raise_size_lsn(const ForkId& fork, Lsn lsn) { raise_page_lsn(fork, kSizeBlock, lsn); }
+
+  /// Raises the bounds of all pages and sizes of the relation, after a creation, truncation or drop. An
+  /// extension then needs no update per page: the new pages also read as zeros at any LSN since `lsn`.
+  void raise_relation_lsn(const ForkId& fork, Lsn lsn) {
+    raise_page_lsn(fork.get_main_fork(), kResetBlock, lsn);
+  }
+
+ private:
+  /// At 15,000 page writes per second, 0.1% of the slots are less than 5 ms old.
+  static constexpr size_t kSlotCount = 65536;
+  static constexpr uint32_t kSizeBlock = UINT32_MAX;
+  static constexpr uint32_t kResetBlock = UINT32_MAX - 1;
+
+  [[nodiscard]] Lsn load_slot(const ForkId& fork, uint32_t block) const {
+    return Lsn(slots_[fork.compute_hash(block) % kSlotCount].load());
+  }
+
+  std::array<std::atomic<uint64_t>, kSlotCount> slots_;
+};
+
+}  // namespace baton::compute

@@ -1,0 +1,215 @@
+#include "compute/storage/page_reader.h"
+
+#include <algorithm>
+#include <cstring>
+#include <deque>
+#include <span>
+
+#include "compute/storage/remote_calls.h"
+#include "compute/storage/replica_redo.h"
+#include "compute/storage/shared_state.h"
+#include "compute/storage/spill_file.h"
+// clang-format off
+#include "compute/storage/postgres_storage_api.h"
+// clang-format on
+
+namespace baton::compute {
+namespace {
+
+constexpr uint32_t kMaxRequestBlocks = 32;
+constexpr size_t kMaxQueuedRequests = 128;
+constexpr size_t kMaxQueuedBlocks = 512;
+
+struct PageRequest {
+  ForkId fork;
+  uint32_t shard_index = 0;
+  ReadPosition position;
+  PageServerClient::CallId call_id = 0;
+  uint32_t block_count = 0;
+  /// A block that was consumed or is stale is replaced with InvalidBlockNumber.
+  std::array<BlockNumber, kMaxRequestBlocks> blocks = {};
+
+  std::span<BlockNumber> get_blocks() { return {blocks.data(), block_count}; }
+};
+
+/// The requests that this process has sent, oldest first.
+class RequestQueue {
+ public:
+  /// Valid until the queue changes.
+  struct Slot {
+    PageRequest* request = nullptr;
+    size_t index = 0;
+  };
+
+  Slot find_slot(const ForkId& fork, BlockNumber block) {
+    for (PageRequest& request : requests_) {
+      if (request.fork != fork) continue;
+      const auto blocks = request.get_blocks();
+      const auto match = std::ranges::find(blocks, block);
+      if (match != blocks.end()) return {&request, static_cast<size_t>(match - blocks.begin())};
+    }
+    return {};
+  }
+
+  void add_request(const PageRequest& request) {
+    while (requests_.size() >= kMaxQueuedRequests || block_count_ + request.block_count > kMaxQueuedBlocks) {
+      erase_request(requests_.front());
+    }
+    requests_.push_back(request);
+    block_count_ += request.block_count;
+  }
+
+  void erase_slot(Slot slot) {
+    const auto blocks = slot.request->get_blocks();
+    blocks[slot.index] = InvalidBlockNumber;
+    if (std::ranges::none_of(blocks, BlockNumberIsValid)) erase_request(*slot.request);
+  }
+
+  void erase_request(const PageRequest& request) {
+    get_pageserver_client().erase_call(request.call_id);
+    block_count_ -= request.block_count;
+    requests_.erase(std::ranges::find(requests_, request.call_id, &PageRequest::call_id));
+  }
+
+  void clear() {
+    while (!requests_.empty()) erase_request(requests_.front());
+  }
+
+ private:
+  std::deque<PageRequest> requests_;
+  size_t block_count_ = 0;
+};
+
+RequestQueue& get_queue() {
+  static auto* queue = new RequestQueue();
+  return *queue;
+}
+
+ReadaheadPlanner readahead_planner;
+
+/// Combines the pages of one fork into as few requests as possible. Has a trivial destructor.
+class RequestBatcher {
+ public:
+  RequestBatcher(const ForkId& fork, bool is_prefetch) : is_prefetch_(is_prefetch), request_{.fork = fork} {}
+
+  /// Adds `block` unless the queue has its current version.
+  void add_block(BlockNumber block) {
+    const ForkId& fork = request_.fork;
+    Lsn last_written_lsn = storage.shared->last_written_lsns.get_page_lsn(fork, block);
+    if (const auto slot = get_queue().find_slot(fork, block); slot.request) {
+      // Not request_lsn: the page may have been dirty in shared buffers when a lagging server answered.
+      if (last_written_lsn <= slot.request->position.not_modified_since) return;
+      get_queue().erase_slot(slot);
+    }
+    if (last_written_lsn > read_lsn_) {
+      if (is_prefetch_) return;
+      if (storage.is_replica) last_written_lsn = refine_last_written_lsn(fork, block, last_written_lsn);
+    }
+
+    const ReadPosition position = make_read_position(read_lsn_, last_written_lsn);
+    const uint32_t shard_index =
+        get_shard_index(fork.get_page_key(block), get_pageserver_client().get_shard_count());
+    if (request_.block_count == kMaxRequestBlocks || shard_index != request_.shard_index ||
+        position.request_lsn != request_.position.request_lsn) {
+      send_request();
+    }
+    request_.shard_index = shard_index;
+    request_.position = {position.request_lsn,
+                         std::max(position.not_modified_since, request_.position.not_modified_since)};
+    request_.blocks[request_.block_count++] = block;
+  }
+
+  void send_request() {
+    if (request_.block_count == 0) return;
+    proto::GetPagesRequest message;
+    fill_fork(*message.mutable_fork(), request_.fork);
+    fill_position(*message.mutable_position(), request_.position);
+    message.mutable_blocks()->Add(request_.get_blocks().begin(), request_.get_blocks().end());
+    message.set_is_prefetch(is_prefetch_);
+    request_.call_id = get_pageserver_client().start_call(request_.shard_index, std::move(message));
+    get_queue().add_request(request_);
+    if (is_prefetch_) storage.shared->counters.pages_prefetched += request_.block_count;
+    request_.block_count = 0;
+    request_.position = {};
+  }
+
+ private:
+  bool is_prefetch_;
+  Lsn read_lsn_ = get_read_lsn();
+  PageRequest request_;
+};
+
+void read_ahead(const ForkId& fork, BlockRange read) {
+  const BlockRange range = readahead_planner.plan_readahead(fork, read, storage_settings.readahead_blocks);
+  if (range.count == 0) return;
+  const auto size = storage.size_cache->find_size(fork);
+  const uint32_t end = std::min(range.first + range.count, size ? size->block_count : InvalidBlockNumber);
+  RequestBatcher batcher(fork, true);
+  for (BlockNumber block = range.first; block < end; ++block) {
+    if (run_if_not_buffered(fork, block, [] {})) batcher.add_block(block);
+  }
+  batcher.send_request();
+}
+
+/// Copies `block` from its request, whose position add_block has checked during this read.
+void receive_page(const ForkId& fork, BlockNumber block, void* buffer) {
+  while (true) {
+    RequestQueue::Slot slot = get_queue().find_slot(fork, block);
+    if (!slot.request) {
+      RequestBatcher batcher(fork, false);
+      batcher.add_block(block);
+      batcher.send_request();
+      continue;
+    }
+    const PageServerClient::CallId call_id = slot.request->call_id;
+    const bool has_reply = await_call(call_id, fork);
+    // An interrupt handler may have read pages during the wait.
+    slot = get_queue().find_slot(fork, block);
+    if (!slot.request || slot.request->call_id != call_id) continue;
+    if (has_reply) {
+      const std::string& payload = get_pageserver_client().get_reply(call_id).payload;
+      std::memcpy(buffer, payload.data() + slot.index * kPageSize, kPageSize);
+      get_queue().erase_slot(slot);
+      return;
+    }
+    get_queue().erase_request(*slot.request);
+  }
+}
+
+/// `blocks` has at most kMaxRequestBlocks blocks.
+void read_page_batch(const ForkId& fork, BlockRange blocks, void* const* buffers) {
+  std::array<bool, kMaxRequestBlocks> is_remote = {};
+  RequestBatcher batcher(fork, false);
+  for (uint32_t index = 0; index < blocks.count; ++index) {
+    is_remote[index] = !read_spilled_page(fork, blocks.first + index, buffers[index]);
+    if (is_remote[index]) batcher.add_block(blocks.first + index);
+  }
+  batcher.send_request();
+
+  const auto remote_count = std::ranges::count(is_remote, true);
+  if (remote_count == 0) return;
+  read_ahead(fork, blocks);
+  for (uint32_t index = 0; index < blocks.count; ++index) {
+    if (is_remote[index]) receive_page(fork, blocks.first + index, buffers[index]);
+  }
+  storage.shared->counters.pages_read += remote_count;
+}
+
+}  // namespace
+
+void read_pages(const ForkId& fork, BlockRange blocks, void* const* buffers) {
+  for (uint32_t offset = 0; offset < blocks.count; offset += kMaxRequestBlocks) {
+    const BlockRange batch = {blocks.first + offset, std::min(blocks.count - offset, kMaxRequestBlocks)};
+    read_page_batch(fork, batch, buffers + offset);
+  }
+}
+
+void prefetch_pages(const ForkId& fork, BlockRange blocks) {
+  RequestBatcher batcher(fork, true);
+  for (uint32_t index = 0; index < blocks.count; ++index) batcher.add_block(blocks.first + index);
+  batcher.send_request();
+}
+
+void discard_prefetched_pages() { get_queue().clear(); }
+
+}  // namespace baton::compute

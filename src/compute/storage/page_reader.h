@@ -1,0 +1,20 @@
+#pragma once
+
+#include "compute/storage/fork_id.h"
+#include "compute/storage/readahead.h"
+
+// One process's page reads. Demand reads, prefetches and readahead share one bounded queue of requests.
+
+namespace baton::compute {
+
+/// Fills `buffers` with the current version of `blocks`, none of which is valid in shared buffers.
+/// May raise an error; the abandoned requests then remain as prefetches.
+void read_pages(const ForkId& fork, BlockRange blocks, void* const* buffers);
+
+/// Requests `blocks` without waiting for a page server or for a WAL flush.
+void prefetch_pages(const ForkId& fork, BlockRange blocks);
+
+/// Releases the memory of prefetched pages.
+void discard_prefetched_pages();
+
+}  // namespace baton::compute

@@ -1,0 +1,162 @@
+#include "compute/storage/pageserver_client.h"
+
+#include <arpa/inet.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <sys/socket.h>
+
+#include <list>
+
+namespace baton::compute {
+namespace {
+
+using namespace std::chrono_literals;
+using CallState = PageServerClient::CallState;
+using Clock = PageServerClient::Clock;
+
+/// Answers size requests with its own `block_count`, or with `error`, whenever serve_requests is called.
+class FakeServer {
+ public:
+  explicit FakeServer(uint32_t block_count)
+      : block_count_(block_count), listener_(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0)) {
+    sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    socklen_t length = sizeof(address);
+    EXPECT_EQ(bind(listener_.get(), reinterpret_cast<sockaddr*>(&address), length), 0);
+    EXPECT_EQ(listen(listener_.get(), 16), 0);
+    getsockname(listener_.get(), reinterpret_cast<sockaddr*>(&address), &length);
+    address_ = fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
+  }
+
+  [[nodiscard]] const std::string& get_address() const { return address_; }
+  void close_connections() { peers_.clear(); }
+
+  void serve_requests() {
+    if (is_frozen) return;
+    FileDescriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK));
+    if (socket.is_open()) peers_.push_back({.socket = std::move(socket)});
+    for (Peer& peer : peers_) {
+      const std::span<char> space = peer.reader.prepare();
+      peer.reader.commit(std::max<ssize_t>(recv(peer.socket.get(), space.data(), space.size(), 0), 0));
+      while (const auto frame = *peer.reader.read_frame()) {
+        if (frame->kind == rpc::FrameKind::kRequest) send_reply(peer.socket.get(), frame->request_id);
+      }
+    }
+  }
+
+  bool is_frozen = false;
+  Status error;
+
+ private:
+  struct Peer {
+    FileDescriptor socket;
+    rpc::FrameReader reader{rpc::kMaxRequestBytes};
+  };
+
+  void send_reply(int socket, uint64_t request_id) const {
+    proto::RelationSize size;
+    size.set_block_count(block_count_);
+    std::string output;
+    if (error.ok()) {
+      rpc::append_frame(output, rpc::FrameKind::kReply, request_id, size);
+    } else {
+      rpc::append_error_frame(output, request_id, error);
+    }
+    send(socket, output.data(), output.size(), MSG_NOSIGNAL);
+  }
+
+  uint32_t block_count_;
+  FileDescriptor listener_;
+  std::string address_;
+  std::list<Peer> peers_;
+};
+
+class PageServerClientTest : public testing::Test {
+ protected:
+  PageServerClientTest() {
+    auto* route = spec_.add_shards();
+    route->add_pageservers()->set_address(owner_.get_address());
+    route->add_pageservers()->set_address(follower_.get_address());
+    client_.configure(spec_);
+  }
+
+  CallState finish_call(PageServerClient& client, PageServerClient::CallId id,
+                        Clock::duration timeout = 20s) {
+    const auto deadline = Clock::now() + timeout;
+    CallState state = CallState::kPending;
+    while (state == CallState::kPending && Clock::now() < deadline) {
+      owner_.serve_requests();
+      follower_.serve_requests();
+      state = client.advance_call(id);
+    }
+    return state;
+  }
+
+  /// Returns 1 for the owner and 2 for the follower.
+  uint32_t get_answering_server(PageServerClient& client) {
+    const auto id = client.start_call(0, proto::GetRelationSizeRequest());
+    if (finish_call(client, id) != CallState::kSucceeded) return 0;
+    proto::RelationSize size;
+    size.ParseFromString(client.get_reply(id).message);
+    client.erase_call(id);
+    return size.block_count();
+  }
+
+  FakeServer owner_{1};
+  FakeServer follower_{2};
+  proto::ComputeSpec spec_;
+  RoutePreferences preferences_ = {};
+  PageServerClient client_{preferences_};
+};
+
+TEST_F(PageServerClientTest, OtherProcessesAvoidFrozenServerUntilProbeSucceeds) {
+  owner_.is_frozen = true;
+  ASSERT_EQ(get_answering_server(client_), 2);
+
+  owner_.is_frozen = false;
+  PageServerClient other_client(preferences_);
+  other_client.configure(spec_);
+  EXPECT_EQ(get_answering_server(other_client), 2);
+
+  follower_.is_frozen = true;
+  preferences_.shards[0].next_probe_time_ms = 0;
+  EXPECT_EQ(get_answering_server(other_client), 1);
+  EXPECT_EQ(preferences_.failover_count, 2);
+}
+
+TEST_F(PageServerClientTest, TriesNextServerAfterPermanentError) {
+  owner_.error = absl::DataLossError("damaged layer");
+  EXPECT_EQ(get_answering_server(client_), 2);
+}
+
+TEST_F(PageServerClientTest, FailsOnceEveryServerReturnsPermanentError) {
+  owner_.error = absl::DataLossError("damaged layer");
+  follower_.error = absl::NotFoundError("unknown timeline");
+  const auto id = client_.start_call(0, proto::GetRelationSizeRequest());
+
+  ASSERT_EQ(finish_call(client_, id), CallState::kFailed);
+  EXPECT_THAT(client_.describe_attempts(id),
+              testing::AllOf(testing::HasSubstr("damaged layer"), testing::HasSubstr("unknown timeline")));
+}
+
+TEST_F(PageServerClientTest, RetriesWhileEveryServerIsUnavailable) {
+  owner_.error = follower_.error = absl::UnavailableError("attaching");
+  const auto id = client_.start_call(0, proto::GetRelationSizeRequest());
+  ASSERT_EQ(finish_call(client_, id, 300ms), CallState::kPending);
+
+  owner_.close_connections();
+  owner_.error = OkStatus();
+  EXPECT_EQ(finish_call(client_, id), CallState::kSucceeded);
+}
+
+TEST_F(PageServerClientTest, ReplyToAbandonedCallAnswersNoLaterCall) {
+  const auto abandoned_id = client_.start_call(0, proto::GetRelationSizeRequest());
+  client_.erase_call(abandoned_id);
+  owner_.serve_requests();
+  owner_.is_frozen = true;
+
+  EXPECT_EQ(get_answering_server(client_), 2);
+  EXPECT_EQ(client_.advance_call(abandoned_id), CallState::kUnknown);
+}
+
+}  // namespace
+}  // namespace baton::compute

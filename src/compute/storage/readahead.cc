@@ -1,0 +1,38 @@
+#include "compute/storage/readahead.h"
+
+#include <algorithm>
+
+namespace baton::compute {
+namespace {
+
+/// A scan does not read the blocks that are in shared buffers.
+constexpr uint64_t kMaxGapBlocks = 8;
+constexpr uint64_t kMinScanBlocks = 4;
+
+}  // namespace
+
+BlockRange ReadaheadPlanner::plan_readahead(const ForkId& fork, BlockRange read, uint32_t max_distance) {
+  auto* scan = std::ranges::find_if(scans_, [&](const Scan& candidate) {
+    return candidate.fork == fork && read.first >= candidate.next_block &&
+           read.first <= std::max(candidate.next_block + kMaxGapBlocks, candidate.requested_end);
+  });
+  const bool is_continuation = scan != scans_.end();
+  if (!is_continuation) {
+    scan = std::ranges::min_element(scans_, {}, &Scan::last_use);
+    *scan = {.fork = fork};
+  }
+  scan->last_use = ++read_count_;
+  scan->next_block = uint64_t{read.first} + read.count;
+  scan->read_block_count += read.count;
+  if (!is_continuation || scan->read_block_count < kMinScanBlocks) return {};
+
+  // Refilling by a quarter of the distance or more keeps requests large.
+  const uint64_t distance = std::min<uint64_t>(2 * scan->read_block_count, max_distance);
+  const uint64_t first = std::max(scan->requested_end, scan->next_block);
+  const uint64_t end = std::min<uint64_t>(scan->next_block + distance, UINT32_MAX);
+  if (end <= first || (end - first) * 4 < distance) return {};
+  scan->requested_end = end;
+  return {static_cast<uint32_t>(first), static_cast<uint32_t>(end - first)};
+}
+
+}  // namespace baton::compute

@@ -1,0 +1,162 @@
+#include "compute/storage/remote_calls.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "compute/spec.h"
+#include "compute/storage/shared_state.h"
+// clang-format off
+#include "compute/storage/postgres_storage_api.h"
+// clang-format on
+
+extern "C" {
+#include "access/xlogrecovery.h"
+#include "storage/pmsignal.h"
+}
+
+namespace baton::compute {
+namespace {
+
+using CallId = PageServerClient::CallId;
+using CallState = PageServerClient::CallState;
+using Clock = PageServerClient::Clock;
+
+/// A wait longer than this also checks the postmaster, the routes and the timeout.
+constexpr auto kSlowCallDuration = std::chrono::milliseconds(40);
+
+/// The call of the latest execute_call, which an error may have abandoned.
+CallId single_call_id = 0;
+
+[[noreturn]] void raise_call_error(CallId id, const ForkId& fork, const char* cause) {
+  std::array<char, 1024> attempts = {};
+  get_pageserver_client().describe_attempts(id).copy(attempts.data(), attempts.size() - 1);
+  get_pageserver_client().erase_call(id);
+  ereport(ERROR, errcode(ERRCODE_IO_ERROR),
+          errmsg("cannot read %s: %s", fork.relation == 0 ? "the storage size" : get_fork_path(fork), cause),
+          errdetail_internal("%s", attempts.data()));
+  pg_unreachable();
+}
+
+bool has_timed_out(Clock::duration elapsed) {
+  // An error would terminate the server in these cases.
+  if (AmStartupProcess() || CritSectionCount > 0) return false;
+  const auto timeout = std::chrono::milliseconds(storage_settings.pageserver_timeout_ms);
+  return timeout.count() > 0 && elapsed >= timeout;
+}
+
+/// Returns the reply, which is valid until the next call. `start` returns the id of a new call.
+template <class Start>
+const PageServerClient::Reply& execute_call(const ForkId& fork, Start start) {
+  CallId id = 0;
+  do {
+    get_pageserver_client().erase_call(single_call_id);
+    id = single_call_id = start(get_pageserver_client());
+  } while (!await_call(id, fork));
+  return get_pageserver_client().get_reply(id);
+}
+
+template <class Message>
+Message parse_reply(const PageServerClient::Reply& reply) {
+  Message message;
+  message.ParseFromString(reply.message);
+  return message;
+}
+
+}  // namespace
+
+Lsn get_read_lsn() {
+  return std::max(storage.start_lsn,
+                  Lsn(storage.is_replica ? GetXLogReplayRecPtr(nullptr) : GetFlushRecPtr(nullptr)));
+}
+
+ReadPosition make_read_position(Lsn read_lsn, Lsn last_written_lsn) {
+  if (last_written_lsn <= read_lsn) return {read_lsn, std::max(last_written_lsn, storage.start_lsn)};
+  // Bulk writes and extensions precede their WAL flush. A replica's record in replay is committed.
+  if (!storage.is_replica) XLogFlush(last_written_lsn.value);
+  return {last_written_lsn, last_written_lsn};
+}
+
+PageServerClient& get_pageserver_client() {
+  // Never destroyed, because exit callbacks read pages.
+  static auto* client = new PageServerClient(storage.shared->route_preferences);
+  static uint64_t spec_version = 0;
+  if (const uint64_t version = get_spec_version(); version != spec_version) {
+    spec_version = version;
+    client->configure(get_spec());
+  }
+  return *client;
+}
+
+void fill_fork(proto::RelationFork& message, const ForkId& fork) {
+  message.set_tablespace(fork.tablespace);
+  message.set_database(fork.database);
+  message.set_relation(fork.relation);
+  message.set_fork(fork.fork);
+}
+
+void fill_position(proto::ReadPosition& message, ReadPosition position) {
+  message.set_request_lsn(position.request_lsn.value);
+  message.set_not_modified_since(position.not_modified_since.value);
+}
+
+bool await_call(CallId id, const ForkId& fork) {
+  const auto start_time = Clock::now();
+  while (true) {
+    pgstat_report_wait_start(WAIT_EVENT_DATA_FILE_READ);
+    const CallState state = get_pageserver_client().advance_call(id);
+    pgstat_report_wait_end();
+    if (state == CallState::kFailed) raise_call_error(id, fork, "every page server returned an error");
+    if (state != CallState::kPending) return state == CallState::kSucceeded;
+
+    if (const auto elapsed = Clock::now() - start_time; elapsed >= kSlowCallDuration) {
+      if (has_timed_out(elapsed)) {
+        raise_call_error(id, fork, "no page server answered within baton.pageserver_timeout");
+      }
+      if (IsUnderPostmaster && !PostmasterIsAlive()) _exit(2);
+      reload_spec();
+      CHECK_FOR_INTERRUPTS();
+    }
+  }
+}
+
+ForkSize fetch_fork_size(const ForkId& fork, ReadPosition position) {
+  const auto& reply = execute_call(fork, [&](PageServerClient& client) {
+    proto::GetRelationSizeRequest request;
+    fill_fork(*request.mutable_fork(), fork);
+    fill_position(*request.mutable_position(), position);
+    return client.start_call(0, std::move(request));
+  });
+  ++storage.shared->counters.sizes_fetched;
+  const auto size = parse_reply<proto::RelationSize>(reply);
+  return {size.exists(), size.block_count()};
+}
+
+StorageUsage fetch_storage_usage(uint32_t database, uint32_t tablespace) {
+  const Lsn read_lsn = get_read_lsn();
+  const ReadPosition position =
+      make_read_position(read_lsn, storage.is_replica ? read_lsn : Lsn(GetXLogInsertEndRecPtr()));
+  const auto& reply = execute_call(ForkId(), [&](PageServerClient& client) {
+    proto::GetDatabaseSizeRequest request;
+    request.set_database(database);
+    request.set_tablespace(tablespace);
+    fill_position(*request.mutable_position(), position);
+    return client.start_call(0, std::move(request));
+  });
+  const auto size = parse_reply<proto::DatabaseSize>(reply);
+  return {size.block_count(), size.fork_count()};
+}
+
+void fetch_page_version(const ForkId& fork, uint32_t block, Lsn lsn, char* page) {
+  const ReadPosition position = make_read_position(storage.start_lsn, lsn);
+  const auto& reply = execute_call(fork, [&](PageServerClient& client) {
+    proto::GetPagesRequest request;
+    fill_fork(*request.mutable_fork(), fork);
+    fill_position(*request.mutable_position(), position);
+    request.add_blocks(block);
+    const uint32_t shard_index = get_shard_index(fork.get_page_key(block), client.get_shard_count());
+    return client.start_call(shard_index, std::move(request));
+  });
+  std::memcpy(page, reply.payload.data(), kPageSize);
+}
+
+}  // namespace baton::compute

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+
+#include "compute/storage/last_written_lsns.h"
+#include "compute/storage/pageserver_client.h"
+#include "compute/storage/size_cache.h"
+
+struct LWLock;
+
+namespace baton::compute {
+
+/// The settings baton.*; docs/configuration/compute-storage.md describes them.
+struct StorageSettings {
+  int size_cache_entries = 16384;
+  int readahead_blocks = 128;
+  int pageserver_timeout_ms = 20000;
+  bool verify_pages = false;
+};
+inline StorageSettings storage_settings;
+
+/// The result of baton.get_storage_statistics().
+struct StorageCounters {
+  std::atomic<uint64_t> pages_read;
+  std::atomic<uint64_t> pages_prefetched;
+  std::atomic<uint64_t> sizes_fetched;
+  std::atomic<uint64_t> pages_spilled;
+  std::atomic<uint64_t> pages_verified;
+  std::atomic<uint64_t> page_mismatches;
+};
+
+/// The multi-block record that a replica is replaying; see replica_redo.h.
+struct ReplayingRecord {
+  std::atomic<uint64_t> end_lsn;
+  std::atomic<uint32_t> written_page_count;
+  /// A ring of hashes of (page, end_lsn). A record has at most 33 blocks.
+  std::array<std::atomic<uint64_t>, 128> written_pages;
+};
+
+/// Lives in shared memory. All zeros is the initial state, so untouched parts occupy no physical memory.
+struct SharedStorageState {
+  LastWrittenLsns last_written_lsns;
+  /// The number of spill files, by relation hash.
+  std::array<std::atomic<uint32_t>, 16384> spill_file_counts;
+  alignas(64) RoutePreferences route_preferences;
+  alignas(64) ReplayingRecord replaying_record;
+  alignas(64) StorageCounters counters;
+};
+
+inline constexpr int kSpillLockCount = 16;
+
+/// Set when shared memory is created, and inherited by every process.
+struct StorageContext {
+  SharedStorageState* shared = nullptr;
+  SizeCache* size_cache = nullptr;
+  std::array<LWLock*, kSpillLockCount> spill_locks = {};
+  bool is_replica = false;
+  /// The compute has written nothing below this LSN.
+  Lsn start_lsn;
+};
+inline StorageContext storage;
+
+}  // namespace baton::compute

@@ -1,0 +1,117 @@
+#include "compute/storage/storage.h"
+
+#include <climits>
+#include <utility>
+
+#include "compute/spec.h"
+#include "compute/storage/page_reader.h"
+#include "compute/storage/replica_redo.h"
+#include "compute/storage/shared_state.h"
+#include "compute/storage/storage_manager.h"
+// clang-format off
+#include "compute/postgres_api.h"
+// clang-format on
+
+extern "C" {
+#include "access/xact.h"
+#include "funcapi.h"
+#include "utils/builtins.h"
+}
+
+namespace baton::compute {
+namespace {
+
+constexpr const char* kSpillLockName = "BatonSpill";
+
+shmem_request_hook_type previous_request_hook = nullptr;
+shmem_startup_hook_type previous_startup_hook = nullptr;
+
+void define_settings() {
+  StorageSettings& settings = storage_settings;
+  DefineCustomIntVariable("baton.size_cache_entries", "Number of cached relation fork sizes.", nullptr,
+                          &settings.size_cache_entries, settings.size_cache_entries, 1, 1 << 24,
+                          PGC_POSTMASTER, 0, nullptr, nullptr, nullptr);
+  DefineCustomIntVariable("baton.readahead_blocks", "Maximum distance of requests ahead of a scan.", nullptr,
+                          &settings.readahead_blocks, settings.readahead_blocks, 0, 256, PGC_USERSET,
+                          GUC_UNIT_BLOCKS, nullptr, nullptr, nullptr);
+  DefineCustomIntVariable("baton.pageserver_timeout", "Time after which a read without a reply fails.",
+                          "0 disables the timeout.", &settings.pageserver_timeout_ms,
+                          settings.pageserver_timeout_ms, 0, INT_MAX, PGC_USERSET, GUC_UNIT_MS, nullptr,
+                          nullptr, nullptr);
+  // Detects page state that the WAL does not carry. Off because every page write then waits for the page
+  // server's replay; turn it on to test a new index type or PostgreSQL version (journal/compute-storage.md).
+  DefineCustomBoolVariable("baton.verify_pages", "Compares written pages with the page server's.", nullptr,
+                           &settings.verify_pages, settings.verify_pages, PGC_SIGHUP, 0, nullptr, nullptr,
+                           nullptr);
+}
+
+size_t get_size_cache_bytes() { return SizeCache::get_memory_bytes(storage_settings.size_cache_entries); }
+
+void request_shared_memory() {
+  if (previous_request_hook) previous_request_hook();
+  RequestAddinShmemSpace(sizeof(SharedStorageState) + get_size_cache_bytes());
+  RequestNamedLWLockTranche(kSpillLockName, kSpillLockCount);
+}
+
+/// PostgreSQL's shared memory is a new anonymous mapping, so it is zeroed without being touched.
+void* allocate_zeroed_memory(const char* name, size_t size_bytes) {
+  bool is_found = false;
+  return ShmemInitStruct(name, size_bytes, &is_found);
+}
+
+void attach_shared_memory() {
+  if (previous_startup_hook) previous_startup_hook();
+  storage.shared =
+      static_cast<SharedStorageState*>(allocate_zeroed_memory("baton storage", sizeof(SharedStorageState)));
+  storage.size_cache = new SizeCache(allocate_zeroed_memory("baton size cache", get_size_cache_bytes()),
+                                     storage_settings.size_cache_entries);
+  LWLockPadded* locks = GetNamedLWLockTranche(kSpillLockName);
+  for (int index = 0; index < kSpillLockCount; ++index) storage.spill_locks[index] = &locks[index].lock;
+}
+
+void handle_transaction_event(XactEvent event, void*) {
+  if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT) discard_prefetched_pages();
+}
+
+}  // namespace
+
+void init_storage() {
+  storage.is_replica = get_spec().is_replica();
+  storage.start_lsn = Lsn(get_spec().start_lsn());
+  define_settings();
+  previous_request_hook = std::exchange(shmem_request_hook, request_shared_memory);
+  previous_startup_hook = std::exchange(shmem_startup_hook, attach_shared_memory);
+  RegisterXactCallback(handle_transaction_event, nullptr);
+  install_storage_manager();
+  if (storage.is_replica) install_replica_redo_hooks();
+}
+
+extern "C" {
+
+PG_FUNCTION_INFO_V1(baton_get_storage_statistics);
+
+Datum baton_get_storage_statistics(PG_FUNCTION_ARGS) {
+  InitMaterializedSRF(fcinfo, 0);
+  if (!storage.shared) return 0;
+  const StorageCounters& counters = storage.shared->counters;
+  const std::pair<const char*, uint64_t> rows[] = {
+      {"pages_read", counters.pages_read},
+      {"pages_prefetched", counters.pages_prefetched},
+      {"sizes_fetched", counters.sizes_fetched},
+      {"pages_spilled", counters.pages_spilled},
+      {"pages_verified", counters.pages_verified},
+      {"page_mismatches", counters.page_mismatches},
+      {"pageserver_failovers", storage.shared->route_preferences.failover_count},
+  };
+  auto* result = reinterpret_cast<ReturnSetInfo*>(fcinfo->resultinfo);
+  for (const auto& [name, value] : rows) {
+    Datum values[] = {CStringGetTextDatum(name), UInt64GetDatum(value)};
+    bool nulls[] = {false, false};
+    tuplestore_putvalues(result->setResult, result->setDesc, values, nulls);
+  }
+  return 0;
+}
+
+}  // extern "C"
+
+}  // namespace baton::compute

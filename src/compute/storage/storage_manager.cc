@@ -1,0 +1,236 @@
+#include "compute/storage/storage_manager.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "compute/storage/fork_sizes.h"
+#include "compute/storage/page_reader.h"
+#include "compute/storage/page_verifier.h"
+#include "compute/storage/remote_calls.h"
+#include "compute/storage/replica_redo.h"
+#include "compute/storage/shared_state.h"
+#include "compute/storage/spill_file.h"
+// clang-format off
+#include "compute/storage/postgres_storage_api.h"
+// clang-format on
+
+extern "C" {
+#include "access/gist.h"
+#include "catalog/pg_class.h"
+#include "catalog/pg_control.h"
+#include "commands/tablespace.h"
+#include "storage/md.h"
+}
+
+namespace baton::compute {
+namespace {
+
+/// Temporary relations are local, and so are unlogged ones, which alone have a main fork file.
+bool has_local_files(const RelFileLocatorBackend& locator) {
+  if (RelFileLocatorBackendIsTemp(locator)) return true;
+  if (storage.is_replica) return false;
+  const ForkId fork = make_fork_id(locator.locator, MAIN_FORKNUM);
+  if (storage.size_cache->find_size(fork).value_or(ForkSize()).exists) return false;
+  char* path = get_fork_path(fork);
+  const bool exists = access(path, F_OK) == 0;
+  if (!exists && errno != ENOENT) {
+    ereport(ERROR, errcode_for_file_access(), errmsg("cannot access \"%s\": %m", path));
+  }
+  pfree(path);
+  return exists;
+}
+
+bool is_local(SMgrRelation relation) {
+  if (relation->smgr_persistence == 0) {
+    relation->smgr_persistence =
+        has_local_files(relation->smgr_rlocator) ? RELPERSISTENCE_UNLOGGED : RELPERSISTENCE_PERMANENT;
+  }
+  return relation->smgr_persistence != RELPERSISTENCE_PERMANENT;
+}
+
+/// Returns an LSN at or beyond the end of the record that causes the current call.
+Lsn get_change_lsn() { return storage.is_replica ? get_replaying_lsn() : Lsn(GetXLogInsertEndRecPtr()); }
+
+Lsn get_page_lsn(const void* page) { return Lsn(PageGetLSN(static_cast<Page>(const_cast<void*>(page)))); }
+
+/// Logs a reference to `block`. Stock redo applies an image and ignores a reference without one.
+Lsn log_block(const ForkId& fork, BlockNumber block, Page page, uint8 flags) {
+  RelFileLocator locator = get_locator(fork);
+  XLogBeginInsert();
+  XLogRegisterBlock(0, &locator, static_cast<ForkNumber>(fork.fork), block, page, flags);
+  return Lsn(XLogInsert(RM_XLOG_ID, XLOG_FPI_FOR_HINT));
+}
+
+/// PostgreSQL does not log extensions, so a page server would not know the blocks that are still empty.
+void extend_fork(const ForkId& fork, BlockNumber block_count) {
+  static PGAlignedBlock unused_page;
+  if (storage.is_replica) {
+    record_minimum_size(fork, block_count, get_replaying_lsn());
+  } else {
+    record_extension(fork, block_count, log_block(fork, block_count - 1, unused_page.data, REGBUF_NO_IMAGE));
+  }
+}
+
+/// PostgreSQL does not log the free space map, so it is logged when it leaves shared buffers.
+Lsn log_free_space_page(const ForkId& fork, BlockNumber block, const void* page) {
+  PGAlignedBlock copy;
+  std::memcpy(copy.data, page, BLCKSZ);
+  return log_block(fork, block, copy.data, REGBUF_FORCE_IMAGE);
+}
+
+/// Makes a later read return `page`, whose last change is logged at `lsn` unless it needs spilling.
+void store_page(const ForkId& fork, BlockNumber block, const void* page, Lsn lsn) {
+  if (storage.is_replica) record_replica_write(fork, block, lsn);
+  storage.shared->last_written_lsns.raise_page_lsn(fork, block, lsn);
+  if (needs_spill(fork, page)) {
+    spill_page(fork, block, page);
+  } else {
+    remove_spilled_pages(fork, block, block + 1, ERROR);
+  }
+}
+
+void close_fork(SMgrRelation relation, ForkNumber fork) {
+  mdclose(relation, fork);
+  relation->smgr_persistence = 0;
+}
+
+void create_fork(SMgrRelation relation, ForkNumber fork_number, bool is_redo) {
+  // Redo calls this for every block; a replica learns of new forks from the records.
+  if (storage.is_replica) return;
+  const ForkId fork = make_fork_id(relation, fork_number);
+  if (is_local(relation)) {
+    // A dropped database with the same OID may have left an entry.
+    if (!SmgrIsTemp(relation)) storage.size_cache->set_size(fork, std::nullopt);
+    mdcreate(relation, fork_number, is_redo);
+  } else {
+    TablespaceCreateDbspace(fork.tablespace, fork.database, is_redo);
+    record_creation(fork, get_change_lsn());
+  }
+}
+
+bool has_fork(SMgrRelation relation, ForkNumber fork) {
+  return is_local(relation) ? mdexists(relation, fork) : get_fork_size(make_fork_id(relation, fork)).exists;
+}
+
+void unlink_fork(RelFileLocatorBackend locator, ForkNumber fork_number, bool is_redo) {
+  // This runs after the commit, when errors are not allowed, and md.c accepts missing files. It leaves an
+  // empty main fork until the next checkpoint only if there was one.
+  const ForkId fork = make_fork_id(locator.locator, fork_number);
+  const bool is_temporary = RelFileLocatorBackendIsTemp(locator);
+  char* path = relpath(locator, fork_number);
+  if (is_temporary || access(path, F_OK) == 0) mdunlink(locator, fork_number, is_redo);
+  pfree(path);
+  if (is_temporary) return;
+  record_drop(fork, get_change_lsn());
+  remove_spilled_pages(fork, 0, InvalidBlockNumber, WARNING);
+}
+
+void check_block_count(const ForkId& fork, uint64_t block_count) {
+  if (block_count < InvalidBlockNumber) return;
+  ereport(ERROR, errcode(ERRCODE_PROGRAM_LIMIT_EXCEEDED),
+          errmsg("cannot extend %s beyond %u blocks", get_fork_path(fork), MaxBlockNumber));
+}
+
+void extend_with_page(SMgrRelation relation, ForkNumber fork_number, BlockNumber block, const void* page,
+                      bool skip_fsync) {
+  if (is_local(relation)) return mdextend(relation, fork_number, block, page, skip_fsync);
+  const ForkId fork = make_fork_id(relation, fork_number);
+  check_block_count(fork, uint64_t{block} + 1);
+  const Lsn lsn = get_page_lsn(page);
+  store_page(fork, block, page, lsn);
+  if (lsn.value > GistBuildLSN) {
+    record_extension(fork, block + 1, lsn);
+  } else {
+    extend_fork(fork, block + 1);
+  }
+}
+
+void extend_with_zeros(SMgrRelation relation, ForkNumber fork_number, BlockNumber block, int block_count,
+                       bool skip_fsync) {
+  if (is_local(relation)) return mdzeroextend(relation, fork_number, block, block_count, skip_fsync);
+  const ForkId fork = make_fork_id(relation, fork_number);
+  check_block_count(fork, uint64_t{block} + block_count);
+  extend_fork(fork, block + block_count);
+}
+
+bool prefetch_blocks(SMgrRelation relation, ForkNumber fork, BlockNumber block, int block_count) {
+  if (is_local(relation)) return mdprefetch(relation, fork, block, block_count);
+  prefetch_pages(make_fork_id(relation, fork), {block, static_cast<uint32_t>(block_count)});
+  return true;
+}
+
+void read_blocks(SMgrRelation relation, ForkNumber fork, BlockNumber block, void** buffers,
+                 BlockNumber block_count) {
+  if (is_local(relation)) return mdreadv(relation, fork, block, buffers, block_count);
+  read_pages(make_fork_id(relation, fork), {block, block_count}, buffers);
+}
+
+void write_blocks(SMgrRelation relation, ForkNumber fork_number, BlockNumber first_block, const void** pages,
+                  BlockNumber block_count, bool skip_fsync) {
+  if (is_local(relation)) return mdwritev(relation, fork_number, first_block, pages, block_count, skip_fsync);
+  const ForkId fork = make_fork_id(relation, fork_number);
+  for (BlockNumber index = 0; index < block_count; ++index) {
+    const BlockNumber block = first_block + index;
+    const void* page = pages[index];
+    const bool needs_image = fork_number == FSM_FORKNUM && !storage.is_replica;
+    store_page(fork, block, page, needs_image ? log_free_space_page(fork, block, page) : get_page_lsn(page));
+    if (storage_settings.verify_pages && fork_number != FSM_FORKNUM && !needs_spill(fork, page)) {
+      verify_page(fork, block, page);
+    }
+  }
+}
+
+BlockNumber get_block_count(SMgrRelation relation, ForkNumber fork_number) {
+  if (is_local(relation)) return mdnblocks(relation, fork_number);
+  const ForkId fork = make_fork_id(relation, fork_number);
+  const ForkSize size = get_fork_size(fork);
+  // Page servers learn of the other forks only when they are extended.
+  if (!size.exists && fork_number == MAIN_FORKNUM && !InRecovery) {
+    ereport(ERROR, errcode(ERRCODE_UNDEFINED_FILE),
+            errmsg("relation %s does not exist on the page server", get_fork_path(fork)));
+  }
+  return size.block_count;
+}
+
+/// Runs in a critical section, after get_block_count has set the persistence.
+void truncate_fork(SMgrRelation relation, ForkNumber fork_number, BlockNumber old_block_count,
+                   BlockNumber block_count) {
+  if (is_local(relation)) return mdtruncate(relation, fork_number, old_block_count, block_count);
+  const ForkId fork = make_fork_id(relation, fork_number);
+  record_truncation(fork, std::min(old_block_count, block_count), get_change_lsn());
+  remove_spilled_pages(fork, block_count, InvalidBlockNumber, ERROR);
+}
+
+SMgrUsage get_usage(Oid database, Oid tablespace) {
+  const StorageUsage usage = fetch_storage_usage(database, tablespace);
+  return {static_cast<int64>(usage.block_count * BLCKSZ), static_cast<int64>(usage.fork_count)};
+}
+
+// No local file outlives the compute, so nothing is synced.
+constexpr f_smgr kStorageManager = {
+    .smgr_init = mdinit,
+    .smgr_open = mdopen,
+    .smgr_close = close_fork,
+    .smgr_create = create_fork,
+    .smgr_exists = has_fork,
+    .smgr_unlink = unlink_fork,
+    .smgr_extend = extend_with_page,
+    .smgr_zeroextend = extend_with_zeros,
+    .smgr_prefetch = prefetch_blocks,
+    .smgr_readv = read_blocks,
+    .smgr_writev = write_blocks,
+    .smgr_writeback = [](SMgrRelation, ForkNumber, BlockNumber, BlockNumber) {},
+    .smgr_nblocks = get_block_count,
+    .smgr_truncate = truncate_fork,
+    .smgr_immedsync = [](SMgrRelation, ForkNumber) {},
+    .smgr_registersync = [](SMgrRelation, ForkNumber) {},
+    .smgr_usage = get_usage,
+};
+
+}  // namespace
+
+void install_storage_manager() { smgr_hook = &kStorageManager; }
+
+}  // namespace baton::compute
