@@ -115,6 +115,11 @@ StatusOr<std::string> run_process(ProcessOptions options, std::string_view input
                     absl::StripAsciiWhitespace(output));
 }
 
+Status replace_process(const std::vector<std::string>& arguments) {
+  execvp(arguments[0].c_str(), make_pointer_array(arguments).data());
+  return make_errno_error(errno, "cannot run " + arguments[0]);
+}
+
 std::filesystem::path get_install_directory() {
   return std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path();
 }

@@ -49,6 +49,9 @@ int wait_for_exit(const Process& process);
 /// output and error, or an error that contains that text if its exit status is not 0.
 StatusOr<std::string> run_process(ProcessOptions options, std::string_view input = {});
 
+/// Executes arguments[0], searching PATH, instead of this process. Returns only on failure.
+Status replace_process(const std::vector<std::string>& arguments);
+
 /// Returns the directory that holds bin/ and postgres/, from the path of the running executable.
 std::filesystem::path get_install_directory();
 

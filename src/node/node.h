@@ -67,6 +67,9 @@ class Service {
 /// `baton::ROLE::make_service` in ROLE/service.h.
 using ServiceFactory = std::unique_ptr<Service> (*)(Settings& settings);
 
+/// Returns the error that run_node would return for invalid settings, without any side effect.
+Status check_settings(const std::string& role, ServiceFactory make_service, Settings settings);
+
 /// Runs a node until it is stopped, then exits the process. Returns only if it cannot start.
 Status run_node(const std::string& role, ServiceFactory make_service, Settings settings);
 

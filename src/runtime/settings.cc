@@ -120,6 +120,12 @@ Duration Settings::get_duration(const std::string& key, Duration default_value) 
   return get_parsed(key, default_value, parse_duration);
 }
 
+std::map<std::string, std::string> Settings::get_values() const {
+  std::map<std::string, std::string> values;
+  for (const auto& [key, entry] : entries_) values[key] = entry.value;
+  return values;
+}
+
 void Settings::reject(const std::string& key, std::string_view cause) {
   const auto entry = entries_.find(key);
   const std::string origin = entry == entries_.end() ? "configuration" : entry->second.origin;

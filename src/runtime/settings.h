@@ -27,6 +27,9 @@ class Settings {
   uint64_t get_size(const std::string& key, uint64_t default_bytes);
   Duration get_duration(const std::string& key, Duration default_value);
 
+  /// Returns every key with its value as text.
+  [[nodiscard]] std::map<std::string, std::string> get_values() const;
+
   /// Records that the value of `key` is invalid because of `cause`.
   void reject(const std::string& key, std::string_view cause);
 

@@ -1,0 +1,95 @@
+#include "cli/cluster_client.h"
+
+#include "catalog/catalog_cache.h"
+#include "node/catalog_peers.h"
+
+namespace baton::cli {
+
+StatusOr<std::unique_ptr<ClusterClient>> ClusterClient::open(const std::filesystem::path& directory) {
+  auto settings = Settings::load(directory / kClusterFile, {});
+  if (absl::IsNotFound(settings.status())) {
+    return make_error(StatusCode::kNotFound, "there is no cluster in {}: run `baton up`, or name one with --dir",
+                      std::filesystem::absolute(directory).string());
+  }
+  RETURN_IF_ERROR(settings.status());
+  const std::filesystem::path secret_file = directory / settings->get_required_string("secret_file");
+  auto etcd_endpoints = settings->get_list("etcd");
+  auto catalog_peers = settings->get_list("catalog_peers");
+  std::optional<LocalLayout> layout;
+  if (!settings->get_string("local.base_port", "").empty()) layout = LocalLayout::read(*settings);
+  RETURN_IF_ERROR(settings->validate());
+  ASSIGN_OR_RETURN(const auto secret, rpc::ClusterSecret::load(secret_file));
+
+  std::unique_ptr<ClusterClient> cluster(new ClusterClient(secret.get_cluster_credential()));
+  cluster->directory_ = std::filesystem::canonical(directory);
+  cluster->etcd_endpoints_ = std::move(etcd_endpoints);
+  cluster->catalog_peers_ = std::move(catalog_peers);
+  cluster->local_layout_ = std::move(layout);
+  return cluster;
+}
+
+std::vector<NodeProcess> ClusterClient::list_local_nodes() const {
+  std::vector<NodeProcess> nodes;
+  if (!local_layout_) return nodes;
+  for (const LocalNode& node : local_layout_->list_nodes()) nodes.emplace_back(directory_, node);
+  return nodes;
+}
+
+StatusOr<proto::CatalogSnapshot> ClusterClient::load_catalog() {
+  const std::filesystem::path copy_path = directory_ / "catalog.cache";
+  catalog::EtcdClient etcd(etcd_endpoints_, 900ms);
+  auto snapshot = catalog::read_catalog(etcd);
+  if (snapshot.ok()) {
+    write_message_file(copy_path, *snapshot, Durability::kUnsynced).IgnoreError();
+    return snapshot;
+  }
+  proto::CatalogSnapshot copy;
+  const bool has_copy = read_message_file(copy_path, copy).ok();
+  std::vector<std::string> addresses = catalog_peers_;
+  for (const auto& record : copy.nodes()) {
+    if (record.role() == "proxy") addresses.push_back(record.node().address());
+  }
+  auto cached = run(node::fetch_cached_catalog(&client_, addresses, 500ms));
+  if (cached.ok()) return cached;
+  if (has_copy) return copy;
+  return add_context(snapshot.status(), "cannot read the catalog (is the cluster running?)");
+}
+
+StatusOr<const proto::CatalogSnapshot*> ClusterClient::get_catalog() {
+  if (!catalog_) {
+    ASSIGN_OR_RETURN(catalog_, load_catalog());
+  }
+  return &*catalog_;
+}
+
+StatusOr<proto::TenantRecord> ClusterClient::find_tenant(const std::string& name) {
+  ASSIGN_OR_RETURN(const auto* catalog, get_catalog());
+  for (const auto& tenant : catalog->tenants()) {
+    if (tenant.name() == name && tenant.state() == proto::TenantRecord::ACTIVE) return tenant;
+  }
+  return make_error(StatusCode::kNotFound, "tenant {:?} does not exist", name);
+}
+
+StatusOr<std::vector<proto::NodeRecord>> ClusterClient::list_nodes(const std::string& role) {
+  ASSIGN_OR_RETURN(const auto* catalog, get_catalog());
+  std::vector<proto::NodeRecord> nodes;
+  for (const auto& record : catalog->nodes()) {
+    if (record.role() == role) nodes.push_back(record);
+  }
+  return nodes;
+}
+
+StatusOr<proto::NodeAddress> ClusterClient::select_live_node(const std::vector<proto::NodeRecord>& nodes,
+                                                             std::string_view description) {
+  Status error = absl::UnavailableError("none is registered");
+  // The short round skips a frozen node quickly; the long one tolerates a slow network.
+  for (const Duration timeout : {300ms, 3000ms}) {
+    for (const auto& record : nodes) {
+      error = run(client_.call<proto::NodeStatus>(record.node().address(), proto::GetNodeStatusRequest(), timeout)).status();
+      if (error.ok()) return record.node();
+    }
+  }
+  return add_context(error, fmt::format("no {} is running", description));
+}
+
+}  // namespace baton::cli

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/node_process.h"
+#include "protocol/catalog.pb.h"
+#include "rpc/client.h"
+
+namespace baton::cli {
+
+/// A command's blocking access to the cluster that a directory's cluster.toml describes.
+class ClusterClient {
+ public:
+  static constexpr const char* kClusterFile = "cluster.toml";
+
+  static StatusOr<std::unique_ptr<ClusterClient>> open(const std::filesystem::path& directory);
+
+  /// Null for a cluster that `baton up` does not run.
+  [[nodiscard]] const std::optional<LocalLayout>& get_local_layout() const { return local_layout_; }
+  [[nodiscard]] std::vector<NodeProcess> list_local_nodes() const;
+  [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
+  [[nodiscard]] const std::vector<std::string>& get_etcd_endpoints() const { return etcd_endpoints_; }
+
+  /// Reads the catalog from etcd, else from the nodes' caches, else from this directory's last copy,
+  /// within 1.5 s. Later calls return the same snapshot until `invalidate_catalog`.
+  StatusOr<const proto::CatalogSnapshot*> get_catalog();
+  void invalidate_catalog() { catalog_.reset(); }
+
+  /// Returns an ACTIVE tenant.
+  StatusOr<proto::TenantRecord> find_tenant(const std::string& name);
+  StatusOr<std::vector<proto::NodeRecord>> list_nodes(const std::string& role);
+
+  /// Returns the first of `nodes` that answers, preferring earlier ones.
+  StatusOr<proto::NodeAddress> select_live_node(const std::vector<proto::NodeRecord>& nodes, std::string_view description);
+
+  /// Sends `request` to a running node of `role`.
+  template <class Reply, class Request>
+  StatusOr<Reply> call_role(const std::string& role, const Request& request, Duration timeout) {
+    ASSIGN_OR_RETURN(const auto nodes, list_nodes(role));
+    ASSIGN_OR_RETURN(const auto node, select_live_node(nodes, role));
+    return run(client_.call<Reply>(node.address(), request, timeout));
+  }
+
+  template <class Result>
+  Result run(Task<Result> task) {
+    return run_until_complete(context_, std::move(task));
+  }
+  rpc::Client& get_client() { return client_; }
+
+ private:
+  explicit ClusterClient(const rpc::Credential& credential) : client_(context_.get_executor(), credential) {}
+
+  StatusOr<proto::CatalogSnapshot> load_catalog();
+
+  asio::io_context context_{1};
+  rpc::Client client_;
+  std::filesystem::path directory_;
+  std::vector<std::string> etcd_endpoints_;
+  std::vector<std::string> catalog_peers_;
+  std::optional<LocalLayout> local_layout_;
+  std::optional<proto::CatalogSnapshot> catalog_;
+};
+
+}  // namespace baton::cli

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+#include <functional>
+#include <string>
+
+#include "cli/cluster_client.h"
+#include "common/status.h"
+
+namespace baton::cli {
+
+/// Collects the subcommands and the action that the command line selects.
+class CommandLine {
+ public:
+  /// The value of --dir, valid while an action runs.
+  std::string directory;
+  std::function<Status()> selected_action;
+
+  CLI::App* add_command(CLI::App& parent, const std::string& name, const std::string& description,
+                        std::function<Status()> action) {
+    return parent.add_subcommand(name, description)->callback([this, action = std::move(action)] { selected_action = action; });
+  }
+
+  /// Adds a command that talks to the cluster described in `directory`.
+  CLI::App* add_cluster_command(CLI::App& parent, const std::string& name, const std::string& description,
+                                std::function<Status(ClusterClient&)> action) {
+    return add_command(parent, name, description, [this, action = std::move(action)]() -> Status {
+      ASSIGN_OR_RETURN(const auto cluster, ClusterClient::open(directory));
+      return action(*cluster);
+    });
+  }
+};
+
+/// Adds a command that only groups subcommands.
+inline CLI::App& add_group(CLI::App& app, const std::string& name, const std::string& description) {
+  return *app.add_subcommand(name, description)->require_subcommand(1);
+}
+
+void add_cluster_commands(CLI::App& app, CommandLine& command_line);
+void add_serve_command(CLI::App& app, CommandLine& command_line);
+void add_status_command(CLI::App& app, CommandLine& command_line);
+void add_node_commands(CLI::App& app, CommandLine& command_line);
+void add_tenant_commands(CLI::App& tenant, CommandLine& command_line);
+void add_connection_commands(CLI::App& app, CLI::App& tenant, CommandLine& command_line);
+void add_blob_commands(CLI::App& app, CommandLine& command_line);
+
+}  // namespace baton::cli

@@ -1,0 +1,42 @@
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdio>
+
+#include "cli/commands.h"
+
+namespace {
+
+constexpr int kUsageExitStatus = 2;
+
+int run_command(int argument_count, char** arguments) {
+  using namespace baton::cli;
+  CLI::App app("PostgreSQL as a highly available multi-tenant service", "baton");
+  CommandLine command_line;
+  app.require_subcommand(1)->fallthrough()->set_version_flag("--version", "baton " BATON_VERSION);
+  app.add_option("--dir", command_line.directory, "The cluster's directory")->envname("BATON_DIR")->default_val(".baton");
+  add_cluster_commands(app, command_line);
+  add_status_command(app, command_line);
+  CLI::App& tenant = add_group(app, "tenant", "Manage tenants");
+  add_tenant_commands(tenant, command_line);
+  add_connection_commands(app, tenant, command_line);
+  add_node_commands(app, command_line);
+  add_blob_commands(app, command_line);
+  add_serve_command(app, command_line);
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kUsageExitStatus;
+  }
+  const baton::Status status = command_line.selected_action();
+  if (!status.ok()) fmt::print(stderr, "baton: {}\n", status);
+  return status.ok() ? 0 : 1;
+}
+
+}  // namespace
+
+int main(int argument_count, char** arguments) {
+  const int exit_status = run_command(argument_count, arguments);
+  // A node that failed to start may have running threads, so static destructors must not run.
+  _exit(std::fflush(stdout) == 0 ? exit_status : 1);
+}

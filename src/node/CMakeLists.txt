@@ -1,0 +1,1 @@
+baton_add_library(node DEPENDS baton_catalog baton_object_store baton_rpc)

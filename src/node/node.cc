@@ -1,0 +1,163 @@
+#include "node/node.h"
+
+#include <pthread.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <csignal>
+#include <thread>
+
+#include "common/file.h"
+#include "node/catalog_peers.h"
+#include "node/node_options.h"
+#include "rpc/server.h"
+
+namespace baton::node {
+namespace {
+
+constexpr size_t kBlockingThreadCount = 8;
+constexpr unsigned kStopTimeoutSeconds = 15;
+
+void configure_process(const NodeOptions& options) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(options.id));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %n %l: %v", spdlog::pattern_time_type::utc);
+  spdlog::set_level(spdlog::level::from_str(options.log_level));
+  std::signal(SIGPIPE, SIG_IGN);
+  if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
+}
+
+/// Locks the data directory, and refuses one that another node or another cluster has used.
+StatusOr<FileDescriptor> claim_data_directory(const Node& node) {
+  RETURN_IF_ERROR(make_directories(node.data_directory));
+  ASSIGN_OR_RETURN(auto lock, lock_file(node.data_directory / "node.lock"));
+  const std::string identity =
+      fmt::format("{} {} of cluster {}\n", node.record.role(), node.get_id(), node.secret.derive_secret("cluster id").substr(0, 16));
+  const std::filesystem::path path = node.data_directory / "node.identity";
+  const auto stored_identity = read_file(path);
+  if (absl::IsNotFound(stored_identity.status())) {
+    RETURN_IF_ERROR(write_file_atomically(path, identity));
+  } else if (stored_identity != StatusOr<std::string>(identity)) {
+    RETURN_IF_ERROR(stored_identity.status());
+    return make_error(StatusCode::kFailedPrecondition, "data_dir {} belongs to {:?}, not to {:?}",
+                      node.data_directory.string(), *stored_identity, identity);
+  }
+  return lock;
+}
+
+void add_common_handlers(Node& node, const Service& service) {
+  const auto get_status = [&]() -> Task<StatusOr<proto::NodeStatus>> {
+    proto::NodeStatus status;
+    status.set_id(node.get_id());
+    status.set_role(node.record.role());
+    status.set_pid(getpid());
+    status.set_data_directory(node.data_directory);
+    status.set_is_recovering(service.is_recovering());
+    co_return status;
+  };
+  node.router->add_async_handler<proto::GetNodeStatusRequest>([&node, get_status](proto::GetNodeStatusRequest) {
+    return asio::co_spawn(node.executor, get_status, asio::use_awaitable);
+  });
+  node.router->add_handler<proto::GetCatalogRequest>([&node](const rpc::Responder& responder, auto&&, auto) {
+    node.catalog->is_loaded() ? responder.reply(node.catalog->get_snapshot())
+                              : responder.fail(absl::UnavailableError("this node has no copy of the catalog yet"));
+  });
+}
+
+Task<> register_in_catalog(Node* node) {
+  for (int attempt = 1;; ++attempt) {
+    const Status status = co_await run_blocking(node->blocking_executor, [node] { return catalog::register_node(*node->etcd, node->record); });
+    if (status.ok()) co_return;
+    if (attempt == 10) spdlog::warn("not registered in the catalog yet: {}", status);
+    co_await sleep_for(attempt < 40 ? 50ms : 1s);
+  }
+}
+
+/// Lets a node with an empty disk work while etcd is down.
+Task<> load_catalog_from_peers(Node* node, std::vector<std::string> addresses) {
+  while (true) {
+    co_await sleep_for(300ms);
+    if (node->catalog->is_loaded()) co_return;
+    const auto snapshot = co_await fetch_cached_catalog(node->client.get(), addresses, 1s);
+    if (snapshot.ok()) node->catalog->adopt_snapshot(*snapshot);
+  }
+}
+
+Task<> stop_on_signal(std::shared_ptr<asio::signal_set> signals, Service* service) {
+  const int signal_number = co_await signals->async_wait(asio::use_awaitable);
+  spdlog::info("stopping on signal {}", signal_number);
+  alarm(kStopTimeoutSeconds);
+  co_await service->stop();
+  _exit(0);
+}
+
+}  // namespace
+
+std::vector<Executor> start_event_loops(const std::string& thread_name, size_t count) {
+  std::vector<Executor> executors;
+  for (size_t index = 0; index < count; ++index) {
+    auto context = std::make_shared<asio::io_context>(1);
+    executors.emplace_back(context->get_executor());
+    std::thread([context, name = thread_name.substr(0, 15)] {
+      pthread_setname_np(pthread_self(), name.c_str());
+      const auto work = asio::make_work_guard(*context);
+      context->run();
+    }).detach();
+  }
+  return executors;
+}
+
+Status check_settings(const std::string& role, ServiceFactory make_service, Settings settings) {
+  read_node_options(role, settings);
+  make_service(settings);
+  return settings.validate();
+}
+
+Status run_node(const std::string& role, ServiceFactory make_service, Settings settings) {
+  const NodeOptions options = read_node_options(role, settings);
+  // Threads may use these until the process exits, so none is ever destroyed.
+  static Service* const service = make_service(settings).release();
+  RETURN_IF_ERROR(settings.validate());
+  ASSIGN_OR_RETURN(auto secret, rpc::ClusterSecret::load(options.secret_file));
+  static auto* const context = new asio::io_context(1);
+  static auto* const blocking_pool = new asio::thread_pool(kBlockingThreadCount);
+  static auto* const node = new Node{.data_directory = std::filesystem::absolute(options.data_directory),
+                                     .listen_host = options.listen_address.host,
+                                     .advertised_host = options.advertised_host,
+                                     .secret = std::move(secret),
+                                     .executor = context->get_executor(),
+                                     .connection_executors = {context->get_executor()},
+                                     .blocking_executor = blocking_pool->get_executor(),
+                                     .router = std::make_shared<rpc::Router>()};
+
+  configure_process(options);
+  ASSIGN_OR_RETURN(auto listener, rpc::open_listener(node->executor, to_string(options.listen_address)));
+  node->record.set_role(role);
+  node->record.mutable_node()->set_id(options.id);
+  node->record.mutable_node()->set_zone(options.zone);
+  node->record.mutable_node()->set_address(to_string(HostPort{options.advertised_host, listener.local_endpoint().port()}));
+  ASSIGN_OR_RETURN(const auto lock, claim_data_directory(*node));
+  node->client = std::make_unique<rpc::Client>(node->executor, node->secret.get_cluster_credential());
+  node->etcd = std::make_shared<catalog::EtcdClient>(options.etcd_endpoints);
+  node->catalog = std::make_shared<catalog::CatalogCache>(node->etcd, node->data_directory / "catalog.cache");
+  if (options.object_store) node->object_store = object_store::make_s3_store(*options.object_store);
+
+  auto signals = std::make_shared<asio::signal_set>(*context, SIGTERM, SIGINT);
+  add_common_handlers(*node, *service);
+  RETURN_IF_ERROR(service->start(*node));
+  spawn(node->executor, rpc::serve(std::make_shared<asio::ip::tcp::acceptor>(std::move(listener)),
+                                   node->connection_executors, node->secret, node->router));
+  spawn(node->executor, register_in_catalog(node));
+  spawn(node->executor, load_catalog_from_peers(node, options.catalog_peers));
+  spawn(node->executor, stop_on_signal(signals, service));
+  spdlog::info("{} listening on {}", role, node->record.node().address());
+  context->run();
+  return OkStatus();
+}
+
+}  // namespace baton::node

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/address.h"
+#include "object_store/object_store.h"
+#include "runtime/settings.h"
+
+namespace baton::node {
+
+/// The settings that all roles share; docs/configuration/README.md describes them.
+struct NodeOptions {
+  std::string id;
+  std::string zone;
+  HostPort listen_address;
+  std::string advertised_host;
+  std::filesystem::path data_directory;
+  std::filesystem::path secret_file;
+  std::vector<std::string> etcd_endpoints;
+  std::vector<std::string> catalog_peers;
+  std::optional<object_store::S3Options> object_store;
+  std::string log_level;
+};
+
+/// Records invalid values in `settings`.
+NodeOptions read_node_options(const std::string& role, Settings& settings);
+
+/// Returns the required "host:port" value of `key`.
+HostPort read_address(Settings& settings, const std::string& key);
+
+}  // namespace baton::node
