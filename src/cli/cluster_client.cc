@@ -8,7 +8,8 @@ namespace baton::cli {
 StatusOr<std::unique_ptr<ClusterClient>> ClusterClient::open(const std::filesystem::path& directory) {
   auto settings = Settings::load(directory / kClusterFile, {});
   if (absl::IsNotFound(settings.status())) {
-    return make_error(StatusCode::kNotFound, "there is no cluster in {}: run `baton up`, or name one with --dir",
+    return make_error(StatusCode::kNotFound,
+                      "there is no cluster in {}: run `baton up`, or name one with --dir",
                       std::filesystem::absolute(directory).string());
   }
   RETURN_IF_ERROR(settings.status());
@@ -85,7 +86,9 @@ StatusOr<proto::NodeAddress> ClusterClient::select_live_node(const std::vector<p
   // The short round skips a frozen node quickly; the long one tolerates a slow network.
   for (const Duration timeout : {300ms, 3000ms}) {
     for (const auto& record : nodes) {
-      error = run(client_.call<proto::NodeStatus>(record.node().address(), proto::GetNodeStatusRequest(), timeout)).status();
+      error = run(client_.call<proto::NodeStatus>(record.node().address(), proto::GetNodeStatusRequest(),
+                                                  timeout))
+                  .status();
       if (error.ok()) return record.node();
     }
   }

@@ -35,7 +35,8 @@ class ClusterClient {
   StatusOr<std::vector<proto::NodeRecord>> list_nodes(const std::string& role);
 
   /// Returns the first of `nodes` that answers, preferring earlier ones.
-  StatusOr<proto::NodeAddress> select_live_node(const std::vector<proto::NodeRecord>& nodes, std::string_view description);
+  StatusOr<proto::NodeAddress> select_live_node(const std::vector<proto::NodeRecord>& nodes,
+                                                std::string_view description);
 
   /// Sends `request` to a running node of `role`.
   template <class Reply, class Request>

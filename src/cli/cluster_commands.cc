@@ -17,7 +17,9 @@ Status wait_for_registration(ClusterClient& cluster) {
   for (const NodeProcess& process : cluster.list_local_nodes()) {
     const LocalNode& node = process.get_node();
     const auto is_node = [&](const proto::NodeRecord& record) { return record.node().id() == node.id; };
-    while (node.role != "etcd" && std::ranges::none_of(cluster.list_nodes(node.role).value_or(std::vector<proto::NodeRecord>()), is_node)) {
+    while (node.role != "etcd" &&
+           std::ranges::none_of(cluster.list_nodes(node.role).value_or(std::vector<proto::NodeRecord>()),
+                                is_node)) {
       if (Clock::now() > deadline) return process.make_start_error("is not registered in the catalog");
       std::this_thread::sleep_for(20ms);
       cluster.invalidate_catalog();
@@ -51,24 +53,30 @@ Status start_cluster(const std::filesystem::path& directory, const UpOptions& op
 
 void add_cluster_commands(CLI::App& app, CommandLine& command_line) {
   const auto options = std::make_shared<UpOptions>();
-  CLI::App* up = command_line.add_command(app, "up", "Start a local cluster and print the URL of tenant main",
-                                          [options, &command_line] { return start_cluster(command_line.directory, *options); });
+  CLI::App* up = command_line.add_command(
+      app, "up", "Start a local cluster and print the URL of tenant main",
+      [options, &command_line] { return start_cluster(command_line.directory, *options); });
   const LocalLayout defaults;
   for (const auto& [role, count] : defaults.node_counts) {
     const std::string plural = role == "proxy" ? "proxies" : role + "s";
-    up->add_option("--" + plural, options->node_counts[role], fmt::format("Number of {} (default {})", plural, count))
+    up->add_option("--" + plural, options->node_counts[role],
+                   fmt::format("Number of {} (default {})", plural, count))
         ->check(CLI::Range(1, LocalLayout::kMaxNodeCounts.at(role)));
   }
-  up->add_option("--base-port", options->base_port, fmt::format("First of the cluster's 1,000 ports (default {})", defaults.base_port))
+  up->add_option("--base-port", options->base_port,
+                 fmt::format("First of the cluster's 1,000 ports (default {})", defaults.base_port))
       ->check(CLI::Range(1024, 65536 - LocalLayout::kPortCount));
   up->add_option("--host", options->host, fmt::format("Address to listen on (default {})", defaults.host));
   up->add_option("--node-option", options->node_options, "Store a setting of a role or of one node")
-      ->type_name("ROLE.KEY=VALUE")->allow_extra_args(false);
+      ->type_name("ROLE.KEY=VALUE")
+      ->allow_extra_args(false);
 
-  command_line.add_cluster_command(app, "down", "Stop the local cluster and keep its data", [](ClusterClient& cluster) {
-    if (!cluster.get_local_layout()) return absl::FailedPreconditionError("`down` stops only a cluster that `up` started");
-    return stop_nodes(cluster.list_local_nodes());
-  });
+  command_line.add_cluster_command(
+      app, "down", "Stop the local cluster and keep its data", [](ClusterClient& cluster) {
+        if (!cluster.get_local_layout())
+          return absl::FailedPreconditionError("`down` stops only a cluster that `up` started");
+        return stop_nodes(cluster.list_local_nodes());
+      });
 }
 
 }  // namespace baton::cli

@@ -19,7 +19,9 @@ class CommandLine {
 
   CLI::App* add_command(CLI::App& parent, const std::string& name, const std::string& description,
                         std::function<Status()> action) {
-    return parent.add_subcommand(name, description)->callback([this, action = std::move(action)] { selected_action = action; });
+    return parent.add_subcommand(name, description)->callback([this, action = std::move(action)] {
+      selected_action = action;
+    });
   }
 
   /// Adds a command that talks to the cluster described in `directory`.

@@ -20,13 +20,16 @@ Status print_url(ClusterClient& cluster, const Options& options) {
   return OkStatus();
 }
 
-Status run_psql(ClusterClient& cluster, const Options& options, const std::vector<std::string>& extra_arguments) {
+Status run_psql(ClusterClient& cluster, const Options& options,
+                const std::vector<std::string>& extra_arguments) {
   ASSIGN_OR_RETURN(const auto tenant, cluster.find_tenant(options.name));
   // The password goes through the environment, because other users can read a command line.
-  ASSIGN_OR_RETURN(const std::string url, make_tenant_url(cluster, tenant, options.url, /*has_password=*/false));
+  ASSIGN_OR_RETURN(const std::string url,
+                   make_tenant_url(cluster, tenant, options.url, /*has_password=*/false));
   setenv("PGPASSWORD", (options.url.is_admin ? tenant.admin_password() : tenant.owner_password()).c_str(), 1);
   std::vector<std::string> arguments = {get_postgres_bin_directory() / "psql", "--dbname=" + url};
-  std::ranges::copy_if(extra_arguments, std::back_inserter(arguments), [](const std::string& argument) { return argument != "--"; });
+  std::ranges::copy_if(extra_arguments, std::back_inserter(arguments),
+                       [](const std::string& argument) { return argument != "--"; });
   return replace_process(arguments);
 }
 
@@ -40,11 +43,15 @@ void add_url_options(CLI::App* command, Options& options) {
 
 void add_connection_commands(CLI::App& app, CLI::App& tenant, CommandLine& command_line) {
   const auto options = std::make_shared<Options>();
-  add_url_options(command_line.add_cluster_command(tenant, "url", "Print a tenant's connection URL",
-                                                   [options](ClusterClient& cluster) { return print_url(cluster, *options); }),
+  add_url_options(command_line.add_cluster_command(
+                      tenant, "url", "Print a tenant's connection URL",
+                      [options](ClusterClient& cluster) { return print_url(cluster, *options); }),
                   *options);
-  CLI::App* psql = command_line.add_cluster_command(app, "psql", "Open psql on a tenant; further arguments go to psql",
-      [options, &app](ClusterClient& cluster) { return run_psql(cluster, *options, app.get_subcommand("psql")->remaining()); });
+  CLI::App* psql = command_line.add_cluster_command(
+      app, "psql", "Open psql on a tenant; further arguments go to psql",
+      [options, &app](ClusterClient& cluster) {
+        return run_psql(cluster, *options, app.get_subcommand("psql")->remaining());
+      });
   add_url_options(psql->fallthrough(false)->allow_extras(), *options);
   psql->add_option("--dir", command_line.directory, "The cluster's directory");
   command_line.add_command(app, "pg-bindir", "Print the directory of the bundled PostgreSQL programs", [] {

@@ -16,8 +16,10 @@ constexpr Duration kStartTimeout = 60s;
 StatusOr<LocalLayout> load_layout(const fs::path& directory, const UpOptions& options) {
   std::error_code error;
   if (!fs::exists(directory / ClusterClient::kClusterFile, error)) {
-    if (fs::exists(directory, error) && !(fs::is_directory(directory, error) && fs::is_empty(directory, error))) {
-      return make_error(StatusCode::kFailedPrecondition, "{} is neither an empty directory nor a cluster's", directory.string());
+    if (fs::exists(directory, error) &&
+        !(fs::is_directory(directory, error) && fs::is_empty(directory, error))) {
+      return make_error(StatusCode::kFailedPrecondition, "{} is neither an empty directory nor a cluster's",
+                        directory.string());
     }
     LocalLayout layout;
     layout.host = options.host.value_or(layout.host);
@@ -30,13 +32,16 @@ StatusOr<LocalLayout> load_layout(const fs::path& directory, const UpOptions& op
     return make_error(StatusCode::kFailedPrecondition, "{} describes a remote cluster", directory.string());
   }
   LocalLayout layout = *cluster->get_local_layout();
-  if (options.host.value_or(layout.host) != layout.host || options.base_port.value_or(layout.base_port) != layout.base_port) {
-    return make_error(StatusCode::kFailedPrecondition, "{} is in use by the cluster with --host {} --base-port {}",
-                      directory.string(), layout.host, layout.base_port);
+  if (options.host.value_or(layout.host) != layout.host ||
+      options.base_port.value_or(layout.base_port) != layout.base_port) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "{} is in use by the cluster with --host {} --base-port {}", directory.string(),
+                      layout.host, layout.base_port);
   }
   for (auto& [role, count] : layout.node_counts) {
     if (options.node_counts.at(role).value_or(count) < count) {
-      return make_error(StatusCode::kFailedPrecondition, "the cluster in {} has {} nodes of role {}, and `up` only adds nodes",
+      return make_error(StatusCode::kFailedPrecondition,
+                        "the cluster in {} has {} nodes of role {}, and `up` only adds nodes",
                         directory.string(), count, role);
     }
     count = options.node_counts.at(role).value_or(count);
@@ -45,8 +50,8 @@ StatusOr<LocalLayout> load_layout(const fs::path& directory, const UpOptions& op
 }
 
 /// Returns the --node-option values that apply to each node, as flags of `baton serve`.
-StatusOr<std::map<std::string, std::vector<std::string>>> assign_node_options(const LocalLayout& layout,
-                                                                              const std::vector<std::string>& options) {
+StatusOr<std::map<std::string, std::vector<std::string>>> assign_node_options(
+    const LocalLayout& layout, const std::vector<std::string>& options) {
   std::map<std::string, std::vector<std::string>> flags;
   for (const std::string& option : options) {
     const std::string target = option.substr(0, option.find('.'));
@@ -57,7 +62,8 @@ StatusOr<std::map<std::string, std::vector<std::string>>> assign_node_options(co
       is_used = true;
     }
     if (!is_used) {
-      return make_error(StatusCode::kInvalidArgument, "--node-option {:?} is not ROLE.KEY=VALUE or NODE_ID.KEY=VALUE", option);
+      return make_error(StatusCode::kInvalidArgument,
+                        "--node-option {:?} is not ROLE.KEY=VALUE or NODE_ID.KEY=VALUE", option);
     }
   }
   return flags;
@@ -65,22 +71,27 @@ StatusOr<std::map<std::string, std::vector<std::string>>> assign_node_options(co
 
 /// Returns the node's new configuration file, or nullopt to keep the existing one.
 StatusOr<std::optional<std::string>> prepare_node(const NodeProcess& process, const LocalLayout& layout,
-                                                  const rpc::ClusterSecret& secret, std::vector<std::string> flags) {
+                                                  const rpc::ClusterSecret& secret,
+                                                  std::vector<std::string> flags) {
   const bool has_file = fs::exists(process.get_config_path());
   if (!has_file) {
     for (const auto& [key, value] : layout.make_node_settings(process.get_node(), secret)) {
       flags.insert(flags.begin(), fmt::format("--{}={}", key, value));
     }
   }
-  ASSIGN_OR_RETURN(const Settings settings, Settings::load(has_file ? process.get_config_path() : fs::path(), flags));
+  ASSIGN_OR_RETURN(const Settings settings,
+                   Settings::load(has_file ? process.get_config_path() : fs::path(), flags));
   RETURN_IF_ERROR(add_context(check_role_settings(process.get_node().role, settings), process.get_node().id));
   if (!process.find_process()) RETURN_IF_ERROR(process.check_ports());
   return flags.empty() ? std::nullopt : std::optional(format_settings(settings.get_values()));
 }
 
 Status probe_node(ClusterClient& cluster, const LocalNode& node) {
-  if (node.role == "etcd") return catalog::EtcdClient({"http://" + node.address}, 200ms).get("probe").status();
-  return cluster.run(cluster.get_client().call<proto::NodeStatus>(node.address, proto::GetNodeStatusRequest(), 1s)).status();
+  if (node.role == "etcd")
+    return catalog::EtcdClient({"http://" + node.address}, 200ms).get("probe").status();
+  return cluster
+      .run(cluster.get_client().call<proto::NodeStatus>(node.address, proto::GetNodeStatusRequest(), 1s))
+      .status();
 }
 
 Status start_and_wait(ClusterClient& cluster, const std::vector<NodeProcess>& nodes) {
@@ -102,7 +113,8 @@ Status configure_local_cluster(const fs::path& directory, const UpOptions& optio
   ASSIGN_OR_RETURN(auto flags, assign_node_options(layout, options.node_options));
   const bool is_new = !fs::exists(directory / ClusterClient::kClusterFile);
   const std::string new_secret = encode_hex(generate_random_bytes(32));
-  ASSIGN_OR_RETURN(const auto secret, is_new ? rpc::ClusterSecret(new_secret) : rpc::ClusterSecret::load(directory / "secret"));
+  ASSIGN_OR_RETURN(const auto secret,
+                   is_new ? rpc::ClusterSecret(new_secret) : rpc::ClusterSecret::load(directory / "secret"));
 
   std::vector<std::pair<fs::path, std::string>> files;
   if (is_new) files.emplace_back(directory / "secret", new_secret + "\n");
@@ -134,10 +146,13 @@ Status start_nodes(ClusterClient& cluster, const std::vector<NodeProcess>& nodes
 }
 
 Status stop_nodes(const std::vector<NodeProcess>& nodes) {
-  const std::vector<std::vector<std::string>> stages = {{"controller", "proxy", "agent"}, {"pageserver", "keeper"}, {"blob", "etcd"}};
+  const std::vector<std::vector<std::string>> stages = {
+      {"controller", "proxy", "agent"}, {"pageserver", "keeper"}, {"blob", "etcd"}};
   Status status;
   for (const auto& roles : stages) {
-    const auto is_in_stage = [&](const NodeProcess& process) { return std::ranges::count(roles, process.get_node().role) > 0; };
+    const auto is_in_stage = [&](const NodeProcess& process) {
+      return std::ranges::count(roles, process.get_node().role) > 0;
+    };
     for (const NodeProcess& process : nodes) {
       if (is_in_stage(process)) process.request_stop();
     }

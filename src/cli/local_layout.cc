@@ -20,8 +20,13 @@ struct RolePorts {
   const char* role;
   int first_offset;
 };
-constexpr std::array<RolePorts, 7> kRolePorts = {{{"etcd", kEtcdOffset}, {"blob", 109}, {"keeper", 18}, {"pageserver", 50},
-                                                  {"agent", 82}, {"proxy", 98}, {"controller", 106}}};
+constexpr std::array<RolePorts, 7> kRolePorts = {{{"etcd", kEtcdOffset},
+                                                  {"blob", 109},
+                                                  {"keeper", 18},
+                                                  {"pageserver", 50},
+                                                  {"agent", 82},
+                                                  {"proxy", 98},
+                                                  {"controller", 106}}};
 
 constexpr int kZoneCount = 3;
 
@@ -33,9 +38,11 @@ const std::map<std::string, int> LocalLayout::kMaxNodeCounts = {
 LocalLayout LocalLayout::read(Settings& settings) {
   LocalLayout layout;
   layout.host = settings.get_string("local.host", layout.host);
-  layout.base_port = static_cast<int>(settings.get_integer("local.base_port", layout.base_port, 1, 65536 - kPortCount));
+  layout.base_port =
+      static_cast<int>(settings.get_integer("local.base_port", layout.base_port, 1, 65536 - kPortCount));
   for (auto& [role, count] : layout.node_counts) {
-    count = static_cast<int>(settings.get_integer(fmt::format("local.{}_count", role), count, 1, kMaxNodeCounts.at(role)));
+    count = static_cast<int>(
+        settings.get_integer(fmt::format("local.{}_count", role), count, 1, kMaxNodeCounts.at(role)));
   }
   return layout;
 }
@@ -49,7 +56,8 @@ std::vector<LocalNode> LocalLayout::list_nodes() const {
   for (const auto& [role, first_offset] : kRolePorts) {
     const int count = node_counts.contains(role) ? node_counts.at(role) : 1;
     for (int index = 0; index < count; ++index) {
-      LocalNode& node = nodes.emplace_back(fmt::format("{}-{}", role, index + 1), role, index, get_address(first_offset + index));
+      LocalNode& node = nodes.emplace_back(fmt::format("{}-{}", role, index + 1), role, index,
+                                           get_address(first_offset + index));
       node.listeners["listen"] = node.address;
       if (node.role == "etcd") node.listeners["peer_listen"] = get_address(kEtcdPeerOffset);
       if (node.role == "blob") node.listeners["s3_listen"] = get_address(kS3Offset);
@@ -76,7 +84,8 @@ std::string LocalLayout::format_cluster_file() const {
                                                  {"catalog_peers", format_catalog_peers()},
                                                  {"local.host", host},
                                                  {"local.base_port", std::to_string(base_port)}};
-  for (const auto& [role, count] : node_counts) settings[fmt::format("local.{}_count", role)] = std::to_string(count);
+  for (const auto& [role, count] : node_counts)
+    settings[fmt::format("local.{}_count", role)] = std::to_string(count);
   return format_settings(settings);
 }
 
@@ -90,7 +99,8 @@ std::map<std::string, std::string> LocalLayout::make_node_settings(const LocalNo
                    {"etcd", "http://" + get_address(kEtcdOffset)},
                    {"catalog_peers", format_catalog_peers()}});
   const auto add_bucket = [&](const std::string& prefix) {
-    settings.insert({{prefix + "bucket", "baton"}, {prefix + "access_key", "baton"},
+    settings.insert({{prefix + "bucket", "baton"},
+                     {prefix + "access_key", "baton"},
                      {prefix + "secret_key", secret.derive_secret("blob service")}});
   };
   if (node.role == "blob") add_bucket("");

@@ -29,7 +29,8 @@ struct LocalLayout {
 
   std::string host = "127.0.0.1";
   int base_port = 6432;
-  std::map<std::string, int> node_counts = {{"keeper", 3}, {"pageserver", 2}, {"agent", 2}, {"proxy", 1}, {"controller", 1}};
+  std::map<std::string, int> node_counts = {
+      {"keeper", 3}, {"pageserver", 2}, {"agent", 2}, {"proxy", 1}, {"controller", 1}};
 
   static LocalLayout read(Settings& settings);
 

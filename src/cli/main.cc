@@ -14,7 +14,9 @@ int run_command(int argument_count, char** arguments) {
   CLI::App app("PostgreSQL as a highly available multi-tenant service", "baton");
   CommandLine command_line;
   app.require_subcommand(1)->fallthrough()->set_version_flag("--version", "baton " BATON_VERSION);
-  app.add_option("--dir", command_line.directory, "The cluster's directory")->envname("BATON_DIR")->default_val(".baton");
+  app.add_option("--dir", command_line.directory, "The cluster's directory")
+      ->envname("BATON_DIR")
+      ->default_val(".baton");
   add_cluster_commands(app, command_line);
   add_status_command(app, command_line);
   CLI::App& tenant = add_group(app, "tenant", "Manage tenants");

@@ -13,12 +13,14 @@ StatusOr<NodeProcess> find_local_node(const ClusterClient& cluster, const std::s
     if (process.get_node().id == id) return process;
     ids.push_back(process.get_node().id);
   }
-  return make_error(StatusCode::kNotFound, "node {:?} is not among this directory's local nodes: {}", id, fmt::join(ids, ", "));
+  return make_error(StatusCode::kNotFound, "node {:?} is not among this directory's local nodes: {}", id,
+                    fmt::join(ids, ", "));
 }
 
 Status drain_node(ClusterClient& cluster, const proto::DrainNodeRequest& request) {
   for (uint32_t reported_count = 0;; std::this_thread::sleep_for(200ms)) {
-    ASSIGN_OR_RETURN(const auto progress, cluster.call_role<proto::DrainProgress>("controller", request, 30s));
+    ASSIGN_OR_RETURN(const auto progress,
+                     cluster.call_role<proto::DrainProgress>("controller", request, 30s));
     if (request.cancel() || progress.remaining_tenant_count() == 0) return OkStatus();
     if (std::exchange(reported_count, progress.remaining_tenant_count()) != reported_count) {
       fmt::print(stderr, "{} tenants remain on {}\n", reported_count, request.node_id());
@@ -31,20 +33,30 @@ Status drain_node(ClusterClient& cluster, const proto::DrainNodeRequest& request
 void add_node_commands(CLI::App& app, CommandLine& command_line) {
   CLI::App& node = add_group(app, "node", "Start, stop or drain one node");
   const auto id = std::make_shared<std::string>();
-  command_line.add_cluster_command(node, "start", "Start a local node", [id](ClusterClient& cluster) -> Status {
-    ASSIGN_OR_RETURN(const NodeProcess process, find_local_node(cluster, *id));
-    return start_nodes(cluster, {process});
-  })->add_option("ID", *id)->required();
-  command_line.add_cluster_command(node, "stop", "Stop a local node", [id](ClusterClient& cluster) -> Status {
-    ASSIGN_OR_RETURN(const NodeProcess process, find_local_node(cluster, *id));
-    return stop_nodes({process});
-  })->add_option("ID", *id)->required();
+  command_line
+      .add_cluster_command(node, "start", "Start a local node",
+                           [id](ClusterClient& cluster) -> Status {
+                             ASSIGN_OR_RETURN(const NodeProcess process, find_local_node(cluster, *id));
+                             return start_nodes(cluster, {process});
+                           })
+      ->add_option("ID", *id)
+      ->required();
+  command_line
+      .add_cluster_command(node, "stop", "Stop a local node",
+                           [id](ClusterClient& cluster) -> Status {
+                             ASSIGN_OR_RETURN(const NodeProcess process, find_local_node(cluster, *id));
+                             return stop_nodes({process});
+                           })
+      ->add_option("ID", *id)
+      ->required();
 
   const auto request = std::make_shared<proto::DrainNodeRequest>();
-  CLI::App* drain = command_line.add_cluster_command(node, "drain", "Move every tenant off a node",
-                                                     [request](ClusterClient& cluster) { return drain_node(cluster, *request); });
+  CLI::App* drain = command_line.add_cluster_command(
+      node, "drain", "Move every tenant off a node",
+      [request](ClusterClient& cluster) { return drain_node(cluster, *request); });
   drain->add_option("ID", *request->mutable_node_id())->required();
-  drain->add_flag_callback("--cancel", [request] { request->set_cancel(true); }, "Let the node take tenants again");
+  drain->add_flag_callback(
+      "--cancel", [request] { request->set_cancel(true); }, "Let the node take tenants again");
 }
 
 }  // namespace baton::cli

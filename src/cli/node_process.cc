@@ -23,7 +23,8 @@ std::string get_process_identity(pid_t pid) {
   const std::string attributes = read_file(fmt::format("/proc/{}/stat", pid)).value_or(")");
   const std::vector<std::string> fields = absl::StrSplit(attributes.substr(attributes.rfind(')')), ' ');
   if (fields.size() <= kStartTimeIndex) return {};
-  return fmt::format("{} {} {}", pid, fields[kStartTimeIndex], read_file("/proc/sys/kernel/random/boot_id").value_or(""));
+  return fmt::format("{} {} {}", pid, fields[kStartTimeIndex],
+                     read_file("/proc/sys/kernel/random/boot_id").value_or(""));
 }
 
 }  // namespace
@@ -36,7 +37,8 @@ std::optional<Process> NodeProcess::find_process(Duration exit_wait) const {
   Process process;
   if (!absl::SimpleAtoi(identity.substr(0, identity.find(' ')), &process.pid)) return std::nullopt;
   process.exit_descriptor = FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, process.pid, 0)));
-  if (!process.exit_descriptor.is_open() || get_process_identity(process.pid) != identity) return std::nullopt;
+  if (!process.exit_descriptor.is_open() || get_process_identity(process.pid) != identity)
+    return std::nullopt;
   // A copy of a running cluster's directory has the original's pid files.
   std::error_code error;
   if (!std::filesystem::equivalent(fmt::format("/proc/{}/cwd", process.pid), directory_, error) && !error &&
@@ -61,11 +63,13 @@ Status NodeProcess::start() const {
   RETURN_IF_ERROR(make_directories(get_pid_path().parent_path()));
   ASSIGN_OR_RETURN(const auto log, open_file(get_log_path(), O_WRONLY | O_CREAT | O_APPEND));
   ASSIGN_OR_RETURN(const Process process,
-                   spawn_process({.arguments = {get_install_directory() / "bin/baton", "serve", node_.role, "--config", get_config_path()},
+                   spawn_process({.arguments = {get_install_directory() / "bin/baton", "serve", node_.role,
+                                                "--config", get_config_path()},
                                   .working_directory = directory_,
                                   .output_descriptor = log.get(),
                                   .error_descriptor = log.get()}));
-  Status status = write_file_atomically(get_pid_path(), get_process_identity(process.pid), Durability::kUnsynced);
+  Status status =
+      write_file_atomically(get_pid_path(), get_process_identity(process.pid), Durability::kUnsynced);
   if (!status.ok()) kill(process.pid, SIGKILL);
   return status;
 }
@@ -80,15 +84,16 @@ void NodeProcess::request_stop() const {
 Status NodeProcess::wait_until_stopped() const {
   if (const auto process = find_process(kStopTimeout)) kill(process->pid, SIGKILL);
   if (const auto process = find_process(kStopTimeout)) {
-    return make_error(StatusCode::kDeadlineExceeded, "{} (pid {}) does not exit after SIGKILL", node_.id, process->pid);
+    return make_error(StatusCode::kDeadlineExceeded, "{} (pid {}) does not exit after SIGKILL", node_.id,
+                      process->pid);
   }
   return remove_tree(get_pid_path());
 }
 
 Status NodeProcess::make_start_error(std::string_view cause) const {
   const auto last_lines = run_process({.arguments = {"/usr/bin/tail", "-n", "3", get_log_path()}});
-  return make_error(StatusCode::kFailedPrecondition, "{} {}; {} ends with:\n{}", node_.id, cause, get_log_path().string(),
-                    absl::StripAsciiWhitespace(last_lines.value_or("")));
+  return make_error(StatusCode::kFailedPrecondition, "{} {}; {} ends with:\n{}", node_.id, cause,
+                    get_log_path().string(), absl::StripAsciiWhitespace(last_lines.value_or("")));
 }
 
 }  // namespace baton::cli

@@ -15,9 +15,13 @@ class NodeProcess {
   NodeProcess(std::filesystem::path cluster_directory, LocalNode node);
 
   [[nodiscard]] const LocalNode& get_node() const { return node_; }
-  [[nodiscard]] std::filesystem::path get_config_path() const { return directory_ / "nodes" / (node_.id + ".toml"); }
+  [[nodiscard]] std::filesystem::path get_config_path() const {
+    return directory_ / "nodes" / (node_.id + ".toml");
+  }
   [[nodiscard]] std::filesystem::path get_data_directory() const { return directory_ / "data" / node_.id; }
-  [[nodiscard]] std::filesystem::path get_log_path() const { return directory_ / "logs" / (node_.id + ".log"); }
+  [[nodiscard]] std::filesystem::path get_log_path() const {
+    return directory_ / "logs" / (node_.id + ".log");
+  }
 
   /// Returns the node's process if it exists, frozen or not, after waiting up to `exit_wait` for it to exit.
   [[nodiscard]] std::optional<Process> find_process(Duration exit_wait = {}) const;
@@ -36,7 +40,9 @@ class NodeProcess {
   [[nodiscard]] Status make_start_error(std::string_view cause) const;
 
  private:
-  [[nodiscard]] std::filesystem::path get_pid_path() const { return directory_ / "run" / (node_.id + ".pid"); }
+  [[nodiscard]] std::filesystem::path get_pid_path() const {
+    return directory_ / "run" / (node_.id + ".pid");
+  }
 
   std::filesystem::path directory_;
   LocalNode node_;

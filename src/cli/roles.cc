@@ -28,22 +28,22 @@ namespace {
 
 const std::map<std::string, node::ServiceFactory> kServiceFactories = {
 #if __has_include("agent/service.h")
-{"agent", agent::make_service},
+    {"agent", agent::make_service},
 #endif
 #if __has_include("blob/service.h")
-{"blob", blob::make_service},
+    {"blob", blob::make_service},
 #endif
 #if __has_include("controller/service.h")
-{"controller", controller::make_service},
+    {"controller", controller::make_service},
 #endif
 #if __has_include("keeper/service.h")
-{"keeper", keeper::make_service},
+    {"keeper", keeper::make_service},
 #endif
 #if __has_include("pageserver/service.h")
-{"pageserver", pageserver::make_service},
+    {"pageserver", pageserver::make_service},
 #endif
 #if __has_include("proxy/service.h")
-{"proxy", proxy::make_service},
+    {"proxy", proxy::make_service},
 #endif
 };
 

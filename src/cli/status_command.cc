@@ -22,26 +22,34 @@ struct Survey {
 Task<Status> survey_node(rpc::Client* client, proto::NodeRecord record, Survey* survey) {
   const TimePoint deadline = Clock::now() + kNodeTimeout;
   const std::string address = record.node().address();
-  CO_ASSIGN_OR_RETURN(auto status, co_await client->call<proto::NodeStatus>(address, proto::GetNodeStatusRequest(), kNodeTimeout));
+  CO_ASSIGN_OR_RETURN(auto status, co_await client->call<proto::NodeStatus>(
+                                       address, proto::GetNodeStatusRequest(), kNodeTimeout));
   if (record.role() == "keeper") {
-    CO_ASSIGN_OR_RETURN(auto list, co_await client->call<proto::LogStateList>(address, proto::ListLogsRequest(), deadline - Clock::now()));
+    CO_ASSIGN_OR_RETURN(auto list, co_await client->call<proto::LogStateList>(
+                                       address, proto::ListLogsRequest(), deadline - Clock::now()));
     for (auto& state : *list.mutable_logs()) survey->log_states.emplace(state.timeline(), std::move(state));
   } else if (record.role() == "agent") {
-    CO_ASSIGN_OR_RETURN(const auto list, co_await client->call<proto::ComputeList>(address, proto::ListComputesRequest(), deadline - Clock::now()));
-    for (const auto& compute : list.computes()) survey->computes.emplace(compute.timeline(), std::pair(status.id(), compute));
+    CO_ASSIGN_OR_RETURN(const auto list, co_await client->call<proto::ComputeList>(
+                                             address, proto::ListComputesRequest(), deadline - Clock::now()));
+    for (const auto& compute : list.computes())
+      survey->computes.emplace(compute.timeline(), std::pair(status.id(), compute));
   }
   survey->node_statuses[record.node().id()] = std::move(status);
   co_return OkStatus();
 }
 
-Task<Status> survey_etcd(Executor blocking_executor, proto::NodeAddress member, std::string endpoint, Survey* survey) {
-  CO_RETURN_IF_ERROR(co_await run_blocking(blocking_executor, [&] { return catalog::EtcdClient({endpoint}, kNodeTimeout).get("probe").status(); }));
+Task<Status> survey_etcd(Executor blocking_executor, proto::NodeAddress member, std::string endpoint,
+                         Survey* survey) {
+  CO_RETURN_IF_ERROR(co_await run_blocking(blocking_executor, [&] {
+    return catalog::EtcdClient({endpoint}, kNodeTimeout).get("probe").status();
+  }));
   survey->node_statuses[member.id()];
   co_return OkStatus();
 }
 
 /// Returns the registered nodes and etcd members, and local nodes that have never registered.
-std::vector<proto::NodeRecord> list_all_nodes(const ClusterClient& cluster, const proto::CatalogSnapshot& catalog) {
+std::vector<proto::NodeRecord> list_all_nodes(const ClusterClient& cluster,
+                                              const proto::CatalogSnapshot& catalog) {
   std::map<std::string, proto::NodeRecord> records;
   const auto add_record = [&](const std::string& id, const std::string& role, const std::string& address) {
     records[id].set_role(role);
@@ -68,21 +76,30 @@ Survey survey_nodes(ClusterClient& cluster, const std::vector<proto::NodeRecord>
   std::vector<Task<Status>> tasks;
   tasks.reserve(nodes.size());
   for (const auto& record : nodes) {
-    tasks.push_back(record.role() == "etcd" ? survey_etcd(pool.get_executor(), record.node(), record.node().address(), &survey)
-                                            : survey_node(&cluster.get_client(), record, &survey));
+    tasks.push_back(record.role() == "etcd"
+                        ? survey_etcd(pool.get_executor(), record.node(), record.node().address(), &survey)
+                        : survey_node(&cluster.get_client(), record, &survey));
   }
   cluster.run(await_all(std::move(tasks)));
   return survey;
 }
 
-Json describe_node(const proto::NodeRecord& record, const Survey& survey, const std::vector<NodeProcess>& local_nodes) {
+Json describe_node(const proto::NodeRecord& record, const Survey& survey,
+                   const std::vector<NodeProcess>& local_nodes) {
   const std::string& address = record.node().address();
-  Json node = {{"id", record.node().id()}, {"role", record.role()}, {"state", "down"}, {"pid", nullptr},
-               {"address", address.substr(address.rfind('/') + 1)}, {"data_dir", nullptr},
-               {"zone", record.node().zone().empty() ? Json() : Json(record.node().zone())}, {"is_draining", record.is_draining()}};
-  if (const auto status = survey.node_statuses.find(record.node().id()); status != survey.node_statuses.end()) {
+  Json node = {{"id", record.node().id()},
+               {"role", record.role()},
+               {"state", "down"},
+               {"pid", nullptr},
+               {"address", address.substr(address.rfind('/') + 1)},
+               {"data_dir", nullptr},
+               {"zone", record.node().zone().empty() ? Json() : Json(record.node().zone())},
+               {"is_draining", record.is_draining()}};
+  if (const auto status = survey.node_statuses.find(record.node().id());
+      status != survey.node_statuses.end()) {
     node["state"] = status->second.is_recovering() ? "recovering" : "up";
-    if (status->second.pid() != 0) node.update({{"pid", status->second.pid()}, {"data_dir", status->second.data_directory()}});
+    if (status->second.pid() != 0)
+      node.update({{"pid", status->second.pid()}, {"data_dir", status->second.data_directory()}});
   }
   for (const NodeProcess& local_node : local_nodes) {
     if (local_node.get_node().id != record.node().id() || !node["pid"].is_null()) continue;
@@ -114,23 +131,31 @@ void describe_log(const proto::TenantRecord& record, const Survey& survey, Json&
   for (const auto& [keeper_id, state] : view.get_states()) {
     const proto::Writer& writer = state.writer();
     // An agent that answered is the better source: it knows at once that its compute has died.
-    if (writer.term() == *term && writer.phase() == proto::Writer::READY && !survey.node_statuses.contains(writer.agent_id())) {
-      tenant["primary"] = {{"agent", writer.agent_id()}, {"pid", writer.pid()}, {"address", writer.address()}, {"data_dir", nullptr}};
+    if (writer.term() == *term && writer.phase() == proto::Writer::READY &&
+        !survey.node_statuses.contains(writer.agent_id())) {
+      tenant["primary"] = {{"agent", writer.agent_id()},
+                           {"pid", writer.pid()},
+                           {"address", writer.address()},
+                           {"data_dir", nullptr}};
     }
   }
 }
 
 Json describe_tenant(const proto::TenantRecord& record, const Survey& survey) {
-  Json tenant = {{"name", record.name()}, {"term", nullptr}, {"commit_lsn", nullptr}, {"primary", nullptr},
-                 {"replicas", Json::array()}, {"keepers", Json::array()}, {"pageservers", Json::array()},
-                 {"timeline", to_string(TimelineId(record.timeline()))}};
+  Json tenant = {{"name", record.name()},        {"term", nullptr},
+                 {"commit_lsn", nullptr},        {"primary", nullptr},
+                 {"replicas", Json::array()},    {"keepers", Json::array()},
+                 {"pageservers", Json::array()}, {"timeline", to_string(TimelineId(record.timeline()))}};
   describe_log(record, survey, tenant);
   uint64_t primary_term = tenant["term"].is_null() ? 0 : tenant["term"].get<uint64_t>();
   const auto [first, last] = survey.computes.equal_range(record.timeline());
   for (auto entry = first; entry != last; ++entry) {
     const auto& [agent_id, info] = entry->second;
     if (!info.is_ready()) continue;
-    Json compute = {{"agent", agent_id}, {"pid", info.pid()}, {"address", info.address()}, {"data_dir", info.data_directory()}};
+    Json compute = {{"agent", agent_id},
+                    {"pid", info.pid()},
+                    {"address", info.address()},
+                    {"data_dir", info.data_directory()}};
     if (info.is_replica()) {
       tenant["replicas"].push_back(std::move(compute));
     } else if (info.term() >= primary_term) {
@@ -143,28 +168,32 @@ Json describe_tenant(const proto::TenantRecord& record, const Survey& survey) {
   Json& pageservers = tenant["pageservers"];
   for (const auto& shard : record.shards()) {
     for (const std::string& id : shard.pageservers()) {
-      if (std::find(pageservers.begin(), pageservers.end(), id) == pageservers.end()) pageservers.push_back(id);
+      if (std::find(pageservers.begin(), pageservers.end(), id) == pageservers.end())
+        pageservers.push_back(id);
     }
   }
   return tenant;
 }
 
 Status print_status(ClusterClient& cluster, bool is_json) {
-  const proto::CatalogSnapshot& catalog = *cluster.get_catalog().value_or(&proto::CatalogSnapshot::default_instance());
+  const proto::CatalogSnapshot& catalog =
+      *cluster.get_catalog().value_or(&proto::CatalogSnapshot::default_instance());
   const auto nodes = list_all_nodes(cluster, catalog);
   const Survey survey = survey_nodes(cluster, nodes);
   const auto local_nodes = cluster.list_local_nodes();
   Json document = {{"nodes", Json::array()}, {"tenants", Json::array()}};
   for (const auto& record : nodes) document["nodes"].push_back(describe_node(record, survey, local_nodes));
   for (const auto& record : catalog.tenants()) {
-    if (record.state() == proto::TenantRecord::ACTIVE) document["tenants"].push_back(describe_tenant(record, survey));
+    if (record.state() == proto::TenantRecord::ACTIVE)
+      document["tenants"].push_back(describe_tenant(record, survey));
   }
   if (is_json) {
     print_json(document);
   } else {
     print_table(document["nodes"], {"id", "role", "zone", "state", "pid", "address"});
     fmt::print("\n");
-    print_table(document["tenants"], {"name", "term", "commit_lsn", "primary", "replicas", "keepers", "pageservers"});
+    print_table(document["tenants"],
+                {"name", "term", "commit_lsn", "primary", "replicas", "keepers", "pageservers"});
   }
   return OkStatus();
 }
@@ -173,9 +202,10 @@ Status print_status(ClusterClient& cluster, bool is_json) {
 
 void add_status_command(CLI::App& app, CommandLine& command_line) {
   const auto is_json = std::make_shared<bool>();
-  command_line.add_cluster_command(app, "status", "Show nodes and tenants", [is_json](ClusterClient& cluster) {
-    return print_status(cluster, *is_json);
-  })->add_flag("--json", *is_json, "Print JSON");
+  command_line
+      .add_cluster_command(app, "status", "Show nodes and tenants",
+                           [is_json](ClusterClient& cluster) { return print_status(cluster, *is_json); })
+      ->add_flag("--json", *is_json, "Print JSON");
 }
 
 }  // namespace baton::cli

@@ -22,12 +22,13 @@ Status repeat_query(const std::string& url, const std::string& statement) {
 
 }  // namespace
 
-StatusOr<std::string> make_tenant_url(ClusterClient& cluster, const proto::TenantRecord& tenant, UrlOptions options,
-                                      bool has_password) {
+StatusOr<std::string> make_tenant_url(ClusterClient& cluster, const proto::TenantRecord& tenant,
+                                      UrlOptions options, bool has_password) {
   ASSIGN_OR_RETURN(const auto proxies, cluster.list_nodes("proxy"));
   std::vector<std::string> hosts;
   for (const auto& proxy : proxies) {
-    if (!proxy.is_draining()) hosts.push_back(options.is_replica ? proxy.replica_address() : proxy.primary_address());
+    if (!proxy.is_draining())
+      hosts.push_back(options.is_replica ? proxy.replica_address() : proxy.primary_address());
   }
   if (hosts.empty()) return absl::FailedPreconditionError("no proxy is registered in the catalog");
   // Generated passwords and tenant names need no percent-encoding.
@@ -40,16 +41,20 @@ StatusOr<std::string> run_query(const std::string& url, const std::string& state
                                 const std::vector<std::string>& parameters) {
   const std::array<const char*, 3> keywords = {"connect_timeout", "dbname", nullptr};
   const std::array<const char*, 3> values = {"15", url.c_str(), nullptr};
-  const std::unique_ptr<PGconn, decltype(&PQfinish)> connection(PQconnectdbParams(keywords.data(), values.data(), 1), PQfinish);
+  const std::unique_ptr<PGconn, decltype(&PQfinish)> connection(
+      PQconnectdbParams(keywords.data(), values.data(), 1), PQfinish);
   if (PQstatus(connection.get()) == CONNECTION_OK) {
     std::vector<const char*> parameter_values;
     parameter_values.reserve(parameters.size());
     for (const std::string& parameter : parameters) parameter_values.push_back(parameter.c_str());
     const std::unique_ptr<PGresult, decltype(&PQclear)> result(
         PQexecParams(connection.get(), statement.c_str(), static_cast<int>(parameters.size()), nullptr,
-                     parameter_values.data(), nullptr, nullptr, 0), PQclear);
-    if (const char* message = PQresultErrorField(result.get(), PG_DIAG_MESSAGE_PRIMARY)) return absl::InvalidArgumentError(message);
-    if (PQstatus(connection.get()) == CONNECTION_OK) return PQntuples(result.get()) > 0 ? PQgetvalue(result.get(), 0, 0) : "";
+                     parameter_values.data(), nullptr, nullptr, 0),
+        PQclear);
+    if (const char* message = PQresultErrorField(result.get(), PG_DIAG_MESSAGE_PRIMARY))
+      return absl::InvalidArgumentError(message);
+    if (PQstatus(connection.get()) == CONNECTION_OK)
+      return PQntuples(result.get()) > 0 ? PQgetvalue(result.get(), 0, 0) : "";
   }
   return absl::UnavailableError(absl::StripAsciiWhitespace(PQerrorMessage(connection.get())));
 }
@@ -59,8 +64,10 @@ Status wait_until_serving(ClusterClient& cluster, const proto::TenantRecord& ten
   RETURN_IF_ERROR(add_context(repeat_query(url, "SELECT pg_current_xact_id()"),
                               fmt::format("tenant {} does not accept writes", tenant.name())));
   if (tenant.replica_agents().empty()) return OkStatus();
-  ASSIGN_OR_RETURN(const std::string replica_url, make_tenant_url(cluster, tenant, {.is_replica = true, .is_admin = true}));
-  return add_context(repeat_query(replica_url, "SELECT 1"), fmt::format("tenant {} has no running replica", tenant.name()));
+  ASSIGN_OR_RETURN(const std::string replica_url,
+                   make_tenant_url(cluster, tenant, {.is_replica = true, .is_admin = true}));
+  return add_context(repeat_query(replica_url, "SELECT 1"),
+                     fmt::format("tenant {} has no running replica", tenant.name()));
 }
 
 }  // namespace baton::cli

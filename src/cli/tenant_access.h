@@ -13,8 +13,8 @@ struct UrlOptions {
 };
 
 /// Returns a libpq URL that lists every proxy. With `has_password` false, it omits the password.
-StatusOr<std::string> make_tenant_url(ClusterClient& cluster, const proto::TenantRecord& tenant, UrlOptions options,
-                                      bool has_password = true);
+StatusOr<std::string> make_tenant_url(ClusterClient& cluster, const proto::TenantRecord& tenant,
+                                      UrlOptions options, bool has_password = true);
 
 /// Runs one statement on a new connection and returns the first value of its result. A connection
 /// failure is Unavailable; an SQL error is InvalidArgument.

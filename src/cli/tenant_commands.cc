@@ -31,39 +31,64 @@ struct Arguments {
 /// Turns a failed parse into a usage error.
 template <class Value>
 Value get_or_throw(const std::string& flag, StatusOr<Value> result) {
-  if (!result.ok()) throw CLI::ValidationError(flag, fmt::to_string(result.status()));
+  if (!result.ok()) throw CLI::ValidationError(flag, std::string(result.status().message()));
   return *std::move(result);
 }
 
 CLI::Option* add_settings_option(CLI::App* command, const std::string& name, proto::TenantOptions& options) {
-  return command->add_option_function<std::vector<std::string>>(name, [&options](const std::vector<std::string>& assignments) {
-    for (const std::string& assignment : assignments) {
-      const size_t equals_index = assignment.find('=');
-      if (equals_index == std::string::npos) throw CLI::ValidationError(assignment, "expected PARAMETER=VALUE");
-      const std::string parameter(absl::StripAsciiWhitespace(assignment.substr(0, equals_index)));
-      (*options.mutable_settings())[parameter] = std::string(absl::StripAsciiWhitespace(assignment.substr(equals_index + 1)));
-    }
-  }, "A PostgreSQL parameter")->type_name("PARAMETER=VALUE");
+  return command
+      ->add_option_function<std::vector<std::string>>(
+          name,
+          [&options](const std::vector<std::string>& assignments) {
+            for (const std::string& assignment : assignments) {
+              const size_t equals_index = assignment.find('=');
+              if (equals_index == std::string::npos)
+                throw CLI::ValidationError(assignment, "expected PARAMETER=VALUE");
+              const std::string parameter(absl::StripAsciiWhitespace(assignment.substr(0, equals_index)));
+              (*options.mutable_settings())[parameter] =
+                  std::string(absl::StripAsciiWhitespace(assignment.substr(equals_index + 1)));
+            }
+          },
+          "A PostgreSQL parameter")
+      ->type_name("PARAMETER=VALUE");
 }
 
 void add_tenant_options(CLI::App* command, proto::TenantOptions& options) {
   const auto parse_seconds = [](const std::string& flag, const std::string& text) {
     return std::chrono::ceil<std::chrono::seconds>(get_or_throw(flag, parse_duration(text))).count();
   };
-  command->add_option_function<uint32_t>("--replicas", [&options](uint32_t count) { options.set_replica_count(count); }, "Number of read replicas");
-  command->add_option_function<std::string>("--log-quota", [&options](const std::string& text) {
-    options.set_log_quota_bytes(get_or_throw("--log-quota", parse_size(text)));
-  }, "Limit on WAL that is not yet in object storage")->type_name("SIZE");
-  command->add_option_function<std::string>("--retention", [=, &options](const std::string& text) {
-    options.set_retention_seconds(parse_seconds("--retention", text));
-  }, "How long history is kept (default 7d)")->type_name("DURATION");
-  command->add_option_function<std::string>("--suspend-after", [=, &options](const std::string& text) {
-    options.set_suspend_after_seconds(parse_seconds("--suspend-after", text));
-  }, "Idle time before the compute stops; 0 never stops it (default 5min)")->type_name("DURATION");
+  command->add_option_function<uint32_t>(
+      "--replicas", [&options](uint32_t count) { options.set_replica_count(count); },
+      "Number of read replicas");
+  command
+      ->add_option_function<std::string>(
+          "--log-quota",
+          [&options](const std::string& text) {
+            options.set_log_quota_bytes(get_or_throw("--log-quota", parse_size(text)));
+          },
+          "Limit on WAL that is not yet in object storage")
+      ->type_name("SIZE");
+  command
+      ->add_option_function<std::string>(
+          "--retention",
+          [=, &options](const std::string& text) {
+            options.set_retention_seconds(parse_seconds("--retention", text));
+          },
+          "How long history is kept (default 7d)")
+      ->type_name("DURATION");
+  command
+      ->add_option_function<std::string>(
+          "--suspend-after",
+          [=, &options](const std::string& text) {
+            options.set_suspend_after_seconds(parse_seconds("--suspend-after", text));
+          },
+          "Idle time before the compute stops; 0 never stops it (default 5min)")
+      ->type_name("DURATION");
 }
 
 /// The source tenant parses a time, so every spelling that PostgreSQL accepts works, in its time zone.
-Status set_branch_point(ClusterClient& cluster, const std::string& text, proto::CreateTenantRequest& request) {
+Status set_branch_point(ClusterClient& cluster, const std::string& text,
+                        proto::CreateTenantRequest& request) {
   if (const auto lsn = parse_lsn(text); lsn.ok()) {
     request.set_source_lsn(lsn->value);
     return OkStatus();
@@ -71,7 +96,8 @@ Status set_branch_point(ClusterClient& cluster, const std::string& text, proto::
   ASSIGN_OR_RETURN(const auto source, cluster.find_tenant(request.source_name()));
   ASSIGN_OR_RETURN(const std::string url, make_tenant_url(cluster, source, {.is_admin = true}));
   const auto result = run_query(url, "SELECT (extract(epoch FROM $1::timestamptz) * 1e6)::int8", {text});
-  RETURN_IF_ERROR(add_context(result.status(), fmt::format("cannot read --at {:?} as an LSN or a time", text)));
+  RETURN_IF_ERROR(
+      add_context(result.status(), fmt::format("cannot read --at {:?} as an LSN or a time", text)));
   int64_t time_us = 0;
   BATON_CHECK(absl::SimpleAtoi(*result, &time_us));
   request.set_source_time_us(time_us);
@@ -86,7 +112,8 @@ Status create_tenant(ClusterClient& cluster, const Arguments& arguments) {
   request.set_shard_count(arguments.shard_count);
   request.set_source_name(arguments.source_name);
   if (arguments.branch_point) RETURN_IF_ERROR(set_branch_point(cluster, *arguments.branch_point, request));
-  ASSIGN_OR_RETURN(const auto tenant, cluster.call_role<proto::TenantRecord>("controller", request, kControllerTimeout));
+  ASSIGN_OR_RETURN(const auto tenant,
+                   cluster.call_role<proto::TenantRecord>("controller", request, kControllerTimeout));
   return arguments.skips_start ? OkStatus() : wait_until_serving(cluster, tenant);
 }
 
@@ -103,40 +130,49 @@ Status list_tenants(ClusterClient& cluster, const Arguments& arguments) {
   Json tenants = Json::array();
   for (const auto& tenant : catalog->tenants()) {
     if (tenant.state() != proto::TenantRecord::ACTIVE) continue;
-    tenants.push_back({{"name", tenant.name()}, {"timeline", to_string(TimelineId(tenant.timeline()))},
-                       {"replica_count", tenant.replica_agents_size()}, {"shard_count", tenant.shards_size()},
-                       {"log_quota_bytes", tenant.log_quota_bytes()}, {"retention_seconds", tenant.retention_seconds()},
+    tenants.push_back({{"name", tenant.name()},
+                       {"timeline", to_string(TimelineId(tenant.timeline()))},
+                       {"replica_count", tenant.replica_agents_size()},
+                       {"shard_count", tenant.shards_size()},
+                       {"log_quota_bytes", tenant.log_quota_bytes()},
+                       {"retention_seconds", tenant.retention_seconds()},
                        {"suspend_after_seconds", tenant.suspend_after_seconds()},
-                       {"settings", std::map<std::string, std::string>(tenant.settings().begin(), tenant.settings().end())}});
+                       {"settings", std::map<std::string, std::string>(tenant.settings().begin(),
+                                                                       tenant.settings().end())}});
   }
-  arguments.is_json ? print_json(tenants) : print_table(tenants, {"name", "timeline", "replica_count", "shard_count"});
+  arguments.is_json ? print_json(tenants)
+                    : print_table(tenants, {"name", "timeline", "replica_count", "shard_count"});
   return OkStatus();
 }
 
 Status swap_primary(ClusterClient& cluster, const Arguments& arguments) {
   ASSIGN_OR_RETURN(const auto tenant, cluster.find_tenant(arguments.name));
-  ASSIGN_OR_RETURN(const auto states, cluster.run(log_client::read_quorum_states(
-                                          &cluster.get_client(), TimelineId(tenant.timeline()), tenant.keepers(), 5s)));
+  ASSIGN_OR_RETURN(const auto states,
+                   cluster.run(log_client::read_quorum_states(
+                       &cluster.get_client(), TimelineId(tenant.timeline()), tenant.keepers(), 5s)));
   const auto& newest = *std::ranges::max_element(states, {}, &proto::LogState::term);
 
   ASSIGN_OR_RETURN(const auto agents, cluster.list_nodes("agent"));
   std::vector<proto::NodeRecord> candidates;
   for (const std::string& id : tenant.agents()) {
     if (!arguments.agent_id.empty() && id != arguments.agent_id) continue;
-    std::ranges::copy_if(agents, std::back_inserter(candidates), [&](const auto& agent) { return agent.node().id() == id; });
+    std::ranges::copy_if(agents, std::back_inserter(candidates),
+                         [&](const auto& agent) { return agent.node().id() == id; });
   }
   if (candidates.empty()) {
     return make_error(StatusCode::kInvalidArgument, "agent {:?} is not among the candidates of tenant {}: {}",
                       arguments.agent_id, tenant.name(), fmt::join(tenant.agents(), ", "));
   }
-  std::ranges::stable_partition(candidates, [&](const auto& agent) { return agent.node().id() != newest.writer().agent_id(); });
+  std::ranges::stable_partition(
+      candidates, [&](const auto& agent) { return agent.node().id() != newest.writer().agent_id(); });
   ASSIGN_OR_RETURN(const auto agent, cluster.select_live_node(candidates, "candidate agent"));
 
   proto::StartPrimaryRequest request;
   request.set_timeline(tenant.timeline());
   request.set_replaces_term(newest.term());
   request.set_reason("baton tenant swap");
-  ASSIGN_OR_RETURN(const auto writer, cluster.run(cluster.get_client().call<proto::Writer>(agent.address(), request, kSwapTimeout)));
+  ASSIGN_OR_RETURN(const auto writer, cluster.run(cluster.get_client().call<proto::Writer>(
+                                          agent.address(), request, kSwapTimeout)));
   fmt::print("{}: term {} on {}\n", tenant.name(), writer.term(), writer.agent_id());
   return OkStatus();
 }
@@ -154,8 +190,8 @@ void add_tenant_commands(CLI::App& tenant, CommandLine& command_line) {
   const auto arguments = std::make_shared<Arguments>();
   const auto add_command = [&](const std::string& name, const std::string& description,
                                Status (*action)(ClusterClient&, const Arguments&)) {
-    return command_line.add_cluster_command(tenant, name, description,
-                                            [=](ClusterClient& cluster) { return action(cluster, *arguments); });
+    return command_line.add_cluster_command(
+        tenant, name, description, [=](ClusterClient& cluster) { return action(cluster, *arguments); });
   };
   const auto add_name = [&](CLI::App* command) {
     command->add_option("NAME", arguments->name)->required();
@@ -164,9 +200,11 @@ void add_tenant_commands(CLI::App& tenant, CommandLine& command_line) {
 
   CLI::App* create = add_command("create", "Create a tenant", create_tenant);
   create->add_option("--shards", arguments->shard_count, "Number of page server shards, a power of two");
-  CLI::App* branch = add_command("branch", "Create a writable copy-on-write tenant from another's history", create_tenant);
+  CLI::App* branch =
+      add_command("branch", "Create a writable copy-on-write tenant from another's history", create_tenant);
   branch->add_option("SOURCE", arguments->source_name)->required();
-  branch->add_option("--at", arguments->branch_point, "The branch point (default: now)")->type_name("TIME|LSN");
+  branch->add_option("--at", arguments->branch_point, "The branch point (default: now)")
+      ->type_name("TIME|LSN");
   for (CLI::App* command : {create, branch}) {
     add_tenant_options(add_name(command), arguments->options);
     add_settings_option(command, "--set", arguments->options)->allow_extra_args(false);
@@ -176,14 +214,22 @@ void add_tenant_commands(CLI::App& tenant, CommandLine& command_line) {
   CLI::App* set = add_name(add_command("set", "Change a tenant's parameters or options", update_tenant));
   add_settings_option(set, "SETTING", arguments->options);
   add_tenant_options(set->require_option(2, 0), arguments->options);
-  set->add_option_function<std::vector<std::string>>("--reset", [arguments](const std::vector<std::string>& names) {
-    arguments->options.mutable_reset_settings()->Assign(names.begin(), names.end());
-  }, "Restore a parameter's default")->type_name("PARAMETER")->allow_extra_args(false);
-  set->add_flag("--rotate-passwords", arguments->rotates_passwords, "Generate new passwords, which changes the URLs");
+  set->add_option_function<std::vector<std::string>>(
+         "--reset",
+         [arguments](const std::vector<std::string>& names) {
+           arguments->options.mutable_reset_settings()->Assign(names.begin(), names.end());
+         },
+         "Restore a parameter's default")
+      ->type_name("PARAMETER")
+      ->allow_extra_args(false);
+  set->add_flag("--rotate-passwords", arguments->rotates_passwords,
+                "Generate new passwords, which changes the URLs");
 
   add_command("list", "List tenants", list_tenants)->add_flag("--json", arguments->is_json, "Print JSON");
-  add_name(add_command("delete", "Delete a tenant and its history", send_named_request<proto::DeleteTenantRequest>));
-  add_name(add_command("flush", "Wait until all commits are in object storage", send_named_request<proto::FlushTenantRequest>));
+  add_name(add_command("delete", "Delete a tenant and its history",
+                       send_named_request<proto::DeleteTenantRequest>));
+  add_name(add_command("flush", "Wait until all commits are in object storage",
+                       send_named_request<proto::FlushTenantRequest>));
   add_name(add_command("swap", "Replace the primary in a new term", swap_primary))
       ->add_option("--agent", arguments->agent_id, "The agent to start it on (default: another candidate)");
 }

@@ -2,7 +2,8 @@
 
 namespace baton::node {
 
-Task<StatusOr<proto::CatalogSnapshot>> fetch_cached_catalog(rpc::Client* client, std::vector<std::string> addresses,
+Task<StatusOr<proto::CatalogSnapshot>> fetch_cached_catalog(rpc::Client* client,
+                                                            std::vector<std::string> addresses,
                                                             Duration timeout) {
   std::vector<Task<StatusOr<proto::CatalogSnapshot>>> calls;
   calls.reserve(addresses.size());
@@ -11,7 +12,8 @@ Task<StatusOr<proto::CatalogSnapshot>> fetch_cached_catalog(rpc::Client* client,
   }
   StatusOr<proto::CatalogSnapshot> newest = absl::UnavailableError("no node has a cached catalog");
   for (auto& snapshot : co_await await_all(std::move(calls))) {
-    if (snapshot.ok() && (!newest.ok() || snapshot->revision() > newest->revision())) newest = std::move(snapshot);
+    if (snapshot.ok() && (!newest.ok() || snapshot->revision() > newest->revision()))
+      newest = std::move(snapshot);
   }
   co_return newest;
 }

@@ -36,8 +36,8 @@ void configure_process(const NodeOptions& options) {
 StatusOr<FileDescriptor> claim_data_directory(const Node& node) {
   RETURN_IF_ERROR(make_directories(node.data_directory));
   ASSIGN_OR_RETURN(auto lock, lock_file(node.data_directory / "node.lock"));
-  const std::string identity =
-      fmt::format("{} {} of cluster {}\n", node.record.role(), node.get_id(), node.secret.derive_secret("cluster id").substr(0, 16));
+  const std::string identity = fmt::format("{} {} of cluster {}\n", node.record.role(), node.get_id(),
+                                           node.secret.derive_secret("cluster id").substr(0, 16));
   const std::filesystem::path path = node.data_directory / "node.identity";
   const auto stored_identity = read_file(path);
   if (absl::IsNotFound(stored_identity.status())) {
@@ -60,18 +60,21 @@ void add_common_handlers(Node& node, const Service& service) {
     status.set_is_recovering(service.is_recovering());
     co_return status;
   };
-  node.router->add_async_handler<proto::GetNodeStatusRequest>([&node, get_status](proto::GetNodeStatusRequest) {
-    return asio::co_spawn(node.executor, get_status, asio::use_awaitable);
-  });
+  node.router->add_async_handler<proto::GetNodeStatusRequest>(
+      [&node, get_status](proto::GetNodeStatusRequest) {
+        return asio::co_spawn(node.executor, get_status, asio::use_awaitable);
+      });
   node.router->add_handler<proto::GetCatalogRequest>([&node](const rpc::Responder& responder, auto&&, auto) {
-    node.catalog->is_loaded() ? responder.reply(node.catalog->get_snapshot())
-                              : responder.fail(absl::UnavailableError("this node has no copy of the catalog yet"));
+    node.catalog->is_loaded()
+        ? responder.reply(node.catalog->get_snapshot())
+        : responder.fail(absl::UnavailableError("this node has no copy of the catalog yet"));
   });
 }
 
 Task<> register_in_catalog(Node* node) {
   for (int attempt = 1;; ++attempt) {
-    const Status status = co_await run_blocking(node->blocking_executor, [node] { return catalog::register_node(*node->etcd, node->record); });
+    const Status status = co_await run_blocking(
+        node->blocking_executor, [node] { return catalog::register_node(*node->etcd, node->record); });
     if (status.ok()) co_return;
     if (attempt == 10) spdlog::warn("not registered in the catalog yet: {}", status);
     co_await sleep_for(attempt < 40 ? 50ms : 1s);
@@ -140,7 +143,8 @@ Status run_node(const std::string& role, ServiceFactory make_service, Settings s
   node->record.set_role(role);
   node->record.mutable_node()->set_id(options.id);
   node->record.mutable_node()->set_zone(options.zone);
-  node->record.mutable_node()->set_address(to_string(HostPort{options.advertised_host, listener.local_endpoint().port()}));
+  node->record.mutable_node()->set_address(
+      to_string(HostPort{options.advertised_host, listener.local_endpoint().port()}));
   ASSIGN_OR_RETURN(const auto lock, claim_data_directory(*node));
   node->client = std::make_unique<rpc::Client>(node->executor, node->secret.get_cluster_credential());
   node->etcd = std::make_shared<catalog::EtcdClient>(options.etcd_endpoints);

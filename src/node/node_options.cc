@@ -19,15 +19,18 @@ object_store::S3Options read_object_store_options(Settings& settings) {
 
 HostPort read_address(Settings& settings, const std::string& key) {
   const auto address = parse_address(settings.get_required_string(key));
-  if (!address.ok()) settings.reject(key, fmt::to_string(address.status()));
+  if (!address.ok()) settings.reject(key, std::string(address.status().message()));
   return address.value_or(HostPort());
 }
 
 NodeOptions read_node_options(const std::string& role, Settings& settings) {
   NodeOptions options;
   options.id = settings.get_required_string("id");
-  if (!std::ranges::all_of(options.id, [](char character) { return absl::ascii_isalnum(character) || character == '-' || character == '_'; })) {
-    settings.reject("id", fmt::format("{:?} has characters other than letters, digits, '-' and '_'", options.id));
+  if (!std::ranges::all_of(options.id, [](char character) {
+        return absl::ascii_isalnum(character) || character == '-' || character == '_';
+      })) {
+    settings.reject("id",
+                    fmt::format("{:?} has characters other than letters, digits, '-' and '_'", options.id));
   }
   options.zone = settings.get_string("zone", "default");
   options.listen_address = read_address(settings, "listen");
@@ -38,7 +41,8 @@ NodeOptions read_node_options(const std::string& role, Settings& settings) {
   options.data_directory = settings.get_required_string("data_dir");
   options.secret_file = settings.get_required_string("secret_file");
   options.etcd_endpoints = settings.get_list("etcd");
-  if (options.etcd_endpoints.empty()) settings.reject("etcd", "list the endpoints, such as http://127.0.0.1:2379");
+  if (options.etcd_endpoints.empty())
+    settings.reject("etcd", "list the endpoints, such as http://127.0.0.1:2379");
   options.catalog_peers = settings.get_list("catalog_peers");
   if (role == "keeper" || role == "pageserver") options.object_store = read_object_store_options(settings);
   options.log_level = settings.get_string("log_level", "info");

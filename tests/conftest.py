@@ -1,0 +1,59 @@
+"""Cluster fixtures. A failed test's report ends with the last lines of each node's log."""
+
+import os
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from support.cluster import Cluster
+
+LOG_TAIL_LINE_COUNT = 25
+running_clusters = []
+
+
+def manage_cluster():
+    parent_directory = tempfile.TemporaryDirectory(prefix="baton-test-")
+    cluster = Cluster(Path(parent_directory.name) / "cluster")
+    running_clusters.append(cluster)
+    yield cluster
+    running_clusters.remove(cluster)
+    if log_directory := os.environ.get("BATON_TEST_LOG_DIRECTORY"):
+        cluster.copy_logs(Path(log_directory) / cluster.host)
+    cluster.destroy()
+    parent_directory.cleanup()
+
+
+@pytest.fixture
+def new_cluster():
+    """A cluster that the test starts itself."""
+    yield from manage_cluster()
+
+
+@pytest.fixture
+def cluster(new_cluster):
+    """A running default cluster for one test."""
+    new_cluster.start()
+    return new_cluster
+
+
+@pytest.fixture(scope="module")
+def shared_cluster():
+    """A running default cluster for the tests of a module, which leave its nodes alone."""
+    manager = manage_cluster()
+    cluster = next(manager)
+    try:
+        cluster.start()
+        yield cluster
+    finally:
+        next(manager, None)
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport():
+    report = (yield).get_result()
+    if report.failed:
+        for cluster in running_clusters:
+            for path in sorted(cluster.directory.glob("logs/*.log")):
+                lines = cluster.read_log(path.stem).splitlines()[-LOG_TAIL_LINE_COUNT:]
+                report.sections.append((path.name, "\n".join(lines)))

@@ -1,0 +1,1 @@
+"""Drives local Baton clusters through the CLI, as a user would."""
