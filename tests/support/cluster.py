@@ -23,7 +23,9 @@ def run_program(*arguments, check=True, timeout=600, **options):
     """Runs a program with the bundled PostgreSQL clients on PATH and returns the completed process."""
     options.setdefault("env", CLIENT_ENVIRONMENT)
     result = subprocess.run(list(map(str, arguments)), capture_output=True, text=True, timeout=timeout, **options)
-    assert not check or result.returncode == 0, f"{arguments}: status {result.returncode}\n{result.stdout}{result.stderr}"
+    assert (
+        not check or result.returncode == 0
+    ), f"{arguments}: status {result.returncode}\n{result.stdout}{result.stderr}"
     return result
 
 
