@@ -1,0 +1,140 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/units.h"
+#include "consensus/watch_table.h"
+
+namespace baton::consensus {
+
+/// Returns whether `view` shows that the writer of `term` can never pass a term check again.
+bool is_term_fenced(const QuorumView& view, Term term);
+
+/// Proves that a primary had not been replaced when a client's request arrived, which makes its reply
+/// linearizable. Performs no I/O and reads no clock; time only decides when pings are sent.
+///
+/// The driver calls request_ticket after it has received client bytes, and holds whatever the compute
+/// sends from then on until Primary::is_confirmed(ticket). It calls poll after each batch of inputs and
+/// at the time that poll returns.
+///
+/// Invariant: a ticket is confirmed only if each keeper of a quorum answered a ping sent after
+/// request_ticket, on a stream on which its latest earlier LogState counts and has no higher term.
+class TermCheck {
+ public:
+  /// The compute of one term of one timeline.
+  class Primary {
+   public:
+    [[nodiscard]] TimelineId get_timeline() const { return timeline_; }
+    [[nodiscard]] Term get_term() const { return term_; }
+    [[nodiscard]] bool is_confirmed(uint64_t ticket) const { return ticket <= confirmed_ticket_; }
+    [[nodiscard]] const QuorumView& get_view() const { return *view_; }
+    /// Once true, no further ticket is confirmed.
+    [[nodiscard]] bool is_fenced() const { return is_fenced_; }
+
+   private:
+    friend class TermCheck;
+
+    TimelineId timeline_;
+    Term term_;
+    const QuorumView* view_ = nullptr;
+    /// A ticket is the identifier of the first ping that can confirm it.
+    uint64_t requested_ticket_ = 0;
+    uint64_t pinged_ticket_ = 0;
+    uint64_t confirmed_ticket_ = 0;
+    /// When every voter is pinged unless pinged_ticket_ has been confirmed.
+    TimePoint fallback_time_ = TimePoint::max();
+    /// By keeper: its last answered ping when its latest LogState arrived. That answer does not affirm it.
+    absl::btree_map<std::string, uint64_t> stale_ping_ids_;
+    bool is_waiting_ = false;
+    bool is_fenced_ = false;
+  };
+
+  /// No method may call back into the TermCheck.
+  class Output {
+   public:
+    virtual ~Output() = default;
+    /// Sends `request` if the keeper's stream is open; otherwise the driver opens the stream.
+    virtual void send_watch(const std::string& keeper_id, const proto::WatchLogsRequest& request) = 0;
+    /// Called only between handle_connect and handle_disconnect.
+    virtual void send_ping(const std::string& keeper_id, uint64_t ping_id) = 0;
+    /// A further ticket of `primary` was confirmed, or it was fenced.
+    virtual void report_progress(const Primary& primary) = 0;
+  };
+
+  explicit TermCheck(Output& output);
+  TermCheck(const TermCheck&) = delete;
+
+  /// Returns the existing primary, if any. The result is valid until remove_primary.
+  Primary& add_primary(TimelineId timeline, Term term, const proto::Configuration& configuration);
+  void remove_primary(const Primary& primary);
+
+  /// Tickets are positive and never decrease.
+  uint64_t request_ticket(Primary& primary) {
+    primary.requested_ticket_ = next_ping_id_;
+    if (!primary.is_waiting_ && !primary.is_fenced_) {
+      primary.is_waiting_ = true;
+      waiting_primaries_.push_back(&primary);
+    }
+    return next_ping_id_;
+  }
+
+  /// The events of one keeper's stream, in stream order. handle_connect sends the initial watch request.
+  void handle_connect(const std::string& keeper_id);
+  void handle_state(const std::string& keeper_id, const proto::LogState& state);
+  void handle_pong(const std::string& keeper_id, uint64_t ping_id, TimePoint now);
+  void handle_disconnect(const std::string& keeper_id);
+
+  /// Sends the pings that are due: to the fastest quorum of each waiting primary, and to all of its
+  /// voters once that quorum is late. Returns when to call again, or TimePoint::max().
+  TimePoint poll(TimePoint now);
+  /// Pings every connected keeper, which measures round-trip times and finds dead streams.
+  void ping_all_keepers(TimePoint now);
+  /// Sets the minimum time between two rounds of pings. A longer one lets more requests share a round.
+  void set_round_interval(Duration interval) { round_interval_ = interval; }
+
+  /// Returns the voters that have not confirmed `ticket`.
+  [[nodiscard]] std::vector<std::string> list_missing_keepers(const Primary& primary, uint64_t ticket) const;
+  /// Tells which streams the driver keeps open, and their addresses.
+  [[nodiscard]] const WatchTable& get_watch_table() const { return watch_table_; }
+
+ private:
+  struct SentPing {
+    uint64_t id = 0;
+    TimePoint send_time;
+  };
+  struct Stream {
+    std::deque<SentPing> unanswered_pings;
+    uint64_t answered_ping_id = 0;
+    Duration round_trip_time{};
+    bool is_selected = false;
+
+    [[nodiscard]] Duration estimate_delay(TimePoint now) const;
+  };
+  using Members = google::protobuf::RepeatedPtrField<proto::NodeAddress>;
+
+  [[nodiscard]] std::optional<uint64_t> get_affirming_ping_id(const Primary& primary,
+                                                              const std::string& keeper_id) const;
+  void handle_view_change(TimelineId timeline, const std::string* keeper_id);
+  void select_keepers(Primary& primary, TimePoint now);
+  Duration select_majority(const Primary& primary, const Members& members, TimePoint now);
+  void send_round(TimePoint now);
+
+  Output& output_;
+  WatchTable watch_table_;
+  std::map<std::pair<TimelineId, Term>, Primary> primaries_;
+  /// The primaries with an unconfirmed ticket.
+  std::vector<Primary*> waiting_primaries_;
+  /// The open streams.
+  absl::btree_map<std::string, Stream> streams_;
+  uint64_t next_ping_id_ = 1;
+  Duration round_interval_{};
+  TimePoint next_round_time_;
+};
+
+}  // namespace baton::consensus
