@@ -1,0 +1,139 @@
+#include "proxy/async_socket.h"
+
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include <boost/asio/as_tuple.hpp>
+#include <boost/asio/ip/tcp.hpp>
+
+#include "common/address.h"
+
+namespace baton::proxy {
+namespace {
+
+constexpr Duration kAbandonCheckInterval = 10ms;
+constexpr size_t kMaxMessageBytes = 64 * kKiB;
+/// Detects a vanished compute machine within 10 s.
+constexpr int kComputeKeepaliveIdleSeconds = 4;
+constexpr auto kAsTuple = asio::as_tuple(asio::use_awaitable);
+
+Status make_closed_error() { return absl::UnavailableError("the connection was refused or closed"); }
+
+Task<StatusOr<asio::ip::tcp::endpoint>> resolve_address(std::string address) {
+  CO_ASSIGN_OR_RETURN(const HostPort parsed, parse_address(address));
+  boost::system::error_code parse_error;
+  const asio::ip::address numeric_host = asio::ip::make_address(parsed.host, parse_error);
+  if (!parse_error) co_return asio::ip::tcp::endpoint(numeric_host, parsed.port);
+  asio::ip::tcp::resolver resolver(co_await asio::this_coro::executor);
+  const auto [error, results] =
+      co_await resolver.async_resolve(parsed.host, std::to_string(parsed.port), kAsTuple);
+  if (error)
+    co_return make_error(StatusCode::kUnavailable, "cannot resolve {}: {}", parsed.host, error.message());
+  co_return results.begin()->endpoint();
+}
+
+}  // namespace
+
+AsyncSocket::AsyncSocket(const Executor& executor, FileDescriptor socket, int keepalive_idle_seconds)
+    : transport_(std::make_unique<Transport>(std::move(socket), keepalive_idle_seconds)),
+      descriptor_(std::make_shared<Descriptor>(executor, transport_->get_descriptor())) {}
+
+AsyncSocket::~AsyncSocket() {
+  if (transport_ != nullptr) release_transport();
+}
+
+std::unique_ptr<Transport> AsyncSocket::release_transport() {
+  descriptor_->release();
+  return std::move(transport_);
+}
+
+Task<StatusOr<AsyncSocket>> AsyncSocket::connect(std::string address) {
+  CO_ASSIGN_OR_RETURN(const auto endpoint, co_await resolve_address(address));
+  FileDescriptor descriptor(
+      socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (descriptor.is_open() &&
+      (::connect(descriptor.get(), endpoint.data(), endpoint.size()) == 0 || errno == EINPROGRESS)) {
+    co_return AsyncSocket(co_await asio::this_coro::executor, std::move(descriptor),
+                          kComputeKeepaliveIdleSeconds);
+  }
+  const bool is_local_limit = !descriptor.is_open() || errno == EADDRNOTAVAIL;
+  co_return make_error(is_local_limit ? StatusCode::kResourceExhausted : StatusCode::kUnavailable,
+                       "cannot connect to {}: {}", address, strerrordesc_np(errno));
+}
+
+Task<Status> AsyncSocket::wait_for_socket(Descriptor::wait_type wait_type, Deadline deadline) {
+  const TimePoint now = Clock::now();
+  if (now >= deadline.time || (deadline.is_abandoned && deadline.is_abandoned())) {
+    co_return absl::DeadlineExceededError("the peer did not respond in time");
+  }
+  asio::steady_timer timer(
+      descriptor_->get_executor(),
+      deadline.is_abandoned ? std::min(deadline.time, now + kAbandonCheckInterval) : deadline.time);
+  timer.async_wait([descriptor = descriptor_](boost::system::error_code error) {
+    if (!error) descriptor->cancel(error);
+  });
+  co_await descriptor_->async_wait(wait_type, kAsTuple);
+  transport_->handle_events(EPOLLIN | EPOLLOUT);
+  co_return OkStatus();
+}
+
+Task<StatusOr<char>> AsyncSocket::peek_byte(Deadline deadline) {
+  while (true) {
+    char byte = 0;
+    const ssize_t result = recv(transport_->get_descriptor(), &byte, 1, MSG_PEEK | MSG_DONTWAIT);
+    if (result == 1) co_return byte;
+    if (result == 0 || errno != EAGAIN) co_return make_closed_error();
+    CO_RETURN_IF_ERROR(co_await wait_for_socket(Descriptor::wait_read, deadline));
+  }
+}
+
+Task<StatusOr<std::string>> AsyncSocket::read_bytes(size_t size_bytes, Deadline deadline) {
+  std::string bytes(size_bytes, '\0');
+  for (std::span<char> remaining(bytes); !remaining.empty();) {
+    if (transport_->has_input_ended()) co_return make_closed_error();
+    if (!transport_->can_read())
+      CO_RETURN_IF_ERROR(co_await wait_for_socket(Descriptor::wait_read, deadline));
+    remaining = remaining.subspan(transport_->read(remaining));
+  }
+  co_return bytes;
+}
+
+Task<StatusOr<Message>> AsyncSocket::read_message(Deadline deadline) {
+  CO_ASSIGN_OR_RETURN(const std::string header, co_await read_bytes(kMessageHeaderBytes, deadline));
+  const uint32_t length = load_uint32(&header[1]);
+  if (length < kLengthBytes || length > kMaxMessageBytes) {
+    co_return make_client_error(sqlstate::kProtocolViolation,
+                                fmt::format("invalid message length {} during authentication", length));
+  }
+  CO_ASSIGN_OR_RETURN(std::string body, co_await read_bytes(length - kLengthBytes, deadline));
+  co_return Message{.type = header[0], .body = std::move(body)};
+}
+
+Task<Status> AsyncSocket::write_bytes(std::string data, Deadline deadline) {
+  for (std::string_view remaining(data); !remaining.empty();) {
+    remaining.remove_prefix(transport_->write(remaining));
+    if (transport_->has_failed()) co_return make_closed_error();
+    if (!remaining.empty()) CO_RETURN_IF_ERROR(co_await wait_for_socket(Descriptor::wait_write, deadline));
+  }
+  co_return OkStatus();
+}
+
+Task<Status> AsyncSocket::accept_tls(TlsContext context, Deadline deadline) {
+  transport_->start_tls(context);
+  while (true) {
+    const Transport::TlsProgress progress = transport_->accept_tls();
+    if (progress == Transport::TlsProgress::kComplete) co_return OkStatus();
+    if (progress == Transport::TlsProgress::kFailed)
+      co_return absl::UnavailableError("the TLS handshake failed");
+    const bool needs_input = progress == Transport::TlsProgress::kNeedsInput;
+    CO_RETURN_IF_ERROR(
+        co_await wait_for_socket(needs_input ? Descriptor::wait_read : Descriptor::wait_write, deadline));
+  }
+}
+
+Task<> AsyncSocket::close_gracefully(Deadline deadline) {
+  transport_->shutdown_output();
+  (co_await read_bytes(kMaxMessageBytes, deadline)).IgnoreError();
+}
+
+}  // namespace baton::proxy

@@ -1,0 +1,56 @@
+#include "proxy/options.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "common/address.h"
+
+namespace baton::proxy {
+namespace {
+
+std::string read_address(Settings& settings, const std::string& key) {
+  std::string address = settings.get_string(key, "");
+  if (const Status status = parse_address(address).status(); !address.empty() && !status.ok()) {
+    settings.reject(key, std::string(status.message()));
+  }
+  return address;
+}
+
+Duration read_duration(Settings& settings, const std::string& key, Duration default_value, Duration minimum,
+                       Duration maximum) {
+  const Duration value = settings.get_duration(key, default_value);
+  if (value < minimum || value > maximum) {
+    settings.reject(key, fmt::format("expected {} to {} seconds", to_seconds(minimum), to_seconds(maximum)));
+  }
+  return value;
+}
+
+}  // namespace
+
+Options read_options(Settings& settings) {
+  // Fewer loops batch better; each relays about 50,000 round trips per second.
+  const int64_t default_thread_count = std::clamp<int64_t>(std::thread::hardware_concurrency() / 6, 1, 8);
+  Options options{
+      .primary_listen = read_address(settings, "primary_listen"),
+      .replica_listen = read_address(settings, "replica_listen"),
+      .tls_certificate_file = settings.get_string("tls_certificate_file", ""),
+      .tls_key_file = settings.get_string("tls_key_file", ""),
+      .require_tls = settings.get_boolean("require_tls", true),
+      .relay_thread_count =
+          static_cast<size_t>(settings.get_integer("relay_threads", default_thread_count, 1, 256)),
+      .max_connections = static_cast<size_t>(settings.get_integer("max_connections", 20'000, 1, 1'000'000)),
+      .max_starting_connections =
+          static_cast<size_t>(settings.get_integer("max_starting_connections", 8'000, 2, 1'000'000)),
+      .wait_limit = read_duration(settings, "wait_limit", 10s, 1s, 1h),
+      .startup_timeout = read_duration(settings, "startup_timeout", 10s, 100ms, 1h),
+      .drain_timeout = read_duration(settings, "drain_timeout", 10s, 0s, 12s),
+      .max_ping_interval = read_duration(settings, "max_ping_interval", 200us, 0s, 10ms),
+  };
+  if (options.tls_certificate_file.empty() != options.tls_key_file.empty()) {
+    settings.reject(options.tls_key_file.empty() ? "tls_certificate_file" : "tls_key_file",
+                    "tls_certificate_file and tls_key_file must be set together");
+  }
+  return options;
+}
+
+}  // namespace baton::proxy

@@ -1,0 +1,147 @@
+#include "proxy/scram.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "common/crypto.h"
+
+namespace baton::proxy {
+namespace {
+
+constexpr std::string_view kMechanism = "SCRAM-SHA-256";
+constexpr uint32_t kAuthenticationSasl = 10;
+constexpr uint32_t kAuthenticationSaslContinue = 11;
+constexpr uint32_t kAuthenticationSaslFinal = 12;
+constexpr size_t kKeyBytes = 32;
+constexpr size_t kNonceBytes = 18;
+constexpr size_t kSaltBytes = 16;
+
+std::string encode_base64(std::string_view bytes) { return absl::Base64Escape({bytes.data(), bytes.size()}); }
+
+/// Returns an empty string for invalid input.
+std::string decode_base64(std::string_view text) {
+  std::string bytes;
+  return absl::Base64Unescape({text.data(), text.size()}, &bytes) ? bytes : "";
+}
+
+/// Returns the value of the first attribute `name` in a SCRAM message, or an empty string.
+std::string find_attribute(const std::string& message, char name) {
+  for (const absl::string_view attribute : absl::StrSplit(message, ',')) {
+    if (attribute.size() >= 2 && attribute[0] == name && attribute[1] == '=')
+      return std::string(attribute.substr(2));
+  }
+  return {};
+}
+
+/// Converts a client key to its proof, and a proof back to the key.
+std::string apply_client_signature(std::string_view value, std::string_view stored_key,
+                                   std::string_view transcript) {
+  std::string result = compute_hmac_sha256(stored_key, transcript);
+  std::ranges::transform(result, value, result.begin(), std::bit_xor());
+  return result;
+}
+
+std::string encode_authentication(uint32_t step, std::string_view data) {
+  return encode_message(backend::kAuthentication, encode_uint32(step).append(data));
+}
+
+bool is_authentication_step(const Message& message, uint32_t step) {
+  return message.type == backend::kAuthentication && message.body.starts_with(encode_uint32(step));
+}
+
+Status make_malformed_error() {
+  return make_client_error(sqlstate::kProtocolViolation, "malformed SCRAM message");
+}
+
+/// Sends an authentication request and returns the body of the client's response.
+Task<StatusOr<std::string>> exchange_with_client(AsyncSocket* client, uint32_t step, std::string data,
+                                                 Deadline deadline) {
+  CO_RETURN_IF_ERROR(co_await client->write_bytes(encode_authentication(step, data), deadline));
+  CO_ASSIGN_OR_RETURN(Message response, co_await client->read_message(deadline));
+  if (response.type != frontend::kPassword) co_return make_malformed_error();
+  co_return std::move(response.body);
+}
+
+Task<StatusOr<Message>> exchange_with_compute(AsyncSocket* compute, std::string body, Deadline deadline) {
+  CO_RETURN_IF_ERROR(co_await compute->write_bytes(encode_message(frontend::kPassword, body), deadline));
+  co_return co_await compute->read_message(deadline);
+}
+
+}  // namespace
+
+StatusOr<ScramVerifier> parse_scram_verifier(std::string_view text) {
+  const std::vector<std::string> parts = absl::StrSplit(std::string(text), absl::ByAnyChar("$:"));
+  if (parts.size() != 5 || parts[0] != kMechanism)
+    return absl::InvalidArgumentError("invalid SCRAM verifier");
+  return ScramVerifier{parts[1], parts[2], decode_base64(parts[3]), decode_base64(parts[4])};
+}
+
+ScramVerifier make_mock_verifier(std::string_view seed) {
+  return {"4096", encode_base64(compute_sha256(seed).substr(0, kSaltBytes)), generate_random_bytes(kKeyBytes),
+          generate_random_bytes(kKeyBytes)};
+}
+
+Task<StatusOr<std::string>> authenticate_client(AsyncSocket* client, std::string user, ScramVerifier verifier,
+                                                Deadline deadline) {
+  const std::string mechanisms = std::string(kMechanism).append(2, '\0');
+  CO_ASSIGN_OR_RETURN(const std::string initial_response,
+                      co_await exchange_with_client(client, kAuthenticationSasl, mechanisms, deadline));
+  std::string_view client_first = initial_response;
+  if (consume_string(client_first) != kMechanism || client_first.size() < kLengthBytes)
+    co_return make_malformed_error();
+  client_first.remove_prefix(kLengthBytes);
+  // "y" is a client that supports channel binding and was not offered it.
+  const std::string_view header = client_first.substr(0, 3);
+  if (header != "n,," && header != "y,,") co_return make_malformed_error();
+  const std::string client_first_bare(client_first.substr(header.size()));
+
+  const std::string nonce =
+      find_attribute(client_first_bare, 'r') + encode_base64(generate_random_bytes(kNonceBytes));
+  const std::string server_first =
+      fmt::format("r={},s={},i={}", nonce, verifier.salt, verifier.iteration_count);
+  CO_ASSIGN_OR_RETURN(
+      const std::string client_final,
+      co_await exchange_with_client(client, kAuthenticationSaslContinue, server_first, deadline));
+  const std::string proof = decode_base64(find_attribute(client_final, 'p'));
+  if (proof.size() != kKeyBytes || find_attribute(client_final, 'r') != nonce ||
+      find_attribute(client_final, 'c') != encode_base64(header)) {
+    co_return make_malformed_error();
+  }
+
+  const std::string transcript = fmt::format("{},{},{}", client_first_bare, server_first,
+                                             client_final.substr(0, client_final.rfind(",p=")));
+  std::string client_key = apply_client_signature(proof, verifier.stored_key, transcript);
+  if (!is_equal_in_constant_time(compute_sha256(client_key), verifier.stored_key)) {
+    co_return make_client_error(sqlstate::kInvalidPassword,
+                                fmt::format("password authentication failed for user \"{}\"", user));
+  }
+  const std::string server_final = "v=" + encode_base64(compute_hmac_sha256(verifier.server_key, transcript));
+  CO_RETURN_IF_ERROR(
+      co_await client->write_bytes(encode_authentication(kAuthenticationSaslFinal, server_final), deadline));
+  co_return client_key;
+}
+
+Task<StatusOr<Message>> authenticate_to_compute(AsyncSocket* compute, std::string client_key,
+                                                Deadline deadline) {
+  const std::string client_first_bare = "n=,r=" + encode_base64(generate_random_bytes(kNonceBytes));
+  const std::string client_first = "n,," + client_first_bare;
+  std::string initial_response;
+  append_string(initial_response, kMechanism);
+  initial_response += encode_uint32(client_first.size()) + client_first;
+  CO_ASSIGN_OR_RETURN(Message challenge, co_await exchange_with_compute(compute, initial_response, deadline));
+  if (!is_authentication_step(challenge, kAuthenticationSaslContinue)) co_return challenge;
+
+  const std::string server_first = challenge.body.substr(sizeof(uint32_t));
+  const std::string client_final =
+      fmt::format("c={},r={}", encode_base64("n,,"), find_attribute(server_first, 'r'));
+  const std::string transcript = fmt::format("{},{},{}", client_first_bare, server_first, client_final);
+  const std::string proof = apply_client_signature(client_key, compute_sha256(client_key), transcript);
+  CO_ASSIGN_OR_RETURN(Message result, co_await exchange_with_compute(
+                                          compute, client_final + ",p=" + encode_base64(proof), deadline));
+  if (!is_authentication_step(result, kAuthenticationSaslFinal)) co_return result;
+  co_return co_await compute->read_message(deadline);
+}
+
+}  // namespace baton::proxy

@@ -1,0 +1,182 @@
+#include "proxy/service.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <pthread.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "common/address.h"
+#include "proxy/cancel_forwarder.h"
+#include "proxy/client_handshake.h"
+#include "proxy/compute_connector.h"
+#include "proxy/relay_loop.h"
+#include "rpc/server.h"
+
+namespace baton::proxy {
+namespace {
+
+using asio::ip::tcp;
+
+constexpr uint16_t kDefaultPrimaryPort = 6432;
+constexpr uint16_t kDefaultReplicaPort = 6433;
+constexpr int kClientKeepaliveIdleSeconds = 60;
+constexpr Duration kRefusalTimeout = 1s;
+constexpr Duration kDrainPollInterval = 10ms;
+
+/// Accepts clients and sets their connections up on the main event loop, then hands them to relay loops.
+class ProxyService final : public node::Service {
+ public:
+  explicit ProxyService(Options options) : options_(std::move(options)) {}
+
+  Status start(node::Node& node) override {
+    if (!options_.tls_certificate_file.empty()) {
+      ASSIGN_OR_RETURN(tls_context_, load_tls_context(options_.tls_certificate_file, options_.tls_key_file));
+    }
+    ASSIGN_OR_RETURN(*node.record.mutable_primary_address(), listen_for_clients(node, /*is_replica=*/false));
+    ASSIGN_OR_RETURN(*node.record.mutable_replica_address(), listen_for_clients(node, /*is_replica=*/true));
+    connector_.emplace(node, options_);
+    cancel_forwarder_.emplace(node, registry_);
+    node.catalog->add_tenant_listener(
+        [this, executor = node.executor](catalog::TenantPtr previous, catalog::TenantPtr current) {
+          if (previous == nullptr || (current != nullptr && current->timeline() == previous->timeline()))
+            return;
+          asio::post(executor,
+                     [this, previous] { connector_->forget_timeline(TimelineId(previous->timeline())); });
+        });
+    for (size_t index = 0; index < options_.relay_thread_count; ++index) {
+      relay_loops_.push_back(
+          std::make_unique<RelayLoop>(options_, node.secret.get_cluster_credential(), registry_));
+      std::thread([loop = relay_loops_.back().get()] {
+        pthread_setname_np(pthread_self(), "relay");
+        loop->run();
+      }).detach();
+    }
+    return OkStatus();
+  }
+
+  /// Clients that have several hosts in their URL move to another proxy between transactions.
+  Task<> stop() override {
+    for (const auto& listener : listeners_) listener->close();
+    co_await drain_sessions(RelayLoop::DrainPhase::kIdleSessions, options_.drain_timeout);
+    co_await drain_sessions(RelayLoop::DrainPhase::kAllSessions, kRefusalTimeout);
+  }
+
+ private:
+  /// Returns the address that clients use.
+  StatusOr<std::string> listen_for_clients(node::Node& node, bool is_replica) {
+    std::string address = is_replica ? options_.replica_listen : options_.primary_listen;
+    if (address.empty())
+      address = to_string(HostPort{node.listen_host, is_replica ? kDefaultReplicaPort : kDefaultPrimaryPort});
+    ASSIGN_OR_RETURN(tcp::acceptor acceptor, rpc::open_listener(node.executor, address));
+    const tcp::endpoint endpoint = acceptor.local_endpoint();
+    const bool is_tls_required = options_.require_tls && !endpoint.address().is_loopback();
+    if (is_tls_required && tls_context_ == nullptr) {
+      return make_error(
+          StatusCode::kFailedPrecondition,
+          "cannot accept clients on {}, which is not a loopback address, without tls_certificate_file and "
+          "tls_key_file: set them, or set require_tls=false",
+          address);
+    }
+    listeners_.push_back(std::make_shared<tcp::acceptor>(std::move(acceptor)));
+    spawn(node.executor,
+          rpc::accept_sockets(listeners_.back(), {node.executor}, [this, is_replica](tcp::socket socket) {
+            const Executor executor = socket.get_executor();
+            spawn(executor, serve_client(std::move(socket), is_replica));
+          }));
+    ASSIGN_OR_RETURN(const HostPort bound, parse_address(address));
+    return to_string(
+        HostPort{endpoint.address().is_unspecified() ? node.advertised_host : bound.host, endpoint.port()});
+  }
+
+  Task<> serve_client(tcp::socket socket, bool is_replica) {
+    boost::system::error_code ignored_error;
+    const bool is_tls_required =
+        options_.require_tls && !socket.remote_endpoint(ignored_error).address().is_loopback();
+    AsyncSocket client(socket.get_executor(), FileDescriptor(socket.release()), kClientKeepaliveIdleSeconds);
+    const bool is_admitted = ++starting_count_ <= options_.max_starting_connections;
+    const absl::Cleanup finish = [this] { --starting_count_; };
+    const Status status =
+        is_admitted ? co_await start_session(&client, is_replica, is_tls_required)
+                    : make_limit_error("max_starting_connections", options_.max_starting_connections);
+    const std::optional<std::string> code = get_sqlstate(status);
+    if (!code) co_return;
+    spdlog::debug("refused a client with {}: {}", *code, status);
+    const Deadline deadline{Clock::now() + (is_admitted ? kRefusalTimeout : 0s)};
+    (co_await client.write_bytes(report_fatal_error(*code, std::string(status.message())), deadline))
+        .IgnoreError();
+    co_await client.close_gracefully(deadline);
+  }
+
+  Task<Status> start_session(AsyncSocket* client, bool is_replica, bool is_tls_required) {
+    const TimePoint start_time = Clock::now();
+    CO_ASSIGN_OR_RETURN(
+        StartupPacket packet,
+        co_await receive_startup_packet(client, tls_context_, {start_time + options_.startup_timeout}));
+    if (packet.kind == StartupPacket::Kind::kCancel) {
+      co_await cancel_forwarder_->cancel_query(packet.cancel_key);
+      co_return OkStatus();
+    }
+    if (is_tls_required && !client->is_encrypted()) {
+      co_return make_client_error(sqlstate::kInvalidAuthorization,
+                                  "this proxy requires TLS: connect with sslmode=require");
+    }
+    if (registry_.get_session_count() + held_count_ >= options_.max_connections) {
+      co_return make_limit_error("max_connections", options_.max_connections);
+    }
+    const std::string tenant_name = packet.tenant;
+    size_t& tenant_held_count = held_counts_[tenant_name];
+    ++tenant_held_count;
+    ++held_count_;
+    const absl::Cleanup finish = [&] {
+      --held_count_;
+      if (--tenant_held_count == 0) held_counts_.erase(tenant_name);
+    };
+    // One unavailable tenant must not use up the other tenants' share.
+    if (const size_t limit = options_.max_starting_connections / 2; tenant_held_count > limit) {
+      co_return make_limit_error("waiting connections per tenant", limit);
+    }
+    CO_ASSIGN_OR_RETURN(SessionSetup setup,
+                        co_await connector_->connect_to_compute(client, std::move(packet), is_replica));
+    setup.client = client->release_transport();
+    (*std::ranges::min_element(relay_loops_, {}, &RelayLoop::get_session_count))
+        ->add_session(std::move(setup));
+    setup_histogram_.Observe(to_seconds(Clock::now() - start_time));
+    co_return OkStatus();
+  }
+
+  static Status make_limit_error(std::string_view name, size_t limit) {
+    return make_client_error(sqlstate::kTooManyConnections,
+                             fmt::format("the proxy has reached its limit: {}={}", name, limit));
+  }
+
+  Task<> drain_sessions(RelayLoop::DrainPhase phase, Duration timeout) {
+    for (const auto& loop : relay_loops_) loop->set_drain_phase(phase);
+    const TimePoint deadline = Clock::now() + timeout;
+    while (registry_.get_session_count() > 0 && Clock::now() < deadline)
+      co_await sleep_for(kDrainPollInterval);
+  }
+
+  const Options options_;
+  TlsContext tls_context_;
+  SessionRegistry registry_;
+  std::optional<ComputeConnector> connector_;
+  std::optional<CancelForwarder> cancel_forwarder_;
+  std::vector<std::unique_ptr<RelayLoop>> relay_loops_;
+  std::vector<std::shared_ptr<tcp::acceptor>> listeners_;
+  /// Accepted connections that no relay loop has yet, and those among them that wait for a compute.
+  size_t starting_count_ = 0;
+  size_t held_count_ = 0;
+  std::map<std::string, size_t> held_counts_;
+  prometheus::Histogram& setup_histogram_ =
+      metrics::get_latency_histogram("baton_proxy_connection_setup_seconds",
+                                     "Time from accepting a client until a compute has answered it.");
+};
+
+}  // namespace
+
+std::unique_ptr<node::Service> make_service(Settings& settings) {
+  return std::make_unique<ProxyService>(read_options(settings));
+}
+
+}  // namespace baton::proxy

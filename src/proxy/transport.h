@@ -1,0 +1,68 @@
+#pragma once
+
+#include <openssl/ssl.h>
+
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "common/file.h"
+
+namespace baton::proxy {
+
+using TlsContext = std::shared_ptr<SSL_CTX>;
+
+/// Loads a PEM certificate chain and its key for serving TLS 1.2 and later.
+StatusOr<TlsContext> load_tls_context(const std::filesystem::path& certificate_file,
+                                      const std::filesystem::path& key_file);
+
+/// A non-blocking TCP socket, with or without TLS, for edge-triggered readiness events. A short transfer
+/// proves that the socket is drained or full, so no system call follows until the next event.
+class Transport {
+ public:
+  /// Disables Nagle's algorithm and enables keepalive probes after `keepalive_idle_seconds`.
+  Transport(FileDescriptor socket, int keepalive_idle_seconds);
+  Transport(const Transport&) = delete;
+
+  [[nodiscard]] int get_descriptor() const { return socket_.get(); }
+  /// Takes EPOLL* flags.
+  void handle_events(uint32_t events);
+
+  /// Both return the number of bytes transferred, which is 0 if the socket is not ready or has ended.
+  size_t read(std::span<char> output);
+  /// After a partial write, the next one must start with the remaining bytes.
+  size_t write(std::string_view data);
+
+  [[nodiscard]] bool can_read() const { return (is_readable_ || has_buffered_input_) && !has_input_ended_; }
+  [[nodiscard]] bool has_input_ended() const { return has_input_ended_; }
+  /// Whether a write failed or the connection was reset. Input that arrived earlier can still be read.
+  [[nodiscard]] bool has_failed() const { return has_failed_; }
+  void shutdown_output();
+
+  /// Makes this the server side of a TLS connection, whose handshake accept_tls then advances.
+  void start_tls(const TlsContext& context);
+  enum class TlsProgress { kComplete, kNeedsInput, kNeedsOutput, kFailed };
+  TlsProgress accept_tls();
+  [[nodiscard]] bool is_encrypted() const { return tls_ != nullptr; }
+
+ private:
+  static const BIO_METHOD* get_bio_method();
+  size_t read_socket(std::span<char> output);
+  size_t write_socket(std::string_view data);
+  /// Returns whether the failed TLS operation only has to wait for the socket.
+  bool check_tls_retry(int result);
+
+  FileDescriptor socket_;
+  std::unique_ptr<SSL, decltype(&SSL_free)> tls_{nullptr, SSL_free};
+  bool is_readable_ = true;
+  bool is_writable_ = true;
+  /// The end of the stream raises no further event, so a short read proves nothing after this.
+  bool has_peer_closed_ = false;
+  bool has_buffered_input_ = false;
+  bool has_socket_ended_ = false;
+  bool has_input_ended_ = false;
+  bool has_failed_ = false;
+};
+
+}  // namespace baton::proxy
