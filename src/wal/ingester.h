@@ -35,6 +35,8 @@ class Ingester {
   /// The end of the last complete record, where a restored ingester or a branch continues.
   /// Never above get_received_lsn.
   [[nodiscard]] Lsn get_record_end_lsn() const;
+  /// The start_lsn of get_replica_state, at which build_startup reads pages for a replica.
+  [[nodiscard]] Lsn get_checkpoint_redo_lsn() const;
   /// The greatest commit timestamp so far, as Unix time; 0 without one.
   [[nodiscard]] int64_t get_last_commit_time_us() const;
 
@@ -45,10 +47,12 @@ class Ingester {
   [[nodiscard]] std::optional<uint32_t> get_relation_size(const PageKey& page) const;
   /// 0 matches every database or tablespace.
   [[nodiscard]] uint64_t get_database_block_count(uint32_t database, uint32_t tablespace) const;
+  [[nodiscard]] uint64_t get_database_fork_count(uint32_t database, uint32_t tablespace) const;
 
   /// The state from which a primary continues the log at get_received_lsn.
   [[nodiscard]] std::shared_ptr<const StartupState> get_primary_state() const;
-  /// The state at the redo position of the latest checkpoint.
+  /// The state at the redo position of the latest checkpoint. Until a timeline's first term has started, that
+  /// position is below the start of its log.
   [[nodiscard]] std::shared_ptr<const StartupState> get_replica_state() const;
 
  private:

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <bitset>
+
+#include "wal/map_forks.h"
+#include "wal/record.h"
+#include "wal/relation_sizes.h"
+
+namespace baton::wal {
+
+/// Emits the versions of the relation pages that a record changes, and grows their forks. The members are
+/// buffers; no state carries over between records.
+class BlockVersionEmitter {
+ public:
+  Status emit_versions(const Record& record, RelationSizes& sizes, VersionSink& sink);
+
+ private:
+  Status grow_fork(const Record& record, const PageKey& fork, uint32_t old_size, RelationSizes& sizes,
+                   VersionSink& sink);
+  Status emit_block(const Record& record, const BlockReference& block, VersionSink& sink);
+  void emit_unreferenced_visibility_changes(const Record& record, const RelationSizes& sizes,
+                                            VersionSink& sink);
+  std::string_view encode_visibility_changes(const PageKey& map_page);
+
+  /// By block id: the blocks that the current record adds to their fork.
+  std::bitset<kMaxBlockReferenceCount> is_new_block_;
+  VisibilityChanges visibility_changes_;
+  PageDelta delta_;
+};
+
+}  // namespace baton::wal

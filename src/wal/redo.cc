@@ -1,0 +1,63 @@
+#include "wal/redo.h"
+
+#include <algorithm>
+
+#include "wal/page_delta.h"
+#include "wal/redo_process.h"
+
+namespace baton::wal {
+namespace {
+
+/// Writes the page to which the records of `versions` apply, and returns those records.
+StatusOr<std::span<const Version>> load_base_page(std::span<const Version> versions, PageBytes page) {
+  if (!versions.empty() && versions.front().kind == VersionKind::kRecord) {
+    return make_error(StatusCode::kDataLoss, "the record at {} has no base version", versions.front().lsn);
+  }
+  const bool has_image = !versions.empty() && versions.front().kind == VersionKind::kImage;
+  const std::string_view image = has_image ? versions.front().bytes : std::string_view();
+  if (image.empty()) {
+    std::ranges::fill(page, 0);
+  } else if (image.size() == kPageSize) {
+    image.copy(page.data(), kPageSize);
+  } else {
+    return make_error(StatusCode::kDataLoss, "the image at {} has {} bytes", versions.front().lsn,
+                      image.size());
+  }
+  return versions.subspan(has_image ? 1 : 0);
+}
+
+}  // namespace
+
+struct PageRebuilder::Implementation {
+  explicit Implementation(PostgresRuntime runtime) : processes(std::move(runtime)) {}
+
+  Status rebuild_page(TimelineId timeline, const PageKey& key, std::span<const Version> versions,
+                      PageBytes page) {
+    ASSIGN_OR_RETURN(const std::span<const Version> records, load_base_page(versions, page));
+    if (needs_redo_process(key, versions)) return processes.apply_records(timeline, key, records, page);
+    for (const Version& record : records)
+      RETURN_IF_ERROR(apply_page_delta(key.kind, record.bytes, record.lsn, page));
+    return OkStatus();
+  }
+
+  RedoProcessPool processes;
+};
+
+PageRebuilder::PageRebuilder(PostgresRuntime runtime, std::filesystem::path /*scratch_directory*/)
+    : implementation_(std::make_unique<Implementation>(std::move(runtime))) {}
+
+PageRebuilder::~PageRebuilder() = default;
+
+Status PageRebuilder::rebuild_page(TimelineId timeline, const PageKey& key, std::span<const Version> versions,
+                                   std::span<char, kPageSize> page) {
+  const Status status = implementation_->rebuild_page(timeline, key, versions, page);
+  if (status.ok()) return status;
+  return add_context(status, fmt::format("cannot rebuild {} of timeline {} at {}", to_string(key), timeline,
+                                         versions.back().lsn));
+}
+
+bool PageRebuilder::needs_redo_process(const PageKey& key, std::span<const Version> versions) {
+  return !has_page_deltas(key.kind) && !versions.empty() && versions.back().kind != VersionKind::kImage;
+}
+
+}  // namespace baton::wal
