@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "compute/storage/file_cache.h"
 #include "compute/storage/remote_calls.h"
 #include "compute/storage/shared_state.h"
 
@@ -11,6 +12,11 @@ namespace {
 constexpr auto kLastFork = static_cast<uint32_t>(KeyKind::kInitFork);
 
 LastWrittenLsns& get_lsns() { return storage.shared->last_written_lsns; }
+
+void invalidate_relation(const ForkId& fork, Lsn lsn) {
+  get_lsns().raise_relation_lsn(fork, lsn);
+  invalidate_cached_relation(fork);
+}
 
 }  // namespace
 
@@ -34,7 +40,7 @@ void record_creation(const ForkId& fork, Lsn lsn) {
     record_minimum_size(fork, 0, lsn);
     return;
   }
-  get_lsns().raise_relation_lsn(fork, lsn);
+  invalidate_relation(fork, lsn);
   for (ForkId other = fork; other.fork <= kLastFork; ++other.fork) {
     storage.size_cache->set_size(other, ForkSize{.exists = other == fork});
   }
@@ -58,12 +64,12 @@ void record_minimum_size(const ForkId& fork, uint32_t block_count, Lsn lsn) {
 }
 
 void record_truncation(const ForkId& fork, uint32_t block_count, Lsn lsn) {
-  get_lsns().raise_relation_lsn(fork, lsn);
+  invalidate_relation(fork, lsn);
   storage.size_cache->set_size(fork, ForkSize{true, block_count});
 }
 
 void record_drop(const ForkId& fork, Lsn lsn) {
-  get_lsns().raise_relation_lsn(fork, lsn);
+  invalidate_relation(fork, lsn);
   storage.size_cache->set_size(fork, std::nullopt);
 }
 

@@ -16,35 +16,43 @@ namespace baton::compute {
 class LastWrittenLsns {
  public:
   [[nodiscard]] Lsn get_page_lsn(const ForkId& fork, uint32_t block) const {
-    return std::max(load_slot(fork, block), load_slot(fork.get_main_fork(), kResetBlock));
+    return Lsn(std::max(page_slots_[get_page_index(fork, block)].load(),
+                        relation_slots_[get_relation_index(fork)].load()));
   }
   [[nodiscard]] Lsn get_size_lsn(const ForkId& fork) const { return get_page_lsn(fork, kSizeBlock); }
 
   void raise_page_lsn(const ForkId& fork, uint32_t block, Lsn lsn) {
-    auto& slot = slots_[fork.compute_hash(block) % kSlotCount];
-    uint64_t current = slot.load();
-    while (current < lsn.value && !slot.compare_exchange_weak(current, lsn.value)) {
-    }
+    raise_slot(page_slots_[get_page_index(fork, block)], lsn);
   }
   void raise_size_lsn(const ForkId& fork, Lsn lsn) { raise_page_lsn(fork, kSizeBlock, lsn); }
 
   /// Raises the bounds of all pages and sizes of the relation, after a creation, truncation or drop. An
   /// extension then needs no update per page: the new pages also read as zeros at any LSN since `lsn`.
   void raise_relation_lsn(const ForkId& fork, Lsn lsn) {
-    raise_page_lsn(fork.get_main_fork(), kResetBlock, lsn);
+    raise_slot(relation_slots_[get_relation_index(fork)], lsn);
   }
 
  private:
   /// At 15,000 page writes per second, 0.1% of the slots are less than 5 ms old.
-  static constexpr size_t kSlotCount = 65536;
+  static constexpr size_t kPageSlotCount = 65536;
+  static constexpr size_t kRelationSlotCount = 4096;
   static constexpr uint32_t kSizeBlock = UINT32_MAX;
-  static constexpr uint32_t kResetBlock = UINT32_MAX - 1;
 
-  [[nodiscard]] Lsn load_slot(const ForkId& fork, uint32_t block) const {
-    return Lsn(slots_[fork.compute_hash(block) % kSlotCount].load());
+  static size_t get_page_index(const ForkId& fork, uint32_t block) {
+    return fork.compute_hash(block) % kPageSlotCount;
+  }
+  static size_t get_relation_index(const ForkId& fork) {
+    return fork.get_main_fork().compute_hash() % kRelationSlotCount;
   }
 
-  std::array<std::atomic<uint64_t>, kSlotCount> slots_;
+  static void raise_slot(std::atomic<uint64_t>& slot, Lsn lsn) {
+    uint64_t current = slot.load();
+    while (current < lsn.value && !slot.compare_exchange_weak(current, lsn.value)) {
+    }
+  }
+
+  std::array<std::atomic<uint64_t>, kPageSlotCount> page_slots_;
+  std::array<std::atomic<uint64_t>, kRelationSlotCount> relation_slots_;
 };
 
 }  // namespace baton::compute

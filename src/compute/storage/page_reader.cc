@@ -5,6 +5,7 @@
 #include <deque>
 #include <span>
 
+#include "compute/storage/file_cache.h"
 #include "compute/storage/remote_calls.h"
 #include "compute/storage/replica_redo.h"
 #include "compute/storage/shared_state.h"
@@ -95,6 +96,7 @@ class RequestBatcher {
   /// Adds `block` unless the queue has its current version.
   void add_block(BlockNumber block) {
     const ForkId& fork = request_.fork;
+    if (is_prefetch_ && is_page_cached(fork, block)) return;
     Lsn last_written_lsn = storage.shared->last_written_lsns.get_page_lsn(fork, block);
     if (const auto slot = get_queue().find_slot(fork, block); slot.request) {
       // Not request_lsn: the page may have been dirty in shared buffers when a lagging server answered.
@@ -169,6 +171,7 @@ void receive_page(const ForkId& fork, BlockNumber block, void* buffer) {
     if (has_reply) {
       const std::string& payload = get_pageserver_client().get_reply(call_id).payload;
       std::memcpy(buffer, payload.data() + slot.index * kPageSize, kPageSize);
+      cache_page(fork, block, buffer, slot.request->position.not_modified_since);
       get_queue().erase_slot(slot);
       return;
     }
@@ -181,8 +184,10 @@ void read_page_batch(const ForkId& fork, BlockRange blocks, void* const* buffers
   std::array<bool, kMaxRequestBlocks> is_remote = {};
   RequestBatcher batcher(fork, false);
   for (uint32_t index = 0; index < blocks.count; ++index) {
-    is_remote[index] = !read_spilled_page(fork, blocks.first + index, buffers[index]);
-    if (is_remote[index]) batcher.add_block(blocks.first + index);
+    const BlockNumber block = blocks.first + index;
+    is_remote[index] =
+        !read_spilled_page(fork, block, buffers[index]) && !read_cached_page(fork, block, buffers[index]);
+    if (is_remote[index]) batcher.add_block(block);
   }
   batcher.send_request();
 

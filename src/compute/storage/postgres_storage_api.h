@@ -34,6 +34,14 @@ inline char* get_fork_path(const ForkId& fork) {
   return relpathperm(get_locator(fork), static_cast<ForkNumber>(fork.fork));
 }
 
+/// Call it from shmem_startup_hook. PostgreSQL's shared memory is a new anonymous mapping, so it is zeroed
+/// without being touched.
+template <class Element>
+Element* allocate_zeroed_shared_memory(const char* name, size_t element_count = 1) {
+  bool is_found = false;
+  return static_cast<Element*>(ShmemInitStruct(name, element_count * sizeof(Element), &is_found));
+}
+
 /// Calls `action` if the page is not in shared buffers, while no process can add it. Returns whether it did.
 template <class Action>
 bool run_if_not_buffered(const ForkId& fork, BlockNumber block, Action action) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "compute/storage/file_cache.h"
 #include "compute/storage/fork_sizes.h"
 #include "compute/storage/remote_calls.h"
 #include "compute/storage/shared_state.h"
@@ -62,6 +63,7 @@ bool skip_block(XLogReaderState* record, uint8 block_id, ReadBufferMode mode) {
   const ForkId fork = make_fork_id(block.rlocator, block.forknum);
   return run_if_not_buffered(fork, block.blkno, [&] {
     storage.shared->last_written_lsns.raise_page_lsn(fork, block.blkno, replaying_lsn);
+    invalidate_cached_page(fork, block.blkno);
   });
 }
 

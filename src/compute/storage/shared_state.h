@@ -17,6 +17,7 @@ struct StorageSettings {
   int size_cache_entries = 16384;
   int readahead_blocks = 128;
   int pageserver_timeout_ms = 20000;
+  int file_cache_blocks = 0;
   bool verify_pages = false;
 };
 inline StorageSettings storage_settings;
@@ -25,6 +26,7 @@ inline StorageSettings storage_settings;
 struct StorageCounters {
   std::atomic<uint64_t> pages_read;
   std::atomic<uint64_t> pages_prefetched;
+  std::atomic<uint64_t> file_cache_hits;
   std::atomic<uint64_t> sizes_fetched;
   std::atomic<uint64_t> pages_spilled;
   std::atomic<uint64_t> pages_verified;

@@ -4,12 +4,13 @@
 #include <utility>
 
 #include "compute/spec.h"
+#include "compute/storage/file_cache.h"
 #include "compute/storage/page_reader.h"
 #include "compute/storage/replica_redo.h"
 #include "compute/storage/shared_state.h"
 #include "compute/storage/storage_manager.h"
 // clang-format off
-#include "compute/postgres_api.h"
+#include "compute/storage/postgres_storage_api.h"
 // clang-format on
 
 extern "C" {
@@ -38,6 +39,9 @@ void define_settings() {
                           "0 disables the timeout.", &settings.pageserver_timeout_ms,
                           settings.pageserver_timeout_ms, 0, INT_MAX, PGC_USERSET, GUC_UNIT_MS, nullptr,
                           nullptr, nullptr);
+  DefineCustomIntVariable("baton.file_cache_size", "Size of the local file that caches pages.", nullptr,
+                          &settings.file_cache_blocks, settings.file_cache_blocks, 0, INT_MAX, PGC_POSTMASTER,
+                          GUC_UNIT_BLOCKS, nullptr, nullptr, nullptr);
   // Detects page state that the WAL does not carry. Off because every page write then waits for the page
   // server's replay; turn it on to test a new index type or PostgreSQL version (journal/compute-storage.md).
   DefineCustomBoolVariable("baton.verify_pages", "Compares written pages with the page server's.", nullptr,
@@ -51,20 +55,16 @@ void request_shared_memory() {
   if (previous_request_hook) previous_request_hook();
   RequestAddinShmemSpace(sizeof(SharedStorageState) + get_size_cache_bytes());
   RequestNamedLWLockTranche(kSpillLockName, kSpillLockCount);
-}
-
-/// PostgreSQL's shared memory is a new anonymous mapping, so it is zeroed without being touched.
-void* allocate_zeroed_memory(const char* name, size_t size_bytes) {
-  bool is_found = false;
-  return ShmemInitStruct(name, size_bytes, &is_found);
+  request_file_cache_memory();
 }
 
 void attach_shared_memory() {
   if (previous_startup_hook) previous_startup_hook();
-  storage.shared =
-      static_cast<SharedStorageState*>(allocate_zeroed_memory("baton storage", sizeof(SharedStorageState)));
-  storage.size_cache = new SizeCache(allocate_zeroed_memory("baton size cache", get_size_cache_bytes()),
-                                     storage_settings.size_cache_entries);
+  storage.shared = allocate_zeroed_shared_memory<SharedStorageState>("baton storage");
+  storage.size_cache =
+      new SizeCache(allocate_zeroed_shared_memory<char>("baton size cache", get_size_cache_bytes()),
+                    storage_settings.size_cache_entries);
+  attach_file_cache_memory();
   LWLockPadded* locks = GetNamedLWLockTranche(kSpillLockName);
   for (int index = 0; index < kSpillLockCount; ++index) storage.spill_locks[index] = &locks[index].lock;
 }
@@ -97,6 +97,7 @@ Datum baton_get_storage_statistics(PG_FUNCTION_ARGS) {
   const std::pair<const char*, uint64_t> rows[] = {
       {"pages_read", counters.pages_read},
       {"pages_prefetched", counters.pages_prefetched},
+      {"file_cache_hits", counters.file_cache_hits},
       {"sizes_fetched", counters.sizes_fetched},
       {"pages_spilled", counters.pages_spilled},
       {"pages_verified", counters.pages_verified},

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "compute/storage/file_cache.h"
 #include "compute/storage/fork_sizes.h"
 #include "compute/storage/page_reader.h"
 #include "compute/storage/page_verifier.h"
@@ -84,6 +85,12 @@ Lsn log_free_space_page(const ForkId& fork, BlockNumber block, const void* page)
 void store_page(const ForkId& fork, BlockNumber block, const void* page, Lsn lsn) {
   if (storage.is_replica) record_replica_write(fork, block, lsn);
   storage.shared->last_written_lsns.raise_page_lsn(fork, block, lsn);
+  // A checkpoint leaves the page in shared buffers, and must cause no I/O.
+  if (AmCheckpointerProcess()) {
+    invalidate_cached_page(fork, block);
+  } else {
+    cache_page(fork, block, page, Lsn(UINT64_MAX));
+  }
   if (needs_spill(fork, page)) {
     spill_page(fork, block, page);
   } else {
