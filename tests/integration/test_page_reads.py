@@ -1,0 +1,93 @@
+"""A compute's reads while page servers fail."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from support.storage import evict_pages, freeze_pageservers, get_storage_statistics, get_value
+from support.waiting import wait_until
+
+ROW_COUNT = 100000
+EXPECTED_SUM = ROW_COUNT * (ROW_COUNT + 1) // 2
+SUM_QUERY = "SELECT sum(id) FROM numbers"
+
+
+@pytest.fixture
+def connection(cluster):
+    """A connection with cached catalogs, for a table that is on both page servers and not in shared buffers."""
+    with cluster.connect(admin=True) as connection:
+        connection.execute("CREATE EXTENSION pg_buffercache")
+        connection.execute(
+            f"""CREATE TABLE numbers WITH (autovacuum_enabled = off)
+                AS SELECT generate_series(1, {ROW_COUNT}) AS id, repeat('x', 100) AS payload"""
+        )
+        connection.execute("SET max_parallel_workers_per_gather = 0")
+        measure_cold_scan(connection)
+        yield connection
+
+
+def measure_cold_scan(connection):
+    evict_pages(connection, "numbers")
+    start_time = time.monotonic()
+    assert get_value(connection, SUM_QUERY) == EXPECTED_SUM
+    duration = time.monotonic() - start_time
+    evict_pages(connection, "numbers")
+    return duration
+
+
+def test_scan_reads_ahead(connection):
+    before = get_storage_statistics(connection)
+    measure_cold_scan(connection)
+    after = get_storage_statistics(connection)
+    page_count = get_value(connection, "SELECT pg_relation_size('numbers') / 8192")
+    assert 0.9 * page_count < after["pages_prefetched"] - before["pages_prefetched"] < 1.2 * page_count
+
+
+@pytest.mark.parametrize("fault", ["freeze", "kill"])
+def test_reads_fail_over_within_one_second(cluster, connection, fault):
+    normal_duration = measure_cold_scan(connection)
+    for node_id in cluster.get_tenant()["pageservers"]:
+        if fault == "freeze":
+            with freeze_pageservers(cluster, [node_id]):
+                assert measure_cold_scan(connection) < 2 * normal_duration + 1
+        else:
+            cluster.kill_node(node_id)
+            assert measure_cold_scan(connection) < 2 * normal_duration + 1
+            cluster.start_node(node_id)
+            cluster.wait_until_up(node_id)
+    assert get_storage_statistics(connection)["pageserver_failovers"] >= 2
+
+
+def test_read_can_be_cancelled_and_late_reply_is_harmless(cluster, connection):
+    with freeze_pageservers(cluster):
+        connection.execute("SET statement_timeout = '300ms'")
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            connection.execute(SUM_QUERY)
+        connection.execute("RESET statement_timeout")
+    assert get_value(connection, "SELECT id FROM numbers WHERE ctid = '(100,1)'") > 5000
+    assert get_value(connection, SUM_QUERY) == EXPECTED_SUM
+
+
+def test_read_error_names_unreachable_pageservers(cluster, connection):
+    connection.execute("SET baton.pageserver_timeout = '1s'")
+    with freeze_pageservers(cluster):
+        with pytest.raises(psycopg.errors.IoError, match="no page server answered") as error:
+            connection.execute(SUM_QUERY)
+    assert "pageserver-1: no reply" in error.value.diag.message_detail
+    connection.execute("RESET baton.pageserver_timeout")
+    assert get_value(connection, SUM_QUERY) == EXPECTED_SUM
+
+
+def test_read_waits_for_restart_of_every_pageserver(cluster, connection):
+    node_ids = cluster.get_tenant()["pageservers"]
+    with cluster.connect(admin=True) as observer, ThreadPoolExecutor() as executor:
+        wait_query = f"SELECT wait_event FROM pg_stat_activity WHERE pid = {connection.info.backend_pid}"
+        observer.execute(wait_query)
+        for node_id in node_ids:
+            cluster.kill_node(node_id)
+        scan = executor.submit(get_value, connection, SUM_QUERY)
+        wait_until(lambda: get_value(observer, wait_query) == "DataFileRead", "the read to wait")
+        cluster.start_node(node_ids[-1])
+        assert scan.result() == EXPECTED_SUM

@@ -1,0 +1,61 @@
+"""PostgreSQL's regression and isolation suites, with default and with minimal caches."""
+
+import difflib
+
+import psycopg
+import pytest
+
+from support.cluster import run_program
+from support.postgres_suites import format_failures, get_conninfo, run_isolation_suite, run_regression_suite
+from support.storage import MINIMAL_CACHE_SETTINGS, check_verified_pages, run_amcheck, wipe_compute_and_pageservers
+
+pytestmark = pytest.mark.timeout(1800)
+
+
+def dump_database(conninfo):
+    """Omits what a swap may change: it empties unlogged tables and skips pre-logged sequence values."""
+    dump = run_program("pg_dump", "--no-unlogged-table-data", "--restrict-key=test", conninfo, errors="replace").stdout
+    return [line for line in dump.splitlines() if not line.startswith("SELECT pg_catalog.setval(")]
+
+
+def check_dump(conninfo, expected):
+    actual = dump_database(conninfo)
+    if actual != expected:
+        pytest.fail("\n".join(list(difflib.unified_diff(expected, actual, lineterm=""))[:100]))
+
+
+def test_regression_suite(cluster):
+    failures = run_regression_suite(cluster, "main")
+    assert not failures, format_failures(failures)
+
+
+def test_isolation_suite(cluster):
+    failures = run_isolation_suite(cluster, "main")
+    assert not failures, format_failures(failures)
+
+
+def test_regression_suite_with_minimal_caches_then_rebuild(cluster):
+    cluster.create_tenant("small", "--replicas", 1, settings=MINIMAL_CACHE_SETTINGS)
+    failures = run_regression_suite(cluster, "small")
+    assert not failures, format_failures(failures)
+    check_verified_pages(cluster, "small", min_page_count=20000)
+
+    primary = get_conninfo(cluster, "small", "regression")
+    replica = get_conninfo(cluster, "small", "regression", replica=True)
+    expected = dump_database(primary)
+    assert len(expected) > 100000
+    check_dump(replica, expected)
+
+    wipe_compute_and_pageservers(cluster, "small")
+    check_dump(primary, expected)
+    check_dump(replica, expected)
+    run_amcheck(primary)
+    with psycopg.connect(primary) as connection:
+        assert connection.execute("SELECT count(*) FROM tenk1").fetchone() == (10000,)
+
+
+def test_isolation_suite_with_minimal_caches(cluster):
+    cluster.create_tenant("small", settings=MINIMAL_CACHE_SETTINGS)
+    failures = run_isolation_suite(cluster, "small")
+    assert not failures, format_failures(failures)
+    check_verified_pages(cluster, "small", min_page_count=1000)

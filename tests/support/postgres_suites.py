@@ -1,0 +1,86 @@
+"""Runs PostgreSQL's own test suites, from the fetched source, through the proxy."""
+
+import re
+import shutil
+import tempfile
+from pathlib import Path
+
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
+
+from support.cluster import CLIENT_ENVIRONMENT, POSTGRES_BIN_DIRECTORY, REPOSITORY, run_program
+
+SUITES_DIRECTORY = REPOSITORY / "build/postgres/source/src/test"
+# docs/compatibility.md gives the reason for each.
+EXCLUDED_TESTS = {"database"}
+
+
+def get_conninfo(cluster, name, database, replica=False):
+    """Returns the superuser's connection string for a further database of the tenant."""
+    url = cluster.get_url(name, admin=True, replica=replica)
+    return make_conninfo(url, dbname=database, options=f"-c baton.tenant={name}")
+
+
+def copy_inputs(suite, directory):
+    """The server reads and writes these files, and may run as a user that cannot reach the repository."""
+    for subdirectory in ("data", "expected", "specs", "sql"):
+        if (SUITES_DIRECTORY / suite / subdirectory).exists():
+            shutil.copytree(SUITES_DIRECTORY / suite / subdirectory, directory / subdirectory)
+    shutil.copy(POSTGRES_BIN_DIRECTORY.parent / "lib/regress.so", directory)
+    (directory / "results").mkdir()
+    run_program("chmod", "-R", "a+rwX", directory)
+
+
+def write_schedule(source, output):
+    lines = []
+    for line in source.read_text().splitlines():
+        if line.startswith("test:") and (tests := [test for test in line.split()[1:] if test not in EXCLUDED_TESTS]):
+            lines.append(f"test: {' '.join(tests)}\n")
+    output.write_text("".join(lines))
+    return sum(len(line.split()) - 1 for line in lines)
+
+
+def run_suite(cluster, name, suite, program, schedule):
+    """Returns the differences of each failed test."""
+    parameters = conninfo_to_dict(cluster.get_url(name, admin=True))
+    environment = {
+        **CLIENT_ENVIRONMENT,
+        "PGHOST": parameters["host"],
+        "PGPORT": parameters["port"],
+        "PGUSER": parameters["user"],
+        "PGPASSWORD": parameters["password"],
+        "PGOPTIONS": f"-c baton.tenant={name}",
+    }
+    with tempfile.TemporaryDirectory(prefix="baton-suite-") as directory_name:
+        directory = Path(directory_name)
+        copy_inputs(suite, directory)
+        test_count = write_schedule(SUITES_DIRECTORY / suite / schedule, directory / "schedule")
+        result = run_program(
+            POSTGRES_BIN_DIRECTORY / program,
+            *(f"--{option}={directory}" for option in ("inputdir", "outputdir", "dlpath")),
+            f"--bindir={POSTGRES_BIN_DIRECTORY}",
+            f"--schedule={directory / 'schedule'}",
+            check=False,
+            timeout=1500,
+            env=environment,
+            cwd=directory,
+        )
+        outcomes = re.findall(r"^(ok|not ok) +\d+ +[-+] (\S+)", result.stdout, re.MULTILINE)
+        assert len(outcomes) == test_count, result.stdout + result.stderr
+        return {test: read_differences(directory, test) for outcome, test in outcomes if outcome != "ok"}
+
+
+def read_differences(directory, test):
+    sections = (directory / "regression.diffs").read_text(errors="replace").split("diff -U3 ")
+    return "".join(section for section in sections if section.partition("\n")[0].endswith(f"/{test}.out"))
+
+
+def run_regression_suite(cluster, name):
+    return run_suite(cluster, name, "regress", "pg_regress", "parallel_schedule")
+
+
+def run_isolation_suite(cluster, name):
+    return run_suite(cluster, name, "isolation", "pg_isolation_regress", "isolation_schedule")
+
+
+def format_failures(failures):
+    return f"failed tests: {sorted(failures)}\n" + "".join(text[:4000] for text in failures.values())
