@@ -231,7 +231,9 @@ def test_sequence_skips_no_value_after_eviction(connect):
 
 def test_free_space_is_reused_after_swap(tenant_cluster, connect):
     connection = connect()
-    connection.execute("CREATE TABLE reused AS SELECT generate_series(1, 50000) AS id; DELETE FROM reused WHERE id % 2 = 0")
+    connection.execute(
+        "CREATE TABLE reused AS SELECT generate_series(1, 50000) AS id; DELETE FROM reused WHERE id % 2 = 0"
+    )
     connection.execute("VACUUM reused")
     connection.execute("CHECKPOINT")
     size_bytes = get_value(connection, "SELECT pg_relation_size('reused')")

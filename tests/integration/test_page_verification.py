@@ -49,7 +49,9 @@ def test_verification_reports_change_without_wal(shared_cluster):
     shared_cluster.create_tenant("detecting", settings=MINIMAL_CACHE_SETTINGS)
     with shared_cluster.connect("detecting", admin=True) as connection:
         connection.execute("CREATE EXTENSION pg_buffercache")
-        connection.execute("CREATE TABLE changed (id int) WITH (autovacuum_enabled = off); INSERT INTO changed VALUES (1)")
+        connection.execute(
+            "CREATE TABLE changed (id int) WITH (autovacuum_enabled = off); INSERT INTO changed VALUES (1)"
+        )
         # Relations that the catalog calls unlogged are modified without WAL.
         connection.execute("UPDATE pg_class SET relpersistence = 'u' WHERE relname = 'changed'")
         connection.execute("UPDATE changed SET id = 2")
