@@ -35,19 +35,37 @@ bool is_reachable_by_others(fs::path path) {
   return true;
 }
 
-/// Brings a world-readable copy of `source` up to date. Files are replaced by renaming, so running
-/// servers are undisturbed.
+/// Replaces changed files by renaming, so running servers are undisturbed. Throws filesystem_error.
+void copy_changed_files(const fs::path& source, const fs::path& target) {
+  using fs::perms;
+  if (fs::is_directory(source)) {
+    fs::create_directory(target);
+    for (const auto& entry : fs::directory_iterator(source)) {
+      copy_changed_files(entry.path(), target / entry.path().filename());
+    }
+  } else if (!fs::exists(target) || fs::last_write_time(target) != fs::last_write_time(source)) {
+    const fs::path temporary = target.string() + ".tmp";
+    fs::copy_file(source, temporary, fs::copy_options::overwrite_existing);
+    fs::last_write_time(temporary, fs::last_write_time(source));
+    fs::rename(temporary, target);
+  }
+  fs::permissions(target, perms::all & ~(perms::group_write | perms::others_write));
+}
+
+/// Brings a world-readable copy of `source` up to date.
 StatusOr<fs::path> update_public_copy(const fs::path& source) {
   const fs::path parent = "/var/cache/baton";
   const fs::path copy = parent / ("postgres-" + encode_hex(compute_sha256(source.string())).substr(0, 16));
-  RETURN_IF_ERROR(make_directories(parent));
-  if (chmod(parent.c_str(), 0755) != 0)
-    return make_errno_error(errno, "cannot set the mode of " + parent.string());
-  ASSIGN_OR_RETURN(const auto lock, open_file(parent, O_RDONLY));
+  RETURN_IF_ERROR(make_directories(copy));
+  ASSIGN_OR_RETURN(const auto lock, open_file(copy, O_RDONLY));
   TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_EX));
-  RETURN_IF_ERROR(run_process({.arguments = {"/usr/bin/rsync", "-rlpt", "--delete", "--chmod=a+rX",
-                                             "--exclude=/include", source.string() + "/", copy}})
-                      .status());
+  try {
+    for (const fs::path& directory : {parent, copy})
+      fs::permissions(directory, fs::perms::others_exec, fs::perm_options::add);
+    for (const char* name : {"bin", "lib", "share"}) copy_changed_files(source / name, copy / name);
+  } catch (const fs::filesystem_error& error) {
+    return make_error(StatusCode::kInternal, "cannot copy PostgreSQL to {}: {}", copy.string(), error.what());
+  }
   return copy;
 }
 
