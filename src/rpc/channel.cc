@@ -47,27 +47,44 @@ StatusOr<Channel> Channel::connect(std::string_view address, const Credential& c
   if (::connect(channel.socket_.get(), result->ai_addr, result->ai_addrlen) != 0 && errno != EINPROGRESS) {
     return make_socket_error(fmt::format("connect to {}", address));
   }
-  append_handshake(channel.output_, credential);
+  if (requires_encryption(result->ai_addr)) {
+    channel.tls_ = std::make_unique<TlsSession>(credential);
+    RETURN_IF_ERROR(channel.tls_->encrypt(channel.plaintext_, channel.output_));
+  }
+  append_handshake(channel.get_frame_output(), credential);
   return channel;
 }
 
 Status Channel::flush() {
-  if (!has_pending_output()) return OkStatus();
+  if (tls_ && !tls_->is_established()) RETURN_IF_ERROR(receive().status());
+  return write_output();
+}
+
+Status Channel::write_output() {
+  if (tls_) RETURN_IF_ERROR(tls_->encrypt(plaintext_, output_));
+  if (output_.size() == sent_bytes_) return OkStatus();
   const ssize_t size =
-      send(socket_.get(), output_.data() + sent_bytes_, get_pending_output_bytes(), MSG_NOSIGNAL);
+      send(socket_.get(), output_.data() + sent_bytes_, output_.size() - sent_bytes_, MSG_NOSIGNAL);
   if (size < 0) return errno == EAGAIN || errno == EINTR ? OkStatus() : make_socket_error("send");
   sent_bytes_ += size;
-  if (sent_bytes_ >= get_pending_output_bytes()) output_.erase(0, std::exchange(sent_bytes_, 0));
+  if (sent_bytes_ >= output_.size() / 2) output_.erase(0, std::exchange(sent_bytes_, 0));
   return OkStatus();
 }
 
 StatusOr<bool> Channel::receive() {
-  const std::span<char> space = reader_.prepare();
+  const std::span<char> space = tls_ ? tls_->prepare_input() : reader_.prepare();
   const ssize_t size = recv(socket_.get(), space.data(), space.size(), 0);
   if (size == 0) return make_error(StatusCode::kUnavailable, "the peer closed the connection");
-  if (size < 0 && errno != EAGAIN && errno != EINTR) return make_socket_error("receive");
-  if (size > 0) reader_.commit(size);
-  return size > 0;
+  if (size < 0)
+    return errno == EAGAIN || errno == EINTR ? StatusOr<bool>(false) : make_socket_error("receive");
+  if (!tls_) {
+    reader_.commit(size);
+    return true;
+  }
+  const bool was_established = tls_->is_established();
+  RETURN_IF_ERROR(tls_->commit_input(size, reader_));
+  if (!was_established) RETURN_IF_ERROR(write_output());
+  return true;
 }
 
 StatusOr<std::optional<Frame>> Channel::read_frame() {

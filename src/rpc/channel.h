@@ -6,6 +6,7 @@
 #include "common/file.h"
 #include "rpc/credential.h"
 #include "rpc/frame.h"
+#include "rpc/tls_session.h"
 
 namespace baton::rpc {
 
@@ -19,20 +20,25 @@ class Channel {
   static StatusOr<Channel> connect(std::string_view address, const Credential& credential);
 
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
-  [[nodiscard]] size_t get_pending_output_bytes() const { return output_.size() - sent_bytes_; }
-  [[nodiscard]] bool has_pending_output() const { return get_pending_output_bytes() > 0; }
+  [[nodiscard]] size_t get_pending_output_bytes() const {
+    return plaintext_.size() + output_.size() - sent_bytes_;
+  }
+  [[nodiscard]] bool has_pending_output() const {
+    return output_.size() > sent_bytes_ || (!plaintext_.empty() && tls_->is_established());
+  }
 
   template <class Message>
   void queue_notification(const Message& message, Payload payload = {}) {
-    append_frame(output_, FrameKind::kNotification, 0, message, payload);
+    append_frame(get_frame_output(), FrameKind::kNotification, 0, message, payload);
   }
   /// `request_id` must not be 0; the reply carries it.
   template <class Message>
   void queue_request(uint64_t request_id, const Message& message, Payload payload = {}) {
-    append_frame(output_, FrameKind::kRequest, request_id, message, payload);
+    append_frame(get_frame_output(), FrameKind::kRequest, request_id, message, payload);
   }
 
-  /// Writes as much queued output as the socket accepts.
+  /// Writes as much queued output as the socket accepts. On an encrypted channel, frames stay queued
+  /// until a call of `receive` or `flush` completes the TLS handshake.
   Status flush();
   /// Reads once from the socket and invalidates earlier frames. Returns whether bytes arrived.
   StatusOr<bool> receive();
@@ -40,7 +46,14 @@ class Channel {
   StatusOr<std::optional<Frame>> read_frame();
 
  private:
+  std::string& get_frame_output() { return tls_ ? plaintext_ : output_; }
+  Status write_output();
+
   FileDescriptor socket_;
+  /// Null on loopback.
+  std::unique_ptr<TlsSession> tls_;
+  /// Frames that await encryption.
+  std::string plaintext_;
   FrameReader reader_{kMaxReplyBytes};
   std::string output_;
   size_t sent_bytes_ = 0;

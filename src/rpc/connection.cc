@@ -80,7 +80,8 @@ Task<StatusOr<ConnectionPtr>> Connection::connect(std::string address, Credentia
                                                   Duration timeout, std::shared_ptr<const Router> router) {
   CO_ASSIGN_OR_RETURN(auto socket, co_await connect_socket(std::move(address), timeout));
   auto connection = std::make_shared<Connection>(std::move(socket), std::move(router), kMaxReplyBytes);
-  append_handshake(connection->output_, credential);
+  if (connection->is_peer_remote()) connection->tls_ = std::make_unique<TlsSession>(credential);
+  append_handshake(connection->get_frame_output(), credential);
   connection->schedule_flush();
   connection->start_read();
   co_return connection;
@@ -90,6 +91,7 @@ ConnectionPtr Connection::accept(tcp::socket socket, const ClusterSecret& secret
                                  std::shared_ptr<const Router> router) {
   configure_socket(socket.native_handle());
   auto connection = std::make_shared<Connection>(std::move(socket), std::move(router), kMaxHandshakeBytes);
+  if (connection->is_peer_remote()) connection->tls_ = std::make_unique<TlsSession>(secret);
   connection->handshake_secret_ = secret;
   auto timer = std::make_shared<asio::steady_timer>(connection->get_executor(), kHandshakeTimeout);
   timer->async_wait([timer, weak_connection = connection->weak_from_this()](error_code) {
@@ -101,25 +103,34 @@ ConnectionPtr Connection::accept(tcp::socket socket, const ClusterSecret& secret
   return connection;
 }
 
+bool Connection::is_peer_remote() const {
+  error_code error;
+  return requires_encryption(socket_.remote_endpoint(error).data());
+}
+
 void Connection::start_read() {
-  const std::span<char> space = reader_.prepare();
+  const std::span<char> space = tls_ ? tls_->prepare_input() : reader_.prepare();
   socket_.async_read_some(asio::buffer(space.data(), space.size()),
-                          [this, self = shared_from_this()](error_code error, size_t size) {
-                            if (!is_open()) return;
-                            if (error) {
-                              close(make_error(StatusCode::kUnavailable, "lost the connection to {}: {}",
-                                               peer_address_, error.message()));
-                              return;
-                            }
-                            reader_.commit(size);
-                            // Replies of synchronous handlers leave right after the batch, without a posted
-                            // flush.
-                            is_flush_scheduled_ = true;
-                            const Status status = handle_frames();
-                            if (!status.ok()) queue_error(0, status);
-                            flush();
-                            status.ok() ? start_read() : close(status);
-                          });
+                          std::bind_front(&Connection::handle_input, shared_from_this()));
+}
+
+void Connection::handle_input(error_code error, size_t size_bytes) {
+  if (error)
+    close(make_error(StatusCode::kUnavailable, "lost the connection to {}: {}", peer_address_,
+                     error.message()));
+  if (!is_open()) return;
+  // Replies of synchronous handlers leave right after the batch, without a posted flush.
+  is_flush_scheduled_ = true;
+  Status status;
+  if (tls_) {
+    status = add_context(tls_->commit_input(size_bytes, reader_), peer_address_);
+  } else {
+    reader_.commit(size_bytes);
+  }
+  if (status.ok()) status = handle_frames();
+  if (!status.ok()) queue_error(0, status);
+  flush();
+  status.ok() ? start_read() : close(status);
 }
 
 Status Connection::handle_frames() {
@@ -191,13 +202,13 @@ void Connection::queue_frame(FrameKind kind, uint32_t type, uint64_t request_id,
     close(make_error(StatusCode::kUnavailable, "{} does not read its connection", peer_address_));
   }
   if (!is_open()) return;
-  append_frame(output_, kind, type, request_id, message, payload);
-  output_.size() >= kEagerFlushBytes ? flush() : schedule_flush();
+  append_frame(get_frame_output(), kind, type, request_id, message, payload);
+  get_frame_output().size() >= kEagerFlushBytes ? flush() : schedule_flush();
 }
 
 void Connection::queue_error(uint64_t request_id, const Status& error) {
   if (!is_open()) return;
-  append_error_frame(output_, request_id, error);
+  append_error_frame(get_frame_output(), request_id, error);
   schedule_flush();
 }
 
@@ -208,7 +219,12 @@ void Connection::schedule_flush() {
 
 void Connection::flush() {
   is_flush_scheduled_ = false;
-  if (output_.empty() || !output_in_flight_.empty() || !is_open()) return;
+  if (!output_in_flight_.empty() || !is_open()) return;
+  if (tls_) {
+    if (const Status status = tls_->encrypt(plaintext_, output_); !status.ok()) close(status);
+    if (plaintext_.empty()) clear_buffer(plaintext_);
+  }
+  if (output_.empty() || !is_open()) return;
   // The socket usually takes everything, which saves a completion handler. Errors recur in async_write.
   const ssize_t size =
       ::send(socket_.native_handle(), output_.data(), output_.size(), MSG_NOSIGNAL | MSG_DONTWAIT);

@@ -10,6 +10,7 @@
 
 #include "rpc/credential.h"
 #include "rpc/frame.h"
+#include "rpc/tls_session.h"
 #include "runtime/async.h"
 
 namespace baton::rpc {
@@ -25,9 +26,9 @@ struct Response {
   std::string payload;
 };
 
-/// An authenticated, ordered stream of frames in both directions. It belongs to one event loop: call
-/// it only there. Frames queued in one loop iteration leave in one system call. A peer that leaves
-/// over kMaxReplyBytes unread is disconnected.
+/// An authenticated, ordered stream of frames in both directions, encrypted off loopback. It belongs to
+/// one event loop: call it only there. Frames queued in one loop iteration leave in one system call. A peer
+/// that leaves over kMaxReplyBytes unread is disconnected.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   /// Connects and queues the handshake. `router`, if any, handles what the server sends unprompted.
@@ -71,7 +72,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void add_close_handler(std::function<void(const Status&)> handler);
 
   [[nodiscard]] bool is_open() const { return close_reason_.ok(); }
-  [[nodiscard]] size_t get_pending_output_bytes() const { return output_.size() + output_in_flight_.size(); }
+  [[nodiscard]] size_t get_pending_output_bytes() const {
+    return plaintext_.size() + output_.size() + output_in_flight_.size();
+  }
   /// Counts received frames; a change shows that the peer is responsive.
   [[nodiscard]] uint64_t get_received_frame_count() const { return received_frame_count_; }
   /// The only timeline that the peer may access, or 0 for a node of the cluster.
@@ -86,7 +89,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   Task<Status> exchange(uint32_t request_type, const google::protobuf::Message* request, uint32_t reply_type,
                         google::protobuf::Message* reply, std::string* reply_payload, Duration timeout);
+  std::string& get_frame_output() { return tls_ ? plaintext_ : output_; }
+  [[nodiscard]] bool is_peer_remote() const;
   void start_read();
+  void handle_input(boost::system::error_code error, size_t size_bytes);
   Status handle_frames();
   Status authenticate_peer(const Frame& frame);
   void complete_call(const Frame& frame);
@@ -98,7 +104,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// Set until the peer's handshake has been verified.
   std::optional<ClusterSecret> handshake_secret_;
   TimelineId peer_timeline_;
+  /// Null on loopback.
+  std::unique_ptr<TlsSession> tls_;
   FrameReader reader_;
+  /// Frames that await encryption.
+  std::string plaintext_;
   std::string output_;
   std::string output_in_flight_;
   bool is_flush_scheduled_ = false;

@@ -1,0 +1,119 @@
+#include "rpc/tls_session.h"
+
+#include <netinet/in.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <algorithm>
+
+#include "common/crypto.h"
+
+namespace baton::rpc {
+namespace {
+
+constexpr size_t kInputBytes = 64 * kKiB;
+/// Plaintext is encrypted in pieces, which bounds OpenSSL's output buffer.
+constexpr size_t kEncryptionPieceBytes = 128 * kKiB;
+
+unsigned copy_key(const Credential& credential, unsigned char* key, unsigned max_key_bytes) {
+  return compute_sha256(credential.token).copy(reinterpret_cast<char*>(key), max_key_bytes);
+}
+
+void move_output(BIO* source, std::string& output) {
+  const size_t size = BIO_ctrl_pending(source);
+  output.resize(output.size() + size);
+  BIO_read(source, output.data() + output.size() - size, static_cast<int>(size));
+}
+
+}  // namespace
+
+bool requires_encryption(const sockaddr* peer) {
+  if (peer->sa_family == AF_INET) {
+    return ntohl(reinterpret_cast<const sockaddr_in*>(peer)->sin_addr.s_addr) >> 24 != IN_LOOPBACKNET;
+  }
+  const in6_addr& address = reinterpret_cast<const sockaddr_in6*>(peer)->sin6_addr;
+  return !IN6_IS_ADDR_LOOPBACK(&address) &&
+         !(IN6_IS_ADDR_V4MAPPED(&address) && address.s6_addr[12] == IN_LOOPBACKNET);
+}
+
+SSL_CTX* TlsSession::get_context() {
+  static SSL_CTX* const context = [] {
+    SSL_CTX* created = SSL_CTX_new(TLS_method());
+    BATON_CHECK(created != nullptr && SSL_CTX_set_min_proto_version(created, TLS1_3_VERSION) == 1 &&
+                SSL_CTX_set_ciphersuites(created, "TLS_AES_128_GCM_SHA256") == 1);
+    SSL_CTX_set_num_tickets(created, 0);
+    SSL_CTX_set_psk_client_callback(
+        created, [](SSL* ssl, const char*, char* identity, unsigned max_identity_bytes, unsigned char* key,
+                    unsigned max_key_bytes) {
+          const Credential& credential = static_cast<TlsSession*>(SSL_get_app_data(ssl))->client_credential_;
+          identity[to_string(credential.timeline).copy(identity, max_identity_bytes - 1)] = '\0';
+          return copy_key(credential, key, max_key_bytes);
+        });
+    SSL_CTX_set_psk_server_callback(
+        created, [](SSL* ssl, const char* identity, unsigned char* key, unsigned max_key_bytes) {
+          const ClusterSecret& secret = *static_cast<TlsSession*>(SSL_get_app_data(ssl))->server_secret_;
+          const auto timeline = parse_timeline_id(identity);
+          return timeline.ok() ? copy_key(secret.get_timeline_credential(*timeline), key, max_key_bytes) : 0;
+        });
+    return created;
+  }();
+  return context;
+}
+
+TlsSession::TlsSession(bool is_server) : ssl_(SSL_new(get_context())), input_(kInputBytes, '\0') {
+  BATON_CHECK(ssl_ != nullptr);
+  SSL_set_app_data(ssl_, this);
+  SSL_set_bio(ssl_, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  is_server ? SSL_set_accept_state(ssl_) : SSL_set_connect_state(ssl_);
+}
+
+TlsSession::TlsSession(Credential client_credential) : TlsSession(/*is_server=*/false) {
+  client_credential_ = std::move(client_credential);
+  // No authority is trusted, so a server that answers with a certificate instead of the key is refused.
+  SSL_set_verify(ssl_, SSL_VERIFY_PEER, nullptr);
+  SSL_do_handshake(ssl_);
+}
+
+TlsSession::TlsSession(ClusterSecret server_secret) : TlsSession(/*is_server=*/true) {
+  server_secret_ = std::move(server_secret);
+}
+
+TlsSession::~TlsSession() { SSL_free(ssl_); }
+
+bool TlsSession::is_established() const { return SSL_is_init_finished(ssl_) == 1; }
+
+std::span<char> TlsSession::prepare_input() { return input_; }
+
+Status TlsSession::check_result(int result) const {
+  if (result > 0 || SSL_get_error(ssl_, result) == SSL_ERROR_WANT_READ) return OkStatus();
+  const char* reason = ERR_reason_error_string(ERR_get_error());
+  ERR_clear_error();
+  return make_error(is_established() ? StatusCode::kUnavailable : StatusCode::kUnauthenticated,
+                    "TLS failed ({}); both ends need the same cluster secret",
+                    reason != nullptr ? reason : "closed");
+}
+
+Status TlsSession::commit_input(size_t size_bytes, FrameReader& reader) {
+  BIO_write(SSL_get_rbio(ssl_), input_.data(), static_cast<int>(size_bytes));
+  ERR_clear_error();
+  while (true) {
+    const std::span<char> space = reader.prepare();
+    const int result = SSL_read(ssl_, space.data(), static_cast<int>(space.size()));
+    if (result <= 0) return check_result(result);
+    reader.commit(result);
+  }
+}
+
+Status TlsSession::encrypt(std::string& plaintext, std::string& output) {
+  move_output(SSL_get_wbio(ssl_), output);
+  if (!is_established()) return OkStatus();
+  for (size_t offset = 0; offset < plaintext.size(); offset += kEncryptionPieceBytes) {
+    const size_t size = std::min(kEncryptionPieceBytes, plaintext.size() - offset);
+    RETURN_IF_ERROR(check_result(SSL_write(ssl_, plaintext.data() + offset, static_cast<int>(size))));
+    move_output(SSL_get_wbio(ssl_), output);
+  }
+  plaintext.clear();
+  return OkStatus();
+}
+
+}  // namespace baton::rpc
