@@ -48,15 +48,6 @@ Term get_highest_term(const QuorumView& view) {
   return term;
 }
 
-bool is_term_fenced(const QuorumView& view, Term term) {
-  const proto::Writer* writer = find_latest_writer(view);
-  return (writer != nullptr && writer->term() > term.value) ||
-         !has_quorum(view.get_configuration(), [&](const std::string& keeper_id) {
-           const proto::LogState* state = view.find_state(keeper_id);
-           return state == nullptr || state->term() <= term.value;
-         });
-}
-
 void SwapPolicy::request_primary(Term replaces_term, std::string reason, TimePoint expiry) {
   if (request_ && request_->replaces_term >= replaces_term) {
     request_->expiry = std::max(request_->expiry, expiry);

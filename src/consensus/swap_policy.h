@@ -8,6 +8,7 @@
 #include "common/ids.h"
 #include "common/units.h"
 #include "consensus/quorum.h"
+#include "consensus/term_check.h"
 
 namespace baton::consensus {
 
@@ -16,9 +17,6 @@ const proto::Writer* find_ready_writer(const QuorumView& view);
 
 /// Returns the highest term that any keeper in `view` has promised.
 Term get_highest_term(const QuorumView& view);
-
-/// Returns whether the writer of `term` can never commit again.
-bool is_term_fenced(const QuorumView& view, Term term);
 
 struct SwapPolicyOptions {
   /// Each rank waits this much longer before it replaces a silent writer.
