@@ -55,7 +55,7 @@ std::string_view find_error_field(std::string_view body, char field) {
 
 Status make_client_error(std::string_view code, std::string_view message) {
   Status error = make_error(StatusCode::kAborted, "{}", message);
-  error.SetPayload(kSqlStatePayload, absl::Cord(std::string(code)));
+  error.SetPayload(kSqlStatePayload, absl::Cord(absl::string_view(code.data(), code.size())));
   return error;
 }
 

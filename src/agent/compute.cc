@@ -1,0 +1,202 @@
+#include "agent/compute.h"
+
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "agent/control_file.h"
+#include "agent/pageserver_client.h"
+#include "common/address.h"
+#include "common/crypto.h"
+#include "wal/startup.h"
+
+namespace baton::agent {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kReadinessPollInterval = 1ms;
+constexpr Duration kSlowReadinessPollInterval = 10ms;
+constexpr int kFastReadinessPollCount = 500;
+constexpr int kPidFileStatusLine = 8;
+constexpr Duration kRemovalDelay = 200ms;
+constexpr int kRemovalAttemptCount = 10;
+
+/// The delay keeps the removal off the swap path and lets killed backends stop creating files.
+Task<> remove_data_directory(Executor blocking_executor, fs::path directory) {
+  Status status;
+  for (int attempt = 0; attempt < kRemovalAttemptCount; ++attempt) {
+    co_await sleep_for(kRemovalDelay);
+    status = co_await run_blocking(blocking_executor, [&] { return remove_tree(directory); });
+    if (status.ok()) co_return;
+  }
+  spdlog::error("{}", status);
+}
+
+}  // namespace
+
+Compute::Compute(Context& context, catalog::TenantPtr tenant, ReservationPtr reservation,
+                 const proto::AttachRequest* attach, Lsn start_lsn,
+                 std::function<void(const Status&)> handle_end)
+    : context_(context),
+      tenant_(std::move(tenant)),
+      reservation_(std::move(reservation)),
+      handle_end_(std::move(handle_end)) {
+  const TimelineId timeline(tenant_->timeline());
+  const Term term(attach == nullptr ? 0 : attach->writer().term());
+  const std::string suffix =
+      attach == nullptr ? "replica-" + encode_hex(generate_random_bytes(4)) : fmt::format("term-{}", term);
+  local_ = {.label = fmt::format("{} {}", tenant_->name(), suffix),
+            .listen_host = context.node.listen_host,
+            .port = reservation_->port,
+            .shared_buffers_bytes = reservation_->shared_buffers_bytes,
+            .is_replica = attach == nullptr};
+  directory_ = context.computes_directory / fmt::format("{}-{}", timeline, suffix);
+
+  spec_.set_timeline(timeline.value);
+  spec_.set_is_replica(is_replica());
+  spec_.set_compute_id(fmt::format("{}/{}", context.node.get_id(), suffix));
+  spec_.set_timeline_token(context.node.secret.get_timeline_credential(timeline).token);
+  spec_.set_proxy_token(context.node.secret.get_proxy_token(timeline, term));
+  spec_.set_start_lsn(start_lsn.value);
+  spec_.set_log_start_lsn(tenant_->start_lsn());
+  if (attach != nullptr) {
+    *spec_.mutable_attach() = *attach;
+    *spec_.mutable_keepers() = attach->configuration();
+  }
+}
+
+Compute::~Compute() {
+  spawn(context_.node.executor, remove_data_directory(context_.node.blocking_executor, directory_));
+}
+
+Task<Status> Compute::prepare(std::string archive) {
+  std::map<std::string, int> minimums;
+  CO_RETURN_IF_ERROR(co_await run_blocking(context_.node.blocking_executor, [&]() -> Status {
+    RETURN_IF_ERROR(context_.runtime.create_private_directory(directory_));
+    RETURN_IF_ERROR(wal::extract_archive(archive, directory_));
+    RETURN_IF_ERROR(
+        write_file_atomically(directory_ / "pg_hba.conf", make_hba_configuration(), Durability::kUnsynced));
+    RETURN_IF_ERROR(write_file_atomically(directory_ / "pg_ident.conf", "", Durability::kUnsynced));
+    if (is_replica()) {
+      ASSIGN_OR_RETURN(minimums, read_primary_limits(directory_));
+    }
+    return context_.runtime.transfer_ownership(directory_);
+  }));
+  local_.minimums = std::move(minimums);
+  co_return OkStatus();
+}
+
+Task<Status> Compute::start(TimePoint deadline) {
+  CO_RETURN_IF_ERROR(end_cause_);
+  CO_RETURN_IF_ERROR(write_changed_files());
+  ProcessOptions options =
+      context_.runtime.make_options("postgres", {"-D", PostgresRuntime::kDataDirectory}, directory_);
+  options.error_descriptor = STDERR_FILENO;
+  // An immediate shutdown, unlike SIGKILL, also ends the backends.
+  options.parent_death_signal = SIGQUIT;
+  CO_ASSIGN_OR_RETURN(
+      pid_, context_.reaper.spawn(options, [self = shared_from_this()](const std::string& description) {
+        self->handle_exit(description);
+      }));
+  is_running_ = true;
+  for (int poll_count = 0; !is_postmaster_ready(); ++poll_count) {
+    co_await sleep_for(poll_count < kFastReadinessPollCount ? kReadinessPollInterval
+                                                            : kSlowReadinessPollInterval);
+    if (Clock::now() >= deadline) kill(absl::DeadlineExceededError("the postmaster did not become ready"));
+    CO_RETURN_IF_ERROR(end_cause_);
+  }
+  // From now on the kernel frees the segment, even if this process and the compute are both killed.
+  remove_shared_memory_segment(pid_);
+  is_ready_ = true;
+  update_tenant(tenant_);
+  co_return OkStatus();
+}
+
+void Compute::kill(const Status& cause) {
+  if (!end_cause_.ok()) return;
+  end_cause_ = cause;
+  send_signal(SIGKILL);
+  reservation_.reset();
+  std::exchange(handle_end_, nullptr)(end_cause_);
+}
+
+void Compute::send_signal(int signal_number) const {
+  if (is_running_) ::kill(pid_, signal_number);
+}
+
+void Compute::update_tenant(catalog::TenantPtr tenant) {
+  tenant_ = std::move(tenant);
+  // SIGHUP would terminate a postmaster that has not yet installed its handler.
+  if (!is_ready_ || !end_cause_.ok()) return;
+  if (const Status status = write_changed_files(); !status.ok()) {
+    spdlog::warn("{}: cannot update the configuration: {}", get_label(), status);
+  }
+}
+
+void Compute::set_autovacuum_expedited(bool is_expedited) {
+  if (std::exchange(local_.is_autovacuum_expedited, is_expedited) != is_expedited) update_tenant(tenant_);
+}
+
+SqlConnection::Target Compute::get_sql_target() const {
+  const bool is_wildcard = local_.listen_host == "0.0.0.0" || local_.listen_host == "::";
+  const std::string loopback_host = local_.listen_host == "::" ? "::1" : "127.0.0.1";
+  return {is_wildcard ? loopback_host : local_.listen_host, local_.port, spec_.proxy_token()};
+}
+
+proto::ComputeInfo Compute::get_info() const {
+  proto::ComputeInfo info;
+  info.set_timeline(spec_.timeline());
+  info.set_is_replica(is_replica());
+  info.set_term(spec_.attach().writer().term());
+  info.set_pid(pid_);
+  info.set_address(to_string(HostPort{context_.node.advertised_host, local_.port}));
+  info.set_data_directory(directory_);
+  return info;
+}
+
+Status Compute::write_changed_files() {
+  if (tenant_->keepers().generation() >= spec_.keepers().generation())
+    *spec_.mutable_keepers() = tenant_->keepers();
+  spec_.clear_shards();
+  for (proto::ShardRoute& route : make_shard_routes(*context_.node.catalog, *tenant_)) {
+    *spec_.add_shards() = std::move(route);
+  }
+  std::string spec = encode_stored_message(spec_);
+  std::string configuration = catalog::render_configuration(make_compute_parameters(*tenant_, local_));
+  if (spec == written_spec_ && configuration == written_configuration_) return OkStatus();
+  RETURN_IF_ERROR(replace_file("baton.spec", spec));
+  RETURN_IF_ERROR(replace_file("postgresql.conf", configuration));
+  if (is_running_ && configuration != written_configuration_) reload_time_ = Clock::now();
+  written_spec_ = std::move(spec);
+  written_configuration_ = std::move(configuration);
+  send_signal(SIGHUP);
+  return OkStatus();
+}
+
+Status Compute::replace_file(const std::string& name, const std::string& content) const {
+  // The file gets its final name only once the compute's user can read it.
+  const fs::path new_path = directory_ / (name + ".new");
+  RETURN_IF_ERROR(write_file_atomically(new_path, content, Durability::kUnsynced));
+  RETURN_IF_ERROR(context_.runtime.transfer_ownership(new_path));
+  if (rename(new_path.c_str(), (directory_ / name).c_str()) == 0) return OkStatus();
+  return make_errno_error(errno, "cannot rename " + new_path.string());
+}
+
+bool Compute::is_postmaster_ready() const {
+  std::ifstream file(directory_ / "postmaster.pid");
+  std::string line;
+  for (int line_number = 0; line_number < kPidFileStatusLine; ++line_number) {
+    if (!std::getline(file, line)) return false;
+  }
+  return line.starts_with("ready");
+}
+
+void Compute::handle_exit(const std::string& description) {
+  is_running_ = false;
+  remove_shared_memory_segment(pid_);
+  kill(make_error(StatusCode::kUnavailable, "the postmaster {}", description));
+}
+
+}  // namespace baton::agent

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "agent/compute_configuration.h"
+#include "agent/context.h"
+#include "agent/sql_connection.h"
+#include "protocol/agent.pb.h"
+#include "protocol/compute.pb.h"
+
+namespace baton::agent {
+
+/// One postmaster and its data directory. It starts at most once. The directory is removed when the
+/// object is destroyed, which happens only after the process has been reaped.
+class Compute : public std::enable_shared_from_this<Compute> {
+ public:
+  using ReservationPtr = std::shared_ptr<const ResourcePool::Reservation>;
+
+  /// `attach` is null for a replica. `handle_end` runs once, when the postmaster exits or is killed.
+  Compute(Context& context, catalog::TenantPtr tenant, ReservationPtr reservation,
+          const proto::AttachRequest* attach, Lsn start_lsn,
+          std::function<void(const Status& cause)> handle_end);
+  Compute(const Compute&) = delete;
+  ~Compute();
+
+  /// Creates the data directory from a start-up archive.
+  Task<Status> prepare(std::string archive);
+  /// Runs the postmaster and returns once it accepts connections, or with an error once it has ended.
+  Task<Status> start(TimePoint deadline = TimePoint::max());
+  /// Kills all processes and returns the reservation. Does nothing once get_end_cause is an error.
+  void kill(const Status& cause);
+  void send_signal(int signal_number) const;
+
+  /// Rewrites the configuration and the spec from the catalog, and has the postmaster reload what changed.
+  void update_tenant(catalog::TenantPtr tenant);
+  void set_autovacuum_expedited(bool is_expedited);
+
+  /// OK until the compute has ended.
+  [[nodiscard]] const Status& get_end_cause() const { return end_cause_; }
+  [[nodiscard]] const catalog::TenantPtr& get_tenant() const { return tenant_; }
+  [[nodiscard]] const std::string& get_label() const { return local_.label; }
+  [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
+  [[nodiscard]] pid_t get_pid() const { return pid_; }
+  [[nodiscard]] bool is_replica() const { return local_.is_replica; }
+  [[nodiscard]] uint64_t get_shared_buffers_bytes() const { return local_.shared_buffers_bytes; }
+  /// When postgresql.conf last changed under the running postmaster.
+  [[nodiscard]] std::optional<TimePoint> get_reload_time() const { return reload_time_; }
+  [[nodiscard]] SqlConnection::Target get_sql_target() const;
+  /// Leaves is_ready unset.
+  [[nodiscard]] proto::ComputeInfo get_info() const;
+
+ private:
+  Status write_changed_files();
+  Status replace_file(const std::string& name, const std::string& content) const;
+  [[nodiscard]] bool is_postmaster_ready() const;
+  void handle_exit(const std::string& description);
+
+  Context& context_;
+  catalog::TenantPtr tenant_;
+  ReservationPtr reservation_;
+  std::function<void(const Status&)> handle_end_;
+  LocalParameters local_;
+  proto::ComputeSpec spec_;
+  std::filesystem::path directory_;
+  std::string written_configuration_;
+  std::string written_spec_;
+  std::optional<TimePoint> reload_time_;
+  pid_t pid_ = 0;
+  bool is_running_ = false;
+  bool is_ready_ = false;
+  Status end_cause_;
+};
+
+}  // namespace baton::agent

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <filesystem>
+
+#include "agent/admission.h"
+#include "agent/process_reaper.h"
+#include "common/postgres_runtime.h"
+#include "consensus/swap_policy.h"
+#include "log_client/log_watcher.h"
+#include "node/node.h"
+
+namespace baton::agent {
+
+/// What all tenants of one agent share. It belongs to the main event loop and is never destroyed.
+struct Context {
+  node::Node& node;
+  PostgresRuntime runtime;
+  std::filesystem::path computes_directory;
+  consensus::SwapPolicyOptions policy_options;
+  /// How long a probe may stay unanswered although the compute has CPU time, keepers and a page server.
+  Duration hang_timeout;
+  ProcessReaper reaper;
+  ResourcePool resources;
+  StartQueue start_queue;
+  log_client::LogWatcher watcher;
+  /// Set on SIGTERM.
+  bool is_stopping = false;
+};
+
+}  // namespace baton::agent

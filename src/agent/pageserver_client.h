@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "node/node.h"
+#include "protocol/compute.pb.h"
+#include "protocol/pageserver.pb.h"
+
+namespace baton::agent {
+
+/// Returns the route of each shard: its assigned page servers, then a few that would attach on demand.
+std::vector<proto::ShardRoute> make_shard_routes(const catalog::CatalogCache& catalog,
+                                                 const proto::TenantRecord& tenant);
+
+/// Succeeds once some page server of every shard has the timeline attached and is ingesting.
+Task<Status> check_pageservers(node::Node* node, catalog::TenantPtr tenant, Duration timeout);
+
+/// Returns the first start-up archive that a page server of shard 0 builds. A slow server is not waited
+/// for, and retryable errors are retried until `timeout`.
+Task<StatusOr<rpc::Response<proto::StartupReply>>> fetch_startup_archive(node::Node* node,
+                                                                         catalog::TenantPtr tenant, Lsn lsn,
+                                                                         bool is_replica, Duration timeout);
+
+}  // namespace baton::agent

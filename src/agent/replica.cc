@@ -1,0 +1,98 @@
+#include "agent/replica.h"
+
+#include <algorithm>
+
+#include "agent/health_probe.h"
+#include "agent/pageserver_client.h"
+#include "log_client/log_reader.h"
+#include "runtime/metrics.h"
+
+namespace baton::agent {
+namespace {
+
+constexpr Duration kKeeperTimeout = 2s;
+constexpr Duration kArchiveTimeout = 30s;
+/// Replay from the last checkpoint, or waiting for a usable snapshot, can take long.
+constexpr Duration kStartTimeout = 5min;
+constexpr Duration kMinRetryDelay = 100ms;
+constexpr Duration kMaxRetryDelay = 3s;
+/// Below every primary.
+constexpr double kStartPriority = -1;
+
+}  // namespace
+
+void Replica::start() { spawn(context_.node.executor, run(shared_from_this())); }
+
+void Replica::stop() {
+  is_stopped_ = true;
+  if (compute_) compute_->kill(absl::CancelledError("the replica is no longer needed"));
+}
+
+void Replica::update_tenant(catalog::TenantPtr tenant) {
+  tenant_ = std::move(tenant);
+  if (compute_) compute_->update_tenant(tenant_);
+}
+
+std::optional<proto::ComputeInfo> Replica::get_info() const {
+  if (!compute_ || compute_->get_pid() == 0 || !compute_->get_end_cause().ok()) return std::nullopt;
+  proto::ComputeInfo info = compute_->get_info();
+  info.set_is_ready(is_ready_);
+  return info;
+}
+
+Task<> Replica::run(std::shared_ptr<Replica> self) {
+  Duration retry_delay = kMinRetryDelay;
+  while (!self->is_stopped_) {
+    Status cause = co_await self->start_compute();
+    if (cause.ok()) {
+      retry_delay = kMinRetryDelay;
+      cause = co_await self->supervise_compute();
+    }
+    if (self->compute_) std::exchange(self->compute_, nullptr)->kill(cause);
+    self->is_ready_ = false;
+    if (self->is_stopped_) break;
+    spdlog::warn("{}: restarting a replica: {}", self->tenant_->name(), cause);
+    metrics::get_counter("baton_agent_replica_restarts_total", "Replicas that ended or failed to start")
+        .Increment();
+    co_await sleep_for(std::exchange(retry_delay, std::min(retry_delay * 2, kMaxRetryDelay)));
+  }
+}
+
+Task<Status> Replica::start_compute() {
+  const TimePoint start_time = Clock::now();
+  CO_ASSIGN_OR_RETURN(const auto states, co_await log_client::read_quorum_states(
+                                             context_.node.client.get(), TimelineId(tenant_->timeline()),
+                                             tenant_->keepers(), kKeeperTimeout));
+  // Any committed position will do: each connection waits for the position that it needs.
+  Lsn commit_lsn(tenant_->start_lsn());
+  for (const proto::LogState& state : states) commit_lsn = std::max(commit_lsn, Lsn(state.commit_lsn()));
+
+  const StartQueue::Permit permit = co_await context_.start_queue.acquire(kStartPriority);
+  CO_ASSIGN_OR_RETURN(auto reservation, context_.resources.reserve(find_shared_buffers_bytes(*tenant_)));
+  CO_ASSIGN_OR_RETURN(auto startup, co_await fetch_startup_archive(&context_.node, tenant_, commit_lsn, true,
+                                                                   kArchiveTimeout));
+  if (is_stopped_) co_return absl::CancelledError();
+  if (startup.message.start_lsn() < tenant_->start_lsn()) {
+    co_return absl::FailedPreconditionError("the timeline has no checkpoint until its first primary starts");
+  }
+  compute_ = std::make_shared<Compute>(context_, tenant_, std::move(reservation), nullptr,
+                                       Lsn(startup.message.start_lsn()), [](const Status&) {});
+  CO_RETURN_IF_ERROR(co_await compute_->prepare(std::move(startup.payload)));
+  CO_RETURN_IF_ERROR(co_await compute_->start(Clock::now() + kStartTimeout));
+  is_ready_ = true;
+  spdlog::info("{}: ready after {} ms", compute_->get_label(), to_milliseconds(Clock::now() - start_time));
+  co_return OkStatus();
+}
+
+Task<Status> Replica::supervise_compute() {
+  HealthProbe probe(context_, compute_,
+                    [this](const std::string& reason) { compute_->kill(absl::UnavailableError(reason)); });
+  while (compute_->get_end_cause().ok()) {
+    if (co_await probe.run_once() && co_await probe.is_restart_needed()) {
+      co_return absl::UnavailableError("a changed parameter needs a restart");
+    }
+  }
+  co_return compute_->get_end_cause();
+}
+
+}  // namespace baton::agent

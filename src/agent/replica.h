@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+
+#include "agent/compute.h"
+
+namespace baton::agent {
+
+/// Keeps one read replica of a tenant running: it starts a new compute whenever the last one has ended,
+/// hangs, or needs a restart for a changed parameter.
+class Replica : public std::enable_shared_from_this<Replica> {
+ public:
+  Replica(Context& context, catalog::TenantPtr tenant) : context_(context), tenant_(std::move(tenant)) {}
+
+  void start();
+  /// Kills the compute and starts no other.
+  void stop();
+  void update_tenant(catalog::TenantPtr tenant);
+
+  /// Returns the compute while its postmaster runs.
+  [[nodiscard]] std::optional<proto::ComputeInfo> get_info() const;
+
+ private:
+  static Task<> run(std::shared_ptr<Replica> self);
+  Task<Status> start_compute();
+  Task<Status> supervise_compute();
+
+  Context& context_;
+  catalog::TenantPtr tenant_;
+  std::shared_ptr<Compute> compute_;
+  bool is_ready_ = false;
+  bool is_stopped_ = false;
+};
+
+}  // namespace baton::agent

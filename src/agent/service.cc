@@ -1,0 +1,245 @@
+#include "agent/service.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <boost/asio/as_tuple.hpp>
+#include <thread>
+
+#include "agent/tenant_supervisor.h"
+#include "runtime/metrics.h"
+
+namespace baton::agent {
+namespace {
+
+constexpr Duration kStartPermitDuration = 2s;
+constexpr Duration kHousekeepingInterval = 1s;
+constexpr Duration kCatalogRefreshTimeout = 1s;
+constexpr Duration kHandoverTimeout = 10s;
+constexpr Duration kExitTimeout = 3s;
+/// Far above any term that elections reach, and far below an overflow.
+constexpr uint64_t kMaxTerm = uint64_t{1} << 48;
+
+struct Options {
+  PortRange compute_ports;
+  std::string compute_user;
+  uint64_t compute_memory_bytes = 0;
+  size_t max_compute_count = 0;
+  size_t max_concurrent_start_count = 0;
+  Duration hang_timeout;
+  consensus::SwapPolicyOptions policy;
+};
+
+Duration read_timeout(Settings& settings, const std::string& key, Duration default_value) {
+  const Duration value = settings.get_duration(key, default_value);
+  if (value < 100ms || value > 1h) settings.reject(key, "expected a duration from 100ms to 1h");
+  return value;
+}
+
+Options read_options(Settings& settings) {
+  Options options;
+  const auto ports = parse_port_range(settings.get_string("compute_ports", "6532-6981"));
+  if (!ports.ok()) settings.reject("compute_ports", std::string(ports.status().message()));
+  options.compute_ports = ports.value_or(PortRange{});
+  options.compute_user = settings.get_string("compute_user", "nobody");
+  options.compute_memory_bytes = settings.get_size("compute_memory", get_memory_size_bytes() / 2);
+  options.max_compute_count = settings.get_integer("max_computes", 1000, 1, 65535);
+  options.max_concurrent_start_count = settings.get_integer(
+      "max_concurrent_starts", std::max(4U, std::thread::hardware_concurrency()), 1, 65535);
+  options.hang_timeout = read_timeout(settings, "hang_timeout", 5s);
+  options.policy.start_timeout = read_timeout(settings, "start_timeout", options.policy.start_timeout);
+  return options;
+}
+
+class AgentService : public node::Service {
+ public:
+  explicit AgentService(Options options) : options_(std::move(options)) {}
+
+  Status start(node::Node& node) override;
+  Task<> stop() override;
+
+ private:
+  using SupervisorPtr = std::shared_ptr<TenantSupervisor>;
+
+  void add_handlers(node::Node& node);
+  void update_tenant(TimelineId timeline);
+  void schedule_update_of_all_tenants();
+  Task<StatusOr<proto::Writer>> start_primary(proto::StartPrimaryRequest request);
+  Task<> refresh_catalog();
+  [[nodiscard]] proto::ComputeList list_computes(TimelineId timeline) const;
+  Task<> run_housekeeping();
+
+  Options options_;
+  std::unique_ptr<Context> context_;
+  /// Separate from the node's pool, so that waiting for etcd never delays a start.
+  std::optional<asio::thread_pool> refresh_pool_;
+  absl::flat_hash_map<TimelineId, SupervisorPtr> supervisors_;
+  bool is_update_scheduled_ = false;
+};
+
+Status AgentService::start(node::Node& node) {
+  ASSIGN_OR_RETURN(auto runtime, PostgresRuntime::open(options_.compute_user));
+  const auto computes_directory = std::filesystem::weakly_canonical(node.data_directory / "computes");
+  RETURN_IF_ERROR(remove_stale_computes(computes_directory));
+  RETURN_IF_ERROR(make_directories(computes_directory));
+  const auto handle_view_change = [this](TimelineId timeline) {
+    if (const auto entry = supervisors_.find(timeline); entry != supervisors_.end())
+      entry->second->handle_view_change();
+  };
+  context_.reset(new Context{
+      .node = node,
+      .runtime = std::move(runtime),
+      .computes_directory = computes_directory,
+      .policy_options = options_.policy,
+      .hang_timeout = options_.hang_timeout,
+      .reaper = ProcessReaper(node.executor),
+      .resources = ResourcePool(node.listen_host, options_.compute_ports, options_.compute_memory_bytes,
+                                options_.max_compute_count),
+      .start_queue = StartQueue(node.executor, options_.max_concurrent_start_count, kStartPermitDuration),
+      .watcher = log_client::LogWatcher(
+          node.executor, node.secret.get_cluster_credential(),
+          {.handle_change = handle_view_change, .handle_pong = [](const auto&, auto) {}})});
+  node.record.set_capacity_bytes(options_.compute_memory_bytes);
+  refresh_pool_.emplace(2);
+  add_handlers(node);
+  spawn(node.executor, run_housekeeping());
+  return OkStatus();
+}
+
+Task<> AgentService::stop() {
+  context_->is_stopping = true;
+  const Status cause = make_error(StatusCode::kUnavailable, "{} is stopping", context_->node.get_id());
+  const auto finished = std::make_shared<AsyncCondition>(context_->node.executor);
+  const auto running_count = std::make_shared<size_t>(supervisors_.size());
+  const auto stop_tenant = [](SupervisorPtr supervisor, Status cause, auto finished,
+                              auto running_count) -> Task<> {
+    if (supervisor->has_primary()) co_await supervisor->hand_over_primary(std::string(cause.message()));
+    supervisor->shut_down(cause);
+    if (--*running_count == 0) finished->notify_all();
+  };
+  for (const auto& [timeline, supervisor] : supervisors_) {
+    spawn(context_->node.executor, stop_tenant(supervisor, cause, finished, running_count));
+  }
+  co_await finished->wait_until([&] { return *running_count == 0; }, Clock::now() + kHandoverTimeout);
+  for (const auto& [timeline, supervisor] : supervisors_) supervisor->shut_down(cause);
+
+  const TimePoint deadline = Clock::now() + kExitTimeout;
+  while (!ProcessReaper::is_idle() && Clock::now() < deadline) co_await sleep_for(2ms);
+  if (const Status status = remove_tree(context_->computes_directory); !status.ok())
+    spdlog::warn("{}", status);
+}
+
+void AgentService::add_handlers(node::Node& node) {
+  node.router->add_async_handler<proto::StartPrimaryRequest>(
+      [this](proto::StartPrimaryRequest request) { return start_primary(std::move(request)); });
+  node.router->add_handler<proto::ListComputesRequest>(
+      [this](const rpc::Responder& responder, proto::ListComputesRequest&& request, std::string_view) {
+        responder.reply(list_computes(TimelineId(request.timeline())));
+      });
+  node.catalog->add_tenant_listener(
+      [this, &node](const catalog::TenantPtr& previous, const catalog::TenantPtr& current) {
+        for (const auto& tenant : {previous, current}) {
+          if (tenant)
+            asio::post(node.executor, [this, tenant] { update_tenant(TimelineId(tenant->timeline())); });
+        }
+      });
+  node.catalog->add_node_listener([this, &node](const catalog::NodePtr&) {
+    asio::post(node.executor, [this] { schedule_update_of_all_tenants(); });
+  });
+}
+
+void AgentService::update_tenant(TimelineId timeline) {
+  if (context_->is_stopping) return;
+  const catalog::TenantPtr tenant = context_->node.catalog->find_tenant(timeline);
+  auto entry = supervisors_.find(timeline);
+  if (!tenant || tenant->state() != proto::TenantRecord::ACTIVE) {
+    if (entry == supervisors_.end()) return;
+    supervisors_.extract(entry).mapped()->shut_down(absl::NotFoundError("the tenant was deleted"));
+    return;
+  }
+  if (entry == supervisors_.end()) {
+    const std::string& agent_id = context_->node.get_id();
+    if (std::ranges::count(tenant->agents(), agent_id) +
+            std::ranges::count(tenant->replica_agents(), agent_id) ==
+        0)
+      return;
+    entry = supervisors_.emplace(timeline, std::make_shared<TenantSupervisor>(*context_, tenant)).first;
+  }
+  entry->second->update_tenant(tenant);
+}
+
+void AgentService::schedule_update_of_all_tenants() {
+  if (std::exchange(is_update_scheduled_, true)) return;
+  asio::post(context_->node.executor, [this] {
+    is_update_scheduled_ = false;
+    if (context_->is_stopping) return;
+    for (const auto& [timeline, supervisor] : supervisors_)
+      supervisor->update_tenant(supervisor->get_tenant());
+  });
+}
+
+Task<StatusOr<proto::Writer>> AgentService::start_primary(proto::StartPrimaryRequest request) {
+  const TimelineId timeline(request.timeline());
+  if (request.replaces_term() > kMaxTerm) {
+    co_return make_error(StatusCode::kInvalidArgument, "replaces_term={} exceeds {}", request.replaces_term(),
+                         kMaxTerm);
+  }
+  if (!supervisors_.contains(timeline)) {
+    co_await refresh_catalog();
+    update_tenant(timeline);
+  }
+  const auto entry = supervisors_.find(timeline);
+  if (entry == supervisors_.end()) {
+    co_return make_error(StatusCode::kUnavailable, "{} is not a candidate for timeline {}",
+                         context_->node.get_id(), timeline);
+  }
+  const SupervisorPtr supervisor = entry->second;
+  co_return co_await supervisor->start_primary(Term(request.replaces_term()), request.reason());
+}
+
+Task<> AgentService::refresh_catalog() {
+  // The caller waits only briefly for an unreachable etcd.
+  const auto timer = std::make_shared<asio::steady_timer>(context_->node.executor, kCatalogRefreshTimeout);
+  asio::post(*refresh_pool_, [&node = context_->node, weak_timer = std::weak_ptr(timer)] {
+    if (!weak_timer.expired()) node.catalog->refresh().IgnoreError();
+    asio::post(node.executor, [weak_timer] {
+      if (const auto pending_timer = weak_timer.lock()) pending_timer->cancel();
+    });
+  });
+  (void)co_await timer->async_wait(asio::as_tuple(asio::use_awaitable));
+}
+
+proto::ComputeList AgentService::list_computes(TimelineId timeline) const {
+  proto::ComputeList list;
+  if (timeline == TimelineId()) {
+    for (const auto& entry : supervisors_) entry.second->list_computes(list);
+  } else if (const auto entry = supervisors_.find(timeline); entry != supervisors_.end()) {
+    entry->second->list_computes(list);
+  }
+  return list;
+}
+
+Task<> AgentService::run_housekeeping() {
+  const auto get_gauge = [](const char* kind) -> prometheus::Gauge& {
+    return metrics::get_gauge("baton_agent_computes", "Running computes", {{"kind", kind}});
+  };
+  while (!context_->is_stopping) {
+    absl::erase_if(supervisors_, [](const auto& entry) {
+      if (!entry.second->is_unneeded()) return false;
+      entry.second->shut_down(absl::UnavailableError("the tenant has moved to other agents"));
+      return true;
+    });
+    const proto::ComputeList list = list_computes(TimelineId());
+    const auto replica_count = std::ranges::count_if(list.computes(), &proto::ComputeInfo::is_replica);
+    get_gauge("replica").Set(static_cast<double>(replica_count));
+    get_gauge("primary").Set(static_cast<double>(list.computes_size() - replica_count));
+    co_await sleep_for(kHousekeepingInterval);
+  }
+}
+
+}  // namespace
+
+std::unique_ptr<node::Service> make_service(Settings& settings) {
+  return std::make_unique<AgentService>(read_options(settings));
+}
+
+}  // namespace baton::agent

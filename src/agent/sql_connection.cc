@@ -1,0 +1,191 @@
+#include "agent/sql_connection.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/cord.h>
+#include <libpq-fe.h>
+
+#include <array>
+#include <boost/asio/as_tuple.hpp>
+
+#include "common/ids.h"
+
+namespace baton::agent {
+namespace {
+
+constexpr const char* kSqlStateKey = "sqlstate";
+constexpr std::string_view kCrashShutdownState = "57P02";
+
+/// Overrides every tenant, database or role setting that could disturb or subvert the session.
+constexpr std::string_view kSessionOptions =
+    "-c search_path=pg_catalog,pg_temp -c statement_timeout=0 -c transaction_timeout=0 -c lock_timeout=1s "
+    "-c idle_session_timeout=0 -c default_transaction_read_only=off -c log_statement=none "
+    "-c default_transaction_isolation=read\\ committed -c log_min_duration_statement=-1 -c jit=off "
+    "-c log_min_error_statement=panic -c event_triggers=off -c bytea_output=hex -c "
+    "client_min_messages=warning "
+    "-c pg_stat_statements.track=none";
+
+using ResultPtr = std::unique_ptr<PGresult, decltype(&PQclear)>;
+
+/// libpq gives the SQLSTATE of a refused connection only inside its verbose message.
+Status make_sql_error(const std::string& message) {
+  const std::string first_line = message.substr(0, message.find('\n'));
+  Status error = absl::UnavailableError(absl::StripAsciiWhitespace(first_line));
+  for (const std::string_view severity : {"ERROR:  ", "FATAL:  "}) {
+    if (const size_t offset = first_line.find(severity); offset != std::string::npos) {
+      error.SetPayload(kSqlStateKey, absl::Cord(absl::string_view(first_line).substr(offset + severity.size(), 5)));
+    }
+  }
+  return error;
+}
+
+SqlConnection::Rows copy_rows(const PGresult* result) {
+  SqlConnection::Rows rows(PQntuples(result));
+  for (int row = 0; row < PQntuples(result); ++row) {
+    for (int column = 0; column < PQnfields(result); ++column) {
+      rows[row].emplace_back(PQgetvalue(result, row, column));
+    }
+  }
+  return rows;
+}
+
+std::string take_string(char* text) {
+  const std::unique_ptr<char, decltype(&PQfreemem)> owner(text, PQfreemem);
+  return text == nullptr ? std::string() : std::string(text);
+}
+
+void record_crash_notice(void* has_seen_server_crash, const PGresult* notice) {
+  const char* sql_state = PQresultErrorField(notice, PG_DIAG_SQLSTATE);
+  if (sql_state != nullptr && sql_state == kCrashShutdownState)
+    *static_cast<bool*>(has_seen_server_crash) = true;
+}
+
+}  // namespace
+
+SqlConnection::SqlConnection(const Executor& executor, Target target, StallHandler handle_stall)
+    : target_(std::move(target)),
+      handle_stall_(std::move(handle_stall)),
+      socket_(std::make_shared<asio::posix::stream_descriptor>(executor)) {}
+
+Task<Status> SqlConnection::connect() {
+  close();
+  const std::string port = std::to_string(target_.port);
+  const std::string user(kAgentRole);
+  const std::string options = fmt::format("{} -c baton.proxy_token={}", kSessionOptions, target_.proxy_token);
+  const std::array<const char*, 10> keys = {
+      "host",    "port",       "user",     "dbname",           "options",
+      "sslmode", "gssencmode", "password", "application_name", nullptr};
+  // A password, which the server never asks for, keeps libpq from reading a password file.
+  const std::array<const char*, 10> values = {target_.host.c_str(), port.c_str(), user.c_str(), "postgres",
+                                              options.c_str(),      "disable",    "disable",    "unused",
+                                              "baton agent",        nullptr};
+  connection_ = PQconnectStartParams(keys.data(), values.data(), 0);
+  if (PQstatus(connection_) == CONNECTION_BAD) co_return close_with_error();
+  PQsetErrorVerbosity(connection_, PQERRORS_VERBOSE);
+  PQsetNoticeReceiver(connection_, record_crash_notice, &has_seen_server_crash_);
+  for (auto state = PGRES_POLLING_WRITING; state != PGRES_POLLING_OK; state = PQconnectPoll(connection_)) {
+    if (state == PGRES_POLLING_FAILED) co_return close_with_error();
+    CO_RETURN_IF_ERROR(
+        co_await wait_for_server(state == PGRES_POLLING_READING ? Wait::wait_read : Wait::wait_write));
+  }
+  PQsetnonblocking(connection_, 1);
+  co_return OkStatus();
+}
+
+void SqlConnection::close() {
+  if (socket_->is_open()) socket_->release();
+  PQfinish(std::exchange(connection_, nullptr));
+}
+
+Task<StatusOr<SqlConnection::Rows>> SqlConnection::execute(std::string sql,
+                                                           std::vector<std::string> parameters) {
+  if (!is_open()) CO_RETURN_IF_ERROR(co_await connect());
+  std::vector<const char*> values;
+  values.reserve(parameters.size());
+  for (const std::string& parameter : parameters) values.push_back(parameter.c_str());
+  const int is_sent = values.empty()
+                          ? PQsendQuery(connection_, sql.c_str())
+                          : PQsendQueryParams(connection_, sql.c_str(), static_cast<int>(values.size()),
+                                              nullptr, values.data(), nullptr, nullptr, 0);
+  if (is_sent == 0) co_return close_with_error();
+  for (int flush_result = 0; (flush_result = PQflush(connection_)) != 0;) {
+    if (flush_result < 0) co_return close_with_error();
+    CO_RETURN_IF_ERROR(co_await wait_for_server(Wait::wait_write));
+  }
+  StatusOr<Rows> rows = Rows();
+  while (true) {
+    while (PQisBusy(connection_) != 0) {
+      CO_RETURN_IF_ERROR(co_await wait_for_server(Wait::wait_read));
+      if (PQconsumeInput(connection_) == 0) co_return close_with_error();
+    }
+    const ResultPtr result(PQgetResult(connection_), PQclear);
+    if (!result) co_return rows;
+    if (PQresultStatus(result.get()) == PGRES_FATAL_ERROR) {
+      rows = make_sql_error(PQresultErrorMessage(result.get()));
+    } else {
+      rows = copy_rows(result.get());
+    }
+  }
+}
+
+Task<Status> SqlConnection::wait_while_open(Duration duration) {
+  const TimePoint deadline = Clock::now() + duration;
+  if (!is_open()) co_await sleep_for(duration);
+  while (is_open() && co_await wait_for_socket(Wait::wait_read, deadline - Clock::now())) {
+    if (PQconsumeInput(connection_) == 0) co_return close_with_error();
+    // Parses the input, which delivers notices.
+    PQisBusy(connection_);
+  }
+  co_return OkStatus();
+}
+
+pid_t SqlConnection::get_backend_pid() const { return PQbackendPID(connection_); }
+
+std::string SqlConnection::quote_identifier(const std::string& name) const {
+  return take_string(PQescapeIdentifier(connection_, name.data(), name.size()));
+}
+
+std::string SqlConnection::quote_literal(const std::string& text) const {
+  return take_string(PQescapeLiteral(connection_, text.data(), text.size()));
+}
+
+StatusOr<std::string> SqlConnection::make_scram_verifier(const std::string& password) const {
+  std::string verifier =
+      take_string(PQencryptPasswordConn(connection_, password.c_str(), "", "scram-sha-256"));
+  if (verifier.empty()) return make_sql_error(PQerrorMessage(connection_));
+  return verifier;
+}
+
+Task<bool> SqlConnection::wait_for_socket(Wait wait, Duration timeout) {
+  socket_->assign(PQsocket(connection_));
+  // The handler may already be queued when the wait ends, and must then not cancel the next wait.
+  const auto wait_token = std::make_shared<std::shared_ptr<asio::posix::stream_descriptor>>(socket_);
+  asio::steady_timer timer(socket_->get_executor(), timeout);
+  timer.async_wait([weak_token = std::weak_ptr(wait_token)](const boost::system::error_code&) {
+    if (const auto token = weak_token.lock(); token && (*token)->is_open()) (*token)->cancel();
+  });
+  const auto [error] = co_await socket_->async_wait(wait, asio::as_tuple(asio::use_awaitable));
+  socket_->release();
+  co_return error != asio::error::operation_aborted;
+}
+
+Task<Status> SqlConnection::wait_for_server(Wait wait) {
+  for (int interval_count = 1; !co_await wait_for_socket(wait, kStallInterval); ++interval_count) {
+    if (Status status = handle_stall_(interval_count); !status.ok()) {
+      close();
+      co_return status;
+    }
+  }
+  co_return OkStatus();
+}
+
+Status SqlConnection::close_with_error() {
+  Status error = make_sql_error(PQerrorMessage(connection_));
+  close();
+  return error;
+}
+
+std::string get_sql_state(const Status& error) {
+  return std::string(error.GetPayload(kSqlStateKey).value_or(absl::Cord()));
+}
+
+}  // namespace baton::agent

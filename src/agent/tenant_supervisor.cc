@@ -1,0 +1,281 @@
+#include "agent/tenant_supervisor.h"
+
+#include <algorithm>
+
+#include "common/crypto.h"
+#include "consensus/term_check.h"
+#include "runtime/metrics.h"
+
+namespace baton::agent {
+namespace {
+
+constexpr Duration kStartRequestTimeout = 30s;
+/// A request lapses this soon after its sender stops renewing it.
+constexpr Duration kRequestLifetime = 1s;
+constexpr Duration kQuorumTimeout = 2s;
+constexpr Duration kSuccessorCheckTimeout = 500ms;
+constexpr Duration kHandoverTimeout = 10s;
+constexpr Duration kHandoverRetryDelay = 1s;
+
+void count_term_end(const char* outcome) {
+  metrics::get_counter("baton_agent_terms_total", "Terms of this agent that have ended",
+                       {{"outcome", outcome}})
+      .Increment();
+}
+
+}  // namespace
+
+TenantSupervisor::TenantSupervisor(Context& context, catalog::TenantPtr tenant)
+    : context_(context),
+      tenant_(std::move(tenant)),
+      timeline_(tenant_->timeline()),
+      policy_(context.node.get_id(), static_cast<uint32_t>(generate_random_id()), context.policy_options),
+      timer_(context.node.executor),
+      changed_(context.node.executor) {}
+
+void TenantSupervisor::update_tenant(catalog::TenantPtr tenant) {
+  if (!shutdown_cause_.ok()) return;
+  tenant_ = std::move(tenant);
+  context_.watcher.watch(timeline_, tenant_->keepers());
+  std::vector<std::string> candidates;
+  for (const bool is_draining : {false, true}) {
+    for (const std::string& agent_id : tenant_->agents()) {
+      const catalog::NodePtr agent = context_.node.catalog->find_node(agent_id);
+      if ((agent && agent->is_draining()) == is_draining) candidates.push_back(agent_id);
+    }
+  }
+  policy_.set_candidates(std::move(candidates));
+  if (starting_) starting_->update_tenant(tenant_);
+  if (running_) running_->update_tenant(tenant_);
+  update_replicas();
+  schedule_reconcile();
+}
+
+void TenantSupervisor::shut_down(const Status& cause) {
+  if (!shutdown_cause_.ok()) return;
+  shutdown_cause_ = cause;
+  if (starting_) std::exchange(starting_, nullptr)->abandon(cause);
+  if (running_) std::exchange(running_, nullptr)->abandon(cause);
+  for (const auto& replica : std::exchange(replicas_, {})) replica->stop();
+  context_.watcher.unwatch(timeline_);
+  changed_.notify_all();
+}
+
+void TenantSupervisor::handle_view_change() {
+  if (!shutdown_cause_.ok()) return;
+  for (const auto& [keeper_id, state] : get_view().get_states()) {
+    const Lsn flush_lsn(state.flush_lsn());
+    if (Term(state.writer().term()) > writer_origin_.term) {
+      writer_origin_ = {Term(state.writer().term()), flush_lsn, Clock::now()};
+    } else if (state.is_writer_silent() && flush_lsn > writer_origin_.flush_lsn) {
+      wal_bytes_per_second_ = static_cast<double>(flush_lsn - writer_origin_.flush_lsn) /
+                              to_seconds(Clock::now() - writer_origin_.time);
+    }
+  }
+  schedule_reconcile();
+}
+
+Task<StatusOr<proto::Writer>> TenantSupervisor::start_primary(Term replaces_term, std::string reason) {
+  const TimePoint start_time = Clock::now();
+  const uint64_t initial_error_count = start_error_count_;
+  while (true) {
+    CO_RETURN_IF_ERROR(shutdown_cause_);
+    if (auto writer = find_serving_writer(replaces_term)) co_return *std::move(writer);
+    CO_RETURN_IF_ERROR(check_can_elect());
+    if (start_error_count_ != initial_error_count && !starting_) {
+      co_return make_error(StatusCode::kUnavailable, "{} cannot start a primary: {}", context_.node.get_id(),
+                           last_start_error_);
+    }
+    const TimePoint now = Clock::now();
+    if (now >= start_time + kQuorumTimeout && !get_view().has_quorum([](const auto&) { return true; })) {
+      co_return make_error(StatusCode::kUnavailable, "{} cannot reach a quorum of the keepers",
+                           context_.node.get_id());
+    }
+    if (now >= start_time + kStartRequestTimeout) {
+      co_return make_error(StatusCode::kDeadlineExceeded, "no primary above term {} became ready",
+                           replaces_term);
+    }
+    policy_.request_primary(replaces_term, reason, now + kRequestLifetime);
+    reconcile();
+    co_await changed_.wait(now + kRequestLifetime / 2);
+  }
+}
+
+Task<> TenantSupervisor::hand_over_primary(std::string reason) {
+  for (const proto::NodeAddress& successor : list_successors()) {
+    const auto status = co_await context_.node.client->call<proto::NodeStatus>(
+        successor.address(), proto::GetNodeStatusRequest(), kSuccessorCheckTimeout);
+    if (!running_ || !running_->is_serving()) co_return;
+    if (!status.ok()) continue;
+    proto::StartPrimaryRequest request;
+    request.set_timeline(timeline_.value);
+    request.set_replaces_term(running_->get_term()->value);
+    request.set_reason(reason);
+    const auto writer =
+        co_await context_.node.client->call<proto::Writer>(successor.address(), request, kHandoverTimeout);
+    if (writer.ok()) co_return;
+    spdlog::debug("{}: {} did not take the primary over: {}", tenant_->name(), successor.id(),
+                  writer.status());
+  }
+}
+
+void TenantSupervisor::list_computes(proto::ComputeList& list) const {
+  for (const Primary* primary : {running_.get(), starting_.get()}) {
+    const Compute* compute = primary == nullptr ? nullptr : primary->get_compute();
+    if (compute == nullptr || compute->get_pid() == 0 || !compute->get_end_cause().ok()) continue;
+    proto::ComputeInfo& info = *list.add_computes() = compute->get_info();
+    info.set_is_ready(primary->is_serving());
+  }
+  for (const auto& replica : replicas_) {
+    if (auto info = replica->get_info()) *list.add_computes() = *std::move(info);
+  }
+}
+
+bool TenantSupervisor::is_unneeded() const {
+  return !is_candidate() && replicas_.empty() && !starting_ && !running_;
+}
+
+void TenantSupervisor::schedule_reconcile() {
+  if (std::exchange(is_reconcile_scheduled_, true)) return;
+  asio::post(context_.node.executor, [self = shared_from_this()] {
+    self->is_reconcile_scheduled_ = false;
+    self->reconcile();
+    self->changed_.notify_all();
+  });
+}
+
+void TenantSupervisor::reconcile() {
+  if (!shutdown_cause_.ok()) return;
+  if (starting_) collect_starting_primary();
+  if (running_) collect_running_primary();
+  if (context_.is_stopping) return;
+  if (should_hand_over() && !std::exchange(is_draining_, true)) {
+    spawn(context_.node.executor, drain_primary(shared_from_this()));
+  }
+  if (auto decision = policy_.evaluate(get_view(), Clock::now())) launch_primary(*std::move(decision));
+  timer_.expires_at(policy_.get_next_deadline());
+  if (timer_.expiry() == TimePoint::max()) return;
+  timer_.async_wait([weak_self = weak_from_this()](const boost::system::error_code& error) {
+    if (const auto self = weak_self.lock(); self && !error) self->schedule_reconcile();
+  });
+}
+
+void TenantSupervisor::collect_starting_primary() {
+  const std::optional<Term> term = starting_->get_term();
+  if (term && running_) {
+    running_->abandon(make_error(StatusCode::kAborted, "replaced by term {}", *term));
+    collect_running_primary();
+  }
+  if (starting_->was_ready()) {
+    policy_.handle_start_success(*term);
+    running_ = std::exchange(starting_, nullptr);
+    last_start_error_ = OkStatus();
+  } else if (const std::optional<Status> cause = starting_->get_end_cause()) {
+    policy_.handle_start_failure(term, *cause, Clock::now());
+    starting_.reset();
+    if (term) count_term_end("failed_start");
+    if (absl::IsAborted(*cause)) {
+      spdlog::debug("{}: {}", tenant_->name(), *cause);
+      return;
+    }
+    ++start_error_count_;
+    if (std::exchange(last_start_error_, *cause) != *cause || term) {
+      spdlog::warn("{}: cannot start a primary{}: {}", tenant_->name(),
+                   term ? fmt::format(" in term {}", *term) : "", *cause);
+    }
+  }
+}
+
+void TenantSupervisor::collect_running_primary() {
+  const Term term = *running_->get_term();
+  if (consensus::is_term_fenced(get_view(), term)) {
+    running_->abandon(
+        make_error(StatusCode::kAborted, "fenced by term {}", consensus::get_highest_term(get_view())));
+  }
+  const std::optional<Status> cause = running_->get_end_cause();
+  if (!cause) return;
+  spdlog::info("{}: term {} ended: {}", tenant_->name(), term, cause->ok() ? "suspended" : cause->message());
+  count_term_end(cause->ok() ? "suspended" : (absl::IsAborted(*cause) ? "fenced" : "crashed"));
+  policy_.handle_writer_end(term, *cause);
+  ended_term_ = term;
+  running_.reset();
+}
+
+void TenantSupervisor::launch_primary(consensus::SwapPolicy::Decision decision) {
+  Primary::Parameters parameters{.decision = std::move(decision), .priority = wal_bytes_per_second_};
+  if (running_) parameters.replaced_buffers_bytes = running_->get_compute()->get_shared_buffers_bytes();
+  Primary::Handlers handlers{.handle_change =
+                                 [weak_self = weak_from_this()] {
+                                   if (const auto self = weak_self.lock()) self->schedule_reconcile();
+                                 },
+                             .request_replacement =
+                                 [weak_self = weak_from_this()](Term term, const std::string& reason) {
+                                   if (const auto self = weak_self.lock()) {
+                                     self->policy_.request_primary(term, reason,
+                                                                   Clock::now() + kRequestLifetime);
+                                     self->schedule_reconcile();
+                                   }
+                                 }};
+  starting_ = std::make_shared<Primary>(context_, tenant_, std::move(parameters), std::move(handlers));
+  starting_->start();
+}
+
+void TenantSupervisor::update_replicas() {
+  const auto replica_count =
+      static_cast<size_t>(std::ranges::count(tenant_->replica_agents(), context_.node.get_id()));
+  for (; replicas_.size() > replica_count; replicas_.pop_back()) replicas_.back()->stop();
+  for (const auto& replica : replicas_) replica->update_tenant(tenant_);
+  while (replicas_.size() < replica_count)
+    replicas_.emplace_back(std::make_shared<Replica>(context_, tenant_))->start();
+}
+
+const consensus::QuorumView& TenantSupervisor::get_view() const {
+  return *context_.watcher.find_view(timeline_);
+}
+
+bool TenantSupervisor::is_candidate() const {
+  return std::ranges::count(tenant_->agents(), context_.node.get_id()) > 0;
+}
+
+std::vector<proto::NodeAddress> TenantSupervisor::list_successors() const {
+  std::vector<proto::NodeAddress> successors;
+  for (const std::string& agent_id : tenant_->agents()) {
+    const catalog::NodePtr agent = context_.node.catalog->find_node(agent_id);
+    if (agent && !agent->is_draining() && agent_id != context_.node.get_id())
+      successors.push_back(agent->node());
+  }
+  return successors;
+}
+
+bool TenantSupervisor::should_hand_over() const { return running_ && !check_can_elect().ok(); }
+
+std::optional<proto::Writer> TenantSupervisor::find_serving_writer(Term replaces_term) const {
+  if (running_ && running_->is_serving() && *running_->get_term() > replaces_term)
+    return running_->get_writer();
+  const proto::Writer* writer = consensus::find_ready_writer(get_view());
+  // This agent knows its own computes better than the keepers do.
+  if (writer == nullptr || Term(writer->term()) <= replaces_term ||
+      writer->agent_id() == context_.node.get_id()) {
+    return std::nullopt;
+  }
+  return Term(writer->term()) > ended_term_ ? std::optional(*writer) : std::nullopt;
+}
+
+Status TenantSupervisor::check_can_elect() const {
+  const catalog::NodePtr agent = context_.node.catalog->find_node(context_.node.get_id());
+  const bool is_draining = agent && agent->is_draining() && !list_successors().empty();
+  if (is_candidate() && !is_draining && !context_.is_stopping) return OkStatus();
+  return make_error(
+      StatusCode::kUnavailable, "{} is {}", context_.node.get_id(),
+      context_.is_stopping ? "stopping" : (is_draining ? "draining" : "not a candidate of the tenant"));
+}
+
+Task<> TenantSupervisor::drain_primary(std::shared_ptr<TenantSupervisor> self) {
+  while (self->should_hand_over()) {
+    co_await self->hand_over_primary(std::string(self->check_can_elect().message()));
+    co_await sleep_for(kHandoverRetryDelay);
+  }
+  self->is_draining_ = false;
+}
+
+}  // namespace baton::agent

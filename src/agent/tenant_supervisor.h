@@ -1,0 +1,77 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "agent/primary.h"
+#include "agent/replica.h"
+
+namespace baton::agent {
+
+/// Everything that this agent does for one tenant: it applies the SwapPolicy's decisions, runs the
+/// tenant's replicas and hands its primary over. A tenant without a compute uses no timer.
+class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
+ public:
+  TenantSupervisor(Context& context, catalog::TenantPtr tenant);
+
+  /// Also call it when a node's record has changed, and once after construction.
+  void update_tenant(catalog::TenantPtr tenant);
+  /// Kills all computes and stops watching the log, for good.
+  void shut_down(const Status& cause);
+  void handle_view_change();
+
+  Task<StatusOr<proto::Writer>> start_primary(Term replaces_term, std::string reason);
+  /// Asks the other candidates in turn to replace this agent's primary, until one has fenced it.
+  Task<> hand_over_primary(std::string reason);
+
+  void list_computes(proto::ComputeList& list) const;
+  [[nodiscard]] bool has_primary() const { return running_ != nullptr; }
+  [[nodiscard]] const catalog::TenantPtr& get_tenant() const { return tenant_; }
+  /// Whether the catalog gives this agent no part in the tenant and no primary is left.
+  [[nodiscard]] bool is_unneeded() const;
+
+ private:
+  void schedule_reconcile();
+  void reconcile();
+  void collect_starting_primary();
+  void collect_running_primary();
+  void launch_primary(consensus::SwapPolicy::Decision decision);
+  void update_replicas();
+
+  [[nodiscard]] const consensus::QuorumView& get_view() const;
+  [[nodiscard]] bool is_candidate() const;
+  /// Returns the other candidates that are not draining.
+  [[nodiscard]] std::vector<proto::NodeAddress> list_successors() const;
+  [[nodiscard]] bool should_hand_over() const;
+  [[nodiscard]] std::optional<proto::Writer> find_serving_writer(Term replaces_term) const;
+  [[nodiscard]] Status check_can_elect() const;
+  static Task<> drain_primary(std::shared_ptr<TenantSupervisor> self);
+
+  Context& context_;
+  catalog::TenantPtr tenant_;
+  TimelineId timeline_;
+  consensus::SwapPolicy policy_;
+  /// Both are set while this agent replaces its own primary.
+  std::shared_ptr<Primary> starting_;
+  std::shared_ptr<Primary> running_;
+  std::vector<std::shared_ptr<Replica>> replicas_;
+  asio::steady_timer timer_;
+  AsyncCondition changed_;
+  /// The highest term of this agent that has ended. The keepers may still report its writer as live.
+  Term ended_term_;
+  Status last_start_error_;
+  uint64_t start_error_count_ = 0;
+  /// The first flush position seen of the current writer, from which its WAL rate follows.
+  struct {
+    Term term;
+    Lsn flush_lsn;
+    TimePoint time;
+  } writer_origin_;
+  double wal_bytes_per_second_ = 0;
+  bool is_reconcile_scheduled_ = false;
+  bool is_draining_ = false;
+  Status shutdown_cause_;
+};
+
+}  // namespace baton::agent
