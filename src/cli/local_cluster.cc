@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "catalog/etcd_client.h"
+#include "cli/certificates.h"
 #include "cli/roles.h"
 #include "common/crypto.h"
 
@@ -119,6 +120,11 @@ Status configure_local_cluster(const fs::path& directory, const UpOptions& optio
   std::vector<std::pair<fs::path, std::string>> files;
   if (is_new) files.emplace_back(directory / "secret", new_secret + "\n");
   files.emplace_back(directory / ClusterClient::kClusterFile, layout.format_cluster_file());
+  if (!fs::exists(directory / LocalLayout::kCertificateFile)) {
+    ASSIGN_OR_RETURN(const TlsIdentity identity, generate_tls_identity({layout.host, "localhost"}));
+    files.emplace_back(directory / LocalLayout::kKeyFile, identity.private_key);
+    files.emplace_back(directory / LocalLayout::kCertificateFile, identity.certificate);
+  }
   for (const LocalNode& node : layout.list_nodes()) {
     const NodeProcess process(directory, node);
     ASSIGN_OR_RETURN(const auto content, prepare_node(process, layout, secret, flags[node.id]));

@@ -110,6 +110,9 @@ std::map<std::string, std::string> LocalLayout::make_node_settings(const LocalNo
     add_bucket("object_store.");
     settings["object_store.endpoint"] = "http://" + get_address(kS3Offset);
   }
+  if (node.role == "proxy") {
+    settings.insert({{"tls_certificate_file", kCertificateFile}, {"tls_key_file", kKeyFile}});
+  }
   if (node.role == "agent") {
     const int port_count = (kPortCount - kFirstComputeOffset) / node_counts.at("agent");
     const int first_port = base_port + kFirstComputeOffset + node.index * port_count;

@@ -24,6 +24,9 @@ struct LocalNode {
 /// The shape of a local cluster, stored as the table [local] of cluster.toml.
 struct LocalLayout {
   static constexpr int kPortCount = 1000;
+  /// The proxies' TLS identity, in the cluster's directory.
+  static constexpr const char* kCertificateFile = "proxy.crt";
+  static constexpr const char* kKeyFile = "proxy.key";
   /// Nodes per role that the port range has room for.
   static const std::map<std::string, int> kMaxNodeCounts;
 
