@@ -3,18 +3,10 @@
 #include <algorithm>
 #include <thread>
 
-#include "common/address.h"
+#include "node/node_options.h"
 
 namespace baton::proxy {
 namespace {
-
-std::string read_address(Settings& settings, const std::string& key) {
-  std::string address = settings.get_string(key, "");
-  if (const Status status = parse_address(address).status(); !address.empty() && !status.ok()) {
-    settings.reject(key, std::string(status.message()));
-  }
-  return address;
-}
 
 Duration read_duration(Settings& settings, const std::string& key, Duration default_value, Duration minimum,
                        Duration maximum) {
@@ -31,8 +23,8 @@ Options read_options(Settings& settings) {
   // Fewer loops batch better; each relays about 50,000 round trips per second.
   const int64_t default_thread_count = std::clamp<int64_t>(std::thread::hardware_concurrency() / 6, 1, 8);
   Options options{
-      .primary_listen = read_address(settings, "primary_listen"),
-      .replica_listen = read_address(settings, "replica_listen"),
+      .primary_listen = node::read_address(settings, "primary_listen"),
+      .replica_listen = node::read_address(settings, "replica_listen"),
       .tls_certificate_file = settings.get_string("tls_certificate_file", ""),
       .tls_key_file = settings.get_string("tls_key_file", ""),
       .require_tls = settings.get_boolean("require_tls", true),

@@ -2,14 +2,15 @@
 
 #include <string>
 
+#include "common/address.h"
 #include "runtime/settings.h"
 
 namespace baton::proxy {
 
 /// The proxy's settings; see docs/configuration/proxy.md.
 struct Options {
-  std::string primary_listen;
-  std::string replica_listen;
+  HostPort primary_listen;
+  HostPort replica_listen;
   std::string tls_certificate_file;
   std::string tls_key_file;
   bool require_tls = false;

@@ -18,8 +18,6 @@ namespace {
 
 using asio::ip::tcp;
 
-constexpr uint16_t kDefaultPrimaryPort = 6432;
-constexpr uint16_t kDefaultReplicaPort = 6433;
 constexpr int kClientKeepaliveIdleSeconds = 60;
 constexpr Duration kRefusalTimeout = 1s;
 constexpr Duration kDrainPollInterval = 10ms;
@@ -65,9 +63,8 @@ class ProxyService final : public node::Service {
  private:
   /// Returns the address that clients use.
   StatusOr<std::string> listen_for_clients(node::Node& node, bool is_replica) {
-    std::string address = is_replica ? options_.replica_listen : options_.primary_listen;
-    if (address.empty())
-      address = to_string(HostPort{node.listen_host, is_replica ? kDefaultReplicaPort : kDefaultPrimaryPort});
+    const HostPort& bound = is_replica ? options_.replica_listen : options_.primary_listen;
+    const std::string address = to_string(bound);
     ASSIGN_OR_RETURN(tcp::acceptor acceptor, rpc::open_listener(node.executor, address));
     const tcp::endpoint endpoint = acceptor.local_endpoint();
     const bool is_tls_required = options_.require_tls && !endpoint.address().is_loopback();
@@ -84,7 +81,6 @@ class ProxyService final : public node::Service {
             const Executor executor = socket.get_executor();
             spawn(executor, serve_client(std::move(socket), is_replica));
           }));
-    ASSIGN_OR_RETURN(const HostPort bound, parse_address(address));
     return to_string(
         HostPort{endpoint.address().is_unspecified() ? node.advertised_host : bound.host, endpoint.port()});
   }
