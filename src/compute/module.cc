@@ -1,7 +1,41 @@
+#include "compute/client_admission.h"
+#include "compute/log/backpressure.h"
+#include "compute/log/id_durability.h"
+#include "compute/log/proposer_worker.h"
+#include "compute/log/quorum_flush.h"
+#include "compute/replica/replay_progress.h"
+#include "compute/replica/wal_receiver.h"
 #include "compute/spec.h"
+#include "compute/sql/commit_visibility.h"
+#include "compute/sql/unsupported.h"
 #include "compute/storage/storage.h"
 
 #include "compute/postgres_api.h"
+
+namespace baton::compute {
+namespace {
+
+void init_compute() {
+  load_spec();
+  // One term has one set of processes: after a crash there is no local WAL to recover from.
+  SetConfigOption("restart_after_crash", "off", PGC_POSTMASTER, PGC_S_OVERRIDE);
+  init_client_admission();
+  init_unsupported_checks();
+  init_storage();
+  if (get_spec().is_replica()) {
+    init_replay_progress();
+    init_wal_receiver();
+    return;
+  }
+  init_quorum_flush();
+  init_backpressure();
+  init_id_durability();
+  init_commit_visibility();
+  register_proposer_worker();
+}
+
+}  // namespace
+}  // namespace baton::compute
 
 extern "C" {
 
@@ -9,9 +43,7 @@ PG_MODULE_MAGIC;
 
 // CREATE EXTENSION also loads this library into servers that are no computes, which stay unmodified.
 void _PG_init() {  // NOLINT(bugprone-reserved-identifier): PostgreSQL prescribes the name.
-  if (!process_shared_preload_libraries_in_progress) return;
-  baton::compute::load_spec();
-  baton::compute::init_storage();
+  if (process_shared_preload_libraries_in_progress) baton::compute::init_compute();
 }
 
 }  // extern "C"

@@ -5,6 +5,11 @@
 //
 // ereport(ERROR) unwinds with longjmp. No frame that it can unwind may own an object with a destructor.
 
+#include <utility>
+
+// PostgreSQL's macros increment volatile counters.
+#pragma clang diagnostic ignored "-Wdeprecated-volatile"
+
 extern "C" {
 // clang-format off
 #include "postgres.h"
@@ -20,18 +25,6 @@ extern "C" {
 #include "utils/wait_event.h"
 }
 
-#include <new>
-
-namespace baton::compute {
-
-/// Returns the shared memory object `name`, value-initialized on first use. Call it from a
-/// shmem_startup_hook, after RequestAddinShmemSpace(sizeof(State)) in a shmem_request_hook.
-template <class State>
-State* attach_shared_state(const char* name) {
-  static_assert(alignof(State) <= PG_CACHE_LINE_SIZE);
-  bool is_found = false;
-  void* memory = ShmemInitStruct(name, sizeof(State), &is_found);
-  return is_found ? static_cast<State*>(memory) : new (memory) State();
-}
-
-}  // namespace baton::compute
+// PostgreSQL's definition uses a builtin that exists only in C.
+#undef LSN_FORMAT_ARGS
+#define LSN_FORMAT_ARGS(lsn) static_cast<uint32>((lsn) >> 32), static_cast<uint32>(lsn)

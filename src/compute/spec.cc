@@ -57,6 +57,12 @@ void load_spec() {
   }
 }
 
+void require_compute() {
+  if (cache != nullptr) return;
+  ereport(ERROR, errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
+          errmsg("this server is not a Baton compute"));
+}
+
 const proto::ComputeSpec& get_spec() {
   if (cache->reload_time != PgReloadTime) [[unlikely]] {
     cache->reload_time = PgReloadTime;

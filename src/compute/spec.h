@@ -10,6 +10,9 @@ namespace baton::compute {
 /// Reads baton.spec from the data directory; raises FATAL on failure. Called once, in the postmaster.
 void load_spec();
 
+/// Raises an error unless this server is a compute. For SQL functions, which any server can load.
+void require_compute();
+
 /// Returns this process's copy of the spec, which is refreshed after the process has handled SIGHUP. The
 /// reference is stable, but a later call to a function of this file may replace `shards` and `keepers`.
 /// Raises no error and makes no system call unless a SIGHUP was handled.

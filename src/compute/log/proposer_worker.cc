@@ -1,0 +1,226 @@
+#include "compute/log/proposer_worker.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "compute/log/backpressure.h"
+#include "compute/log/keeper_connections.h"
+#include "compute/log/quorum_flush.h"
+#include "compute/log/replica_feedback.h"
+#include "compute/log/wal_ring.h"
+#include "compute/spec.h"
+#include "consensus/proposer.h"
+
+#include "compute/postgres_api.h"
+
+extern "C" {
+#include "postmaster/bgworker.h"
+#include "postmaster/interrupt.h"
+#include "postmaster/postmaster.h"
+#include "storage/pmsignal.h"
+}
+
+namespace baton::compute {
+namespace {
+
+/// How far a keeper may fall behind before it has to copy from its peers: 0.8 s at 40 MB/s.
+constexpr size_t kRingCapacityBytes = 32 * kMiB;
+/// Leaves at least half of the ring to committed WAL that the slowest keeper lacks.
+constexpr size_t kMaxUncommittedBytes = kRingCapacityBytes / 2;
+/// Keepers answer every heartbeat. A new connection avoids TCP's backoff after a partition.
+constexpr Duration kKeeperTimeout = 3s;
+constexpr Duration kPressureInterval = 10ms;
+constexpr uint64_t kAttachRequestId = 1;
+
+/// The postmaster treats this exit status as a crash and, with restart_after_crash off, stops everything.
+[[noreturn]] void terminate_compute() { _exit(2); }
+
+/// Drives consensus::Proposer. It never inserts WAL and never waits for a lock, because any lock holder
+/// may be waiting for it.
+class ProposerWorker final : KeeperConnections::Listener {
+ public:
+  explicit ProposerWorker(const proto::ComputeSpec& spec)
+      : start_lsn_(spec.start_lsn()),
+        published_commit_lsn_(start_lsn_),
+        ring_(start_lsn_, kRingCapacityBytes),
+        proposer_(spec.attach(), start_lsn_, start_lsn_),
+        connections_(this, kKeeperTimeout) {
+    connections_.add_wake_source(get_proposer_wake_descriptor());
+    connections_.add_wake_source(postmaster_alive_fds[POSTMASTER_FD_WATCH]);
+    proposer_.update_configuration(spec.keepers());
+  }
+
+  [[noreturn]] void run() {
+    while (true) {
+      handle_signals();
+      exit_if_fenced();
+      publish_commits();
+      copy_inserted_wal();
+      const TimePoint now = Clock::now();
+      const TimePoint deadline = send_messages(now);
+      if (now >= pressure_time_) apply_pressure(now);
+
+      set_proposer_sleeping(true);
+      connections_.poll(get_copy_limit() > ring_.get_end_lsn() || deadline <= now ? 0ms : deadline - now);
+      set_proposer_sleeping(false);
+    }
+  }
+
+ private:
+  void handle_connect(size_t index) override { proposer_.handle_connect(index); }
+  void handle_disconnect(size_t index) override { proposer_.handle_disconnect(index); }
+
+  Status handle_frame(size_t index, const rpc::Frame& frame, TimePoint now) override {
+    if (frame.holds<proto::AppendAck>()) [[likely]] {
+      RETURN_IF_ERROR(frame.parse(ack_));
+      proposer_.handle_ack(index, ack_, now);
+    } else if (frame.kind == rpc::FrameKind::kError) {
+      proposer_.handle_attach_error(index, now);
+    } else {
+      proto::LogState state;
+      RETURN_IF_ERROR(frame.parse(state));
+      if (frame.kind == rpc::FrameKind::kReply) {
+        proposer_.handle_attach_reply(index, state, now);
+      } else {
+        proposer_.handle_state_notification(index, state);
+      }
+    }
+    return OkStatus();
+  }
+
+  void handle_signals() {
+    if (!PostmasterIsAlive()) terminate_compute();
+    if (ShutdownRequestPending) {
+      // A shutdown checkpoint would wait for this process, which the postmaster stops first.
+      kill(PostmasterPid, SIGQUIT);
+      terminate_compute();
+    }
+    if (ConfigReloadPending) {
+      ConfigReloadPending = false;
+      ProcessConfigFile(PGC_SIGHUP);
+      proposer_.update_configuration(get_spec().keepers());
+    }
+  }
+
+  void exit_if_fenced() const {
+    if (!proposer_.is_fenced()) return;
+    ereport(LOG, errmsg("terminating: term %s is fenced at commit_lsn %s",
+                        to_string(proposer_.get_term()).c_str(), to_string(published_commit_lsn_).c_str()));
+    terminate_compute();
+  }
+
+  void publish_commits() {
+    const Lsn commit_lsn = proposer_.get_commit_lsn();
+    if (commit_lsn == published_commit_lsn_) return;
+    BATON_CHECK(commit_lsn <= ring_.get_end_lsn(), "commit_lsn={} end_lsn={}", commit_lsn,
+                ring_.get_end_lsn());
+    published_commit_lsn_ = commit_lsn;
+    publish_commit_lsn(commit_lsn);
+  }
+
+  /// Returns a record end or a page boundary.
+  [[nodiscard]] Lsn get_copy_limit() const {
+    const Lsn window_end_lsn(TYPEALIGN_DOWN(XLOG_BLCKSZ, published_commit_lsn_.value + kMaxUncommittedBytes));
+    return std::min(Lsn(XLogGetInsertResult()), window_end_lsn);
+  }
+
+  void copy_inserted_wal() {
+    const Lsn limit = get_copy_limit();
+    if (limit <= ring_.get_end_lsn()) return;
+    if (ring_.get_end_lsn() == start_lsn_) {
+      const Lsn server_start_lsn(GetXLogWriteRecPtr());
+      BATON_CHECK(server_start_lsn == start_lsn_, "the server starts at {}, but the spec has start_lsn={}",
+                  server_start_lsn, start_lsn_);
+    }
+    publish_batch(limit);
+    for (Lsn lsn = ring_.get_end_lsn(); lsn < limit; lsn = ring_.get_end_lsn()) {
+      const size_t size_bytes = std::min<size_t>(limit - lsn, XLOG_BLCKSZ - lsn.value % XLOG_BLCKSZ);
+      ring_.append({XLogGetUnflushedBytes(lsn.value), size_bytes});
+      proposer_.extend_log(ring_.get_end_lsn());
+    }
+    proposer_.set_retained_lsn(ring_.get_start_lsn());
+  }
+
+  /// Returns when the next message or connection attempt is due.
+  TimePoint send_messages(TimePoint now) {
+    const size_t keeper_count = proposer_.get_keeper_count();
+    for (size_t index = 0; index < keeper_count; ++index) {
+      connections_.set_keeper(index,
+                              proposer_.is_in_configuration(index) ? &proposer_.get_keeper(index) : nullptr);
+    }
+    connections_.connect_keepers(now);
+    for (size_t index = 0; index < keeper_count; ++index) queue_messages(index, now);
+    connections_.flush_all();
+
+    TimePoint deadline = connections_.connect_keepers(now);
+    for (size_t index = 0; index < keeper_count; ++index) {
+      if (connections_.find_writable_channel(index) == nullptr) continue;
+      deadline = std::min(deadline, proposer_.get_next_deadline(index));
+    }
+    return deadline;
+  }
+
+  void queue_messages(size_t index, TimePoint now) {
+    while (rpc::Channel* channel = connections_.find_writable_channel(index)) {
+      if (const proto::AttachRequest* request = proposer_.take_attach_request(index, now)) {
+        channel->queue_request(kAttachRequestId, *request);
+      }
+      const std::optional<consensus::Proposer::Append> append = proposer_.take_append(index, now);
+      if (!append) return;
+      const auto [first_piece, second_piece] = ring_.read(append->start_lsn, append->end_lsn);
+      channel->queue_notification(*append->message, {first_piece, second_piece});
+    }
+  }
+
+  void apply_pressure(TimePoint now) {
+    if (!proposer_.is_attached_to_quorum()) return;
+    pressure_time_ = now + kPressureInterval;
+    const proto::LogPressure pressure = proposer_.get_pressure();
+    // Without a live page server the last known position still bounds the replay work of a swap.
+    if (pressure.ingested_lsn() != 0) ingested_lsn_ = Lsn(pressure.ingested_lsn());
+    const uint64_t ingest_lag_bytes = published_commit_lsn_ - std::min(ingested_lsn_, published_commit_lsn_);
+    update_backpressure(ingest_lag_bytes, pressure.quota_usage());
+    apply_replica_xmin(pressure.replica_xmin());
+  }
+
+  const Lsn start_lsn_;
+  Lsn published_commit_lsn_;
+  Lsn ingested_lsn_ = start_lsn_;
+  TimePoint pressure_time_;
+  WalRing ring_;
+  consensus::Proposer proposer_;
+  KeeperConnections connections_;
+  proto::AppendAck ack_;
+};
+
+void handle_signal(int signal_number) {
+  (signal_number == SIGHUP ? ConfigReloadPending : ShutdownRequestPending) = true;
+  wake_proposer();
+}
+
+}  // namespace
+
+extern "C" PGDLLEXPORT void baton_run_proposer(Datum /*argument*/) {
+  before_shmem_exit([](int, Datum) { terminate_compute(); }, 0);
+  pqsignal(SIGHUP, handle_signal);
+  pqsignal(SIGTERM, handle_signal);
+  BackgroundWorkerUnblockSignals();
+  (new ProposerWorker(get_spec()))->run();
+}
+
+void register_proposer_worker() {
+  BackgroundWorker worker = {
+      .bgw_name = "baton proposer",
+      .bgw_type = "baton proposer",
+      .bgw_flags = BGWORKER_SHMEM_ACCESS,
+      .bgw_start_time = BgWorkerStart_PostmasterStart,
+      .bgw_restart_time = BGW_NEVER_RESTART,
+      .bgw_library_name = "baton",
+      .bgw_function_name = "baton_run_proposer",
+  };
+  RegisterBackgroundWorker(&worker);
+}
+
+}  // namespace baton::compute

@@ -1,0 +1,73 @@
+#include "compute/log/quorum_flush.h"
+
+#include <sys/eventfd.h>
+#include <unistd.h>
+
+#include "compute/log/lsn_wait_queue.h"
+#include "compute/shared_memory.h"
+#include "compute/spec.h"
+
+#include "compute/postgres_api.h"
+
+extern "C" {
+#include "storage/pmsignal.h"
+}
+
+namespace baton::compute {
+namespace {
+
+constexpr Duration kPostmasterCheckInterval = 1s;
+
+struct FlushState {
+  FlushState() { commits.advance(Lsn(get_spec().start_lsn())); }
+
+  LsnWaitQueue commits;
+  alignas(PG_CACHE_LINE_SIZE) std::atomic<uint64_t> batch_end_lsn;
+  std::atomic<uint32_t> batch_count;
+  std::atomic<bool> is_proposer_sleeping;
+};
+
+FlushState* state = nullptr;
+int wake_descriptor = -1;
+
+/// Runs in a critical section, so neither a cancel nor SIGTERM ends the wait.
+void wait_for_quorum(XLogRecPtr lsn) {
+  const bool is_unsent = lsn > state->batch_end_lsn;
+  // The waiters of one batch are acknowledged together, so they share a group.
+  const uint32_t group = state->batch_count + (is_unsent ? 1 : 0);
+  if (is_unsent && state->is_proposer_sleeping && state->is_proposer_sleeping.exchange(false))
+    wake_proposer();
+
+  pgstat_report_wait_start(WAIT_EVENT_WAL_SYNC);
+  while (!state->commits.wait(Lsn(lsn), group, kPostmasterCheckInterval)) {
+    if (!PostmasterIsAlive()) _exit(2);
+  }
+  pgstat_report_wait_end();
+}
+
+}  // namespace
+
+void init_quorum_flush() {
+  wake_descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+  if (wake_descriptor < 0) ereport(FATAL, errmsg("cannot create an eventfd: %m"));
+  register_shared_state("baton quorum flush", &state);
+  xlog_flush_hook = wait_for_quorum;
+}
+
+int get_proposer_wake_descriptor() { return wake_descriptor; }
+
+void wake_proposer() { eventfd_write(wake_descriptor, 1); }
+
+void set_proposer_sleeping(bool is_sleeping) { state->is_proposer_sleeping = is_sleeping; }
+
+void publish_batch(Lsn end_lsn) {
+  ++state->batch_count;
+  state->batch_end_lsn = end_lsn.value;
+}
+
+void publish_commit_lsn(Lsn lsn) {
+  XLogSetFlushResult(lsn.value);
+  state->commits.advance(lsn);
+}
+
+}  // namespace baton::compute

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "common/ids.h"
+
+// The hand-off between processes that flush WAL and the proposer, which sends it to the keepers.
+// See README.md in this directory.
+
+namespace baton::compute {
+
+/// Makes every WAL flush wait for the proposer. Call it from _PG_init.
+void init_quorum_flush();
+
+/// Returns the descriptor that is signaled by wake_proposer.
+int get_proposer_wake_descriptor();
+/// Safe in a signal handler.
+void wake_proposer();
+
+// Only the proposer calls the following functions.
+
+/// While set, the next process that needs unsent WAL flushed wakes the proposer. After setting it, the
+/// proposer checks for inserted WAL once more before it sleeps.
+void set_proposer_sleeping(bool is_sleeping);
+/// Reports that the proposer has taken the WAL below `end_lsn` as a new batch.
+void publish_batch(Lsn end_lsn);
+/// Reports that a quorum has the WAL below `lsn`: frees its buffers and wakes its waiters.
+void publish_commit_lsn(Lsn lsn);
+
+}  // namespace baton::compute

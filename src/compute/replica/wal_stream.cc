@@ -1,0 +1,167 @@
+#include "compute/replica/wal_stream.h"
+
+#include <sys/timerfd.h>
+
+#include <algorithm>
+
+#include "compute/replica/replay_progress.h"
+#include "compute/spec.h"
+#include "consensus/quorum.h"
+
+#include "compute/postgres_api.h"
+
+extern "C" {
+#include "access/transam.h"
+#include "access/xlogrecovery.h"
+#include "replication/walreceiver.h"
+#include "storage/procarray.h"
+}
+
+namespace baton::compute {
+namespace {
+
+constexpr uint32_t kMaxReplyBytes = 4 * kMiB;
+/// Bounds the lag behind a keeper that is cut off from the writer.
+constexpr Duration kKeeperWait = 250ms;
+constexpr Duration kReplyTimeout = kKeeperWait + 250ms;
+constexpr Duration kRetryDelay = 20ms;
+/// Bounds the local WAL files while replay is paused or slow.
+constexpr uint64_t kMaxUnreplayedBytes = 256 * kMiB;
+constexpr Duration kProgressCheckInterval = 100ms;
+constexpr Duration kProgressRepeatInterval = 1s;
+constexpr uint64_t kReadRequestId = 1;
+
+/// Returns the oldest xmin of this replica's snapshots, with its epoch; 0 without feedback.
+uint64_t get_feedback_xmin() {
+  if (!hot_standby_feedback || !HotStandbyActive()) return 0;
+  TransactionId xmin = InvalidTransactionId;
+  TransactionId catalog_xmin = InvalidTransactionId;
+  GetReplicationHorizons(&xmin, &catalog_xmin);
+  if (!TransactionIdIsNormal(xmin)) return 0;
+  const FullTransactionId next_xid = ReadNextFullTransactionId();
+  return next_xid.value - static_cast<uint32_t>(XidFromFullTransactionId(next_xid) - xmin);
+}
+
+}  // namespace
+
+WalStream::WalStream(Lsn start_lsn)
+    : connections_(this, Duration::max()),
+      timer_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)),
+      end_lsn_(start_lsn) {
+  connections_.add_wake_source(timer_.get());
+  set_timer(0ms);
+}
+
+Lsn WalStream::read(std::string& output) {
+  const Lsn start_lsn = end_lsn_;
+  if (spec_version_ != get_spec_version()) apply_spec();
+  output_ = &output;
+  connections_.poll(0ms);
+
+  const TimePoint now = Clock::now();
+  const TimePoint deadline =
+      std::min({connections_.connect_keepers(now), request_wal(now), report_progress(now)});
+  connections_.flush_all();
+  if (timer_deadline_ <= now || deadline < timer_deadline_) {
+    timer_deadline_ = deadline;
+    set_timer(deadline - now);
+  }
+  return start_lsn;
+}
+
+void WalStream::handle_disconnect(size_t index) {
+  requested_lsns_[index].reset();
+  if (index == keeper_index_) switch_keeper(TimePoint());
+}
+
+Status WalStream::handle_frame(size_t index, const rpc::Frame& frame, TimePoint now) {
+  if (frame.request_id != kReadRequestId) return OkStatus();
+  if (std::exchange(requested_lsns_[index], std::nullopt) != end_lsn_) return OkStatus();
+  proto::ReadWalReply reply;
+  if (const Status status = frame.parse(reply); !status.ok()) {
+    if (!std::exchange(is_error_logged_, true)) {
+      ereport(LOG, errmsg("cannot read WAL at %s from a keeper: %s", to_string(end_lsn_).c_str(),
+                          std::string(status.message()).c_str()));
+    }
+    if (index == keeper_index_) switch_keeper(now + kRetryDelay);
+  } else if (!frame.payload.empty()) {
+    output_->append(frame.payload);
+    end_lsn_ = end_lsn_ + frame.payload.size();
+    is_error_logged_ = false;
+    keeper_index_ = index;
+    request_time_ = now;
+    const bool is_keeper_behind =
+        frame.payload.size() < kMaxReplyBytes / 8 && reply.commit_lsn() > end_lsn_.value + kMaxReplyBytes;
+    if (is_keeper_behind) switch_keeper(now);
+  } else if (index == keeper_index_) {
+    switch_keeper(now + 1ms);
+  }
+  return OkStatus();
+}
+
+void WalStream::apply_spec() {
+  spec_version_ = get_spec_version();
+  const std::vector<proto::NodeAddress> keepers = consensus::list_keepers(get_spec().keepers());
+  requested_lsns_.resize(std::max(requested_lsns_.size(), keepers.size()));
+  for (size_t index = 0; index < requested_lsns_.size(); ++index) {
+    connections_.set_keeper(index, index < keepers.size() ? &keepers[index] : nullptr);
+  }
+}
+
+TimePoint WalStream::request_wal(TimePoint now) {
+  if (now < request_time_) return request_time_;
+  // Replay begins only once the checkpoint record has arrived, however far it is from the redo pointer.
+  const Lsn replayed_lsn = get_replayed_lsn();
+  if (replayed_lsn != Lsn() && end_lsn_ > replayed_lsn + kMaxUnreplayedBytes) return now + kRetryDelay;
+
+  for (size_t attempt = 0; attempt < requested_lsns_.size(); ++attempt, switch_keeper(now)) {
+    rpc::Channel* channel = connections_.find_writable_channel(keeper_index_);
+    if (channel == nullptr || requested_lsns_[keeper_index_]) continue;
+    proto::ReadWalRequest request;
+    request.set_timeline(get_spec().timeline());
+    request.set_start_lsn(end_lsn_.value);
+    request.set_max_bytes(kMaxReplyBytes);
+    request.set_wait_ms(to_milliseconds(kKeeperWait));
+    channel->queue_request(kReadRequestId, request);
+    requested_lsns_[keeper_index_] = end_lsn_;
+    return request_time_ = now + kReplyTimeout;
+  }
+  return request_time_ = now + kRetryDelay;
+}
+
+TimePoint WalStream::report_progress(TimePoint now) {
+  if (now < progress_check_time_) return progress_check_time_;
+  progress_check_time_ = now + kProgressCheckInterval;
+  const uint64_t applied_lsn = std::max(GetXLogReplayRecPtr(nullptr), get_spec().start_lsn());
+  const uint64_t xmin = get_feedback_xmin();
+  const bool has_changed =
+      applied_lsn != reported_progress_.applied_lsn() || xmin != reported_progress_.replica_xmin();
+  if (!has_changed && now < progress_send_time_) return progress_check_time_;
+
+  progress_send_time_ = now + kProgressRepeatInterval;
+  reported_progress_.set_timeline(get_spec().timeline());
+  reported_progress_.set_reader_id(get_spec().compute_id());
+  reported_progress_.set_is_replica(true);
+  reported_progress_.set_applied_lsn(applied_lsn);
+  reported_progress_.set_restart_lsn(applied_lsn);
+  reported_progress_.set_replica_xmin(xmin);
+  for (size_t index = 0; index < connections_.get_keeper_count(); ++index) {
+    if (rpc::Channel* channel = connections_.find_writable_channel(index)) {
+      channel->queue_notification(reported_progress_);
+    }
+  }
+  return progress_check_time_;
+}
+
+void WalStream::switch_keeper(TimePoint request_time) {
+  keeper_index_ = (keeper_index_ + 1) % requested_lsns_.size();
+  request_time_ = request_time;
+}
+
+void WalStream::set_timer(Duration delay) {
+  delay = std::max<Duration>(delay, 1ns);
+  const itimerspec timer = {.it_value = {.tv_sec = delay / 1s, .tv_nsec = delay % 1s / 1ns}};
+  timerfd_settime(timer_.get(), 0, &timer, nullptr);
+}
+
+}  // namespace baton::compute

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "compute/log/keeper_connections.h"
+#include "protocol/keeper.pb.h"
+
+namespace baton::compute {
+
+/// Reads committed WAL from one keeper at a time and reports the replica's progress to all of them.
+/// It never blocks. A keeper that fails, has nothing new or is slow to answer is followed by the next
+/// one, but its late answer is still accepted.
+class WalStream final : KeeperConnections::Listener {
+ public:
+  explicit WalStream(Lsn start_lsn);
+
+  /// Appends the WAL that has arrived to `output` and returns the position of its first byte. If nothing
+  /// was appended, call it again once get_descriptor is readable.
+  Lsn read(std::string& output);
+  [[nodiscard]] int get_descriptor() const { return connections_.get_descriptor(); }
+
+ private:
+  void handle_connect(size_t /*index*/) override {}
+  void handle_disconnect(size_t index) override;
+  Status handle_frame(size_t index, const rpc::Frame& frame, TimePoint now) override;
+
+  void apply_spec();
+  /// These two return when they next have work.
+  TimePoint request_wal(TimePoint now);
+  TimePoint report_progress(TimePoint now);
+  void switch_keeper(TimePoint request_time);
+  void set_timer(Duration delay);
+
+  KeeperConnections connections_;
+  FileDescriptor timer_;
+  TimePoint timer_deadline_;
+  uint64_t spec_version_ = 0;
+  /// The end of the received WAL.
+  Lsn end_lsn_;
+  /// Set during read.
+  std::string* output_ = nullptr;
+  /// By keeper, the start of its unanswered request.
+  std::vector<std::optional<Lsn>> requested_lsns_;
+  size_t keeper_index_ = 0;
+  /// When to send the next request or, while one is unanswered, when to try the next keeper.
+  TimePoint request_time_;
+  bool is_error_logged_ = false;
+  proto::ReaderProgress reported_progress_;
+  TimePoint progress_check_time_;
+  TimePoint progress_send_time_;
+};
+
+}  // namespace baton::compute

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+
+#include "compute/postgres_api.h"
+
+extern "C" {
+#include "datatype/timestamp.h"
+}
+
+// The table baton.tokens of the current database. Callers hold the lock of the token that they pass.
+
+namespace baton::compute {
+
+enum class Outcome { kUnresolved, kCommitted, kAborted };
+
+/// Returns the latest committed state, whatever the transaction's snapshot.
+Outcome find_outcome(text* token);
+
+/// Inserts a row that takes effect if the current transaction commits.
+void insert_committed_token(text* token);
+
+/// Inserts a row that is durable on return, whether or not the current transaction commits.
+void insert_aborted_token(text* token);
+
+/// Deletes the tokens resolved before `time` and returns their count. Calls must not run concurrently.
+int64_t delete_tokens_before(TimestampTz time);
+
+}  // namespace baton::compute
