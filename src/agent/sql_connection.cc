@@ -32,7 +32,8 @@ Status make_sql_error(const std::string& message) {
   Status error = absl::UnavailableError(absl::StripAsciiWhitespace(first_line));
   for (const std::string_view severity : {"ERROR:  ", "FATAL:  "}) {
     if (const size_t offset = first_line.find(severity); offset != std::string::npos) {
-      error.SetPayload(kSqlStateKey, absl::Cord(absl::string_view(first_line).substr(offset + severity.size(), 5)));
+      error.SetPayload(kSqlStateKey,
+                       absl::Cord(absl::string_view(first_line).substr(offset + severity.size(), 5)));
     }
   }
   return error;
