@@ -1,0 +1,52 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "pageserver/fair_pool.h"
+#include "pageserver/options.h"
+#include "pageserver/store/view_reader.h"
+
+namespace baton::pageserver {
+
+/// What the timelines of one page server share. Thread-safe; lives until the process exits.
+/// Each kind of blocking work has its own pool, so that an object storage outage or a long compaction
+/// cannot take the threads of another kind.
+struct Context {
+  Context(Options node_options, const std::filesystem::path& data_directory,
+          std::shared_ptr<object_store::ObjectStore> object_store, std::unique_ptr<Redo> page_redo);
+
+  const Options options;
+  std::string node_id;
+  std::string zone;
+  const std::filesystem::path timeline_directory;
+  const std::shared_ptr<object_store::ObjectStore> objects;
+  const std::unique_ptr<Redo> redo;
+  FileCache cache;
+  LayerStore layers;
+  ValueCache values;
+  const Storage storage;
+
+  /// Local reads and redo.
+  FairPool read_pool{"ps-read", 16};
+  /// Object requests that a client waits for.
+  FairPool download_pool{"ps-download", 48};
+  /// Manifests, uploads and deletions.
+  FairPool upload_pool{"ps-upload", 16};
+  /// Downloads that nothing waits for.
+  FairPool warming_pool{"ps-warm", 4, 10};
+  FairPool seal_pool;
+  FairPool startup_pool;
+  FairPool compaction_pool;
+  /// Base runs take long, so they get at most half of the compaction threads.
+  std::atomic<size_t> base_job_count = 0;
+  std::atomic<size_t> attached_timeline_count = 0;
+};
+
+/// Runs `read` on worker threads until it no longer misses. The downloads that an attempt lacks run
+/// concurrently, so a batch costs about two object storage round trips whatever its size.
+Task<Status> read_with_io(Context* context, ViewPtr view, std::function<Status(ViewReader&)> read);
+
+}  // namespace baton::pageserver

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <functional>
+#include <mutex>
+
+#include "common/ids.h"
+#include "runtime/async.h"
+
+namespace baton::pageserver {
+
+/// Threads for blocking work that take jobs from the timelines in rotation, so that a timeline with
+/// many queued jobs delays another by at most one job per thread. Thread-safe.
+class FairPool {
+ public:
+  /// `niceness` lowers the threads' scheduling priority.
+  FairPool(const char* thread_name, size_t thread_count, int niceness = 0)
+      : thread_name_(thread_name), niceness_(niceness), threads_(thread_count) {}
+
+  /// Runs `function` on a thread of the pool and resumes on the caller's event loop.
+  template <class Function, class Result = std::invoke_result_t<Function>>
+  Task<Result> run(TimelineId timeline, Function function) {
+    std::optional<Result> result;
+    co_await run_job(timeline, [&] { result.emplace(function()); });
+    co_return *std::move(result);
+  }
+
+  /// Callers that submit on behalf of clients bound the queue with this.
+  [[nodiscard]] size_t get_queue_length(TimelineId timeline);
+
+  [[nodiscard]] Executor get_executor() { return threads_.get_executor(); }
+
+ private:
+  Task<> run_job(TimelineId timeline, std::function<void()> job);
+  void submit_job(TimelineId timeline, std::function<void()> job);
+  void run_next_job();
+
+  const char* thread_name_;
+  int niceness_;
+  std::mutex mutex_;
+  absl::flat_hash_map<TimelineId, std::deque<std::function<void()>>> queues_;
+  /// The keys of `queues_`, next to run first.
+  std::deque<TimelineId> rotation_;
+  asio::thread_pool threads_;
+};
+
+}  // namespace baton::pageserver

@@ -1,0 +1,205 @@
+#include "pageserver/layer/file_cache.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <charconv>
+#include <ranges>
+
+#include "runtime/metrics.h"
+
+namespace baton::pageserver {
+namespace {
+
+constexpr uint32_t kHistoryExpirySweepCount = 30;
+constexpr uint64_t kStatBlockBytes = 512;
+
+/// Evictions free a tenth of the cache at once, which amortizes sorting its files.
+uint64_t get_low_watermark(uint64_t capacity_bytes) { return capacity_bytes - capacity_bytes / 10; }
+
+}  // namespace
+
+Status FileCache::load(const absl::flat_hash_set<uint64_t>& referenced_ids) {
+  RETURN_IF_ERROR(make_directories(directory_));
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(directory_, error)) {
+    const std::string name = entry.path().filename();
+    uint64_t id = 0;
+    std::from_chars(name.data(), name.data() + name.size(), id, 16);
+    struct stat attributes{};
+    if (!referenced_ids.contains(id) || ::stat(entry.path().c_str(), &attributes) != 0) {
+      RETURN_IF_ERROR(remove_tree(entry.path()));
+      continue;
+    }
+    disk_bytes_ += get_file(id)->disk_bytes_ = attributes.st_blocks * kStatBlockBytes;
+  }
+  return error ? make_errno_error(error.value(), "cannot list " + directory_.string()) : OkStatus();
+}
+
+FilePtr FileCache::get_file(uint64_t layer_id) {
+  const absl::MutexLock lock(&mutex_);
+  FilePtr& file = files_[layer_id];
+  if (!file) file = std::make_shared<CachedFile>(layer_id);
+  return file;
+}
+
+std::filesystem::path FileCache::get_path(const CachedFile& file) const {
+  return directory_ / fmt::format("{:016x}", file.id);
+}
+
+void FileCache::record_use(CachedFile& file) {
+  const uint64_t tick = tick_.load(std::memory_order_relaxed);
+  if (file.last_use_tick_.load(std::memory_order_relaxed) == tick) return;
+  file.last_use_tick_ = tick;
+  file.unused_sweep_count_ = 0;
+}
+
+DescriptorPtr FileCache::find_descriptor(CachedFile& file) {
+  record_use(file);
+  const absl::ReaderMutexLock lock(&file.mutex_);
+  return file.descriptor_;
+}
+
+IndexPtr FileCache::find_index(CachedFile& file) {
+  record_use(file);
+  const absl::ReaderMutexLock lock(&file.mutex_);
+  return file.index_;
+}
+
+void FileCache::set_index(CachedFile& file, IndexPtr index) {
+  const absl::MutexLock lock(&file.mutex_);
+  file.index_ = std::move(index);
+}
+
+StatusOr<DescriptorPtr> FileCache::open_descriptor(CachedFile& file) { return open_with_flags(file, O_RDWR); }
+
+StatusOr<DescriptorPtr> FileCache::open_with_flags(CachedFile& file, int flags) {
+  if (DescriptorPtr descriptor = find_descriptor(file)) return descriptor;
+  const absl::MutexLock lock(&file.mutex_);
+  if (!file.descriptor_) {
+    ASSIGN_OR_RETURN(FileDescriptor descriptor, open_file(get_path(file), flags | O_NOATIME));
+    file.descriptor_ = std::make_shared<FileDescriptor>(std::move(descriptor));
+  }
+  return file.descriptor_;
+}
+
+Status FileCache::write(CachedFile& file, std::string_view bytes, uint64_t offset) {
+  ++tick_;
+  record_use(file);
+  if (disk_bytes_ + bytes.size() > capacity_bytes_) shrink_to(get_low_watermark(capacity_bytes_));
+  Status status = try_write(file, bytes, offset);
+  if (!absl::IsResourceExhausted(status)) return status;
+  shrink_to(get_low_watermark(disk_bytes_));
+  return try_write(file, bytes, offset);
+}
+
+Status FileCache::try_write(CachedFile& file, std::string_view bytes, uint64_t offset) {
+  ASSIGN_OR_RETURN(const DescriptorPtr descriptor, open_with_flags(file, O_RDWR | O_CREAT));
+  Status status = write_at(descriptor->get(), bytes, offset);
+  const absl::MutexLock lock(&file.mutex_);
+  struct stat attributes{};
+  // No links remain if the file was evicted during the write.
+  if (::fstat(descriptor->get(), &attributes) == 0 && attributes.st_nlink > 0) {
+    const uint64_t disk_bytes = attributes.st_blocks * kStatBlockBytes;
+    disk_bytes_ += disk_bytes - file.disk_bytes_.exchange(disk_bytes);
+  }
+  return status;
+}
+
+void FileCache::evict(CachedFile& file) {
+  if (file.is_pinned || file.disk_bytes_ == 0) return;
+  // The last close frees the blocks. This descriptor moves that work out of the lock that readers take.
+  const auto last_descriptor = open_file(get_path(file), O_RDONLY);
+  const absl::MutexLock lock(&file.mutex_);
+  ::unlink(get_path(file).c_str());
+  file.descriptor_.reset();
+  disk_bytes_ -= file.disk_bytes_.exchange(0);
+}
+
+bool FileCache::has_room(uint64_t size_bytes) const {
+  return disk_bytes_ + size_bytes <= get_low_watermark(capacity_bytes_);
+}
+
+std::vector<FilePtr> FileCache::list_least_recent_first() {
+  std::vector<std::pair<uint64_t, FilePtr>> ranked_files;
+  {
+    const absl::MutexLock lock(&mutex_);
+    for (const auto& [id, file] : files_) {
+      ranked_files.emplace_back(file->is_obsolete || file->is_history ? 0 : file->last_use_tick_ + 1, file);
+    }
+  }
+  std::ranges::sort(ranked_files);
+  std::vector<FilePtr> files;
+  files.reserve(ranked_files.size());
+  for (auto& [rank, file] : ranked_files) files.push_back(std::move(file));
+  return files;
+}
+
+void FileCache::shrink_to(uint64_t target_bytes) {
+  static auto& evictions =
+      metrics::get_counter("baton_pageserver_evicted_bytes_total", "Bytes evicted from the disk cache");
+  const absl::MutexLock lock(&eviction_mutex_);
+  if (disk_bytes_ <= target_bytes) return;
+  for (const FilePtr& file : list_least_recent_first()) {
+    if (disk_bytes_ <= target_bytes) break;
+    if (!file->is_pinned) evictions.Increment(static_cast<double>(file->disk_bytes_));
+    evict(*file);
+  }
+}
+
+void FileCache::release_unreferenced_files() {
+  std::vector<FilePtr> removed_files;
+  std::vector<FilePtr> unreferenced_files;
+  {
+    const absl::MutexLock lock(&mutex_);
+    absl::erase_if(files_, [&](const auto& entry) {
+      const FilePtr& file = entry.second;
+      if (file.use_count() > 1) return false;
+      const bool is_removed = file->is_obsolete || (file->disk_bytes_ == 0 && !file->is_pinned);
+      (is_removed ? removed_files : unreferenced_files).push_back(file);
+      return is_removed;
+    });
+  }
+  for (const FilePtr& file : removed_files) {
+    ::unlink(get_path(*file).c_str());
+    disk_bytes_ -= file->disk_bytes_;
+  }
+  for (const FilePtr& file : unreferenced_files) {
+    const absl::MutexLock lock(&file->mutex_);
+    file->descriptor_.reset();
+    file->index_.reset();
+  }
+}
+
+void FileCache::close_excess_files() {
+  uint64_t index_bytes = 0;
+  size_t open_file_count = 0;
+  const std::vector<FilePtr> files = list_least_recent_first();
+  for (const FilePtr& file : std::views::reverse(files)) {
+    if (++file->unused_sweep_count_ > kHistoryExpirySweepCount && file->is_history) evict(*file);
+    const absl::MutexLock lock(&file->mutex_);
+    if (file->descriptor_ && ++open_file_count > limits_.open_file_count) file->descriptor_.reset();
+    if (file->index_) index_bytes += file->index_->get_memory_bytes();
+    if (index_bytes > limits_.index_bytes) file->index_.reset();
+  }
+}
+
+void FileCache::sweep() {
+  static auto& size_gauge = metrics::get_gauge("baton_pageserver_cache_bytes", "Size of the disk cache");
+  ++tick_;
+  release_unreferenced_files();
+  close_excess_files();
+  std::error_code error;
+  const auto space = std::filesystem::space(directory_, error);
+  if (!error) {
+    const uint64_t usable_bytes = disk_bytes_ + space.available;
+    capacity_bytes_ =
+        std::min(limits_.disk_bytes, usable_bytes - std::min(usable_bytes / 2, limits_.min_available_bytes));
+  }
+  if (disk_bytes_ > capacity_bytes_) shrink_to(get_low_watermark(capacity_bytes_));
+  size_gauge.Set(static_cast<double>(disk_bytes_));
+}
+
+}  // namespace baton::pageserver

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/synchronization/mutex.h>
+
+#include <atomic>
+#include <filesystem>
+#include <memory>
+
+#include "common/file.h"
+#include "pageserver/layer/format.h"
+
+namespace baton::pageserver {
+
+using DescriptorPtr = std::shared_ptr<const FileDescriptor>;
+using IndexPtr = std::shared_ptr<const LayerIndex>;
+
+/// The local copy of one layer: a sparse file that holds any part of it. Holes fail their checksums,
+/// so nothing else records which parts are present.
+class CachedFile {
+ public:
+  explicit CachedFile(uint64_t layer_id) : id(layer_id) {}
+
+  const uint64_t id;
+  /// The only copy, which is never evicted.
+  std::atomic<bool> is_pinned = false;
+  /// Removed once nothing refers to it.
+  std::atomic<bool> is_obsolete = false;
+  /// Only reads of old positions need it: it is evicted when they stop.
+  std::atomic<bool> is_history = false;
+
+  [[nodiscard]] uint64_t get_disk_bytes() const { return disk_bytes_; }
+
+ private:
+  friend class FileCache;
+
+  absl::Mutex mutex_;
+  DescriptorPtr descriptor_;
+  IndexPtr index_;
+  std::atomic<uint64_t> disk_bytes_ = 0;
+  std::atomic<uint64_t> last_use_tick_ = 0;
+  /// Sweeps since the last use.
+  std::atomic<uint32_t> unused_sweep_count_ = 0;
+};
+
+using FilePtr = std::shared_ptr<CachedFile>;
+
+struct FileCacheLimits {
+  uint64_t disk_bytes = UINT64_MAX;
+  /// The cache shrinks while its file system has less space available.
+  uint64_t min_available_bytes = 0;
+  uint64_t index_bytes = kGiB;
+  size_t open_file_count = 4096;
+};
+
+/// The layer files of all timelines on this node's disk, with their descriptors and indexes. Evicts
+/// whole files, least recently used first. Thread-safe.
+class FileCache {
+ public:
+  FileCache(std::filesystem::path directory, FileCacheLimits limits)
+      : directory_(std::move(directory)), limits_(limits) {}
+
+  /// Adopts the files of `referenced_ids` that an earlier process left, and removes the others.
+  Status load(const absl::flat_hash_set<uint64_t>& referenced_ids);
+
+  /// Performs no I/O.
+  FilePtr get_file(uint64_t layer_id);
+
+  /// Both count as a use and return null if the file is closed.
+  DescriptorPtr find_descriptor(CachedFile& file);
+  IndexPtr find_index(CachedFile& file);
+  void set_index(CachedFile& file, IndexPtr index);
+
+  /// Returns NotFound if no part of the file is on disk.
+  StatusOr<DescriptorPtr> open_descriptor(CachedFile& file);
+
+  /// Evicts other files as needed. Pinned files may exceed the size limit.
+  Status write(CachedFile& file, std::string_view bytes, uint64_t offset);
+  /// Removes the local copy unless it is pinned.
+  void evict(CachedFile& file);
+
+  /// Returns whether `size_bytes` more fit without an eviction.
+  [[nodiscard]] bool has_room(uint64_t size_bytes) const;
+  [[nodiscard]] uint64_t get_disk_bytes() const { return disk_bytes_; }
+  [[nodiscard]] const FileCacheLimits& get_limits() const { return limits_; }
+
+  /// Removes obsolete files, closes unused ones and enforces the limits. Call it about once a second.
+  void sweep();
+
+ private:
+  [[nodiscard]] std::filesystem::path get_path(const CachedFile& file) const;
+  StatusOr<DescriptorPtr> open_with_flags(CachedFile& file, int flags);
+  void record_use(CachedFile& file);
+  Status try_write(CachedFile& file, std::string_view bytes, uint64_t offset);
+  std::vector<FilePtr> list_least_recent_first();
+  void shrink_to(uint64_t target_bytes);
+  void release_unreferenced_files();
+  void close_excess_files();
+
+  std::filesystem::path directory_;
+  FileCacheLimits limits_;
+  std::atomic<uint64_t> disk_bytes_ = 0;
+  /// The size limit, lowered while the file system is nearly full.
+  std::atomic<uint64_t> capacity_bytes_ = limits_.disk_bytes;
+  std::atomic<uint64_t> tick_ = 1;
+  absl::Mutex eviction_mutex_;
+  absl::Mutex mutex_;
+  absl::flat_hash_map<uint64_t, FilePtr> files_;
+};
+
+}  // namespace baton::pageserver

@@ -1,0 +1,121 @@
+#include "pageserver/layer/format.h"
+
+#include <lz4.h>
+
+#include <algorithm>
+
+#include "common/checksum.h"
+
+namespace baton::pageserver {
+namespace {
+
+constexpr uint32_t kLayerMagic = 0x594c5442;  // "BTLY"
+constexpr uint32_t kLayerFormatVersion = 1;
+constexpr size_t kFilterBitsPerKey = 12;
+constexpr int kFilterProbeCount = 5;
+
+struct Footer {
+  uint32_t block_count = 0;
+  uint32_t filter_word_count = 0;
+  uint32_t format_version = kLayerFormatVersion;
+  uint32_t magic = kLayerMagic;
+};
+
+uint64_t mix_bits(uint64_t value) {
+  value = (value ^ (value >> 32)) * 0xd6e8feb86659fd93;
+  value = (value ^ (value >> 32)) * 0xd6e8feb86659fd93;
+  return value ^ (value >> 32);
+}
+
+/// All probes of a key are in one word, so a lookup costs one cache miss.
+size_t get_filter_word_index(uint64_t key_hash, size_t word_count) {
+  return ((key_hash >> 32) * word_count) >> 32;
+}
+
+uint64_t get_filter_mask(uint64_t key_hash) {
+  uint64_t mask = 0;
+  for (int probe = 0; probe < kFilterProbeCount; ++probe)
+    mask |= uint64_t{1} << ((key_hash >> (6 * probe)) & 63);
+  return mask;
+}
+
+template <class Element>
+void append_array(std::string& output, std::span<const Element> elements) {
+  output.append(reinterpret_cast<const char*>(elements.data()), elements.size_bytes());
+}
+
+template <class Element>
+std::vector<Element> consume_array(std::string_view& input, size_t count) {
+  std::vector<Element> elements(count);
+  std::copy_n(input.data(), count * sizeof(Element), reinterpret_cast<char*>(elements.data()));
+  input.remove_prefix(count * sizeof(Element));
+  return elements;
+}
+
+}  // namespace
+
+uint64_t hash_key(const PageKey& key) {
+  const uint64_t directory = (uint64_t{key.tablespace} << 32 | key.database) * 0x9e3779b97f4a7c15;
+  const uint64_t page = uint64_t{key.relation} << 32 | key.block;
+  return mix_bits(page + directory + static_cast<uint64_t>(key.kind) * 0xc2b2ae3d27d4eb4f);
+}
+
+uint32_t compute_layer_crc(uint64_t layer_id, std::string_view bytes) {
+  return compute_crc32c(bytes, static_cast<uint32_t>(layer_id));
+}
+
+std::string LayerIndex::encode(std::span<const BlockEntry> blocks, std::span<const uint64_t> key_hashes) {
+  std::vector<uint64_t> filter(key_hashes.size() * kFilterBitsPerKey / 64 + 1);
+  for (const uint64_t hash : key_hashes)
+    filter[get_filter_word_index(hash, filter.size())] |= get_filter_mask(hash);
+  std::string output;
+  append_array(output, blocks);
+  append_array<uint64_t>(output, filter);
+  append_value(output, Footer{static_cast<uint32_t>(blocks.size()), static_cast<uint32_t>(filter.size())});
+  return output;
+}
+
+StatusOr<LayerIndex> LayerIndex::decode(const proto::LayerInfo& info, std::string_view bytes) {
+  if (bytes.size() < sizeof(Footer) || compute_layer_crc(info.id(), bytes) != info.index_crc()) {
+    return make_error(StatusCode::kDataLoss, "the index of layer {:016x} fails its checksum", info.id());
+  }
+  const auto footer = load_value<Footer>(bytes.data() + bytes.size() - sizeof(Footer));
+  const size_t expected_bytes =
+      footer.block_count * sizeof(BlockEntry) + footer.filter_word_count * sizeof(uint64_t) + sizeof(Footer);
+  if (footer.magic != kLayerMagic || footer.format_version != kLayerFormatVersion ||
+      bytes.size() != expected_bytes) {
+    return make_error(StatusCode::kFailedPrecondition, "layer {:016x} has unsupported format_version={}",
+                      info.id(), footer.format_version);
+  }
+  LayerIndex index;
+  index.blocks_ = consume_array<BlockEntry>(bytes, footer.block_count);
+  index.filter_ = consume_array<uint64_t>(bytes, footer.filter_word_count);
+  return index;
+}
+
+bool LayerIndex::may_contain(uint64_t key_hash) const {
+  const uint64_t mask = get_filter_mask(key_hash);
+  return (filter_[get_filter_word_index(key_hash, filter_.size())] & mask) == mask;
+}
+
+size_t LayerIndex::find_block(const PageKey& key, Lsn lsn) const {
+  const auto block = std::ranges::partition_point(blocks_, [&](const BlockEntry& entry) {
+    const auto order = entry.last_key <=> key;
+    return order < 0 || (order == 0 && entry.last_lsn > lsn.value);
+  });
+  return block - blocks_.begin();
+}
+
+StatusOr<std::string_view> decode_block(uint64_t layer_id, const BlockEntry& block, std::string_view stored,
+                                        std::string& buffer) {
+  if (compute_layer_crc(layer_id, stored) == block.crc) {
+    if (buffer.size() < block.raw_bytes) buffer.resize(block.raw_bytes);
+    const int size_bytes = LZ4_decompress_safe(stored.data(), buffer.data(), static_cast<int>(stored.size()),
+                                               static_cast<int>(buffer.size()));
+    if (size_bytes == static_cast<int>(block.raw_bytes)) return std::string_view(buffer.data(), size_bytes);
+  }
+  return make_error(StatusCode::kDataLoss, "the block of layer {:016x} that ends at offset {} is damaged",
+                    layer_id, block.end_offset);
+}
+
+}  // namespace baton::pageserver

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/page_key.h"
+#include "common/status.h"
+#include "common/units.h"
+#include "protocol/manifest.pb.h"
+#include "wal/version.h"
+
+/// The layer file format, specified in docs/formats/layer.md. Entries are sorted by key, then by
+/// descending LSN.
+namespace baton::pageserver {
+
+using wal::Version;
+using wal::VersionKind;
+
+/// The wal::Ingester snapshot, with one image at the end of each sealed memtable.
+inline constexpr PageKey kSnapshotKey{.kind = KeyKind{100}, .block = 0};
+/// The greatest commit timestamp (8 bytes), at the same positions as kSnapshotKey.
+inline constexpr PageKey kCommitTimeKey{.kind = KeyKind{100}, .block = 1};
+
+/// Returns whether the values of `key` have kPageSize bytes and can be built by redo.
+inline bool is_page_key(const PageKey& key) {
+  return key.kind != KeyKind::kRelationSize && key.kind != kSnapshotKey.kind;
+}
+inline bool is_relation_page_key(const PageKey& key) { return key.kind <= KeyKind::kInitFork; }
+inline bool is_stored_by_shard(const PageKey& key, ShardId shard) {
+  return shard.count == 1 || key.kind == kSnapshotKey.kind || shard.stores_key(key);
+}
+
+/// Stable across releases: key filters store its bits.
+uint64_t hash_key(const PageKey& key);
+
+struct BlockEntry {
+  PageKey last_key;
+  uint32_t end_offset = 0;
+  uint64_t last_lsn = 0;
+  uint32_t raw_bytes = 0;
+  uint32_t crc = 0;
+};
+static_assert(sizeof(BlockEntry) == 40);
+
+/// The in-memory form of a file's block index and key filter. Immutable.
+class LayerIndex {
+ public:
+  /// `bytes` is the file from `info.index_offset` on. Returns DataLoss if it is damaged.
+  static StatusOr<LayerIndex> decode(const proto::LayerInfo& info, std::string_view bytes);
+  static std::string encode(std::span<const BlockEntry> blocks, std::span<const uint64_t> key_hashes);
+
+  /// False positives: about 1%.
+  [[nodiscard]] bool may_contain(uint64_t key_hash) const;
+  /// Returns the block with the first entry at or after (`key`, `lsn`), or get_block_count().
+  [[nodiscard]] size_t find_block(const PageKey& key, Lsn lsn) const;
+
+  [[nodiscard]] size_t get_block_count() const { return blocks_.size(); }
+  [[nodiscard]] const BlockEntry& get_block(size_t index) const { return blocks_[index]; }
+  [[nodiscard]] uint64_t get_offset(size_t index) const {
+    return index == 0 ? 0 : blocks_[index - 1].end_offset;
+  }
+  [[nodiscard]] uint64_t get_stored_bytes(size_t index) const {
+    return blocks_[index].end_offset - get_offset(index);
+  }
+  [[nodiscard]] uint64_t get_memory_bytes() const {
+    return blocks_.size() * sizeof(BlockEntry) + filter_.size() * sizeof(uint64_t);
+  }
+
+ private:
+  std::vector<BlockEntry> blocks_;
+  std::vector<uint64_t> filter_;
+};
+
+/// The checksum of a block or an index, which differs between files.
+uint32_t compute_layer_crc(uint64_t layer_id, std::string_view bytes);
+
+/// Verifies and decompresses a block. The result is a view of `buffer`, which only ever grows.
+/// Returns DataLoss if the block is damaged.
+StatusOr<std::string_view> decode_block(uint64_t layer_id, const BlockEntry& block, std::string_view stored,
+                                        std::string& buffer);
+
+/// An entry is a tag, the key if the tag has kHasKeyFlag, the LSN, the size and the bytes.
+inline constexpr uint8_t kHasKeyFlag = 0x80;
+inline constexpr size_t kMaxEntryHeaderBytes = 1 + sizeof(PageKey) + sizeof(Lsn) + sizeof(uint32_t);
+
+/// Iterates over the entries of a decoded block, whose checksum guarantees that it is well formed.
+class BlockCursor {
+ public:
+  BlockCursor() = default;
+  explicit BlockCursor(std::string_view block) : position_(block.data()), end_(block.data() + block.size()) {}
+
+  /// Moves to the next entry, or returns false.
+  bool advance() {
+    if (position_ >= end_) return false;
+    const auto tag = static_cast<uint8_t>(*position_++);
+    if ((tag & kHasKeyFlag) != 0) {
+      key_ = load_value<PageKey>(position_);
+      position_ += sizeof(PageKey);
+    }
+    const auto size_bytes = load_value<uint32_t>(position_ + sizeof(Lsn));
+    const char* bytes = position_ + sizeof(Lsn) + sizeof(uint32_t);
+    version_ = {
+        load_value<Lsn>(position_), static_cast<VersionKind>(tag & ~kHasKeyFlag), {bytes, size_bytes}};
+    position_ = bytes + size_bytes;
+    return true;
+  }
+
+  [[nodiscard]] const PageKey& get_key() const { return key_; }
+  [[nodiscard]] const Version& get_version() const { return version_; }
+
+ private:
+  const char* position_ = nullptr;
+  const char* end_ = nullptr;
+  PageKey key_;
+  Version version_;
+};
+
+}  // namespace baton::pageserver

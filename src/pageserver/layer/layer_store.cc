@@ -1,0 +1,168 @@
+#include "pageserver/layer/layer_store.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include "runtime/metrics.h"
+
+namespace baton::pageserver {
+namespace {
+
+constexpr uint64_t kBulkDownloadBytes = 4 * kMiB;
+constexpr const char* kLostLayerPayload = "baton/local-layer-lost";
+
+Status make_lost_layer_error(const Layer& layer, const Status& cause) {
+  // Running out of descriptors or memory says nothing about the file.
+  if (absl::IsResourceExhausted(cause)) return cause;
+  Status status =
+      make_error(StatusCode::kUnavailable, "local layer {:016x} is unreadable and not uploaded: {}",
+                 layer.info.id(), cause);
+  status.SetPayload(kLostLayerPayload, absl::Cord());
+  return status;
+}
+
+Status verify_layer(const proto::LayerInfo& info, std::string_view content) {
+  ASSIGN_OR_RETURN(const LayerIndex index, LayerIndex::decode(info, content.substr(info.index_offset())));
+  for (size_t block = 0; block < index.get_block_count(); ++block) {
+    const std::string_view stored = content.substr(index.get_offset(block), index.get_stored_bytes(block));
+    if (compute_layer_crc(info.id(), stored) != index.get_block(block).crc) {
+      return make_error(StatusCode::kDataLoss, "block {} fails its checksum", block);
+    }
+  }
+  return OkStatus();
+}
+
+}  // namespace
+
+bool is_local_layer_lost(const Status& status) { return status.GetPayload(kLostLayerPayload).has_value(); }
+
+Status LayerStore::read_local(const Layer& layer, uint64_t offset, std::span<char> output, IoMode mode) {
+  if (mode != IoMode::kNonBlocking) {
+    ASSIGN_OR_RETURN(const DescriptorPtr descriptor, cache_.open_descriptor(*layer.file));
+    return read_at(descriptor->get(), output, offset);
+  }
+  const DescriptorPtr descriptor = cache_.find_descriptor(*layer.file);
+  if (!descriptor) return make_miss();
+  const iovec vector{output.data(), output.size()};
+  const ssize_t read_bytes = ::preadv2(descriptor->get(), &vector, 1, static_cast<off_t>(offset), RWF_NOWAIT);
+  return read_bytes == static_cast<ssize_t>(output.size()) ? OkStatus() : make_miss();
+}
+
+StatusOr<std::string> LayerStore::read_remote(const Layer& layer, uint64_t offset, uint64_t size_bytes) {
+  static auto& downloaded_bytes =
+      metrics::get_counter("baton_pageserver_downloaded_bytes_total", "Layer bytes read from object storage");
+  auto object = objects_->get(layer.info.object_key(), object_store::ByteRange{offset, size_bytes});
+  if (absl::IsOutOfRange(object.status())) return make_error(StatusCode::kDataLoss, "{}", object.status());
+  RETURN_IF_ERROR(object.status());
+  downloaded_bytes.Increment(static_cast<double>(size_bytes));
+  return std::move(object->content);
+}
+
+template <class Decode>
+std::invoke_result_t<Decode, std::string_view> LayerStore::read_range(const Layer& layer, uint64_t offset,
+                                                                      uint64_t size_bytes, IoMode mode,
+                                                                      Decode decode) {
+  using Result = std::invoke_result_t<Decode, std::string_view>;
+  const auto read_cached = [&]() -> Result {
+    thread_local std::string stored;
+    if (stored.size() < size_bytes) stored.resize(size_bytes);
+    RETURN_IF_ERROR(read_local(layer, offset, {stored.data(), size_bytes}, mode));
+    return decode({stored.data(), size_bytes});
+  };
+  Result result = read_cached();
+  if (result.ok()) return result;
+  if (mode == IoMode::kNonBlocking) return make_miss();
+  if (!layer.is_uploaded()) return make_lost_layer_error(layer, result.status());
+  if (mode == IoMode::kLocal) return make_miss();
+
+  const uint64_t begin = offset - offset % kChunkBytes;
+  const uint64_t end =
+      std::min((offset + size_bytes + kChunkBytes - 1) / kChunkBytes * kChunkBytes, layer.info.size_bytes());
+  const std::pair download{layer.info.id(), begin};
+  {
+    const auto is_first = [&] { return !running_downloads_.contains(download); };
+    const absl::MutexLock lock(&mutex_, absl::Condition(&is_first));
+    running_downloads_.insert(download);
+  }
+  const absl::Cleanup finish_download = [&] {
+    const absl::MutexLock lock(&mutex_);
+    running_downloads_.erase(download);
+  };
+  if (result = read_cached(); result.ok()) return result;
+  ASSIGN_OR_RETURN(const std::string chunks, read_remote(layer, begin, end - begin));
+  result = decode(std::string_view(chunks).substr(offset - begin, size_bytes));
+  if (!result.ok()) return add_context(result.status(), "object " + layer.info.object_key());
+  // A full disk costs the next read a download, and this one nothing.
+  cache_.write(*layer.file, chunks, begin).IgnoreError();
+  return result;
+}
+
+StatusOr<IndexPtr> LayerStore::get_index(const Layer& layer, IoMode mode) {
+  if (IndexPtr index = cache_.find_index(*layer.file)) return index;
+  if (mode == IoMode::kNonBlocking) return make_miss();
+  const uint64_t offset = layer.info.index_offset();
+  ASSIGN_OR_RETURN(LayerIndex decoded_index,
+                   read_range(layer, offset, layer.info.size_bytes() - offset, mode,
+                              [&](std::string_view bytes) { return LayerIndex::decode(layer.info, bytes); }));
+  IndexPtr index = std::make_shared<LayerIndex>(std::move(decoded_index));
+  cache_.set_index(*layer.file, index);
+  return index;
+}
+
+StatusOr<std::string_view> LayerStore::read_block(const Layer& layer, const LayerIndex& index,
+                                                  size_t block_index, IoMode mode, std::string& buffer) {
+  return read_range(layer, index.get_offset(block_index), index.get_stored_bytes(block_index), mode,
+                    [&](std::string_view stored) {
+                      return decode_block(layer.info.id(), index.get_block(block_index), stored, buffer);
+                    });
+}
+
+Status LayerStore::download_range(const Layer& layer, uint64_t offset, uint64_t size_bytes) {
+  ASSIGN_OR_RETURN(const std::string bytes, read_remote(layer, offset, size_bytes));
+  return cache_.write(*layer.file, bytes, offset);
+}
+
+Status LayerStore::download(const Layer& layer) {
+  const uint64_t size_bytes = layer.info.size_bytes();
+  for (uint64_t offset = 0; offset < size_bytes && !is_downloaded(layer); offset += kBulkDownloadBytes) {
+    RETURN_IF_ERROR(download_range(layer, offset, std::min(kBulkDownloadBytes, size_bytes - offset)));
+  }
+  return get_index(layer, IoMode::kRemote).status();
+}
+
+StatusOr<LayerPtr> LayerStore::upload(const Layer& layer, const std::string& object_key) {
+  static auto& uploaded_bytes =
+      metrics::get_counter("baton_pageserver_uploaded_bytes_total", "Layer bytes written to object storage");
+  const auto descriptor = cache_.open_descriptor(*layer.file);
+  if (!descriptor.ok()) return make_lost_layer_error(layer, descriptor.status());
+  const size_t size_bytes = layer.info.size_bytes();
+  struct stat attributes{};
+  if (::fstat((*descriptor)->get(), &attributes) != 0 ||
+      attributes.st_size != static_cast<off_t>(size_bytes)) {
+    return make_lost_layer_error(layer, make_error(StatusCode::kDataLoss, "its size is not {}", size_bytes));
+  }
+  // A mapping avoids the first touch of a file-sized buffer.
+  void* mapping = ::mmap(nullptr, size_bytes, PROT_READ, MAP_SHARED | MAP_POPULATE, (*descriptor)->get(), 0);
+  if (mapping == MAP_FAILED) return make_errno_error(errno, "cannot map a layer file");
+  const absl::Cleanup unmap = [&] { ::munmap(mapping, size_bytes); };
+  const std::string_view content(static_cast<const char*>(mapping), size_bytes);
+  if (const Status status = verify_layer(layer.info, content); !status.ok()) {
+    return make_lost_layer_error(layer, status);
+  }
+  RETURN_IF_ERROR(objects_->put(object_key, content));
+  uploaded_bytes.Increment(static_cast<double>(size_bytes));
+  auto uploaded_layer = std::make_shared<Layer>(layer);
+  uploaded_layer->info.set_object_key(object_key);
+  return uploaded_layer;
+}
+
+Status LayerStore::sync_file(const Layer& layer) {
+  ASSIGN_OR_RETURN(const DescriptorPtr descriptor, cache_.open_descriptor(*layer.file));
+  return ::fdatasync(descriptor->get()) == 0 ? OkStatus()
+                                             : make_errno_error(errno, "cannot sync a layer file");
+}
+
+}  // namespace baton::pageserver

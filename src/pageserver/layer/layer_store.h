@@ -1,0 +1,77 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "object_store/object_store.h"
+#include "pageserver/layer/run.h"
+
+namespace baton::pageserver {
+
+/// The slowest resource that a read may wait for.
+enum class IoMode {
+  /// Memory and the kernel's page cache. For event loops.
+  kNonBlocking,
+  /// Also the disk and redo processes.
+  kLocal,
+  /// Also object storage.
+  kRemote,
+};
+
+/// The result of a read that needs a slower IoMode. It allocates nothing.
+inline Status make_miss() { return {StatusCode::kAborted, ""}; }
+inline bool is_miss(const Status& status) { return absl::IsAborted(status) && status.message().empty(); }
+
+/// Returns whether `status` reports damage to a layer that exists only on this node's disk.
+bool is_local_layer_lost(const Status& status);
+
+/// Reads layers from the disk cache and from object storage. Everything it returns has passed its
+/// checksum. A damaged local copy is a miss; a damaged object is DataLoss. Thread-safe.
+class LayerStore {
+ public:
+  /// The unit of downloads on demand.
+  static constexpr uint64_t kChunkBytes = 256 * kKiB;
+
+  LayerStore(FileCache& cache, std::shared_ptr<object_store::ObjectStore> objects)
+      : cache_(cache), objects_(std::move(objects)) {}
+
+  StatusOr<IndexPtr> get_index(const Layer& layer, IoMode mode);
+  /// Returns the decoded block as a view of `buffer`.
+  StatusOr<std::string_view> read_block(const Layer& layer, const LayerIndex& index, size_t block_index,
+                                        IoMode mode, std::string& buffer);
+
+  /// Reads unverified bytes from the local copy.
+  Status read_local(const Layer& layer, uint64_t offset, std::span<char> output, IoMode mode);
+  /// Reads unverified bytes from object storage, without caching them.
+  StatusOr<std::string> read_remote(const Layer& layer, uint64_t offset, uint64_t size_bytes);
+
+  /// Copies a byte range into the cache.
+  Status download_range(const Layer& layer, uint64_t offset, uint64_t size_bytes);
+  /// Copies the whole layer into the cache.
+  Status download(const Layer& layer);
+  [[nodiscard]] static bool is_downloaded(const Layer& layer) {
+    return layer.file->get_disk_bytes() >= layer.info.size_bytes();
+  }
+
+  /// Verifies the local file, stores it as `object_key` and returns the layer with that key. The file
+  /// stays pinned.
+  StatusOr<LayerPtr> upload(const Layer& layer, const std::string& object_key);
+  Status sync_file(const Layer& layer);
+
+  [[nodiscard]] FileCache& get_cache() const { return cache_; }
+  [[nodiscard]] object_store::ObjectStore& get_objects() const { return *objects_; }
+
+ private:
+  /// Returns `decode(bytes)` for a byte range, from the first source whose bytes it accepts.
+  template <class Decode>
+  std::invoke_result_t<Decode, std::string_view> read_range(const Layer& layer, uint64_t offset,
+                                                            uint64_t size_bytes, IoMode mode, Decode decode);
+
+  FileCache& cache_;
+  std::shared_ptr<object_store::ObjectStore> objects_;
+  absl::Mutex mutex_;
+  /// Layer ids and chunk offsets.
+  absl::flat_hash_set<std::pair<uint64_t, uint64_t>> running_downloads_;
+};
+
+}  // namespace baton::pageserver

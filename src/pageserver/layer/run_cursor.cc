@@ -1,0 +1,74 @@
+#include "pageserver/layer/run_cursor.h"
+
+#include <algorithm>
+
+namespace baton::pageserver {
+namespace {
+
+constexpr uint64_t kLocalWindowBytes = 512 * kKiB;
+constexpr uint64_t kRemoteWindowBytes = 4 * kMiB;
+
+}  // namespace
+
+Status RunCursor::advance() {
+  while (!is_at_end()) {
+    if (!entries_.advance()) {
+      RETURN_IF_ERROR(load_next_block());
+    } else if (run_->contains(get_version().lsn)) {
+      break;
+    }
+  }
+  return OkStatus();
+}
+
+Status RunCursor::load_next_block() {
+  const Layer& layer = *run_->layers[layer_index_];
+  if (!index_) {
+    ASSIGN_OR_RETURN(index_, store_.get_index(layer, IoMode::kRemote));
+    next_block_index_ = 0;
+    window_offset_ = 0;
+    window_.clear();
+  }
+  if (next_block_index_ == index_->get_block_count()) {
+    index_.reset();
+    ++layer_index_;
+    return OkStatus();
+  }
+  if (decode_from_window(layer).ok()) return OkStatus();
+  if (fill_window(layer, false).ok() && decode_from_window(layer).ok()) return OkStatus();
+  if (!layer.is_uploaded()) {
+    // Reports the loss in the form that callers recognize.
+    ASSIGN_OR_RETURN(const auto block,
+                     store_.read_block(layer, *index_, next_block_index_++, IoMode::kLocal, block_));
+    entries_ = BlockCursor(block);
+    return OkStatus();
+  }
+  RETURN_IF_ERROR(fill_window(layer, true));
+  return add_context(decode_from_window(layer), "object " + layer.info.object_key());
+}
+
+Status RunCursor::fill_window(const Layer& layer, bool is_remote) {
+  window_offset_ = index_->get_offset(next_block_index_);
+  const uint64_t size_bytes = std::min(std::max(is_remote ? kRemoteWindowBytes : kLocalWindowBytes,
+                                                index_->get_stored_bytes(next_block_index_)),
+                                       layer.info.index_offset() - window_offset_);
+  if (is_remote) {
+    ASSIGN_OR_RETURN(window_, store_.read_remote(layer, window_offset_, size_bytes));
+    return OkStatus();
+  }
+  window_.resize(size_bytes);
+  return store_.read_local(layer, window_offset_, window_, IoMode::kLocal);
+}
+
+Status RunCursor::decode_from_window(const Layer& layer) {
+  const BlockEntry& entry = index_->get_block(next_block_index_);
+  if (entry.end_offset > window_offset_ + window_.size()) return make_miss();
+  const std::string_view stored = std::string_view(window_).substr(
+      index_->get_offset(next_block_index_) - window_offset_, index_->get_stored_bytes(next_block_index_));
+  ASSIGN_OR_RETURN(const std::string_view block, decode_block(layer.info.id(), entry, stored, block_));
+  entries_ = BlockCursor(block);
+  ++next_block_index_;
+  return OkStatus();
+}
+
+}  // namespace baton::pageserver

@@ -1,0 +1,114 @@
+#include "pageserver/layer/run_writer.h"
+
+#include <lz4.h>
+
+#include <algorithm>
+
+#include "common/crypto.h"
+
+namespace baton::pageserver {
+namespace {
+
+/// Below kPageSize, so that a block of images holds one.
+constexpr size_t kTargetBlockBytes = 8000;
+constexpr size_t kWriteBatchBytes = 512 * kKiB;
+
+char* reserve_space(std::string& buffer, size_t used_bytes, size_t additional_bytes) {
+  if (buffer.size() < used_bytes + additional_bytes) buffer.resize(used_bytes + additional_bytes);
+  return buffer.data() + used_bytes;
+}
+
+char* copy_bytes(char* output, std::string_view bytes) { return std::ranges::copy(bytes, output).out; }
+
+}  // namespace
+
+RunWriter::RunWriter(FileCache& cache, uint64_t max_layer_bytes, LayerHandler handle_layer)
+    : cache_(cache), max_layer_bytes_(max_layer_bytes), handle_layer_(std::move(handle_layer)) {}
+
+RunWriter::~RunWriter() {
+  run_.discard_files();
+  if (file_) file_->is_obsolete = true;
+}
+
+void RunWriter::start_layer(const PageKey& first_key) {
+  file_ = cache_.get_file(generate_random_id());
+  file_->is_pinned = true;
+  info_.Clear();
+  info_.set_id(file_->id);
+  info_.set_first_key(std::string(view_bytes(first_key)));
+  blocks_.clear();
+  key_hashes_.clear();
+  written_bytes_ = 0;
+}
+
+Status RunWriter::add_version(const PageKey& key, const Version& version) {
+  if (!file_) start_layer(key);
+  const bool is_new_key = key_hashes_.empty() || key != last_key_;
+  if (!key_hashes_.empty()) {
+    BATON_CHECK(is_new_key ? key > last_key_ : version.lsn < last_lsn_, "key={} lsn={} is out of order",
+                to_string(key), version.lsn);
+  }
+  if (is_new_key) key_hashes_.push_back(hash_key(key));
+  last_key_ = key;
+  last_lsn_ = version.lsn;
+
+  char* output = reserve_space(block_, block_bytes_, kMaxEntryHeaderBytes + version.bytes.size());
+  const bool has_key = is_new_key || block_bytes_ == 0;
+  *output++ = static_cast<char>(static_cast<uint8_t>(version.kind) | (has_key ? kHasKeyFlag : 0));
+  if (has_key) output = copy_bytes(output, view_bytes(key));
+  output = copy_bytes(output, view_bytes(version.lsn));
+  output = copy_bytes(output, view_bytes(static_cast<uint32_t>(version.bytes.size())));
+  block_bytes_ = copy_bytes(output, version.bytes) - block_.data();
+  if (block_bytes_ < kTargetBlockBytes) return OkStatus();
+
+  RETURN_IF_ERROR(finish_block());
+  return written_bytes_ + output_bytes_ >= max_layer_bytes_ ? finish_layer() : OkStatus();
+}
+
+Status RunWriter::finish_block() {
+  const int raw_bytes = static_cast<int>(std::exchange(block_bytes_, 0));
+  const int max_stored_bytes = LZ4_compressBound(raw_bytes);
+  char* stored = reserve_space(output_, output_bytes_, max_stored_bytes);
+  const int stored_bytes = LZ4_compress_default(block_.data(), stored, raw_bytes, max_stored_bytes);
+  BATON_CHECK(stored_bytes > 0, "cannot compress a block of {} bytes", raw_bytes);
+  output_bytes_ += stored_bytes;
+  blocks_.push_back({.last_key = last_key_,
+                     .end_offset = static_cast<uint32_t>(written_bytes_ + output_bytes_),
+                     .last_lsn = last_lsn_.value,
+                     .raw_bytes = static_cast<uint32_t>(raw_bytes),
+                     .crc = compute_layer_crc(file_->id, std::string_view(stored, stored_bytes))});
+  info_.set_raw_bytes(info_.raw_bytes() + raw_bytes);
+  return output_bytes_ >= kWriteBatchBytes ? write_output() : OkStatus();
+}
+
+Status RunWriter::write_output() {
+  RETURN_IF_ERROR(cache_.write(*file_, {output_.data(), output_bytes_}, written_bytes_));
+  written_bytes_ += std::exchange(output_bytes_, 0);
+  return OkStatus();
+}
+
+Status RunWriter::finish_layer() {
+  if (block_bytes_ > 0) RETURN_IF_ERROR(finish_block());
+  const std::string index_bytes = LayerIndex::encode(blocks_, key_hashes_);
+  info_.set_last_key(std::string(view_bytes(last_key_)));
+  info_.set_index_offset(written_bytes_ + output_bytes_);
+  info_.set_index_crc(compute_layer_crc(file_->id, index_bytes));
+  info_.set_size_bytes(info_.index_offset() + index_bytes.size());
+  copy_bytes(reserve_space(output_, output_bytes_, index_bytes.size()), index_bytes);
+  output_bytes_ += index_bytes.size();
+  RETURN_IF_ERROR(write_output());
+
+  ASSIGN_OR_RETURN(LayerIndex index, LayerIndex::decode(info_, index_bytes));
+  cache_.set_index(*file_, std::make_shared<LayerIndex>(std::move(index)));
+  ASSIGN_OR_RETURN(LayerPtr layer, handle_layer_(std::make_shared<Layer>(info_, file_)));
+  run_.layers.push_back(std::move(layer));
+  file_.reset();
+  return OkStatus();
+}
+
+StatusOr<RunPtr> RunWriter::finish(Lsn start_lsn, Lsn end_lsn, bool is_base) {
+  if (file_) RETURN_IF_ERROR(finish_layer());
+  return std::make_shared<const Run>(Run{start_lsn, end_lsn, is_base, std::exchange(run_.layers, {})});
+}
+
+}  // namespace baton::pageserver

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "pageserver/layer/run.h"
+
+namespace baton::pageserver {
+
+/// Writes sorted versions to new layer files, which stay pinned until they are uploaded. Its memory
+/// does not grow with the input. Destruction before `finish` discards the files. Blocks.
+class RunWriter {
+ public:
+  /// Receives each complete file and returns the layer for the run, such as its uploaded form.
+  using LayerHandler = std::function<StatusOr<LayerPtr>(LayerPtr)>;
+
+  RunWriter(FileCache& cache, uint64_t max_layer_bytes, LayerHandler handle_layer);
+  RunWriter(const RunWriter&) = delete;
+  ~RunWriter();
+
+  /// Keys ascend, and the LSNs of one key descend.
+  Status add_version(const PageKey& key, const Version& version);
+
+  StatusOr<RunPtr> finish(Lsn start_lsn, Lsn end_lsn, bool is_base);
+
+ private:
+  void start_layer(const PageKey& first_key);
+  Status finish_block();
+  Status write_output();
+  Status finish_layer();
+
+  FileCache& cache_;
+  uint64_t max_layer_bytes_;
+  LayerHandler handle_layer_;
+  Run run_;
+
+  /// The layer in progress, or null.
+  FilePtr file_;
+  proto::LayerInfo info_;
+  std::vector<BlockEntry> blocks_;
+  std::vector<uint64_t> key_hashes_;
+  PageKey last_key_;
+  Lsn last_lsn_;
+  /// Both buffers only grow; the counts give their content.
+  std::string block_;
+  size_t block_bytes_ = 0;
+  std::string output_;
+  size_t output_bytes_ = 0;
+  uint64_t written_bytes_ = 0;
+};
+
+}  // namespace baton::pageserver

@@ -1,0 +1,134 @@
+#include "log_client/wal_archive.h"
+#include "pageserver/read_handlers.h"
+#include "pageserver/remote/branch.h"
+#include "pageserver/remote/family.h"
+#include "pageserver/timeline_handlers.h"
+
+namespace baton::pageserver {
+namespace {
+
+Status validate_shard_count(uint32_t shard_count) {
+  proto::Shard shard;
+  shard.set_count(shard_count);
+  return parse_shard(0, shard).status();
+}
+
+class LifecycleHandlers {
+ public:
+  LifecycleHandlers(node::Node& node, Context& context, Registry& registry, TenantTemplate& tenant_template)
+      : node_(node), context_(context), registry_(registry), template_(tenant_template) {}
+
+  Task<StatusOr<proto::TimelineCreated>> create_timeline(proto::CreateTimelineRequest request) {
+    return run_on(node_.executor, create_shards(std::move(request)));
+  }
+
+  Task<StatusOr<proto::Empty>> split_timeline(proto::SplitTimelineRequest request) {
+    const TimelineId timeline(request.timeline());
+    const uint32_t shard_count = request.new_shard_count();
+    CO_RETURN_IF_ERROR(validate_shard_count(shard_count));
+    if (shard_count < 2)
+      co_return make_error(StatusCode::kInvalidArgument, "new_shard_count={} is below 2", shard_count);
+    std::vector<Task<Status>> creations;
+    for (ShardId shard{0, shard_count}; shard.index < shard_count; ++shard.index) {
+      creations.push_back(context_.upload_pool.run(timeline, [this, timeline, shard] {
+        return create_split_shard(*context_.objects, {timeline, shard});
+      }));
+    }
+    for (const Status& status : co_await await_all(std::move(creations))) CO_RETURN_IF_ERROR(status);
+    co_return proto::Empty();
+  }
+
+  Task<StatusOr<proto::Empty>> retire_shards(proto::RetireShardsRequest request) {
+    const TimelineId timeline(request.timeline());
+    const auto is_retired = [&](const proto::TenantRecord& tenant) {
+      return request.shard_count() < static_cast<uint32_t>(tenant.shards_size());
+    };
+    CO_ASSIGN_OR_RETURN(const catalog::TenantPtr tenant, co_await registry_.get_tenant(timeline, is_retired));
+    if (!is_retired(*tenant)) {
+      co_return make_error(StatusCode::kFailedPrecondition,
+                           "cannot retire shard_count={}: timeline {} has {} shards", request.shard_count(),
+                           timeline, tenant->shards_size());
+    }
+    CO_RETURN_IF_ERROR(co_await context_.upload_pool.run(
+        timeline, [&] { return delete_shards(*context_.objects, timeline, request.shard_count()); }));
+    co_return proto::Empty();
+  }
+
+  Task<StatusOr<proto::Empty>> delete_timeline(proto::DeleteTimelineRequest request) {
+    const TimelineId timeline(request.timeline());
+    CO_RETURN_IF_ERROR(co_await context_.upload_pool.run(timeline, [&] {
+      RETURN_IF_ERROR(delete_shards(*context_.objects, timeline));
+      return log_client::WalArchive(context_.objects, timeline).remove_below(Lsn(UINT64_MAX));
+    }));
+    co_return proto::Empty();
+  }
+
+ private:
+  Task<StatusOr<proto::TimelineCreated>> create_shards(proto::CreateTimelineRequest request) {
+    CO_RETURN_IF_ERROR(validate_shard_count(request.shard_count()));
+    CO_ASSIGN_OR_RETURN(const catalog::TenantPtr source, co_await find_source(request));
+    const uint32_t source_shard_count = source ? source->shards_size() : 1;
+    const uint32_t shard_count = request.shard_count() != 0 ? request.shard_count() : source_shard_count;
+    if (shard_count < source_shard_count) {
+      co_return make_error(StatusCode::kInvalidArgument,
+                           "a branch cannot have fewer shards ({}) than its source ({})", shard_count,
+                           source_shard_count);
+    }
+    // Shard 0 determines the start position of the others.
+    const TimelineId timeline(request.timeline());
+    BranchPoint point{Lsn(request.source_lsn())};
+    if (request.has_source_time_us()) point.time_us = request.source_time_us();
+    CO_ASSIGN_OR_RETURN(const Lsn start_lsn,
+                        co_await create_shard({timeline, {0, shard_count}}, source, point));
+    std::vector<Task<StatusOr<Lsn>>> creations;
+    for (ShardId shard{1, shard_count}; shard.index < shard_count; ++shard.index) {
+      creations.push_back(create_shard({timeline, shard}, source, {start_lsn}));
+    }
+    for (const StatusOr<Lsn>& shard_lsn : co_await await_all(std::move(creations))) {
+      CO_RETURN_IF_ERROR(shard_lsn.status());
+      if (*shard_lsn != start_lsn) {
+        co_return make_error(StatusCode::kInternal, "the shards of timeline {} start at both {} and {}",
+                             timeline, start_lsn, *shard_lsn);
+      }
+    }
+    proto::TimelineCreated reply;
+    reply.set_start_lsn(start_lsn.value);
+    co_return reply;
+  }
+
+  /// Returns null for a tenant that starts from the template.
+  Task<StatusOr<catalog::TenantPtr>> find_source(proto::CreateTimelineRequest request) {
+    if (request.source_timeline() == 0) co_return nullptr;
+    co_return co_await registry_.get_tenant(
+        TimelineId(request.source_timeline()),
+        [](const proto::TenantRecord& tenant) { return tenant.state() == proto::TenantRecord::ACTIVE; });
+  }
+
+  Task<StatusOr<Lsn>> create_shard(ShardKey key, catalog::TenantPtr source, BranchPoint point) {
+    if (source) return create_branch_shard(&context_, node_.client.get(), key, std::move(source), point);
+    return context_.upload_pool.run(key.timeline, [this, key] { return template_.create_shard(key); });
+  }
+
+  node::Node& node_;
+  Context& context_;
+  Registry& registry_;
+  TenantTemplate& template_;
+};
+
+}  // namespace
+
+void add_lifecycle_handlers(node::Node& node, Context& context, Registry& registry,
+                            TenantTemplate& tenant_template) {
+  const auto handlers = std::make_shared<LifecycleHandlers>(node, context, registry, tenant_template);
+  rpc::Router& router = *node.router;
+  router.add_async_handler<proto::CreateTimelineRequest>(
+      std::bind_front(&LifecycleHandlers::create_timeline, handlers));
+  router.add_async_handler<proto::SplitTimelineRequest>(
+      std::bind_front(&LifecycleHandlers::split_timeline, handlers));
+  router.add_async_handler<proto::RetireShardsRequest>(
+      std::bind_front(&LifecycleHandlers::retire_shards, handlers));
+  router.add_async_handler<proto::DeleteTimelineRequest>(
+      std::bind_front(&LifecycleHandlers::delete_timeline, handlers));
+}
+
+}  // namespace baton::pageserver

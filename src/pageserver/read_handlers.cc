@@ -1,0 +1,252 @@
+#include "pageserver/read_handlers.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/inlined_vector.h>
+
+#include <bit>
+
+#include "runtime/metrics.h"
+
+namespace baton::pageserver {
+namespace {
+
+constexpr int kMaxBlockCount = 128;
+constexpr uint32_t kMaxShardCount = 4096;
+constexpr int kMaxReadAttemptCount = 3;
+/// Load shedding: jobs that one timeline may have queued in a pool, and reply bytes that a connection
+/// may leave unread. Prefetches are refused at half of each.
+constexpr size_t kMaxQueueLength = 1024;
+constexpr size_t kMaxPendingOutputBytes = 64 * kMiB;
+/// Pages of all requests that wait for WAL or I/O; each may need a reply buffer.
+constexpr int64_t kMaxDeferredPageCount = 256 * 1024;
+
+using KeyList = absl::InlinedVector<PageKey, 16>;
+
+struct ReadMetrics {
+  prometheus::Counter& pages = metrics::get_counter("baton_pageserver_pages_total", "Pages served");
+  prometheus::Counter& shed_requests =
+      metrics::get_counter("baton_pageserver_shed_requests_total", "Page requests refused under load");
+  prometheus::Histogram& deferred_latency =
+      metrics::get_latency_histogram("baton_pageserver_deferred_read_seconds",
+                                     "Latency of page requests that waited for WAL, I/O or a redo process");
+};
+
+ReadMetrics& get_metrics() {
+  static ReadMetrics read_metrics;
+  return read_metrics;
+}
+
+StatusOr<PageKey> parse_fork(const proto::RelationFork& fork) {
+  if (fork.fork() > static_cast<uint32_t>(KeyKind::kInitFork)) {
+    return make_error(StatusCode::kInvalidArgument, "fork={} is not a fork number", fork.fork());
+  }
+  return PageKey{static_cast<KeyKind>(fork.fork()), fork.tablespace(), fork.database(), fork.relation()};
+}
+
+/// A validated request's shard and position.
+struct ReadTarget {
+  template <class Request>
+  static StatusOr<ReadTarget> parse(const Request& request) {
+    ASSIGN_OR_RETURN(const ShardKey key, parse_shard(request.timeline(), request.shard()));
+    const ReadTarget target{key, Lsn(request.position().request_lsn()),
+                            Lsn(request.position().not_modified_since())};
+    if (target.not_modified_since > target.request_lsn) {
+      return make_error(StatusCode::kInvalidArgument, "not_modified_since={} exceeds request_lsn={}",
+                        target.not_modified_since, target.request_lsn);
+    }
+    return target;
+  }
+
+  ShardKey key;
+  Lsn request_lsn;
+  Lsn not_modified_since;
+};
+
+StatusOr<KeyList> parse_keys(const proto::GetPagesRequest& request, ShardId shard) {
+  if (request.blocks_size() > kMaxBlockCount) {
+    return make_error(StatusCode::kInvalidArgument, "{} blocks exceed the limit of {}", request.blocks_size(),
+                      kMaxBlockCount);
+  }
+  ASSIGN_OR_RETURN(PageKey key, parse_fork(request.fork()));
+  KeyList keys;
+  for (const uint32_t block : request.blocks()) {
+    key.block = block;
+    if (!is_stored_by_shard(key, shard)) {
+      return make_error(StatusCode::kInvalidArgument, "page {} is not on shard {} of {}", to_string(key),
+                        shard.index, shard.count);
+    }
+    keys.push_back(key);
+  }
+  return keys;
+}
+
+/// Tries to make a failed read succeed on a newer view. Returns the error to report if it cannot.
+Task<Status> repair_view(TimelinePtr timeline, Status error) {
+  if (absl::IsNotFound(error)) {
+    const Status status = co_await timeline->refresh_manifest();
+    if (!absl::IsNotFound(status)) co_return status;
+    // The shard was deleted, or replaced by a split.
+    timeline->stop(Timeline::Phase::kDiscarded, make_error(StatusCode::kUnavailable, "{}", status));
+    co_return make_error(StatusCode::kUnavailable, "{}", status);
+  }
+  timeline->handle_storage_error(error);
+  co_return OkStatus();
+}
+
+class ReadHandlers {
+ public:
+  ReadHandlers(Context& context, Registry& registry) : context_(context), registry_(registry) {}
+
+  Status handle_pages(const rpc::Responder& responder, const proto::GetPagesRequest& request) {
+    ASSIGN_OR_RETURN(const ReadTarget target, ReadTarget::parse(request));
+    ASSIGN_OR_RETURN(KeyList keys, parse_keys(request, target.key.shard));
+    const size_t limit_divisor = request.is_prefetch() ? 2 : 1;
+    if (responder.get_connection()->get_pending_output_bytes() > kMaxPendingOutputBytes / limit_divisor) {
+      return shed_request("the client is not reading its replies");
+    }
+    thread_local const auto pages = std::make_unique_for_overwrite<char[]>(kMaxBlockCount * kPageSize);
+    if (try_read(target,
+                 [&](ViewReader& reader, Lsn lsn) { return reader.read_pages(keys, lsn, pages.get()); })) {
+      send_pages(responder, {pages.get(), keys.size() * kPageSize});
+      return OkStatus();
+    }
+    const TimelineId timeline = target.key.timeline;
+    if (std::max(context_.read_pool.get_queue_length(timeline),
+                 context_.download_pool.get_queue_length(timeline)) > kMaxQueueLength / limit_divisor ||
+        deferred_page_count_ > kMaxDeferredPageCount / static_cast<int64_t>(limit_divisor)) {
+      return shed_request("too many reads are waiting");
+    }
+    deferred_page_count_ += std::ssize(keys);
+    spawn(responder.get_connection()->get_executor(),
+          serve_deferred_pages(responder, target, std::move(keys)));
+    return OkStatus();
+  }
+
+  Status handle_size(const rpc::Responder& responder, const proto::GetRelationSizeRequest& request) {
+    ASSIGN_OR_RETURN(const ReadTarget target, ReadTarget::parse(request));
+    ASSIGN_OR_RETURN(const PageKey fork, parse_fork(request.fork()));
+    proto::RelationSize size;
+    if (try_read(target, [&](ViewReader& reader, Lsn lsn) { return read_size(reader, fork, lsn, size); })) {
+      responder.reply(size);
+    } else {
+      spawn(responder.get_connection()->get_executor(), serve_deferred_size(responder, target, fork));
+    }
+    return OkStatus();
+  }
+
+ private:
+  static Status shed_request(std::string_view cause) {
+    get_metrics().shed_requests.Increment();
+    return make_error(StatusCode::kResourceExhausted, "the page server is overloaded: {}", cause);
+  }
+
+  static void send_pages(const rpc::Responder& responder, std::string_view pages) {
+    responder.reply(proto::GetPagesReply::default_instance(), {pages});
+    const size_t page_count = pages.size() / kPageSize;
+    get_metrics().pages.Increment(static_cast<double>(page_count));
+  }
+
+  static Status read_size(ViewReader& reader, const PageKey& fork, Lsn lsn, proto::RelationSize& size) {
+    ASSIGN_OR_RETURN(const std::optional<uint32_t> block_count, reader.read_relation_size(fork, lsn));
+    size.set_exists(block_count.has_value());
+    size.set_block_count(block_count.value_or(0));
+    return OkStatus();
+  }
+
+  /// The fast path: no coroutine, no other thread and no allocation.
+  template <class Read>
+  bool try_read(const ReadTarget& target, Read read) {
+    const TimelinePtr timeline = registry_.find_timeline(target.key);
+    if (!timeline) return false;
+    const std::optional<ReadSnapshot> snapshot = timeline->gate.try_get_snapshot(target.not_modified_since);
+    if (!snapshot) return false;
+    ViewReader reader(context_.storage, *snapshot->view, IoMode::kNonBlocking);
+    return read(reader, std::min(target.request_lsn, snapshot->ingested_lsn)).ok();
+  }
+
+  Task<> serve_deferred_pages(rpc::Responder responder, ReadTarget target, KeyList keys) {
+    const TimePoint start_time = Clock::now();
+    std::unique_ptr<char[]> pages;
+    const Status status = co_await read_when_ingested(
+        &context_, &registry_, target.key, target.not_modified_since,
+        [&](ViewReader& reader, Lsn ingested_lsn) {
+          if (!pages) pages = std::make_unique_for_overwrite<char[]>(keys.size() * kPageSize);
+          return reader.read_pages(keys, std::min(target.request_lsn, ingested_lsn), pages.get());
+        });
+    status.ok() ? send_pages(responder, {pages.get(), keys.size() * kPageSize}) : responder.fail(status);
+    deferred_page_count_ -= std::ssize(keys);
+    get_metrics().deferred_latency.Observe(to_seconds(Clock::now() - start_time));
+  }
+
+  Task<> serve_deferred_size(rpc::Responder responder, ReadTarget target, PageKey fork) {
+    proto::RelationSize size;
+    const Status status = co_await read_when_ingested(
+        &context_, &registry_, target.key, target.not_modified_since,
+        [&](ViewReader& reader, Lsn ingested_lsn) {
+          return read_size(reader, fork, std::min(target.request_lsn, ingested_lsn), size);
+        });
+    status.ok() ? responder.reply(size) : responder.fail(status);
+  }
+
+  Context& context_;
+  Registry& registry_;
+  std::atomic<int64_t> deferred_page_count_ = 0;
+};
+
+}  // namespace
+
+StatusOr<ShardKey> parse_shard(uint64_t timeline, const proto::Shard& shard) {
+  const uint32_t count = std::max(shard.count(), 1U);
+  if (!std::has_single_bit(count) || count > kMaxShardCount || shard.index() >= count) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "shard {} of {} is invalid: the count is a power of two up to {}", shard.index(), count,
+                      kMaxShardCount);
+  }
+  return ShardKey{TimelineId(timeline), {shard.index(), count}};
+}
+
+Task<StatusOr<TimelineSnapshot>> wait_for_lsn(Context* context, Registry* registry, ShardKey key, Lsn lsn) {
+  const TimePoint deadline = Clock::now() + context->options.read_wait_timeout;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(TimelinePtr timeline, co_await registry->get_timeline(key));
+    StatusOr<ReadSnapshot> snapshot = co_await timeline->gate.wait_for_snapshot(lsn, deadline);
+    if (snapshot.ok()) co_return TimelineSnapshot{*std::move(snapshot), std::move(timeline)};
+    if (!absl::IsCancelled(snapshot.status())) co_return snapshot.status();
+    // The shard is being detached; the registry is about to learn that.
+    co_await sleep_for(1ms);
+  }
+}
+
+Task<Status> read_when_ingested(Context* context, Registry* registry, ShardKey key, Lsn lsn,
+                                std::function<Status(ViewReader&, Lsn)> read) {
+  Status status;
+  for (int attempt = 0; attempt < kMaxReadAttemptCount; ++attempt) {
+    CO_ASSIGN_OR_RETURN(const TimelineSnapshot snapshot, co_await wait_for_lsn(context, registry, key, lsn));
+    ViewReader reader(context->storage, *snapshot.view, IoMode::kNonBlocking);
+    status = read(reader, snapshot.ingested_lsn);
+    if (is_miss(status)) {
+      status = co_await read_with_io(context, snapshot.view, [&](ViewReader& io_reader) {
+        return read(io_reader, snapshot.ingested_lsn);
+      });
+    }
+    if (!absl::IsNotFound(status) && !is_local_layer_lost(status)) co_return status;
+    CO_RETURN_IF_ERROR(co_await run_on(snapshot.timeline->executor, repair_view(snapshot.timeline, status)));
+  }
+  co_return absl::IsNotFound(status) ? make_error(StatusCode::kDataLoss, "{}", status) : status;
+}
+
+void add_read_handlers(rpc::Router& router, Context& context, Registry& registry) {
+  const auto handlers = std::make_shared<ReadHandlers>(context, registry);
+  router.add_handler<proto::GetPagesRequest, rpc::Access::kTimeline>(
+      [handlers](const rpc::Responder& responder, proto::GetPagesRequest&& request, std::string_view) {
+        if (const Status status = handlers->handle_pages(responder, request); !status.ok())
+          responder.fail(status);
+      });
+  router.add_handler<proto::GetRelationSizeRequest, rpc::Access::kTimeline>(
+      [handlers](const rpc::Responder& responder, proto::GetRelationSizeRequest&& request, std::string_view) {
+        if (const Status status = handlers->handle_size(responder, request); !status.ok())
+          responder.fail(status);
+      });
+}
+
+}  // namespace baton::pageserver

@@ -1,0 +1,258 @@
+#include "pageserver/registry.h"
+
+#include <spdlog/spdlog.h>
+
+#include "pageserver/timeline/tasks.h"
+#include "runtime/metrics.h"
+
+namespace baton::pageserver {
+namespace {
+
+constexpr Duration kMaintenanceInterval = 1s;
+constexpr Duration kAttachRetryDelay = 2s;
+/// Shards attached per interval for maintenance alone, which spreads the work after a restart.
+constexpr size_t kMaxMaintenanceAttachCount = 10;
+constexpr uint64_t kMaxCaughtUpLagBytes = 64 * kMiB;
+
+struct LogActivity {
+  bool is_writer_active = false;
+  Lsn commit_lsn;
+};
+
+LogActivity get_log_activity(const consensus::QuorumView* view) {
+  LogActivity activity;
+  if (view == nullptr) return activity;
+  for (const auto& [keeper_id, state] : view->get_states()) {
+    const auto phase = state.writer().phase();
+    const bool is_running = phase == proto::Writer::STARTING || phase == proto::Writer::READY;
+    activity.is_writer_active |=
+        is_running && !state.is_writer_silent() && state.status() == proto::LogState::ACTIVE;
+    activity.commit_lsn = std::max(activity.commit_lsn, Lsn(state.commit_lsn()));
+  }
+  return activity;
+}
+
+bool is_served(const catalog::TenantPtr& tenant) {
+  return tenant && tenant->state() != proto::TenantRecord::DELETING;
+}
+
+void discard_local_state(Context& context, const ShardKey& key) {
+  const std::filesystem::path path = get_local_state_path(context, key);
+  proto::LocalTimeline stored;
+  if (read_message_file(path, stored).ok()) {
+    discard_unshared_files(decode_runs(stored.manifest().runs(), context.cache));
+    discard_unshared_files(decode_runs(stored.local_runs(), context.cache));
+  }
+  remove_tree(path).IgnoreError();
+}
+
+IdleState get_idle_state(const proto::LocalTimeline& stored) {
+  if (stored.local_runs().empty()) return {get_uploaded_lsn(stored.manifest()), stored.next_maintenance_us()};
+  return {Lsn(stored.local_runs().rbegin()->end_lsn()), 0};
+}
+
+}  // namespace
+
+Registry::Registry(Context& context, node::Node& node)
+    : context_(context),
+      node_(node),
+      watcher_(node.executor, node.secret.get_cluster_credential(),
+               {.handle_change = [this](TimelineId timeline) { reconcile(timeline); }}) {
+  for (const Executor& executor : node::start_event_loops("ps-ingest", context.options.ingest_thread_count)) {
+    clients_.push_back(std::make_unique<rpc::Client>(executor, node.secret.get_cluster_credential()));
+  }
+}
+
+Status Registry::start() {
+  RETURN_IF_ERROR(load_local_states());
+  node_.catalog->add_tenant_listener(
+      [this](const catalog::TenantPtr& previous, const catalog::TenantPtr& current) {
+        asio::post(node_.executor, [this, previous, current] {
+          if (previous && (!current || previous->timeline() != current->timeline()))
+            reconcile(TimelineId(previous->timeline()));
+          if (!current) return;
+          const TimelineId timeline(current->timeline());
+          if (previous && previous->retention_seconds() != current->retention_seconds()) {
+            for (auto slot = slots_.lower_bound({timeline, {0, 0}});
+                 slot != slots_.end() && slot->first.timeline == timeline; ++slot) {
+              slot->second.idle.next_maintenance_us = 0;
+            }
+          }
+          reconcile(timeline);
+        });
+      });
+  spawn(node_.executor, run_maintenance());
+  return OkStatus();
+}
+
+Status Registry::load_local_states() {
+  RETURN_IF_ERROR(make_directories(context_.timeline_directory));
+  absl::flat_hash_set<uint64_t> layer_ids;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(context_.timeline_directory, error)) {
+    proto::LocalTimeline stored;
+    const Status status = read_message_file(entry.path(), stored);
+    const ShardKey key{TimelineId(stored.timeline()), {stored.shard_index(), stored.shard_count()}};
+    if (!status.ok() || entry.path() != get_local_state_path(context_, key)) {
+      spdlog::warn("removing {}, which is damaged or temporary", entry.path().string());
+      RETURN_IF_ERROR(remove_tree(entry.path()));
+      continue;
+    }
+    LayerSet layers(context_.cache, key);
+    layers.load(stored);
+    for (const RunPtr& run : layers.get_all_runs()) {
+      for (const LayerPtr& layer : run->layers) layer_ids.insert(layer->info.id());
+    }
+    slots_[key].idle = get_idle_state(stored);
+  }
+  if (error) return make_errno_error(error.value(), "cannot list " + context_.timeline_directory.string());
+  return context_.cache.load(layer_ids);
+}
+
+TimelinePtr Registry::find_timeline(const ShardKey& key) {
+  const absl::ReaderMutexLock lock(&mutex_);
+  const auto entry = attached_timelines_.find(key);
+  return entry == attached_timelines_.end() ? nullptr : entry->second;
+}
+
+Task<StatusOr<TimelinePtr>> Registry::get_timeline(ShardKey key) {
+  if (TimelinePtr timeline = find_timeline(key)) co_return timeline;
+  co_return co_await run_on(node_.executor, attach_on_demand(key));
+}
+
+Task<StatusOr<catalog::TenantPtr>> Registry::get_tenant(
+    TimelineId timeline, std::function<bool(const proto::TenantRecord&)> is_expected) {
+  catalog::TenantPtr tenant = node_.catalog->find_tenant(timeline);
+  if (!tenant || !is_expected(*tenant)) {
+    const Status status =
+        co_await run_blocking(node_.blocking_executor, [this] { return node_.catalog->refresh(); });
+    tenant = node_.catalog->find_tenant(timeline);
+    if (!tenant) CO_RETURN_IF_ERROR(add_context(status, "cannot read the catalog"));
+  }
+  if (!is_served(tenant)) co_return make_error(StatusCode::kNotFound, "timeline {} does not exist", timeline);
+  co_return tenant;
+}
+
+Task<StatusOr<TimelinePtr>> Registry::attach_on_demand(ShardKey key) {
+  // A smaller count names a shard from before a split, which serves until its manifest is deleted.
+  const auto has_shard = [key](const proto::TenantRecord& tenant) {
+    return key.shard.count <= static_cast<uint32_t>(tenant.shards_size());
+  };
+  CO_ASSIGN_OR_RETURN(const catalog::TenantPtr tenant, co_await get_tenant(key.timeline, has_shard));
+  if (!has_shard(*tenant)) {
+    co_return make_error(StatusCode::kUnavailable, "timeline {} has {} shards, not {}", key.timeline,
+                         tenant->shards_size(), key.shard.count);
+  }
+  Slot& slot = slots_[key];
+  if (!slot.timeline) attach(key, slot, tenant);
+  co_return slot.timeline;
+}
+
+void Registry::attach(const ShardKey& key, Slot& slot, catalog::TenantPtr tenant) {
+  rpc::Client& client = *clients_[next_client_index_++ % clients_.size()];
+  slot.timeline =
+      std::make_shared<Timeline>(context_, key, client, std::move(tenant), [this, key](IdleState idle) {
+        asio::post(node_.executor, [this, key, idle] { handle_stop(key, idle); });
+      });
+  slot.timeline->is_writer_active = slot.is_writer_active;
+  spawn(client.get_executor(), run_timeline(slot.timeline));
+  const absl::MutexLock lock(&mutex_);
+  attached_timelines_[key] = slot.timeline;
+}
+
+void Registry::handle_stop(const ShardKey& key, IdleState idle) {
+  {
+    const absl::MutexLock lock(&mutex_);
+    attached_timelines_.erase(key);
+  }
+  Slot& slot = slots_[key];
+  slot.timeline = nullptr;
+  slot.idle = idle;
+  const bool has_failed = idle.ingested_lsn == Lsn();
+  slot.retry_time = has_failed ? Clock::now() + kAttachRetryDelay : TimePoint();
+  reconcile(key.timeline);
+}
+
+void Registry::reconcile(TimelineId timeline) {
+  if (!node_.catalog->is_loaded()) return;
+  const catalog::TenantPtr tenant = node_.catalog->find_tenant(timeline);
+  bool is_assigned = false;
+  if (tenant && tenant->state() == proto::TenantRecord::ACTIVE) {
+    const auto shard_count = static_cast<uint32_t>(tenant->shards_size());
+    for (ShardId shard{0, shard_count}; shard.index < shard_count; ++shard.index) {
+      if (get_role(*tenant, shard, context_.node_id) == Role::kGuest) continue;
+      slots_.try_emplace({timeline, shard});
+      is_assigned = true;
+    }
+  }
+  is_assigned ? watcher_.watch(timeline, tenant->keepers()) : watcher_.unwatch(timeline);
+  for (auto slot = slots_.lower_bound({timeline, {0, 0}});
+       slot != slots_.end() && slot->first.timeline == timeline;) {
+    slot = reconcile_slot(slot->first, slot->second, tenant) ? std::next(slot) : slots_.erase(slot);
+  }
+}
+
+bool Registry::reconcile_slot(const ShardKey& key, Slot& slot, const catalog::TenantPtr& tenant) {
+  const LogActivity activity = get_log_activity(watcher_.find_view(key.timeline));
+  slot.is_writer_active = activity.is_writer_active;
+  if (slot.timeline) {
+    asio::post(slot.timeline->executor, [timeline = slot.timeline, tenant, activity] {
+      if (!is_served(tenant)) {
+        return timeline->stop(
+            Timeline::Phase::kDiscarded,
+            make_error(StatusCode::kNotFound, "timeline {} was deleted", timeline->key.timeline));
+      }
+      timeline->is_writer_active = activity.is_writer_active;
+      timeline->set_tenant(tenant);
+    });
+    return true;
+  }
+  if (!is_served(tenant) || get_role(*tenant, key.shard, context_.node_id) == Role::kGuest) {
+    discard_local_state(context_, key);
+    return false;
+  }
+  const bool has_new_wal = activity.commit_lsn > std::max(slot.idle.ingested_lsn, Lsn(tenant->start_lsn()));
+  if ((activity.is_writer_active || has_new_wal) && Clock::now() >= slot.retry_time) {
+    slot.retry_time = {};
+    attach(key, slot, tenant);
+  }
+  return true;
+}
+
+Task<> Registry::run_maintenance() {
+  auto& attached_gauge = metrics::get_gauge("baton_pageserver_attached_shards", "Timeline shards in memory");
+  auto& memtable_gauge = metrics::get_gauge("baton_pageserver_memtable_bytes", "Memory of all memtables");
+  for (bool has_checked_all = false;; co_await sleep_for(kMaintenanceInterval)) {
+    attached_gauge.Set(static_cast<double>(context_.attached_timeline_count));
+    memtable_gauge.Set(static_cast<double>(Memtable::get_total_bytes()));
+    if (!node_.catalog->is_loaded()) continue;
+    const int64_t now_us = get_unix_time_us();
+    std::vector<TimelineId> timelines;
+    size_t attach_count = 0;
+    for (auto& [key, slot] : slots_) {
+      // The first pass finds the tenants that were deleted while this node was down.
+      if (!has_checked_all || (!slot.timeline && slot.retry_time != TimePoint()))
+        timelines.push_back(key.timeline);
+      if (slot.timeline || slot.idle.next_maintenance_us > now_us ||
+          attach_count == kMaxMaintenanceAttachCount)
+        continue;
+      catalog::TenantPtr tenant = node_.catalog->find_tenant(key.timeline);
+      if (!is_served(tenant) || get_role(*tenant, key.shard, context_.node_id) != Role::kOwner) continue;
+      attach(key, slot, std::move(tenant));
+      ++attach_count;
+    }
+    for (const TimelineId timeline : timelines) reconcile(timeline);
+    has_checked_all = true;
+  }
+}
+
+bool Registry::is_recovering() const {
+  if (!node_.catalog->is_loaded()) return true;
+  return std::ranges::any_of(slots_, [&](const auto& entry) {
+    const auto& [key, slot] = entry;
+    if (!slot.timeline) return slot.retry_time != TimePoint() && slot.is_writer_active;
+    return slot.timeline->lag_bytes > kMaxCaughtUpLagBytes;
+  });
+}
+
+}  // namespace baton::pageserver

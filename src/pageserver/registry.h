@@ -1,0 +1,69 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/synchronization/mutex.h>
+
+#include <memory>
+#include <vector>
+
+#include "log_client/log_watcher.h"
+#include "node/node.h"
+#include "pageserver/timeline/timeline.h"
+
+namespace baton::pageserver {
+
+/// Decides which shards are attached: those that the catalog assigns to this node while their log is
+/// active, and any that a request names. A detached shard costs a table entry and a keeper watch. The
+/// registry belongs to the node's main event loop, except where a method says otherwise.
+class Registry {
+ public:
+  Registry(Context& context, node::Node& node);
+
+  /// Reads the local state files, and starts following the catalog.
+  Status start();
+
+  /// Returns null unless the shard is attached. Thread-safe.
+  TimelinePtr find_timeline(const ShardKey& key);
+  /// Attaches the shard if necessary. Runs on any event loop.
+  Task<StatusOr<TimelinePtr>> get_timeline(ShardKey key);
+  /// Asks etcd if the cached record is missing or fails `is_expected`. Runs on any event loop.
+  Task<StatusOr<catalog::TenantPtr>> get_tenant(TimelineId timeline,
+                                                std::function<bool(const proto::TenantRecord&)> is_expected);
+
+  /// Whether an assigned shard is far behind its log.
+  [[nodiscard]] bool is_recovering() const;
+
+ private:
+  /// A shard that is attached, assigned to this node or present on its disk.
+  struct Slot {
+    TimelinePtr timeline;
+    IdleState idle;
+    /// After a failed attach.
+    TimePoint retry_time;
+    bool is_writer_active = false;
+  };
+
+  Status load_local_states();
+  Task<StatusOr<TimelinePtr>> attach_on_demand(ShardKey key);
+  void attach(const ShardKey& key, Slot& slot, catalog::TenantPtr tenant);
+  void handle_stop(const ShardKey& key, IdleState idle);
+  /// Applies the catalog record and the keepers' state of one timeline.
+  void reconcile(TimelineId timeline);
+  /// Returns false if the slot is no longer needed.
+  bool reconcile_slot(const ShardKey& key, Slot& slot, const catalog::TenantPtr& tenant);
+  Task<> run_maintenance();
+
+  Context& context_;
+  node::Node& node_;
+  log_client::LogWatcher watcher_;
+  /// One per ingest event loop.
+  std::vector<std::unique_ptr<rpc::Client>> clients_;
+  size_t next_client_index_ = 0;
+  absl::btree_map<ShardKey, Slot> slots_;
+
+  absl::Mutex mutex_;
+  absl::flat_hash_map<ShardKey, TimelinePtr> attached_timelines_;
+};
+
+}  // namespace baton::pageserver

@@ -1,0 +1,190 @@
+#include "pageserver/remote/branch.h"
+
+#include "log_client/log_reader.h"
+#include "pageserver/remote/family.h"
+#include "pageserver/remote/manifest_edit.h"
+#include "pageserver/store/compaction.h"
+#include "wal/ingester.h"
+
+namespace baton::pageserver {
+namespace {
+
+constexpr Duration kWalWait = 200ms;
+constexpr Duration kWalTimeout = 10s;
+
+/// A new shard's CREATING (or already complete) manifest, and the manifest that it copies.
+struct Inheritance {
+  StoredManifest child;
+  proto::Manifest parent;
+};
+
+StatusOr<Inheritance> start_inheritance(ObjectStore& objects, const ShardKey& child, const ShardKey& parent) {
+  ASSIGN_OR_RETURN(const StoredManifest earlier_parent, read_active_manifest(objects, parent));
+  ASSIGN_OR_RETURN(StoredManifest stored,
+                   join_family(objects, TimelineId(earlier_parent.manifest.family()), child));
+  // Only a manifest that was read after joining lists objects that are safe from deletion.
+  ASSIGN_OR_RETURN(StoredManifest current_parent, read_active_manifest(objects, parent));
+  return Inheritance{std::move(stored), std::move(current_parent.manifest)};
+}
+
+/// Replaces the CREATING manifest, and returns the one that a concurrent creation wrote if it was faster.
+StatusOr<StoredManifest> activate_manifest(ObjectStore& objects, const ShardKey& key, StoredManifest stored) {
+  stored.manifest.set_state(proto::Manifest::ACTIVE);
+  auto result = write_manifest(objects, to_string(key), std::move(stored.manifest), stored.etag);
+  return absl::IsFailedPrecondition(result.status()) ? read_active_manifest(objects, key) : result;
+}
+
+StatusOr<ViewReader::Value> read_sealed_value(ViewReader& reader, const PageKey& key, Lsn lsn) {
+  ASSIGN_OR_RETURN(auto value, reader.read_image(key, lsn));
+  if (!value) return make_error(StatusCode::kDataLoss, "the source has no ingest state at lsn={}", lsn);
+  return *std::move(value);
+}
+
+/// Returns the last sealed position in [`low`, `high`] without a commit after `time_us`.
+StatusOr<Lsn> find_sealed_lsn_at_time(ViewReader& reader, Lsn low, Lsn high, int64_t time_us) {
+  std::optional<Lsn> found_lsn;
+  // The first probe is at the end, where most branches start.
+  for (Lsn probe = high; low <= high; probe = low + (high - low) / 2) {
+    ASSIGN_OR_RETURN(const ViewReader::Value value, read_sealed_value(reader, kCommitTimeKey, probe));
+    if (load_value<int64_t>(value.bytes.data()) <= time_us) {
+      found_lsn = value.lsn;
+      low = probe + 1;
+    } else {
+      high = Lsn(value.lsn.value - 1);
+    }
+  }
+  if (!found_lsn)
+    return make_error(StatusCode::kOutOfRange, "the time is before the source's retained history");
+  return *found_lsn;
+}
+
+/// Returns the source's ingester at the last sealed position that precedes `point`.
+StatusOr<std::unique_ptr<wal::Ingester>> restore_ingester(const Context& context, const ShardKey& parent_key,
+                                                          const proto::Manifest& parent, BranchPoint point) {
+  const Lsn cutoff_lsn(parent.cutoff_lsn());
+  if (point.lsn < cutoff_lsn) {
+    return make_error(StatusCode::kOutOfRange,
+                      "lsn={} is before the source's retained history, which starts at {}", point.lsn,
+                      cutoff_lsn);
+  }
+  const View view{parent_key.timeline, parent_key.shard,
+                  decode_runs(parent.runs(), context.storage.layers.get_cache())};
+  ViewReader reader(context.storage, view, IoMode::kRemote);
+  Lsn lsn = std::min(point.lsn, get_uploaded_lsn(parent));
+  if (point.time_us) {
+    ASSIGN_OR_RETURN(lsn, find_sealed_lsn_at_time(reader, cutoff_lsn, lsn, *point.time_us));
+  }
+  ASSIGN_OR_RETURN(const ViewReader::Value snapshot, read_sealed_value(reader, kSnapshotKey, lsn));
+  return wal::Ingester::restore(snapshot.bytes);
+}
+
+/// Turns the source's WAL into uploaded runs of the branch.
+class TailBuilder {
+ public:
+  TailBuilder(Context& context, ShardKey key, proto::Manifest& manifest,
+              std::unique_ptr<wal::Ingester> ingester)
+      : context_(context), key_(key), manifest_(manifest), ingester_(std::move(ingester)) {}
+
+  /// Returns whether the branch point has been reached. Blocks.
+  StatusOr<bool> ingest(std::string_view wal, BranchPoint point) {
+    if (!memtable_) memtable_ = std::make_shared<Memtable>(key_.shard, ingester_->get_record_end_lsn());
+    wal = wal.substr(0, point.lsn - ingester_->get_received_lsn());
+    ASSIGN_OR_RETURN(bool is_done,
+                     ingester_->ingest_until_time(wal, point.time_us.value_or(INT64_MAX), *memtable_));
+    is_done = is_done || ingester_->get_received_lsn() >= point.lsn;
+    // The tail exceeds a memtable only while the source's uploads lag.
+    if (is_done || memtable_->get_size_bytes() >= 2 * context_.options.memtable_bytes)
+      RETURN_IF_ERROR(seal());
+    return is_done;
+  }
+
+  [[nodiscard]] Lsn get_received_lsn() const { return ingester_->get_received_lsn(); }
+
+ private:
+  Status seal() {
+    if (ingester_->get_record_end_lsn() == memtable_->get_start_lsn()) return OkStatus();
+    memtable_->freeze(ingester_->get_record_end_lsn(), ingester_->make_snapshot(),
+                      ingester_->get_last_commit_time_us());
+    const View view{key_.timeline, key_.shard, decode_runs(manifest_.runs(), context_.cache), {memtable_}};
+    const RunJob job{context_.storage, view, make_uploader(context_.layers, to_string(key_), 0), false};
+    ASSIGN_OR_RETURN(const RunPtr run, seal_memtable(job, *std::exchange(memtable_, nullptr)));
+    // No local state refers to the files yet, so nothing would remove them with the branch.
+    run->discard_files();
+    *manifest_.add_runs() = run->encode();
+    return OkStatus();
+  }
+
+  Context& context_;
+  ShardKey key_;
+  proto::Manifest& manifest_;
+  std::unique_ptr<wal::Ingester> ingester_;
+  std::shared_ptr<Memtable> memtable_;
+};
+
+Task<Status> build_tail(Context* context, log_client::LogReader* reader, TailBuilder* builder,
+                        TimelineId timeline, BranchPoint point) {
+  TimePoint deadline = Clock::now() + kWalTimeout;
+  for (bool is_done = builder->get_received_lsn() >= point.lsn; !is_done;) {
+    CO_ASSIGN_OR_RETURN(const auto chunk, co_await reader->read(builder->get_received_lsn(), kWalWait));
+    if (!chunk.wal.empty()) {
+      CO_ASSIGN_OR_RETURN(is_done, co_await context->upload_pool.run(
+                                       timeline, [&] { return builder->ingest(chunk.wal, point); }));
+      deadline = Clock::now() + kWalTimeout;
+    } else if (Clock::now() > deadline) {
+      co_return make_error(StatusCode::kOutOfRange,
+                           "lsn={} is beyond the source's committed WAL, which ends at {}", point.lsn,
+                           builder->get_received_lsn());
+    }
+  }
+  co_return OkStatus();
+}
+
+}  // namespace
+
+Task<StatusOr<Lsn>> create_branch_shard(Context* context, rpc::Client* client, ShardKey key,
+                                        catalog::TenantPtr source, BranchPoint point) {
+  const auto source_count = static_cast<uint32_t>(source->shards_size());
+  const ShardKey parent_key{TimelineId(source->timeline()), {key.shard.index % source_count, source_count}};
+  FairPool& pool = context->download_pool;
+  CO_ASSIGN_OR_RETURN(Inheritance inheritance, co_await pool.run(key.timeline, [&] {
+    return start_inheritance(*context->objects, key, parent_key);
+  }));
+  proto::Manifest& manifest = inheritance.child.manifest;
+  if (manifest.state() == proto::Manifest::ACTIVE) co_return Lsn(manifest.start_lsn());
+
+  CO_ASSIGN_OR_RETURN(auto ingester, co_await pool.run(key.timeline, [&] {
+    return restore_ingester(*context, parent_key, inheritance.parent, point);
+  }));
+  *manifest.mutable_runs() = get_inherited_runs(inheritance.parent, ingester->get_record_end_lsn());
+  TailBuilder builder(*context, key, manifest, std::move(ingester));
+  log_client::LogReader reader(client, log_client::WalArchive(context->objects, parent_key.timeline),
+                               pool.get_executor(), parent_key.timeline, source->keepers(), context->zone);
+  CO_RETURN_IF_ERROR(co_await build_tail(context, &reader, &builder, key.timeline, point));
+
+  const Lsn start_lsn = get_uploaded_lsn(manifest);
+  manifest.set_start_lsn(start_lsn.value);
+  manifest.set_cutoff_lsn(start_lsn.value);
+  manifest.set_reclaimed_lsn(start_lsn.value);
+  CO_ASSIGN_OR_RETURN(const StoredManifest stored, co_await pool.run(key.timeline, [&] {
+    return activate_manifest(*context->objects, key, inheritance.child);
+  }));
+  co_return Lsn(stored.manifest.start_lsn());
+}
+
+Status create_split_shard(ObjectStore& objects, const ShardKey& key) {
+  const uint32_t parent_count = key.shard.count / 2;
+  ASSIGN_OR_RETURN(
+      Inheritance inheritance,
+      start_inheritance(objects, key, {key.timeline, {key.shard.index % parent_count, parent_count}}));
+  proto::Manifest& manifest = inheritance.child.manifest;
+  if (manifest.state() == proto::Manifest::ACTIVE) return OkStatus();
+  const uint64_t sequence = manifest.sequence();
+  manifest = std::move(inheritance.parent);
+  manifest.set_sequence(sequence);
+  manifest.clear_generation();
+  manifest.clear_owner_epoch();
+  manifest.clear_unlinked_objects();
+  return activate_manifest(objects, key, std::move(inheritance.child)).status();
+}
+
+}  // namespace baton::pageserver

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+
+#include "catalog/catalog_cache.h"
+#include "pageserver/context.h"
+#include "pageserver/remote/manifest.h"
+#include "rpc/client.h"
+
+namespace baton::pageserver {
+
+struct BranchPoint {
+  /// Committed. The branch starts at the last record end at or below it.
+  Lsn lsn;
+  /// If set, the branch starts before the first commit that is later than this Unix time.
+  std::optional<int64_t> time_us;
+};
+
+/// Creates shard `key` as a copy-on-write branch of `source`, unless it exists, and returns its start
+/// LSN. The shard inherits the source's uploaded runs up to a sealed position and gets one run of its own,
+/// from the WAL between there and `point`. The source's page servers take no part. `client` belongs to
+/// the caller's event loop.
+Task<StatusOr<Lsn>> create_branch_shard(Context* context, rpc::Client* client, ShardKey key,
+                                        catalog::TenantPtr source, BranchPoint point);
+
+/// Creates shard `key` from the shard with half its count that holds its pages, unless it exists. Blocks.
+Status create_split_shard(ObjectStore& objects, const ShardKey& key);
+
+}  // namespace baton::pageserver

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "pageserver/remote/manifest.h"
+
+/// A family is a timeline with all its branches, in all their shards. Its members share layer objects.
+///
+/// A new member writes a CREATING manifest and registers before it reads the manifest that it copies. A
+/// deleter commits the manifest that unlinks an object before it looks for other references. So either
+/// the copy lacks the object or the deleter sees the member; and of several members that unlink an
+/// object, the last one deletes it. All functions block.
+namespace baton::pageserver {
+
+Status register_family_member(ObjectStore& objects, TimelineId family, const ShardKey& member);
+
+/// Creates and registers the CREATING manifest of `member`, or returns the manifest that exists.
+StatusOr<StoredManifest> join_family(ObjectStore& objects, TimelineId family, const ShardKey& member);
+
+/// Deletes those of `keys` that no member's runs list. The caller's committed manifest must not list
+/// them. Returns Unavailable while a member is being created.
+Status remove_unreferenced_objects(ObjectStore& objects, TimelineId family, std::vector<std::string> keys);
+
+/// Deletes the layers that `member` uploaded after its manifest was deleted.
+Status remove_late_uploads(ObjectStore& objects, TimelineId family, const ShardKey& member);
+
+/// Fences and deletes the shards of `timeline`, or only those of `shard_count`, with every layer that
+/// no other member needs. Idempotent.
+Status delete_shards(ObjectStore& objects, TimelineId timeline,
+                     std::optional<uint32_t> shard_count = std::nullopt);
+
+/// Returns the lowest reclaimed_lsn among the shards of `timeline`.
+StatusOr<Lsn> find_reclaimed_lsn(ObjectStore& objects, TimelineId family, TimelineId timeline);
+
+}  // namespace baton::pageserver

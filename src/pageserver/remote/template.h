@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+#include <mutex>
+#include <optional>
+
+#include "common/postgres_runtime.h"
+#include "pageserver/remote/manifest.h"
+#include "pageserver/store/view.h"
+
+namespace baton::pageserver {
+
+/// The base run from which every new tenant starts: one per bucket and PostgreSQL catalog version.
+/// Methods block and are thread-safe.
+class TenantTemplate {
+ public:
+  TenantTemplate(const Storage& storage, PostgresRuntime runtime, std::filesystem::path scratch_directory)
+      : storage_(storage), runtime_(std::move(runtime)), scratch_directory_(std::move(scratch_directory)) {}
+
+  /// Writes the manifest of a shard that has the template's content, unless it exists. Returns the
+  /// position at which the timeline starts.
+  StatusOr<Lsn> create_shard(const ShardKey& key);
+
+ private:
+  StatusOr<proto::RunInfo> get_run();
+  StatusOr<StoredManifest> create_template();
+
+  const Storage& storage_;
+  PostgresRuntime runtime_;
+  std::filesystem::path scratch_directory_;
+  std::mutex mutex_;
+  std::optional<proto::RunInfo> run_;
+};
+
+}  // namespace baton::pageserver

@@ -1,0 +1,78 @@
+#include "pageserver/service.h"
+
+#include "pageserver/read_handlers.h"
+#include "pageserver/timeline_handlers.h"
+#include "wal/redo.h"
+
+namespace baton::pageserver {
+namespace {
+
+constexpr Duration kSweepInterval = 1s;
+
+class PostgresRedo final : public Redo {
+ public:
+  PostgresRedo(PostgresRuntime runtime, std::filesystem::path scratch_directory)
+      : rebuilder_(std::move(runtime), std::move(scratch_directory)) {}
+
+  Status rebuild_page(TimelineId timeline, const PageKey& key, std::span<const Version> versions,
+                      std::span<char, kPageSize> page) override {
+    return rebuilder_.rebuild_page(timeline, key, versions, page);
+  }
+  [[nodiscard]] bool is_blocking(const PageKey& key, std::span<const Version> versions) const override {
+    return wal::PageRebuilder::needs_redo_process(key, versions);
+  }
+
+ private:
+  wal::PageRebuilder rebuilder_;
+};
+
+class PageServer final : public node::Service {
+ public:
+  explicit PageServer(Options options) : options_(std::move(options)) {}
+
+  Status start(node::Node& node) override {
+    if (!node.object_store)
+      return make_error(StatusCode::kInvalidArgument, "a page server needs object storage");
+    ASSIGN_OR_RETURN(const PostgresRuntime runtime, PostgresRuntime::open(options_.postgres_user));
+    context_ =
+        std::make_unique<Context>(options_, node.data_directory, node.object_store,
+                                  std::make_unique<PostgresRedo>(runtime, node.data_directory / "redo"));
+    context_->node_id = node.get_id();
+    context_->zone = node.record.node().zone();
+    template_ = std::make_unique<TenantTemplate>(context_->storage, runtime, node.data_directory / "initdb");
+    registry_ = std::make_unique<Registry>(*context_, node);
+    RETURN_IF_ERROR(registry_->start());
+
+    node.record.set_capacity_bytes(context_->cache.get_limits().disk_bytes);
+    node.connection_executors = node::start_event_loops("ps-serve", options_.serving_thread_count);
+    add_read_handlers(*node.router, *context_, *registry_);
+    add_state_handlers(*node.router, *context_, *registry_);
+    add_lifecycle_handlers(node, *context_, *registry_, *template_);
+    spawn(node::start_event_loops("ps-cache", 1).front(), sweep_cache());
+    return OkStatus();
+  }
+
+  [[nodiscard]] bool is_recovering() const override { return registry_->is_recovering(); }
+
+ private:
+  /// Blocks its own event loop.
+  Task<> sweep_cache() {
+    while (true) {
+      co_await sleep_for(kSweepInterval);
+      context_->cache.sweep();
+    }
+  }
+
+  Options options_;
+  std::unique_ptr<Context> context_;
+  std::unique_ptr<TenantTemplate> template_;
+  std::unique_ptr<Registry> registry_;
+};
+
+}  // namespace
+
+std::unique_ptr<node::Service> make_service(Settings& settings) {
+  return std::make_unique<PageServer>(Options::read(settings));
+}
+
+}  // namespace baton::pageserver

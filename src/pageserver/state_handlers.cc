@@ -1,0 +1,159 @@
+#include <boost/asio/use_future.hpp>
+
+#include "pageserver/read_handlers.h"
+#include "pageserver/timeline_handlers.h"
+#include "wal/startup.h"
+
+namespace baton::pageserver {
+namespace {
+
+constexpr Duration kFlushTimeout = 60s;
+constexpr Duration kIngesterPollInterval = 2ms;
+
+proto::TimelineStatus get_status(const Timeline& timeline) {
+  proto::TimelineStatus status;
+  status.set_ingested_lsn(std::max(timeline.ingested_lsn, timeline.layers.get_sealed_lsn()).value);
+  status.set_uploaded_lsn(timeline.layers.get_uploaded_lsn().value);
+  status.set_is_owner(timeline.get_role() == Role::kOwner);
+  status.set_ingest_error(std::string(timeline.ingest_error.message()));
+  return status;
+}
+
+/// Readers can use runs that ingest has not reached; this waits for the ingester itself. Runs on the
+/// timeline's event loop.
+Task<Status> wait_for_ingester(TimelinePtr timeline, Lsn lsn) {
+  const TimePoint deadline = Clock::now() + timeline->context.options.read_wait_timeout;
+  while (!timeline->ingester || timeline->ingested_lsn < lsn) {
+    if (!timeline->is_running() || Clock::now() > deadline) {
+      co_return make_error(StatusCode::kUnavailable, "{} has not ingested lsn={}", to_string(timeline->key),
+                           lsn);
+    }
+    co_await timeline->changed.wait(Clock::now() + kIngesterPollInterval);
+  }
+  co_return timeline->ingest_error;
+}
+
+Task<Status> upload_through(TimelinePtr timeline, Lsn lsn) {
+  CO_RETURN_IF_ERROR(co_await wait_for_ingester(timeline, lsn));
+  const Lsn end_lsn = std::min(lsn, timeline->ingester->get_record_end_lsn());
+  const auto is_uploaded = [&] { return timeline->layers.get_uploaded_lsn() >= end_lsn; };
+  if (!is_uploaded()) timeline->freeze_memtable();
+  co_await timeline->changed.wait_until(
+      [&] {
+        return is_uploaded() || !timeline->is_running() || timeline->get_role() != Role::kOwner ||
+               !timeline->ingester;
+      },
+      Clock::now() + kFlushTimeout);
+  if (is_uploaded()) co_return OkStatus();
+  co_return make_error(
+      StatusCode::kUnavailable, "{} is uploaded up to {}, not {}: {}", to_string(timeline->key),
+      timeline->layers.get_uploaded_lsn(), end_lsn,
+      timeline->get_role() == Role::kOwner ? "the upload is pending" : "this node is not its owner");
+}
+
+class StateHandlers {
+ public:
+  StateHandlers(Context& context, Registry& registry) : context_(context), registry_(registry) {}
+
+  Task<StatusOr<rpc::Response<proto::StartupReply>>> get_startup_archive(
+      proto::GetStartupArchiveRequest request) {
+    CO_ASSIGN_OR_RETURN(const ShardKey key, parse_shard(request.timeline(), request.shard()));
+    if (key.shard.index != 0)
+      co_return make_error(StatusCode::kInvalidArgument, "only shard 0 has start-up archives");
+    const Lsn lsn(request.lsn());
+    std::shared_ptr<const wal::StartupState> state;
+    CO_RETURN_IF_ERROR(co_await run_on_timeline(key, lsn, [&](TimelinePtr timeline) -> Task<Status> {
+      CO_RETURN_IF_ERROR(co_await wait_for_ingester(timeline, lsn));
+      if (!request.is_replica() && timeline->ingested_lsn != lsn) {
+        co_return make_error(StatusCode::kFailedPrecondition,
+                             "the log of timeline {} extends to {}, beyond lsn={}", key.timeline,
+                             timeline->ingested_lsn, lsn);
+      }
+      state = request.is_replica() ? timeline->ingester->get_replica_state()
+                                   : timeline->ingester->get_primary_state();
+      co_return OkStatus();
+    }));
+    const Executor executor = co_await asio::this_coro::executor;
+    CO_ASSIGN_OR_RETURN(wal::Startup startup, co_await context_.startup_pool.run(key.timeline, [&] {
+      return wal::build_startup(*state, [&](std::span<const PageKey> keys, Lsn page_lsn) {
+        return asio::co_spawn(executor, read_pages(key, keys, page_lsn), asio::use_future).get();
+      });
+    }));
+    rpc::Response<proto::StartupReply> response{.payload = std::move(startup.archive)};
+    response.message.set_term_start_wal(std::move(startup.term_start_wal));
+    response.message.set_start_lsn(startup.start_lsn.value);
+    co_return response;
+  }
+
+  Task<StatusOr<proto::DatabaseSize>> get_database_size(proto::GetDatabaseSizeRequest request) {
+    CO_ASSIGN_OR_RETURN(const ShardKey key, parse_shard(request.timeline(), request.shard()));
+    const Lsn lsn(request.position().not_modified_since());
+    proto::DatabaseSize size;
+    CO_RETURN_IF_ERROR(co_await run_on_timeline(key, lsn, [&](TimelinePtr timeline) -> Task<Status> {
+      CO_RETURN_IF_ERROR(co_await wait_for_ingester(timeline, lsn));
+      size.set_block_count(
+          timeline->ingester->get_database_block_count(request.database(), request.tablespace()));
+      size.set_fork_count(
+          timeline->ingester->get_database_fork_count(request.database(), request.tablespace()));
+      co_return OkStatus();
+    }));
+    co_return size;
+  }
+
+  Task<StatusOr<proto::TimelineStatus>> get_timeline_status(proto::GetTimelineStatusRequest request) {
+    CO_ASSIGN_OR_RETURN(const ShardKey key, parse_shard(request.timeline(), request.shard()));
+    proto::TimelineStatus status;
+    CO_RETURN_IF_ERROR(co_await run_on_timeline(key, Lsn(), [&](TimelinePtr timeline) -> Task<Status> {
+      status = get_status(*timeline);
+      co_return OkStatus();
+    }));
+    co_return status;
+  }
+
+  Task<StatusOr<proto::TimelineStatus>> flush_timeline(proto::FlushTimelineRequest request) {
+    CO_ASSIGN_OR_RETURN(const ShardKey key, parse_shard(request.timeline(), request.shard()));
+    proto::TimelineStatus status;
+    CO_RETURN_IF_ERROR(
+        co_await run_on_timeline(key, Lsn(request.lsn()), [&](TimelinePtr timeline) -> Task<Status> {
+          CO_RETURN_IF_ERROR(co_await upload_through(timeline, Lsn(request.lsn())));
+          status = get_status(*timeline);
+          co_return OkStatus();
+        }));
+    co_return status;
+  }
+
+ private:
+  /// Waits until `lsn` is readable, then runs `make_task` on the timeline's event loop.
+  Task<Status> run_on_timeline(ShardKey key, Lsn lsn, std::function<Task<Status>(TimelinePtr)> make_task) {
+    CO_ASSIGN_OR_RETURN(TimelineSnapshot snapshot, co_await wait_for_lsn(&context_, &registry_, key, lsn));
+    snapshot.view.reset();
+    co_return co_await run_on(snapshot.timeline->executor, make_task(snapshot.timeline));
+  }
+
+  Task<StatusOr<std::string>> read_pages(ShardKey key, std::span<const PageKey> keys, Lsn lsn) {
+    std::string pages(keys.size() * kPageSize, '\0');
+    CO_RETURN_IF_ERROR(co_await read_when_ingested(
+        &context_, &registry_, key, lsn,
+        [&](ViewReader& reader, Lsn) { return reader.read_pages(keys, lsn, pages.data()); }));
+    co_return pages;
+  }
+
+  Context& context_;
+  Registry& registry_;
+};
+
+}  // namespace
+
+void add_state_handlers(rpc::Router& router, Context& context, Registry& registry) {
+  const auto handlers = std::make_shared<StateHandlers>(context, registry);
+  router.add_async_handler<proto::GetStartupArchiveRequest>(
+      std::bind_front(&StateHandlers::get_startup_archive, handlers));
+  router.add_async_handler<proto::GetDatabaseSizeRequest, rpc::Access::kTimeline>(
+      std::bind_front(&StateHandlers::get_database_size, handlers));
+  router.add_async_handler<proto::GetTimelineStatusRequest, rpc::Access::kTimeline>(
+      std::bind_front(&StateHandlers::get_timeline_status, handlers));
+  router.add_async_handler<proto::FlushTimelineRequest>(
+      std::bind_front(&StateHandlers::flush_timeline, handlers));
+}
+
+}  // namespace baton::pageserver

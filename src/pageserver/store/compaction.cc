@@ -1,0 +1,283 @@
+#include "pageserver/store/compaction.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+#include <deque>
+#include <ranges>
+
+#include "pageserver/layer/run_cursor.h"
+#include "pageserver/store/view_reader.h"
+
+namespace baton::pageserver {
+namespace {
+
+using Page = std::array<char, kPageSize>;
+
+/// A chain that starts within the run costs no further block reads, and is typical of pages that are
+/// filled once, whose size an image would double.
+constexpr size_t kSelfContainedImageChainLength = 256;
+/// A base run copies a longer chain instead of holding it in memory.
+constexpr uint64_t kMaxBufferedChainBytes = 64 * kMiB;
+
+Version make_image(Lsn lsn, const Page& page) {
+  return {lsn, VersionKind::kImage, {page.data(), page.size()}};
+}
+
+bool needs_image(size_t record_count, bool has_base) {
+  return record_count >= (has_base ? kSelfContainedImageChainLength : kImageChainLength);
+}
+
+/// Reads pages for optional images. Only very long chains justify a download, and none after one failed.
+class ImageReader {
+ public:
+  explicit ImageReader(const RunJob& job) : job_(job), may_download_(job.may_download) {}
+
+  bool try_read(const PageKey& key, Lsn lsn, size_t record_count, Page& page) {
+    const bool is_remote = may_download_ && record_count >= kHistoryImageChainLength;
+    ViewReader reader(job_.storage, job_.view, is_remote ? IoMode::kRemote : IoMode::kLocal);
+    const Status status = reader.rebuild_page(key, lsn, page);
+    if (absl::IsUnavailable(status)) may_download_ = false;
+    return status.ok();
+  }
+
+ private:
+  const RunJob& job_;
+  bool may_download_;
+};
+
+/// Replaces records by images within the versions of one key of a memtable.
+class ChainShortener {
+ public:
+  explicit ChainShortener(const RunJob& job) : job_(job), reader_(job) {}
+
+  /// `versions` are oldest first. Their images are valid until the next call.
+  void insert_images(const PageKey& key, std::span<Version> versions) {
+    image_count_ = 0;
+    size_t chain_begin = 0;
+    bool is_self_contained = false;
+    for (size_t index = 0; index < versions.size(); ++index) {
+      if (versions[index].kind != VersionKind::kRecord) {
+        chain_begin = index;
+        is_self_contained = true;
+      }
+      const auto chain = versions.subspan(chain_begin, index + 1 - chain_begin);
+      const bool is_newest = index + 1 == versions.size();
+      if (is_newest ? !needs_image(chain.size(), is_self_contained)
+                    : chain.size() < kHistoryImageChainLength) {
+        continue;
+      }
+      if (!replace_by_image(key, chain, is_newest ? chain.size() : kHistoryImageChainLength)) return;
+      chain_begin = index;
+      is_self_contained = false;
+    }
+  }
+
+ private:
+  bool replace_by_image(const PageKey& key, std::span<Version> chain, size_t record_count) {
+    if (image_count_ == images_.size()) images_.emplace_back();
+    Page& page = images_[image_count_++];
+    const bool is_built = chain.front().kind == VersionKind::kRecord
+                              ? reader_.try_read(key, chain.back().lsn, record_count, page)
+                              : job_.storage.redo.rebuild_page(job_.view.timeline, key, chain, page).ok();
+    if (is_built) chain.back() = make_image(chain.back().lsn, page);
+    return is_built;
+  }
+
+  const RunJob& job_;
+  ImageReader reader_;
+  std::deque<Page> images_;
+  size_t image_count_ = 0;
+};
+
+/// Yields the versions of several runs by key, newest first.
+class MergeCursor {
+ public:
+  MergeCursor(const RunJob& job, std::span<const RunPtr> runs) : job_(job) {
+    for (const RunPtr& run : std::views::reverse(runs)) cursors_.emplace_back(job.storage.layers, run);
+  }
+
+  /// Skips the rest of the current key, and returns false at the end of the runs.
+  StatusOr<bool> advance_key() {
+    if (job_.is_cancelled != nullptr && *job_.is_cancelled)
+      return absl::CancelledError("the merge was cancelled");
+    do {
+      RETURN_IF_ERROR(move_to_next_key());
+    } while (key_ && !is_stored_by_shard(*key_, job_.view.shard));
+    return key_.has_value();
+  }
+
+  /// Returns the key's next version, valid until the next call, or null.
+  StatusOr<const Version*> read_version() {
+    for (; cursor_index_ < cursors_.size(); ++cursor_index_) {
+      RunCursor& cursor = cursors_[cursor_index_];
+      while (!cursor.is_at_end() && cursor.get_key() == *key_) {
+        if (cursor.get_version().lsn < previous_lsn_) {
+          previous_lsn_ = cursor.get_version().lsn;
+          return &cursor.get_version();
+        }
+        RETURN_IF_ERROR(cursor.advance());
+      }
+    }
+    return nullptr;
+  }
+
+  [[nodiscard]] const PageKey& get_key() const { return *key_; }
+
+ private:
+  Status move_to_next_key() {
+    std::optional<PageKey> next_key;
+    for (RunCursor& cursor : cursors_) {
+      if (!key_) RETURN_IF_ERROR(cursor.advance());
+      while (!cursor.is_at_end() && cursor.get_key() == key_) RETURN_IF_ERROR(cursor.advance());
+      if (!cursor.is_at_end() && (!next_key || cursor.get_key() < *next_key)) next_key = cursor.get_key();
+    }
+    key_ = next_key;
+    cursor_index_ = 0;
+    previous_lsn_ = Lsn(UINT64_MAX);
+    return OkStatus();
+  }
+
+  const RunJob& job_;
+  /// Newest run first.
+  std::deque<RunCursor> cursors_;
+  std::optional<PageKey> key_;
+  size_t cursor_index_ = 0;
+  Lsn previous_lsn_;
+};
+
+/// A copy of the newest versions of one key.
+class ChainBuffer {
+ public:
+  /// Reads until the chain has a base, `max_length` versions or kMaxBufferedChainBytes.
+  Status fill(MergeCursor& cursor, size_t max_length) {
+    versions_.clear();
+    sizes_.clear();
+    bytes_.clear();
+    while (!has_base() && versions_.size() < max_length && bytes_.size() < kMaxBufferedChainBytes) {
+      ASSIGN_OR_RETURN(const Version* version, cursor.read_version());
+      if (version == nullptr) break;
+      versions_.push_back(*version);
+      sizes_.push_back(version->bytes.size());
+      bytes_.append(version->bytes);
+    }
+    const char* bytes = bytes_.data();
+    for (size_t index = 0; index < versions_.size(); bytes += sizes_[index++]) {
+      versions_[index].bytes = {bytes, sizes_[index]};
+    }
+    return OkStatus();
+  }
+
+  [[nodiscard]] bool has_base() const {
+    return !versions_.empty() && versions_.back().kind != VersionKind::kRecord;
+  }
+  /// Newest first.
+  std::vector<Version>& get_versions() { return versions_; }
+
+ private:
+  std::vector<Version> versions_;
+  std::vector<size_t> sizes_;
+  std::string bytes_;
+};
+
+/// Writes `chain`, then the cursor's remaining versions of the key.
+Status copy_versions(ChainBuffer& chain, MergeCursor& cursor, RunWriter& writer) {
+  for (const Version& version : chain.get_versions())
+    RETURN_IF_ERROR(writer.add_version(cursor.get_key(), version));
+  while (true) {
+    ASSIGN_OR_RETURN(const Version* version, cursor.read_version());
+    if (version == nullptr) return OkStatus();
+    RETURN_IF_ERROR(writer.add_version(cursor.get_key(), *version));
+  }
+}
+
+/// Writes the value of the cursor's key as an image if possible.
+Status write_base_value(const RunJob& job, ChainBuffer& chain, MergeCursor& cursor, RunWriter& writer) {
+  const PageKey& key = cursor.get_key();
+  RETURN_IF_ERROR(chain.fill(cursor, SIZE_MAX));
+  std::vector<Version>& versions = chain.get_versions();
+  const Version newest = versions.front();
+  if (newest.kind == VersionKind::kImage) {
+    const bool is_dropped_fork = key.kind == KeyKind::kRelationSize && newest.bytes.empty();
+    return is_dropped_fork ? OkStatus() : writer.add_version(key, newest);
+  }
+  if (chain.has_base()) {
+    Page page;
+    std::ranges::reverse(versions);
+    const Status status = job.storage.redo.rebuild_page(job.view.timeline, key, versions, page);
+    if (status.ok()) return writer.add_version(key, make_image(newest.lsn, page));
+    spdlog::debug("page {} of timeline {} keeps its records: {}", to_string(key), job.view.timeline, status);
+    std::ranges::reverse(versions);
+  }
+  return copy_versions(chain, cursor, writer);
+}
+
+}  // namespace
+
+StatusOr<RunPtr> seal_memtable(const RunJob& job, const Memtable& memtable) {
+  constexpr size_t kPrefetchDistance = 8;
+  RunWriter writer(job.storage.layers.get_cache(), job.storage.max_layer_bytes, job.handle_layer);
+  ChainShortener shortener(job);
+  std::vector<Version> versions;
+  const auto newest_entries = memtable.list_sorted();
+  for (size_t index = 0; index < newest_entries.size(); ++index) {
+    if (index + kPrefetchDistance < newest_entries.size()) {
+      __builtin_prefetch(newest_entries[index + kPrefetchDistance].second);
+    }
+    const auto& [key, newest_entry] = newest_entries[index];
+    versions.clear();
+    for (auto* entry = newest_entry; entry != nullptr; entry = entry->previous) {
+      __builtin_prefetch(reinterpret_cast<const char*>(entry) + 64);
+      versions.push_back(entry->get_version());
+    }
+    std::ranges::reverse(versions);
+    if (versions.size() >= kImageChainLength && is_page_key(key)) shortener.insert_images(key, versions);
+    for (const Version& version : std::views::reverse(versions))
+      RETURN_IF_ERROR(writer.add_version(key, version));
+  }
+  return writer.finish(memtable.get_start_lsn(), memtable.get_end_lsn(), false);
+}
+
+StatusOr<RunPtr> merge_runs(const RunJob& job, std::span<const RunPtr> runs) {
+  RunWriter writer(job.storage.layers.get_cache(), job.storage.max_layer_bytes, job.handle_layer);
+  MergeCursor cursor(job, runs);
+  ImageReader reader(job);
+  ChainBuffer chain;
+  Page page;
+  while (true) {
+    ASSIGN_OR_RETURN(const bool has_key, cursor.advance_key());
+    if (!has_key) return writer.finish(runs.front()->start_lsn, runs.back()->end_lsn, false);
+    RETURN_IF_ERROR(chain.fill(cursor, kHistoryImageChainLength));
+    std::vector<Version>& versions = chain.get_versions();
+    const bool is_filled_once = versions.back().kind == VersionKind::kInitialRecord;
+    if (needs_image(versions.size(), is_filled_once) &&
+        reader.try_read(cursor.get_key(), versions.front().lsn, versions.size(), page)) {
+      versions.front() = make_image(versions.front().lsn, page);
+    }
+    RETURN_IF_ERROR(copy_versions(chain, cursor, writer));
+  }
+}
+
+StatusOr<RunPtr> build_base_run(const RunJob& job, std::span<const RunPtr> runs) {
+  const Lsn lsn = runs.back()->end_lsn;
+  RunWriter writer(job.storage.layers.get_cache(), job.storage.max_layer_bytes, job.handle_layer);
+  MergeCursor cursor(job, runs);
+  ViewReader reader(job.storage, job.view, IoMode::kRemote);
+  ChainBuffer chain;
+  std::optional<PageKey> size_key;
+  std::optional<uint32_t> block_count;
+  while (true) {
+    ASSIGN_OR_RETURN(const bool has_key, cursor.advance_key());
+    if (!has_key) return writer.finish(lsn, lsn, true);
+    if (const PageKey& key = cursor.get_key(); is_relation_page_key(key)) {
+      if (std::exchange(size_key, wal::get_size_key(key)) != wal::get_size_key(key)) {
+        ASSIGN_OR_RETURN(block_count, reader.read_relation_size(key, lsn));
+      }
+      if (key.block >= block_count.value_or(0)) continue;
+    }
+    RETURN_IF_ERROR(write_base_value(job, chain, cursor, writer));
+  }
+}
+
+}  // namespace baton::pageserver

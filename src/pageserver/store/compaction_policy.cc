@@ -1,0 +1,47 @@
+#include "pageserver/store/compaction_policy.h"
+
+#include <algorithm>
+
+namespace baton::pageserver {
+namespace {
+
+/// Bounds a merge's memory, which holds a read buffer per input.
+constexpr size_t kMaxMergeWidth = 32;
+
+}  // namespace
+
+RunList choose_merge(std::span<const RunPtr> runs, const BusyRuns& busy_runs) {
+  std::vector<uint64_t> sizes;
+  for (const RunPtr& run : runs) sizes.push_back(run->get_raw_bytes());
+  std::span<const RunPtr> best_window;
+  uint64_t best_mean_bytes = UINT64_MAX;
+  for (size_t begin = 0; begin < runs.size(); ++begin) {
+    uint64_t total_bytes = 0;
+    uint64_t max_bytes = 0;
+    for (size_t end = begin; end < std::min(runs.size(), begin + kMaxMergeWidth);) {
+      if (runs[end]->is_base || busy_runs.contains(runs[end]->end_lsn)) break;
+      total_bytes += sizes[end];
+      max_bytes = std::max(max_bytes, sizes[end]);
+      const size_t width = ++end - begin;
+      // Every merged byte moves to a run at least 3 times as large, which bounds write amplification.
+      const bool is_balanced = max_bytes * 3 <= total_bytes;
+      // Windows of about the same tier prefer the oldest start, so that no small run is left behind.
+      const bool is_better = total_bytes / width < best_mean_bytes / 2 || best_window.data() == &runs[begin];
+      if (width >= kMergeWidth && is_balanced && is_better) {
+        best_window = runs.subspan(begin, width);
+        best_mean_bytes = total_bytes / width;
+      }
+    }
+  }
+  return {best_window.begin(), best_window.end()};
+}
+
+bool should_build_base(std::span<const RunPtr> current_runs, uint64_t logical_bytes,
+                       uint64_t min_garbage_bytes) {
+  if (current_runs.size() < 2) return false;
+  uint64_t total_bytes = 0;
+  for (const RunPtr& run : current_runs) total_bytes += run->get_raw_bytes();
+  return total_bytes >= logical_bytes + std::max(logical_bytes, min_garbage_bytes);
+}
+
+}  // namespace baton::pageserver

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "pageserver/layer/layer_store.h"
+#include "pageserver/store/memtable.h"
+#include "pageserver/store/value_cache.h"
+
+namespace baton::pageserver {
+
+/// One timeline shard's data at one moment. Compaction and garbage collection publish a new view and
+/// leave this one readable.
+struct View {
+  TimelineId timeline;
+  ShardId shard;
+  RunList runs;
+  /// Oldest first. They may overlap the runs.
+  std::vector<MemtablePtr> memtables;
+};
+
+using ViewPtr = std::shared_ptr<const View>;
+
+/// The part of wal::PageRebuilder that the page server uses.
+class Redo {
+ public:
+  virtual ~Redo() = default;
+  virtual Status rebuild_page(TimelineId timeline, const PageKey& key, std::span<const Version> versions,
+                              std::span<char, kPageSize> page) = 0;
+  [[nodiscard]] virtual bool is_blocking(const PageKey& key, std::span<const Version> versions) const = 0;
+};
+
+/// What reading and writing any timeline's layers takes. All members are thread-safe.
+struct Storage {
+  LayerStore& layers;
+  ValueCache& values;
+  Redo& redo;
+  uint64_t max_layer_bytes = 0;
+};
+
+}  // namespace baton::pageserver

@@ -1,0 +1,221 @@
+#include "pageserver/store/view_reader.h"
+
+#include <algorithm>
+#include <deque>
+#include <ranges>
+
+namespace baton::pageserver {
+namespace {
+
+/// A longer chain is replayed on a worker thread, even if its redo is native.
+constexpr size_t kMaxNonBlockingChainLength = 2048;
+/// Cheaper pages are not worth a slot of the value cache.
+constexpr size_t kMinCachedChainLength = 8;
+constexpr size_t kMaxRetainedBlockCount = 64;
+
+}  // namespace
+
+/// The versions that make up one value, newest first, with the buffers that hold them.
+struct ViewReader::Chain {
+  static Chain& get_thread_instance() {
+    thread_local Chain chain;
+    return chain;
+  }
+
+  void reset(const PageKey& new_key, Lsn lsn) {
+    key = new_key;
+    key_hash = hash_key(key);
+    max_lsn = lsn;
+    is_complete = false;
+    has_miss = false;
+    versions.clear();
+    if (blocks.size() > kMaxRetainedBlockCount) blocks.resize(kMaxRetainedBlockCount);
+    block_count = 0;
+    layer_count = 0;
+  }
+
+  /// Completes the chain with the cached value if no version can lie between the two.
+  bool complete_from_cache() {
+    if (!is_complete && cached && max_lsn <= cached->verified_lsn) {
+      versions.push_back({cached->version_lsn, VersionKind::kImage, cached_value});
+      is_complete = true;
+    }
+    return is_complete;
+  }
+
+  /// Takes `version` if it is in (source_start_lsn, max_lsn]. Returns whether the source's older
+  /// versions are of interest.
+  bool add_version(const Version& version) {
+    if (version.lsn > max_lsn) return true;
+    if (version.lsn <= source_start_lsn) return false;
+    max_lsn = version.lsn;
+    if (complete_from_cache()) return false;
+    versions.push_back(version);
+    is_complete = version.kind != VersionKind::kRecord;
+    return !is_complete;
+  }
+
+  /// Records that every version above `lsn` has been seen.
+  void skip_to(Lsn lsn) { max_lsn = std::min(max_lsn, lsn); }
+
+  std::string& allocate_block() {
+    return block_count++ < blocks.size() ? blocks[block_count - 1] : blocks.emplace_back();
+  }
+
+  PageKey key;
+  uint64_t key_hash = 0;
+  Lsn max_lsn;
+  /// Older versions in the memtable or run being searched are left to the next one, which repeats them.
+  Lsn source_start_lsn;
+  bool is_complete = false;
+  bool has_miss = false;
+  std::vector<Version> versions;
+  std::optional<ValueCache::Validity> cached;
+  std::string cached_value;
+  std::deque<std::string> blocks;
+  size_t block_count = 0;
+  size_t layer_count = 0;
+};
+
+Status fetch_missing_range(LayerStore& store, const MissingRange& range) {
+  if (!range.index) return store.get_index(*range.layer, IoMode::kRemote).status();
+  std::string buffer;
+  return store.read_block(*range.layer, *range.index, range.block_index, IoMode::kRemote, buffer).status();
+}
+
+Status ViewReader::handle_layer_error(const Status& error, MissingRange range, Chain& chain) {
+  if (!is_miss(error) || mode_ != IoMode::kLocal) return error;
+  // The search continues in older runs, so that one round of downloads serves the whole chain.
+  missing_ranges_.push_back(std::move(range));
+  chain.has_miss = true;
+  return OkStatus();
+}
+
+Status ViewReader::collect_from_layer(const LayerPtr& layer, Chain& chain) {
+  ++chain.layer_count;
+  const StatusOr<IndexPtr> found_index = storage_.layers.get_index(*layer, mode_);
+  if (!found_index.ok()) return handle_layer_error(found_index.status(), {layer}, chain);
+  const LayerIndex& index = **found_index;
+  if (!index.may_contain(chain.key_hash)) return OkStatus();
+
+  for (size_t block_index = index.find_block(chain.key, chain.max_lsn); block_index < index.get_block_count();
+       ++block_index) {
+    const auto block = storage_.layers.read_block(*layer, index, block_index, mode_, chain.allocate_block());
+    if (!block.ok()) return handle_layer_error(block.status(), {layer, *found_index, block_index}, chain);
+    for (BlockCursor cursor(*block); cursor.advance();) {
+      const auto order = cursor.get_key() <=> chain.key;
+      if (order > 0 || (order == 0 && !chain.add_version(cursor.get_version()))) return OkStatus();
+    }
+  }
+  return OkStatus();
+}
+
+Status ViewReader::collect_chain(const PageKey& key, Lsn lsn, Chain& chain) {
+  if (lsn < view_.runs.front()->end_lsn) {
+    return make_error(StatusCode::kOutOfRange, "cannot read timeline {} at lsn={}: its history starts at {}",
+                      view_.timeline, lsn, view_.runs.front()->end_lsn);
+  }
+  chain.reset(key, lsn);
+  chain.cached = storage_.values.find(view_.timeline, key, lsn, chain.cached_value);
+  for (const MemtablePtr& memtable : std::views::reverse(view_.memtables)) {
+    if (chain.complete_from_cache()) break;
+    chain.source_start_lsn = std::max(memtable->get_start_lsn(), view_.runs.back()->end_lsn);
+    if (chain.source_start_lsn >= chain.max_lsn) continue;
+    const Memtable::Entry* entry = memtable->find(key);
+    while (entry != nullptr && chain.add_version(entry->get_version())) entry = entry->previous;
+    chain.skip_to(chain.source_start_lsn);
+  }
+  for (const RunPtr& run : std::views::reverse(view_.runs)) {
+    if (chain.complete_from_cache()) break;
+    if (!run->is_visible_at(chain.max_lsn)) continue;
+    chain.skip_to(run->end_lsn);
+    chain.source_start_lsn = run->is_base ? Lsn() : run->start_lsn;
+    for (const LayerPtr& layer : run->find_layers(key, key)) {
+      if (!chain.is_complete) RETURN_IF_ERROR(collect_from_layer(layer, chain));
+    }
+    if (run->is_base) break;
+    chain.skip_to(run->start_lsn);
+  }
+  return chain.has_miss ? make_miss() : OkStatus();
+}
+
+void ViewReader::cache_value(const Chain& chain, Lsn version_lsn, Lsn lsn, std::string_view value) {
+  storage_.values.insert(view_.timeline, chain.key, {version_lsn, lsn}, value);
+}
+
+Status ViewReader::read_page(const PageKey& key, Lsn lsn, std::span<char, kPageSize> page,
+                             bool should_cache) {
+  Chain& chain = Chain::get_thread_instance();
+  RETURN_IF_ERROR(collect_chain(key, lsn, chain));
+  std::vector<Version>& versions = chain.versions;
+  if (versions.empty()) {
+    std::ranges::fill(page, 0);
+    return OkStatus();
+  }
+  if (!chain.is_complete) {
+    return make_error(StatusCode::kDataLoss, "page {} of timeline {} has no base below its record at lsn={}",
+                      to_string(key), view_.timeline, versions.back().lsn);
+  }
+  if (versions.size() == 1 && versions[0].kind == VersionKind::kImage &&
+      versions[0].bytes.size() == kPageSize) {
+    std::ranges::copy(versions[0].bytes, page.data());
+    return OkStatus();
+  }
+  std::ranges::reverse(versions);
+  const bool is_blocking =
+      versions.size() > kMaxNonBlockingChainLength || storage_.redo.is_blocking(key, versions);
+  if (is_blocking && mode_ == IoMode::kNonBlocking) return make_miss();
+  RETURN_IF_ERROR(storage_.redo.rebuild_page(view_.timeline, key, versions, page));
+  if (should_cache && (is_blocking || chain.block_count > 2 || versions.size() >= kMinCachedChainLength)) {
+    cache_value(chain, versions.back().lsn, lsn, {page.data(), page.size()});
+  }
+  return OkStatus();
+}
+
+Status ViewReader::rebuild_page(const PageKey& key, Lsn lsn, std::span<char, kPageSize> page) {
+  return read_page(key, lsn, page, false);
+}
+
+Status ViewReader::read_pages(std::span<const PageKey> keys, Lsn lsn, char* output) {
+  Status result;
+  std::optional<PageKey> size_key;
+  uint32_t block_count = 0;
+  // IoMode::kLocal continues after a miss, to report the missing ranges of the whole batch.
+  const auto should_stop = [&](const Status& status) {
+    if (!status.ok()) result = status;
+    return !status.ok() && (!is_miss(status) || mode_ != IoMode::kLocal);
+  };
+  for (const PageKey& key : keys) {
+    const std::span<char, kPageSize> page(std::exchange(output, output + kPageSize), kPageSize);
+    if (is_relation_page_key(key) && size_key != wal::get_size_key(key)) {
+      size_key = wal::get_size_key(key);
+      const auto size = read_relation_size(key, lsn);
+      if (should_stop(size.status())) break;
+      block_count = size.ok() ? size->value_or(0) : UINT32_MAX;
+    }
+    if (is_relation_page_key(key) && key.block >= block_count) {
+      std::ranges::fill(page, 0);
+    } else if (should_stop(read_page(key, lsn, page, true))) {
+      break;
+    }
+  }
+  return result;
+}
+
+StatusOr<std::optional<uint32_t>> ViewReader::read_relation_size(const PageKey& page, Lsn lsn) {
+  Chain& chain = Chain::get_thread_instance();
+  RETURN_IF_ERROR(collect_chain(wal::get_size_key(page), lsn, chain));
+  // A fork without versions is cached as a drop at `lsn`.
+  const Version version = chain.versions.empty() ? Version{lsn} : chain.versions.front();
+  if (chain.layer_count > 0) cache_value(chain, version.lsn, lsn, version.bytes);
+  return wal::decode_relation_size(version.bytes);
+}
+
+StatusOr<std::optional<ViewReader::Value>> ViewReader::read_image(const PageKey& key, Lsn lsn) {
+  Chain& chain = Chain::get_thread_instance();
+  RETURN_IF_ERROR(collect_chain(key, lsn, chain));
+  if (chain.versions.empty()) return std::nullopt;
+  return Value{chain.versions.front().lsn, std::string(chain.versions.front().bytes)};
+}
+
+}  // namespace baton::pageserver

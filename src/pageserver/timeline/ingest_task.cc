@@ -1,0 +1,203 @@
+#include <spdlog/spdlog.h>
+
+#include "log_client/log_reader.h"
+#include "pageserver/timeline/tasks.h"
+#include "runtime/metrics.h"
+
+namespace baton::pageserver {
+namespace {
+
+/// How long a keeper holds a read while there is no new WAL.
+constexpr Duration kPollWait = 250ms;
+/// After a smaller chunk the next read is delayed, unless a reader waits. Reading each commit as it
+/// arrives would cost the keeper and this node a round trip per commit.
+constexpr size_t kBatchBytes = kMiB;
+constexpr Duration kBatchDelay = 10ms;
+/// Waiting readers and other timelines of the event loop get a turn after each slice of a chunk.
+constexpr size_t kSliceBytes = 512 * kKiB;
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kReplayRetryDelay = 30s;
+constexpr Duration kProgressInterval = 100ms;
+constexpr Duration kUnchangedProgressInterval = 1s;
+constexpr size_t kMaxFrozenMemtableCount = 4;
+/// A memtable below this size waits kSmallMemtableDelayFactor seal intervals.
+constexpr uint64_t kSmallMemtableBytes = kMiB;
+constexpr int kSmallMemtableDelayFactor = 20;
+/// Bounds the WAL that attaching replays, in memtable sizes, for shards that store little of it.
+constexpr uint64_t kMaxWalDistanceFactor = 4;
+
+class IngestTask {
+ public:
+  explicit IngestTask(Timeline& timeline)
+      : timeline_(timeline),
+        context_(timeline.context),
+        tenant_(timeline.tenant),
+        reader_(&timeline.client, log_client::WalArchive(context_.objects, timeline.key.timeline),
+                context_.download_pool.get_executor(), timeline.key.timeline, tenant_->keepers(),
+                context_.zone),
+        log_(timeline.key, "ingest") {}
+
+  Task<> run() {
+    while (timeline_.is_running()) {
+      const Status status = co_await (timeline_.ingester ? ingest_next_chunk() : restore_ingester());
+      if (!timeline_.is_running()) break;
+      if (!status.ok() || is_failing_) report_result(status);
+      if (timeline_.gate.take_read_flag()) timeline_.last_activity_time = Clock::now();
+      if (should_freeze()) timeline_.freeze_memtable();
+      report_progress();
+      detach_if_idle();
+      if (!status.ok()) co_await sleep_for(kRetryDelay);
+    }
+  }
+
+ private:
+  void report_result(const Status& status) {
+    is_failing_ = !status.ok();
+    log_.record_result(status);
+    timeline_.handle_storage_error(status);
+    // Readers turn to another page server instead of waiting for their timeout.
+    const StatusCode code = absl::IsDataLoss(status) ? status.code() : StatusCode::kUnavailable;
+    timeline_.gate.set_error(
+        status.ok() ? status : make_error(code, "cannot ingest {}: {}", to_string(timeline_.key), status));
+  }
+
+  Task<Status> restore_ingester() {
+    const Lsn lsn = timeline_.layers.get_sealed_lsn();
+    const ViewPtr view = timeline_.layers.make_view();
+    std::unique_ptr<wal::Ingester> ingester;
+    const Status status = co_await read_with_io(&context_, view, [&](ViewReader& reader) -> Status {
+      ASSIGN_OR_RETURN(const auto snapshot, reader.read_image(kSnapshotKey, lsn));
+      if (!snapshot || snapshot->lsn != lsn)
+        return make_error(StatusCode::kDataLoss, "no ingest state at lsn={}", lsn);
+      ASSIGN_OR_RETURN(ingester, wal::Ingester::restore(snapshot->bytes));
+      return OkStatus();
+    });
+    // The runs may have changed meanwhile; the next attempt then starts from their new end.
+    if (lsn != timeline_.layers.get_sealed_lsn()) co_return OkStatus();
+    CO_RETURN_IF_ERROR(status);
+    timeline_.ingester = std::move(ingester);
+    timeline_.ingest_error = OkStatus();
+    timeline_.ingested_lsn = lsn;
+    timeline_.layers.reset_memtables(lsn);
+    timeline_.publish_layers();
+    co_return OkStatus();
+  }
+
+  Task<Status> ingest_next_chunk() {
+    if (!timeline_.ingest_error.ok()) {
+      // The WAL may have been damaged in transit or on one keeper.
+      if (Clock::now() > replay_retry_time_) timeline_.ingester.reset();
+      co_return timeline_.ingest_error;
+    }
+    if (timeline_.layers.get_frozen_memtables().size() >= kMaxFrozenMemtableCount) {
+      co_await timeline_.changed.wait(Clock::now() + kPollWait);
+      co_return OkStatus();
+    }
+    if (Clock::now() < next_read_time_ && !timeline_.gate.has_waiters()) {
+      co_await timeline_.reader_waiting.wait(next_read_time_);
+    }
+    if (std::exchange(tenant_, timeline_.tenant)->keepers().generation() !=
+        timeline_.tenant->keepers().generation()) {
+      reader_.set_configuration(tenant_->keepers());
+    }
+    if (!timeline_.ingester) co_return OkStatus();
+    const Lsn lsn = timeline_.ingester->get_received_lsn();
+    is_caught_up_ = false;
+    CO_ASSIGN_OR_RETURN(const auto chunk, co_await reader_.read(lsn, is_failing_ ? 0ms : kPollWait));
+    is_caught_up_ = chunk.wal.empty() && chunk.commit_lsn <= lsn;
+    timeline_.lag_bytes = chunk.commit_lsn - std::min(chunk.commit_lsn, lsn + chunk.wal.size());
+    if (chunk.wal.empty()) co_return OkStatus();
+    if (timeline_.get_role() != Role::kGuest) timeline_.last_activity_time = Clock::now();
+    next_read_time_ = Clock::now() + (chunk.wal.size() < kBatchBytes ? kBatchDelay : 0ms);
+    // Only this task creates an ingester, so one that still exists is still at `lsn`.
+    for (size_t offset = 0; offset < chunk.wal.size() && timeline_.ingester && timeline_.is_running();) {
+      CO_RETURN_IF_ERROR(ingest_slice(std::string_view(chunk.wal).substr(offset, kSliceBytes)));
+      offset += kSliceBytes;
+      if (offset < chunk.wal.size()) co_await asio::post(timeline_.executor, asio::use_awaitable);
+    }
+    co_return OkStatus();
+  }
+
+  Status ingest_slice(std::string_view wal) {
+    static auto& ingested_bytes =
+        metrics::get_counter("baton_pageserver_ingested_bytes_total", "WAL ingested");
+    Memtable& memtable = timeline_.layers.get_active_memtable();
+    if (memtable.get_size_bytes() == 0) memtable_start_time_ = Clock::now();
+    if (const Status status = timeline_.ingester->ingest(wal, memtable); !status.ok()) {
+      replay_retry_time_ = Clock::now() + kReplayRetryDelay;
+      return timeline_.ingest_error = make_error(StatusCode::kDataLoss, "{}", status);
+    }
+    memtable.publish();
+    timeline_.publish_ingested_lsn();
+    ingested_bytes.Increment(static_cast<double>(wal.size()));
+    if (should_freeze()) timeline_.freeze_memtable();
+    return OkStatus();
+  }
+
+  [[nodiscard]] bool should_freeze() const {
+    if (!timeline_.ingester) return false;
+    const Options& options = context_.options;
+    const Memtable& memtable = timeline_.layers.get_active_memtable();
+    const uint64_t size_bytes = memtable.get_size_bytes();
+    const uint64_t wal_bytes = timeline_.ingester->get_record_end_lsn() - memtable.get_start_lsn();
+    if (size_bytes >= options.memtable_bytes || wal_bytes >= kMaxWalDistanceFactor * options.memtable_bytes)
+      return true;
+    const bool exceeds_share =
+        size_bytes * context_.attached_timeline_count > options.total_memtable_bytes / 2;
+    if (exceeds_share && Memtable::get_total_bytes() > options.total_memtable_bytes) {
+      return timeline_.layers.get_frozen_memtables().empty();
+    }
+    const int delay_factor = size_bytes < kSmallMemtableBytes ? kSmallMemtableDelayFactor : 1;
+    return Clock::now() - memtable_start_time_ >= options.seal_interval * delay_factor;
+  }
+
+  void report_progress() {
+    if (!timeline_.ingester || !timeline_.ingest_error.ok()) return;
+    const Lsn lsn = timeline_.ingester->get_received_lsn();
+    const bool has_changed =
+        lsn.value != progress_.applied_lsn() || timeline_.restart_lsn.value != progress_.restart_lsn();
+    if (Clock::now() - progress_time_ < (has_changed ? kProgressInterval : kUnchangedProgressInterval))
+      return;
+    progress_time_ = Clock::now();
+    progress_.set_timeline(timeline_.key.timeline.value);
+    progress_.set_reader_id(context_.node_id);
+    progress_.mutable_shard()->set_index(timeline_.key.shard.index);
+    progress_.mutable_shard()->set_count(timeline_.key.shard.count);
+    progress_.set_applied_lsn(lsn.value);
+    progress_.set_restart_lsn(timeline_.restart_lsn.value);
+    reader_.report_progress(progress_);
+  }
+
+  void detach_if_idle() {
+    if (!timeline_.is_idle() || timeline_.gate.has_waiters()) return;
+    const Status reason = make_error(StatusCode::kCancelled, "{} was detached", to_string(timeline_.key));
+    if (timeline_.get_role() == Role::kGuest) return timeline_.stop(Timeline::Phase::kDiscarded, reason);
+    if (!is_caught_up_) return;
+    timeline_.freeze_memtable();
+    if (timeline_.has_pending_work()) return;
+    spdlog::info("detached idle {}", to_string(timeline_.key));
+    timeline_.stop(Timeline::Phase::kDetached, reason);
+  }
+
+  Timeline& timeline_;
+  Context& context_;
+  catalog::TenantPtr tenant_;
+  log_client::LogReader reader_;
+  ErrorLog log_;
+  bool is_failing_ = false;
+  bool is_caught_up_ = false;
+  TimePoint next_read_time_;
+  TimePoint replay_retry_time_;
+  TimePoint memtable_start_time_ = Clock::now();
+  proto::ReaderProgress progress_;
+  TimePoint progress_time_;
+};
+
+}  // namespace
+
+Task<> run_ingest(TimelinePtr timeline) {
+  IngestTask task(*timeline);
+  co_await task.run();
+}
+
+}  // namespace baton::pageserver

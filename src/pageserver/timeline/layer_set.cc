@@ -1,0 +1,112 @@
+#include "pageserver/timeline/layer_set.h"
+
+#include <algorithm>
+
+namespace baton::pageserver {
+
+void discard_unshared_files(const RunList& runs, const absl::flat_hash_set<uint64_t>& kept_ids) {
+  for (const RunPtr& run : runs) {
+    for (const LayerPtr& layer : run->layers) {
+      if (kept_ids.contains(layer->info.id()) || is_template_object(layer->info.object_key())) continue;
+      layer->file->is_obsolete = true;
+    }
+  }
+}
+
+void LayerSet::load(const proto::LocalTimeline& stored) {
+  manifest_ = stored.manifest();
+  remote_runs_ = decode_runs(manifest_.runs(), cache_);
+  set_local_runs(decode_runs(stored.local_runs(), cache_), {});
+}
+
+proto::LocalTimeline LayerSet::encode() const {
+  proto::LocalTimeline stored;
+  stored.set_timeline(key_.timeline.value);
+  stored.set_shard_index(key_.shard.index);
+  stored.set_shard_count(key_.shard.count);
+  *stored.mutable_manifest() = manifest_;
+  for (const RunPtr& run : local_runs_) *stored.add_local_runs() = run->encode();
+  return stored;
+}
+
+bool LayerSet::adopt_manifest(const proto::Manifest& manifest) {
+  if (manifest.sequence() <= manifest_.sequence()) return false;
+  RunList previous_runs = get_all_runs();
+  manifest_ = manifest;
+  remote_runs_ = decode_runs(manifest_.runs(), cache_);
+  set_local_runs(RunList(local_runs_), std::move(previous_runs));
+  return true;
+}
+
+void LayerSet::add_local_run(const RunPtr& run) {
+  RunList candidates = local_runs_;
+  const auto position =
+      std::ranges::find_if(candidates, [&](const RunPtr& other) { return other->end_lsn > run->start_lsn; });
+  candidates.insert(position, run);
+  set_local_runs(candidates, {});
+}
+
+void LayerSet::discard_local_runs() { set_local_runs({}, local_runs_); }
+
+void LayerSet::set_local_runs(const RunList& candidates, RunList previous_runs) {
+  local_runs_.clear();
+  for (RunPtr run : candidates) {
+    const Lsn sealed_lsn = get_sealed_lsn();
+    if (run->start_lsn > sealed_lsn || run->end_lsn <= sealed_lsn) continue;
+    if (run->start_lsn < sealed_lsn)
+      run = std::make_shared<Run>(Run{sealed_lsn, run->end_lsn, false, run->layers});
+    local_runs_.push_back(std::move(run));
+  }
+  std::erase_if(frozen_memtables_, [&](const FrozenMemtable& frozen) {
+    return frozen.memtable->get_end_lsn() <= get_sealed_lsn();
+  });
+
+  absl::flat_hash_set<uint64_t> kept_ids;
+  for (const RunPtr& run : get_all_runs()) {
+    for (const LayerPtr& layer : run->layers) kept_ids.insert(layer->info.id());
+  }
+  previous_runs.insert(previous_runs.end(), candidates.begin(), candidates.end());
+  discard_unshared_files(previous_runs, kept_ids);
+  mark_files();
+}
+
+void LayerSet::mark_files() const {
+  const RunList runs = get_all_runs();
+  const size_t history_run_count = runs.size() - get_current_runs(runs).size();
+  for (size_t index = 0; index < runs.size(); ++index) {
+    for (const LayerPtr& layer : runs[index]->layers) {
+      layer->file->is_pinned = !layer->is_uploaded();
+      layer->file->is_obsolete = false;
+      layer->file->is_history = index < history_run_count && !is_template_object(layer->info.object_key());
+    }
+  }
+}
+
+void LayerSet::discard_files() const { discard_unshared_files(get_all_runs()); }
+
+void LayerSet::reset_memtables(Lsn lsn) {
+  frozen_memtables_.clear();
+  active_memtable_ = std::make_shared<Memtable>(key_.shard, lsn);
+}
+
+void LayerSet::freeze_memtable(Lsn end_lsn, std::string_view snapshot, int64_t commit_time_us,
+                               TimePoint now) {
+  active_memtable_->freeze(end_lsn, snapshot, commit_time_us);
+  if (end_lsn > get_sealed_lsn()) frozen_memtables_.push_back({active_memtable_, now});
+  active_memtable_ = std::make_shared<Memtable>(key_.shard, end_lsn);
+}
+
+RunList LayerSet::get_all_runs() const {
+  RunList runs = remote_runs_;
+  runs.insert(runs.end(), local_runs_.begin(), local_runs_.end());
+  return runs;
+}
+
+ViewPtr LayerSet::make_view() const {
+  View view{key_.timeline, key_.shard, get_all_runs()};
+  for (const FrozenMemtable& frozen : frozen_memtables_) view.memtables.push_back(frozen.memtable);
+  if (active_memtable_) view.memtables.push_back(active_memtable_);
+  return std::make_shared<const View>(std::move(view));
+}
+
+}  // namespace baton::pageserver

@@ -1,0 +1,278 @@
+#include <spdlog/spdlog.h>
+
+#include "log_client/log_reader.h"
+#include "pageserver/remote/family.h"
+#include "pageserver/remote/manifest_edit.h"
+#include "pageserver/timeline/tasks.h"
+
+namespace baton::pageserver {
+namespace {
+
+constexpr Duration kRetryDelay = 500ms;
+/// A follower's polling intervals: while it holds memtables, or runs, that an upload would replace.
+constexpr Duration kFrozenPollInterval = 500ms;
+constexpr Duration kPollInterval = 5s;
+/// How long a follower keeps its previous manifest while it downloads the files of a new one.
+constexpr Duration kDownloadTimeout = 10s;
+constexpr Duration kKeeperTimeout = 2s;
+/// The layers of one manifest write are uploaded concurrently.
+constexpr size_t kUploadBatchLayerCount = 8;
+/// Replicas and base backups read WAL from the start of a PostgreSQL segment.
+constexpr uint64_t kWalSegmentBytes = 16 * kMiB;
+
+class SyncTask {
+ public:
+  explicit SyncTask(TimelinePtr timeline)
+      : timeline_(std::move(timeline)),
+        context_(timeline_->context),
+        key_(timeline_->key),
+        log_(key_, "manifest sync") {}
+
+  Task<> run() {
+    while (timeline_->is_running()) {
+      if (timeline_->generation != 0 && (!is_owner() || get_owner_epoch() != stored_.manifest.owner_epoch()))
+        release();
+      if (const TimePoint step_time = get_step_time(); step_time > Clock::now()) {
+        co_await timeline_->changed.wait(step_time);
+        continue;
+      }
+      timeline_->is_sync_running = true;
+      const Status status =
+          co_await (is_owner() && timeline_->is_manifest_current ? write_changes() : follow_manifest());
+      timeline_->is_sync_running = false;
+      if (!timeline_->is_running()) break;
+      log_.record_result(status);
+      timeline_->handle_storage_error(status);
+      timeline_->is_object_storage_failing = !status.ok();
+      timeline_->changed.notify_all();
+      if (status.ok()) continue;
+      // The next generation fences a write whose outcome is unknown, and reuses no object name.
+      release();
+      co_await sleep_for(kRetryDelay);
+    }
+    if (timeline_->phase == Timeline::Phase::kDiscarded && stored_.manifest.generation() != 0) {
+      log_.record_result(
+          co_await run_remote([this] { return remove_late_uploads(*context_.objects, get_family(), key_); }));
+    }
+  }
+
+ private:
+  template <class Function>
+  Task<std::invoke_result_t<Function>> run_remote(Function function) {
+    return context_.upload_pool.run(key_.timeline, std::move(function));
+  }
+
+  [[nodiscard]] bool is_owner() const { return timeline_->get_role() == Role::kOwner; }
+  [[nodiscard]] uint64_t get_owner_epoch() const {
+    return timeline_->tenant->shards(static_cast<int>(key_.shard.index)).owner_epoch();
+  }
+  [[nodiscard]] TimelineId get_family() const { return TimelineId(stored_.manifest.family()); }
+
+  [[nodiscard]] TimePoint get_step_time() const {
+    const LayerSet& layers = timeline_->layers;
+    if (!timeline_->is_manifest_current || timeline_->is_object_storage_failing) return {};
+    if (!is_owner()) {
+      const bool needs_manifest = !layers.get_frozen_memtables().empty() || !timeline_->ingester;
+      return poll_time_ + (needs_manifest ? kFrozenPollInterval : kPollInterval);
+    }
+    if (!layers.get_local_runs().empty() || !timeline_->compaction_results.empty()) return {};
+    if (timeline_->generation == 0 && (timeline_->wants_compaction || !timeline_->ingester)) {
+      return poll_time_ + kFrozenPollInterval;
+    }
+    return get_maintenance_time();
+  }
+
+  [[nodiscard]] TimePoint get_maintenance_time() const {
+    const int64_t delay_us = timeline_->get_next_maintenance_us() - get_unix_time_us();
+    // Batches the deletions of a busy timeline, and bounds the polling while a replica holds back expiry.
+    const TimePoint earliest_time =
+        maintenance_time_ + std::max<Duration>(context_.options.deletion_delay / 8, 100ms);
+    if (delay_us <= 0) return earliest_time;
+    return std::max(earliest_time,
+                    Clock::now() + std::chrono::microseconds(std::min<int64_t>(delay_us, 60'000'000)));
+  }
+
+  void release() {
+    timeline_->generation = 0;
+    while (!timeline_->compaction_results.empty()) pop_compaction_result().run->discard_files();
+    timeline_->layers.mark_files();
+  }
+
+  Timeline::CompactionResult pop_compaction_result() {
+    Timeline::CompactionResult result = std::move(timeline_->compaction_results.front());
+    timeline_->compaction_results.pop_front();
+    timeline_->finish_compaction(result.inputs);
+    return result;
+  }
+
+  Task<Status> follow_manifest() {
+    CO_ASSIGN_OR_RETURN(const StoredManifest stored, co_await run_remote([this] {
+                          return read_active_manifest(*context_.objects, key_);
+                        }));
+    poll_time_ = Clock::now();
+    const proto::Manifest& manifest = stored.manifest;
+    const bool is_warm_follower = timeline_->get_role() == Role::kFollower && timeline_->is_manifest_current;
+    if (is_warm_follower && manifest.sequence() > timeline_->layers.get_manifest().sequence()) {
+      // Adopting first would drop data that an outage could then keep this node from reading.
+      const RunList runs = decode_runs(manifest.runs(), context_.cache);
+      const Status status = co_await download_runs(timeline_, runs, Clock::now() + kDownloadTimeout);
+      if (timeline_->phase == Timeline::Phase::kDiscarded) discard_unshared_files(runs);
+      if (absl::IsUnavailable(status)) co_return status;
+    }
+    timeline_->is_manifest_current = true;
+    timeline_->adopt_manifest(manifest);
+    co_return OkStatus();
+  }
+
+  Task<Status> write_changes() {
+    if (timeline_->generation == 0) co_return co_await acquire();
+    if (!timeline_->compaction_results.empty()) CO_RETURN_IF_ERROR(co_await commit_compaction());
+    if (!timeline_->layers.get_local_runs().empty()) CO_RETURN_IF_ERROR(co_await upload_local_runs());
+    if (get_maintenance_time() > Clock::now()) co_return OkStatus();
+    maintenance_time_ = Clock::now();
+    CO_RETURN_IF_ERROR(co_await expire_old_history());
+    co_return co_await delete_unlinked_objects();
+  }
+
+  Task<Status> acquire() {
+    poll_time_ = Clock::now();
+    const uint64_t owner_epoch = get_owner_epoch();
+    auto stored = co_await run_remote([&] { return acquire_manifest(*context_.objects, key_, owner_epoch); });
+    // This node's catalog is stale. It follows the real owner until it learns of the change.
+    if (absl::IsPermissionDenied(stored.status())) CO_RETURN_IF_ERROR(co_await follow_manifest());
+    CO_ASSIGN_OR_RETURN(stored_, std::move(stored));
+    timeline_->adopt_manifest(stored_.manifest);
+    CO_ASSIGN_OR_RETURN(const auto orphans, co_await run_remote([this] {
+                          return list_orphaned_layers(*context_.objects, key_, stored_.manifest);
+                        }));
+    // The next write records them; if none happens, the next generation finds them again.
+    for (const std::string& orphan : orphans) unlink_object(stored_.manifest, orphan, get_unix_time_us());
+    timeline_->generation = stored_.manifest.generation();
+    co_return OkStatus();
+  }
+
+  Task<Status> commit(proto::Manifest manifest) {
+    CO_ASSIGN_OR_RETURN(stored_, co_await run_remote([&] {
+                          return write_manifest(*context_.objects, to_string(key_), std::move(manifest),
+                                                stored_.etag);
+                        }));
+    timeline_->adopt_manifest(stored_.manifest);
+    co_return OkStatus();
+  }
+
+  Task<Status> commit_compaction() {
+    const RunPtr run = timeline_->compaction_results.front().run;
+    proto::Manifest manifest = stored_.manifest;
+    // A later generation treats the job's objects as orphans.
+    const bool is_current = timeline_->compaction_results.front().generation == timeline_->generation;
+    if (is_current && apply_compaction(manifest, run->encode(), get_unix_time_us())) {
+      CO_RETURN_IF_ERROR(co_await commit(std::move(manifest)));
+    } else {
+      run->discard_files();
+    }
+    pop_compaction_result();
+    co_return OkStatus();
+  }
+
+  Task<Status> upload_local_runs() {
+    std::vector<Run> runs;
+    std::vector<Task<StatusOr<LayerPtr>>> uploads;
+    for (const RunPtr& run : timeline_->layers.get_local_runs()) {
+      if (uploads.size() >= kUploadBatchLayerCount) break;
+      runs.push_back(*run);
+      for (const LayerPtr& layer : run->layers) {
+        const std::string object_key =
+            make_layer_key(to_string(key_), timeline_->generation, layer->info.id());
+        uploads.push_back(
+            run_remote([this, layer, object_key] { return context_.layers.upload(*layer, object_key); }));
+      }
+    }
+    if (runs.front().start_lsn != get_uploaded_lsn(stored_.manifest)) {
+      co_return make_error(StatusCode::kFailedPrecondition, "another page server has written the manifest");
+    }
+    const std::vector<StatusOr<LayerPtr>> uploaded_layers = co_await await_all(std::move(uploads));
+    auto uploaded_layer = uploaded_layers.begin();
+    proto::Manifest manifest = stored_.manifest;
+    for (Run& run : runs) {
+      for (LayerPtr& layer : run.layers) {
+        CO_ASSIGN_OR_RETURN(layer, *uploaded_layer++);
+      }
+      append_run(manifest, run.encode(), get_unix_time_us(), get_retention_us(*timeline_->tenant));
+    }
+    co_return co_await commit(std::move(manifest));
+  }
+
+  /// Returns the lowest position that a running replica reads at or a new one would start from.
+  Task<StatusOr<Lsn>> find_oldest_reader_lsn() {
+    if (!timeline_->ingester) co_return make_error(StatusCode::kUnavailable, "ingest has not started");
+    Lsn lsn = timeline_->ingester->get_checkpoint_redo_lsn();
+    CO_ASSIGN_OR_RETURN(const auto states,
+                        co_await log_client::read_quorum_states(
+                            &timeline_->client, key_.timeline, timeline_->tenant->keepers(), kKeeperTimeout));
+    for (const proto::LogState& state : states) {
+      if (state.oldest_replica_lsn() != 0) lsn = std::min(lsn, Lsn(state.oldest_replica_lsn()));
+    }
+    co_return lsn;
+  }
+
+  Task<Status> expire_old_history() {
+    const int64_t retention_us = get_retention_us(*timeline_->tenant);
+    const auto is_due = [&](Lsn oldest_reader_lsn) {
+      return get_next_expiry_time(stored_.manifest, retention_us, oldest_reader_lsn).value_or(INT64_MAX) <=
+             get_unix_time_us();
+    };
+    if (!is_due(Lsn(UINT64_MAX))) co_return OkStatus();
+    const StatusOr<Lsn> oldest_reader_lsn = co_await find_oldest_reader_lsn();
+    if (!oldest_reader_lsn.ok() || !is_due(*oldest_reader_lsn)) co_return OkStatus();
+    proto::Manifest manifest = stored_.manifest;
+    expire_history(manifest, get_unix_time_us(), retention_us, *oldest_reader_lsn);
+    CO_RETURN_IF_ERROR(co_await commit(std::move(manifest)));
+    log_postponed_deletion(co_await run_remote([this]() -> Status {
+      ASSIGN_OR_RETURN(const Lsn lsn, find_reclaimed_lsn(*context_.objects, get_family(), key_.timeline));
+      return log_client::WalArchive(context_.objects, key_.timeline)
+          .remove_below(Lsn(lsn.value - lsn.value % kWalSegmentBytes));
+    }));
+    co_return OkStatus();
+  }
+
+  Task<Status> delete_unlinked_objects() {
+    const int64_t latest_time_us =
+        get_unix_time_us() - to_milliseconds(context_.options.deletion_delay) * 1000;
+    std::vector<std::string> keys;
+    for (const proto::UnlinkedObject& object : stored_.manifest.unlinked_objects()) {
+      if (object.unix_time_us() > latest_time_us) break;
+      keys.push_back(object.key());
+    }
+    if (keys.empty()) co_return OkStatus();
+    const Status status = co_await run_remote(
+        [&] { return remove_unreferenced_objects(*context_.objects, get_family(), keys); });
+    log_postponed_deletion(status);
+    if (!status.ok()) co_return OkStatus();
+    proto::Manifest manifest = stored_.manifest;
+    manifest.mutable_unlinked_objects()->DeleteSubrange(0, static_cast<int>(keys.size()));
+    co_return co_await commit(std::move(manifest));
+  }
+
+  /// A failed deletion is retried later and gives no reason to release the manifest.
+  void log_postponed_deletion(const Status& status) const {
+    if (!status.ok()) spdlog::info("{}: postponed a deletion: {}", to_string(key_), status);
+  }
+
+  TimelinePtr timeline_;
+  Context& context_;
+  ShardKey key_;
+  ErrorLog log_;
+  /// The manifest that this node wrote last; valid while the timeline's generation is not 0.
+  StoredManifest stored_;
+  TimePoint poll_time_;
+  TimePoint maintenance_time_;
+};
+
+}  // namespace
+
+Task<> run_sync(TimelinePtr timeline) {
+  SyncTask task(std::move(timeline));
+  co_await task.run();
+}
+
+}  // namespace baton::pageserver

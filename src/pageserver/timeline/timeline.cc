@@ -1,0 +1,178 @@
+#include "pageserver/timeline/timeline.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "pageserver/remote/manifest_edit.h"
+
+namespace baton::pageserver {
+namespace {
+
+constexpr uint64_t kDefaultRetentionSeconds = uint64_t{7} * 24 * 3600;
+/// Keeps sums of times and the retention period from overflowing.
+constexpr uint64_t kMaxRetentionSeconds = uint64_t{1000} * 365 * 24 * 3600;
+
+}  // namespace
+
+Role get_role(const proto::TenantRecord& tenant, ShardId shard, const std::string& node_id) {
+  if (shard.count != static_cast<uint32_t>(tenant.shards_size())) return Role::kGuest;
+  const auto& pageservers = tenant.shards(static_cast<int>(shard.index)).pageservers();
+  const auto position = std::find(pageservers.begin(), pageservers.end(), node_id);
+  if (position == pageservers.end()) return Role::kGuest;
+  return position == pageservers.begin() ? Role::kOwner : Role::kFollower;
+}
+
+int64_t get_retention_us(const proto::TenantRecord& tenant) {
+  const uint64_t seconds =
+      tenant.retention_seconds() != 0 ? tenant.retention_seconds() : kDefaultRetentionSeconds;
+  return static_cast<int64_t>(std::min(seconds, kMaxRetentionSeconds)) * 1'000'000;
+}
+
+std::filesystem::path get_local_state_path(const Context& context, const ShardKey& key) {
+  return context.timeline_directory / fmt::format("{}-{}-{}", key.timeline, key.shard.index, key.shard.count);
+}
+
+Timeline::Timeline(Context& shared_context, ShardKey shard_key, rpc::Client& loop_client,
+                   catalog::TenantPtr record, std::function<void(IdleState)> handle_stop)
+    : context(shared_context),
+      key(shard_key),
+      executor(loop_client.get_executor()),
+      client(loop_client),
+      gate([this] {
+        asio::post(executor, [self = shared_from_this()] { self->reader_waiting.notify_all(); });
+      }),
+      tenant(std::move(record)),
+      changed(executor),
+      reader_waiting(executor),
+      layers(context.cache, key),
+      handle_stop_(std::move(handle_stop)) {
+  ++context.attached_timeline_count;
+}
+
+Timeline::~Timeline() { --context.attached_timeline_count; }
+
+bool Timeline::is_idle() const {
+  const Role role = get_role();
+  // A follower outlasts the owner, so that it sees the owner's last upload.
+  const Duration timeout = context.options.idle_timeout * (role == Role::kFollower ? 2 : 1);
+  return (role == Role::kGuest || !is_writer_active) && Clock::now() - last_activity_time >= timeout;
+}
+
+bool Timeline::has_pending_work() const {
+  if (!layers.get_frozen_memtables().empty() || run_change_count != persisted_change_count) return true;
+  if (is_sync_running || is_warming || wants_compaction || compaction_job_count > 0) return true;
+  if (get_role() != Role::kOwner) return false;
+  return !layers.get_local_runs().empty() || get_next_maintenance_us() <= get_unix_time_us();
+}
+
+int64_t Timeline::get_next_maintenance_us() const {
+  const proto::Manifest& manifest = layers.get_manifest();
+  if (manifest.runs().empty()) return INT64_MAX;
+  const Lsn oldest_reader_lsn = ingester ? ingester->get_checkpoint_redo_lsn() : Lsn();
+  int64_t time_us =
+      get_next_expiry_time(manifest, get_retention_us(*tenant), oldest_reader_lsn).value_or(INT64_MAX);
+  if (!manifest.unlinked_objects().empty()) {
+    const int64_t delay_us = to_milliseconds(context.options.deletion_delay) * 1000;
+    time_us = std::min(time_us, manifest.unlinked_objects(0).unix_time_us() + delay_us);
+  }
+  return time_us;
+}
+
+void Timeline::set_tenant(catalog::TenantPtr record) {
+  tenant = std::move(record);
+  is_compaction_cancelled = !is_running() || get_role() != Role::kOwner;
+  changed.notify_all();
+}
+
+void Timeline::stop(Phase final_phase, const Status& reason) {
+  if (!is_running()) return;
+  phase = final_phase;
+  is_compaction_cancelled = true;
+  if (phase == Phase::kDiscarded) {
+    remove_tree(get_local_state_path(context, key)).IgnoreError();
+    layers.discard_files();
+  } else {
+    // A timeline that shares files with this one may have discarded them.
+    layers.mark_files();
+  }
+  handle_stop_({ingested_lsn, layers.get_local_runs().empty() ? get_next_maintenance_us() : 0});
+  gate.publish_view(nullptr, Lsn());
+  gate.set_error(reason);
+  changed.notify_all();
+  reader_waiting.notify_all();
+}
+
+void Timeline::publish_layers() {
+  if (!is_running()) return;
+  gate.publish_view(layers.make_view(), std::max(ingester ? ingested_lsn : Lsn(), layers.get_sealed_lsn()));
+  changed.notify_all();
+}
+
+void Timeline::publish_ingested_lsn() {
+  ingested_lsn = ingester->get_received_lsn();
+  gate.publish_lsn(std::max(ingested_lsn, layers.get_sealed_lsn()));
+}
+
+void Timeline::add_local_run(const RunPtr& run) {
+  if (!is_running()) return run->discard_files();
+  layers.add_local_run(run);
+  ++run_change_count;
+  publish_layers();
+}
+
+void Timeline::start_compaction(const RunList& inputs) {
+  ++compaction_job_count;
+  is_building_base = is_building_base || inputs.front()->is_base;
+  for (const RunPtr& run : inputs) busy_runs.insert(run->end_lsn);
+}
+
+void Timeline::finish_compaction(const RunList& inputs) {
+  --compaction_job_count;
+  is_building_base = is_building_base && !inputs.front()->is_base;
+  for (const RunPtr& run : inputs) busy_runs.erase(run->end_lsn);
+  changed.notify_all();
+}
+
+void Timeline::adopt_manifest(const proto::Manifest& manifest) {
+  if (!is_running() || !layers.adopt_manifest(manifest)) return;
+  if (ingester) {
+    const Lsn lsn = ingester->get_record_end_lsn();
+    // Restoring skips WAL that the manifest covers, and which may no longer exist.
+    const bool is_far_behind = lsn + context.options.memtable_bytes < layers.get_uploaded_lsn();
+    if (is_far_behind || lsn.value < manifest.reclaimed_lsn()) ingester.reset();
+  }
+  if (!ingester) layers.reset_memtables(layers.get_sealed_lsn());
+  ++run_change_count;
+  publish_layers();
+}
+
+Task<Status> Timeline::refresh_manifest() {
+  CO_ASSIGN_OR_RETURN(const StoredManifest stored, co_await context.download_pool.run(key.timeline, [this] {
+    return read_active_manifest(*context.objects, key);
+  }));
+  is_manifest_current = true;
+  adopt_manifest(stored.manifest);
+  co_return OkStatus();
+}
+
+void Timeline::freeze_memtable() {
+  if (!ingester || !ingest_error.ok()) return;
+  const Lsn end_lsn = ingester->get_record_end_lsn();
+  if (end_lsn == layers.get_active_memtable().get_start_lsn()) return;
+  layers.freeze_memtable(end_lsn, ingester->make_snapshot(), ingester->get_last_commit_time_us(),
+                         Clock::now());
+  publish_layers();
+}
+
+void Timeline::handle_storage_error(const Status& error) {
+  if (!is_running() || !is_local_layer_lost(error) || layers.get_local_runs().empty()) return;
+  spdlog::warn("{}: ingesting again from {}: {}", to_string(key), layers.get_uploaded_lsn(), error);
+  layers.discard_local_runs();
+  ingester.reset();
+  layers.reset_memtables(layers.get_sealed_lsn());
+  ++run_change_count;
+  publish_layers();
+}
+
+}  // namespace baton::pageserver

@@ -1,0 +1,141 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "catalog/catalog_cache.h"
+#include "pageserver/context.h"
+#include "pageserver/store/compaction_policy.h"
+#include "pageserver/timeline/layer_set.h"
+#include "pageserver/timeline/read_gate.h"
+#include "rpc/client.h"
+#include "wal/ingester.h"
+
+namespace baton::pageserver {
+
+enum class Role {
+  /// Uploads, compacts and deletes.
+  kOwner,
+  /// Ingests and keeps the owner's files on its disk.
+  kFollower,
+  /// Is not assigned to the shard, and ingests only while it receives requests.
+  kGuest,
+};
+
+Role get_role(const proto::TenantRecord& tenant, ShardId shard, const std::string& node_id);
+int64_t get_retention_us(const proto::TenantRecord& tenant);
+std::filesystem::path get_local_state_path(const Context& context, const ShardKey& key);
+
+/// What the registry remembers of a shard that is not attached.
+struct IdleState {
+  /// WAL beyond this position requires attaching.
+  Lsn ingested_lsn;
+  /// The Unix time at which the owner has work without new WAL.
+  int64_t next_maintenance_us = INT64_MAX;
+};
+
+/// One attached shard of a timeline: the state that its tasks (tasks.h) share. `key`, `executor`,
+/// `gate` and the atomics may be used on any thread; everything else belongs to the event loop `executor`.
+struct Timeline : std::enable_shared_from_this<Timeline> {
+  enum class Phase {
+    kRunning,
+    /// The tasks are ending, and the local state stays.
+    kDetached,
+    /// The tasks are ending, and the local state is removed.
+    kDiscarded,
+  };
+
+  /// `handle_stop` runs on the timeline's event loop when it leaves kRunning.
+  Timeline(Context& shared_context, ShardKey shard_key, rpc::Client& loop_client, catalog::TenantPtr record,
+           std::function<void(IdleState)> handle_stop);
+  ~Timeline();
+
+  [[nodiscard]] bool is_running() const { return phase == Phase::kRunning; }
+  [[nodiscard]] Role get_role() const { return pageserver::get_role(*tenant, key.shard, context.node_id); }
+  /// Whether neither a writer nor a reader has been active for the idle timeout.
+  [[nodiscard]] bool is_idle() const;
+  /// Whether detaching would abandon data that is only in memory, an upload or a job.
+  [[nodiscard]] bool has_pending_work() const;
+  /// Returns when the owner next expires history or deletes objects.
+  [[nodiscard]] int64_t get_next_maintenance_us() const;
+
+  void set_tenant(catalog::TenantPtr record);
+  /// Waiting readers receive `reason`; on Cancelled they attach the shard again.
+  void stop(Phase final_phase, const Status& reason);
+
+  /// Makes a change of `layers` visible to readers and tasks.
+  void publish_layers();
+  void publish_ingested_lsn();
+  void add_local_run(const RunPtr& run);
+  void adopt_manifest(const proto::Manifest& manifest);
+  Task<Status> refresh_manifest();
+  /// Hands the active memtable to the seal task, unless it is empty.
+  void freeze_memtable();
+  /// Ingests again from the manifest's position if `error` reports a lost local layer.
+  void handle_storage_error(const Status& error);
+
+  /// Reserve and release the inputs of a compaction job.
+  void start_compaction(const RunList& inputs);
+  void finish_compaction(const RunList& inputs);
+
+  Context& context;
+  const ShardKey key;
+  const Executor executor;
+  rpc::Client& client;
+  ReadGate gate;
+  /// Committed WAL that has yet to be ingested; the maximum until a keeper has answered.
+  std::atomic<uint64_t> lag_bytes = UINT64_MAX;
+
+  Phase phase = Phase::kRunning;
+  catalog::TenantPtr tenant;
+  /// Notified when `phase`, `tenant`, `layers` or a job's state changes, but not for ingested WAL.
+  AsyncCondition changed;
+  /// Notified when a reader starts to wait.
+  AsyncCondition reader_waiting;
+  bool is_writer_active = false;
+  TimePoint last_activity_time = Clock::now();
+
+  LayerSet layers;
+  /// Counts the changes of the runs, and how many of them the local state file has.
+  uint64_t run_change_count = 0;
+  uint64_t persisted_change_count = 0;
+  /// Where ingest would resume after a restart.
+  Lsn restart_lsn;
+
+  /// Null while ingest has to resume from the end of the runs.
+  std::unique_ptr<wal::Ingester> ingester;
+  /// Why `ingester` is unusable, if it is.
+  Status ingest_error;
+  /// The position that `ingester` reached without an error.
+  Lsn ingested_lsn;
+
+  /// The generation in which this node holds the manifest, or 0.
+  uint64_t generation = 0;
+  bool is_object_storage_failing = false;
+  /// Whether the manifest has been read since attaching.
+  bool is_manifest_current = false;
+  bool is_sync_running = false;
+  bool is_warming = false;
+  /// A compaction job awaits `generation`.
+  bool wants_compaction = false;
+
+  struct CompactionResult {
+    RunPtr run;
+    RunList inputs;
+    uint64_t generation = 0;
+  };
+  /// Uploaded, and awaiting the manifest write. Their inputs are still busy.
+  std::deque<CompactionResult> compaction_results;
+  BusyRuns busy_runs;
+  size_t compaction_job_count = 0;
+  bool is_building_base = false;
+  std::atomic<bool> is_compaction_cancelled = false;
+
+ private:
+  std::function<void(IdleState)> handle_stop_;
+};
+
+using TimelinePtr = std::shared_ptr<Timeline>;
+
+}  // namespace baton::pageserver

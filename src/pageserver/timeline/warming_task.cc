@@ -1,0 +1,118 @@
+#include <ranges>
+#include <tuple>
+
+#include "pageserver/timeline/tasks.h"
+
+namespace baton::pageserver {
+namespace {
+
+/// Relations that initdb creates have lower numbers.
+constexpr uint32_t kFirstUserRelation = 16384;
+constexpr uint64_t kMaxCatalogBytesPerLayer = 8 * kMiB;
+constexpr uint64_t kMaxRangeBytes = kMiB;
+constexpr size_t kConcurrentDownloadCount = 3;
+constexpr Duration kRetryDelay = 2s;
+
+/// Returns whether a key of a system catalog, or of its size, can lie in [`first`, `last`].
+bool may_contain_catalog(const PageKey& first, const PageKey& last) {
+  if (first.kind > KeyKind::kRelationSize) return false;
+  return first.relation < kFirstUserRelation || std::tie(first.kind, first.tablespace, first.database) !=
+                                                    std::tie(last.kind, last.tablespace, last.database);
+}
+
+std::vector<object_store::ByteRange> find_catalog_ranges(const Layer& layer, const LayerIndex& index) {
+  std::vector<object_store::ByteRange> ranges;
+  uint64_t total_bytes = 0;
+  for (size_t block = 0; block < index.get_block_count() && total_bytes < kMaxCatalogBytesPerLayer; ++block) {
+    const PageKey& first_key = block == 0 ? layer.first_key : index.get_block(block - 1).last_key;
+    if (!may_contain_catalog(first_key, index.get_block(block).last_key)) continue;
+    const uint64_t end_offset = index.get_block(block).end_offset;
+    if (ranges.empty() || end_offset - ranges.back().offset > kMaxRangeBytes)
+      ranges.push_back({index.get_offset(block)});
+    ranges.back().size_bytes = end_offset - ranges.back().offset;
+    total_bytes += index.get_stored_bytes(block);
+  }
+  return ranges;
+}
+
+Task<Status> download_catalog_pages(Context* context, TimelineId timeline, LayerPtr layer) {
+  FairPool& pool = context->download_pool;
+  CO_ASSIGN_OR_RETURN(const IndexPtr index, co_await pool.run(timeline, [&] {
+    return context->layers.get_index(*layer, IoMode::kRemote);
+  }));
+  std::vector<Task<Status>> downloads;
+  for (const auto& range : find_catalog_ranges(*layer, *index)) {
+    downloads.push_back(pool.run(timeline, [&, range] {
+      return context->layers.download_range(*layer, range.offset, range.size_bytes);
+    }));
+  }
+  co_await await_all(std::move(downloads));
+  co_return OkStatus();
+}
+
+/// A compute reads about 180 catalog pages one at a time before its first write. Fetching them
+/// concurrently takes two object storage round trips instead.
+Task<> prefetch_catalog(TimelinePtr timeline) {
+  std::vector<Task<Status>> downloads;
+  for (const RunPtr& run : get_current_runs(timeline->layers.get_remote_runs())) {
+    for (const LayerPtr& layer : run->layers) {
+      if (LayerStore::is_downloaded(*layer) || !may_contain_catalog(layer->first_key, layer->last_key))
+        continue;
+      downloads.push_back(download_catalog_pages(&timeline->context, timeline->key.timeline, layer));
+    }
+  }
+  co_await await_all(std::move(downloads));
+}
+
+}  // namespace
+
+Task<Status> download_runs(TimelinePtr timeline, RunList runs, TimePoint deadline) {
+  Context& context = timeline->context;
+  std::vector<LayerPtr> layers;
+  for (const RunPtr& run : get_current_runs(runs)) {
+    for (const LayerPtr& layer : run->layers) {
+      if (!LayerStore::is_downloaded(*layer)) layers.push_back(layer);
+    }
+  }
+  // Newest first: those are read most and are the smallest.
+  const auto download_layers = [&]() -> Task<Status> {
+    while (!layers.empty() && timeline->is_running() && Clock::now() < deadline) {
+      const LayerPtr layer = std::move(layers.back());
+      layers.pop_back();
+      if (layer->file->is_obsolete || !context.cache.has_room(layer->info.size_bytes())) continue;
+      CO_RETURN_IF_ERROR(co_await context.warming_pool.run(timeline->key.timeline,
+                                                           [&] { return context.layers.download(*layer); }));
+    }
+    co_return OkStatus();
+  };
+  std::vector<Task<Status>> workers;
+  while (workers.size() < std::min(kConcurrentDownloadCount, layers.size()))
+    workers.push_back(download_layers());
+  for (const Status& status : co_await await_all(std::move(workers))) CO_RETURN_IF_ERROR(status);
+  co_return OkStatus();
+}
+
+Task<> run_warming(TimelinePtr timeline) {
+  ErrorLog log(timeline->key, "warming the cache");
+  timeline->is_warming = true;
+  co_await prefetch_catalog(timeline);
+  uint64_t warmed_sequence = 0;
+  while (timeline->is_running()) {
+    const uint64_t sequence = timeline->layers.get_manifest().sequence();
+    timeline->is_warming = sequence != warmed_sequence && timeline->get_role() != Role::kGuest;
+    if (!timeline->is_warming) {
+      co_await timeline->changed.wait();
+      continue;
+    }
+    const Status status =
+        co_await download_runs(timeline, timeline->layers.get_remote_runs(), TimePoint::max());
+    log.record_result(status);
+    if (is_retryable(status)) {
+      co_await sleep_for(kRetryDelay);
+    } else {
+      warmed_sequence = sequence;
+    }
+  }
+}
+
+}  // namespace baton::pageserver
