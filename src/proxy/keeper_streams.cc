@@ -109,9 +109,11 @@ void KeeperStreams::close_stream(Stream& stream, const Status& reason) {
 
 void KeeperStreams::handle_stream_events(Stream& stream, uint32_t events) {
   if (!stream.channel) return;
-  if ((events & EPOLLOUT) != 0) unflushed_streams_.push_back(&stream);
-  if (events == EPOLLOUT) return;
-  if (const Status status = receive_frames(stream); !status.ok()) close_stream(stream, status);
+  if (const Status status = events == EPOLLOUT ? OkStatus() : receive_frames(stream); !status.ok()) {
+    close_stream(stream, status);
+  } else if ((events & EPOLLOUT) != 0 || stream.channel->has_pending_output()) {
+    unflushed_streams_.push_back(&stream);
+  }
 }
 
 Status KeeperStreams::receive_frames(Stream& stream) {
