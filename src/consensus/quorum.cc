@@ -12,7 +12,8 @@ using Members = google::protobuf::RepeatedPtrField<proto::NodeAddress>;
 using ValueGetter = absl::FunctionRef<std::optional<uint64_t>(const std::string&)>;
 
 bool contains_keeper(const auto& keepers, const std::string& keeper_id) {
-  return std::any_of(keepers.begin(), keepers.end(), [&](const auto& keeper) { return keeper.id() == keeper_id; });
+  return std::any_of(keepers.begin(), keepers.end(),
+                     [&](const auto& keeper) { return keeper.id() == keeper_id; });
 }
 
 std::optional<uint64_t> get_majority_value(const Members& members, ValueGetter get_value) {
@@ -30,7 +31,8 @@ std::optional<uint64_t> get_majority_value(const Members& members, ValueGetter g
 
 std::vector<proto::NodeAddress> list_keepers(const proto::Configuration& configuration) {
   std::vector<proto::NodeAddress> keepers;
-  for (const Members* members : {&configuration.members(), &configuration.new_members(), &configuration.learners()}) {
+  for (const Members* members :
+       {&configuration.members(), &configuration.new_members(), &configuration.learners()}) {
     for (const auto& member : *members) {
       if (!contains_keeper(keepers, member.id())) keepers.push_back(member);
     }
@@ -39,7 +41,8 @@ std::vector<proto::NodeAddress> list_keepers(const proto::Configuration& configu
 }
 
 bool is_voter(const proto::Configuration& configuration, const std::string& keeper_id) {
-  return contains_keeper(configuration.members(), keeper_id) || contains_keeper(configuration.new_members(), keeper_id);
+  return contains_keeper(configuration.members(), keeper_id) ||
+         contains_keeper(configuration.new_members(), keeper_id);
 }
 
 std::optional<uint64_t> get_quorum_value(const proto::Configuration& configuration, ValueGetter get_value) {
@@ -49,7 +52,8 @@ std::optional<uint64_t> get_quorum_value(const proto::Configuration& configurati
   return std::min(value, get_majority_value(configuration.new_members(), get_value));
 }
 
-bool has_quorum(const proto::Configuration& configuration, absl::FunctionRef<bool(const std::string&)> predicate) {
+bool has_quorum(const proto::Configuration& configuration,
+                absl::FunctionRef<bool(const std::string&)> predicate) {
   const auto get_value = [&](const std::string& keeper_id) {
     return predicate(keeper_id) ? std::optional<uint64_t>(1) : std::nullopt;
   };
@@ -84,9 +88,9 @@ const proto::LogState* QuorumView::find_counting_state(const std::string& keeper
   }
   const auto own_incarnation = state->incarnations().find(keeper_id);
   const auto known_incarnation = incarnations_.find(keeper_id);
-  const bool is_superseded = known_incarnation != incarnations_.end() &&
-                             (own_incarnation == state->incarnations().end() ||
-                              own_incarnation->second < known_incarnation->second);
+  const bool is_superseded =
+      known_incarnation != incarnations_.end() &&
+      (own_incarnation == state->incarnations().end() || own_incarnation->second < known_incarnation->second);
   return is_superseded ? nullptr : state;
 }
 
@@ -95,6 +99,18 @@ bool QuorumView::has_quorum(absl::FunctionRef<bool(const proto::LogState&)> pred
     const proto::LogState* state = find_counting_state(keeper_id);
     return state != nullptr && predicate(*state);
   });
+}
+
+const proto::Writer* find_latest_writer(const QuorumView& view) {
+  const proto::Writer* latest = nullptr;
+  for (const auto& [keeper_id, state] : view.get_states()) {
+    const proto::Writer& writer = state.writer();
+    if (latest == nullptr ||
+        std::pair(writer.term(), writer.phase()) > std::pair(latest->term(), latest->phase())) {
+      latest = &writer;
+    }
+  }
+  return latest;
 }
 
 }  // namespace baton::consensus

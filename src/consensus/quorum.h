@@ -55,4 +55,7 @@ class QuorumView {
   absl::btree_map<std::string, uint64_t> incarnations_;
 };
 
+/// Returns the most advanced description of the writer of the highest term, or null.
+const proto::Writer* find_latest_writer(const QuorumView& view);
+
 }  // namespace baton::consensus

@@ -19,19 +19,6 @@ void track_condition(bool condition, TimePoint now, std::optional<TimePoint>& st
   start = condition ? std::optional(start.value_or(now)) : std::nullopt;
 }
 
-/// Returns the most advanced description of the writer of the highest term, or null.
-const proto::Writer* find_latest_writer(const QuorumView& view) {
-  const proto::Writer* latest = nullptr;
-  for (const auto& [keeper_id, state] : view.get_states()) {
-    const proto::Writer& writer = state.writer();
-    if (latest == nullptr ||
-        std::pair(writer.term(), writer.phase()) > std::pair(latest->term(), latest->phase())) {
-      latest = &writer;
-    }
-  }
-  return latest;
-}
-
 }  // namespace
 
 const proto::Writer* find_ready_writer(const QuorumView& view) {

@@ -179,7 +179,9 @@ Task<StatusOr<SessionSetup>> ComputeConnector::try_replica(Request* request) {
   if (primaries_.locate_primary(*tenant).is_stopped) primaries_.request_start(tenant);
   CO_ASSIGN_OR_RETURN(const std::string address, co_await replicas_.select_replica(tenant));
   const TimePoint now = Clock::now();
-  const int64_t wait_timeout_ms = std::max<int64_t>(to_milliseconds(request->deadline - now), 1);
+  // A lagging replica refuses before the attempt times out, and the next attempt tries another one.
+  const int64_t wait_timeout_ms =
+      std::max<int64_t>(to_milliseconds(std::min(request->deadline - now, kAttemptTimeout) / 2), 1);
   const Parameters parameters = {{std::string(kMinReplayLsnParameter), to_string(*request->min_replay_lsn)},
                                  {std::string(kWaitTimeoutParameter), std::to_string(wait_timeout_ms)}};
   auto setup = co_await open_compute(request, address, Term(), parameters,
@@ -187,8 +189,7 @@ Task<StatusOr<SessionSetup>> ComputeConnector::try_replica(Request* request) {
   if (setup.ok()) co_return setup;
   replicas_.report_failure(timeline, address);
   co_await sleep_for(kRetryDelay);
-  co_return make_error(StatusCode::kUnavailable, "the replica at {} is unreachable: {}", address,
-                       setup.status());
+  co_return make_error(StatusCode::kUnavailable, "cannot use the replica at {}: {}", address, setup.status());
 }
 
 Task<StatusOr<SessionSetup>> ComputeConnector::open_compute(Request* request, std::string address, Term term,

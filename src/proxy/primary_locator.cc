@@ -25,16 +25,6 @@ std::string describe_missing_quorum(const consensus::QuorumView& view) {
   return fmt::format("no quorum of keepers: {}", fmt::join(causes, ", "));
 }
 
-proto::Writer find_latest_writer(const consensus::QuorumView& view) {
-  const proto::Writer* latest = &proto::Writer::default_instance();
-  for (const auto& [keeper_id, state] : view.get_states()) {
-    const proto::Writer& writer = state.writer();
-    if (std::pair(writer.term(), writer.phase()) > std::pair(latest->term(), latest->phase()))
-      latest = &writer;
-  }
-  return *latest;
-}
-
 }  // namespace
 
 PrimaryLocator::PrimaryLocator(node::Node& node)
@@ -56,7 +46,7 @@ PrimaryLocator::Location PrimaryLocator::locate_primary(const proto::TenantRecor
   if (!view.has_quorum([](const proto::LogState&) { return true; }))
     return {.obstacle = describe_missing_quorum(view)};
 
-  Location location{.writer = find_latest_writer(view)};
+  Location location{.writer = *consensus::find_latest_writer(view)};
   const proto::Writer& writer = location.writer;
   if (consensus::is_term_fenced(view, Term(writer.term()))) {
     location.obstacle = fmt::format("the election of a successor to term {} has not finished", writer.term());

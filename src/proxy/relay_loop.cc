@@ -221,18 +221,15 @@ void RelayLoop::enforce_timeouts(Entry& entry, Duration elapsed) {
   }
   if (!session.get_tracker().is_established() && !session.has_held_replies())
     entry.authentication_time += elapsed;
-  // A replica may first have to catch up.
-  const Duration authentication_timeout =
-      options_.startup_timeout + (entry.group != nullptr ? 0s : options_.wait_limit);
   // Keepers report a silent writer only after their own timeout, which the remaining 15% allow for.
   const bool has_outage =
       entry.group != nullptr && entry.group->outage_time >= options_.wait_limit * 85 / 100;
   if (has_outage && (session.get_tracker().has_outstanding_request() || session.has_held_replies())) {
     session.terminate(fmt::format("the primary of tenant \"{}\" {}", session.get_tenant_name(),
                                   describe_outage(*entry.group)));
-  } else if (entry.authentication_time > authentication_timeout) {
+  } else if (entry.authentication_time > options_.startup_timeout) {
     session.terminate(
-        fmt::format("the connection was not established within {} s", to_seconds(authentication_timeout)));
+        fmt::format("the connection was not established within {} s", to_seconds(options_.startup_timeout)));
   }
   if (session.is_terminating()) schedule_entry(entry);
 }
