@@ -40,6 +40,10 @@ std::vector<proto::NodeAddress> list_keepers(const proto::Configuration& configu
   return keepers;
 }
 
+bool is_listed(const proto::Configuration& configuration, const std::string& keeper_id) {
+  return is_voter(configuration, keeper_id) || contains_keeper(configuration.learners(), keeper_id);
+}
+
 bool is_voter(const proto::Configuration& configuration, const std::string& keeper_id) {
   return contains_keeper(configuration.members(), keeper_id) ||
          contains_keeper(configuration.new_members(), keeper_id);

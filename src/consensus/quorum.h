@@ -14,6 +14,9 @@ namespace baton::consensus {
 /// Returns members, new members and learners, each once.
 std::vector<proto::NodeAddress> list_keepers(const proto::Configuration& configuration);
 
+/// Returns whether `keeper_id` is a member, a new member or a learner.
+bool is_listed(const proto::Configuration& configuration, const std::string& keeper_id);
+
 /// Returns whether `keeper_id` is a member or a new member.
 bool is_voter(const proto::Configuration& configuration, const std::string& keeper_id);
 

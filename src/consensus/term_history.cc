@@ -1,0 +1,51 @@
+#include "consensus/term_history.h"
+
+#include <algorithm>
+
+namespace baton::consensus {
+namespace {
+
+Lsn get_term_end_lsn(const TermHistory& history, int index) {
+  return index + 1 < history.size() ? Lsn(history[index + 1].start_lsn()) : kMaxLsn;
+}
+
+}  // namespace
+
+Status validate_history(const TermHistory& history) {
+  if (history.empty()) return make_error(StatusCode::kInvalidArgument, "the term history is empty");
+  const proto::TermStart* previous = &proto::TermStart::default_instance();
+  for (const proto::TermStart& entry : history) {
+    if (entry.term() <= previous->term() || entry.start_lsn() < previous->start_lsn()) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "the term history has term={} start_lsn={} after term={} start_lsn={}", entry.term(),
+                        Lsn(entry.start_lsn()), previous->term(), Lsn(previous->start_lsn()));
+    }
+    previous = &entry;
+  }
+  return OkStatus();
+}
+
+Term get_last_term(const TermHistory& history) {
+  return history.empty() ? Term() : Term(history.rbegin()->term());
+}
+
+LogPosition get_log_position(const TermHistory& history, Lsn flush_lsn) {
+  const auto entry = std::find_if(history.rbegin(), history.rend(), [&](const proto::TermStart& candidate) {
+    return candidate.start_lsn() <= flush_lsn.value;
+  });
+  return {entry == history.rend() ? Term() : Term(entry->term()), flush_lsn};
+}
+
+Lsn find_divergence_lsn(const TermHistory& left, const TermHistory& right) {
+  int left_index = left.size() - 1;
+  int right_index = right.size() - 1;
+  while (left_index >= 0 && right_index >= 0) {
+    if (left[left_index].term() == right[right_index].term()) {
+      return std::min(get_term_end_lsn(left, left_index), get_term_end_lsn(right, right_index));
+    }
+    --(left[left_index].term() > right[right_index].term() ? left_index : right_index);
+  }
+  return {};
+}
+
+}  // namespace baton::consensus

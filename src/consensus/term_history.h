@@ -1,0 +1,39 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+
+#include "common/ids.h"
+#include "protocol/keeper.pb.h"
+
+namespace baton::consensus {
+
+/// The terms of a log in increasing order, each with the position of its first byte. Only the winner of
+/// an election makes a history, so its last term identifies it.
+using TermHistory = google::protobuf::RepeatedPtrField<proto::TermStart>;
+
+inline constexpr Lsn kMaxLsn{UINT64_MAX};
+
+/// Orders logs: a log contains everything that is committed in a log with a lower position.
+struct LogPosition {
+  Term last_log_term;
+  Lsn flush_lsn;
+
+  friend auto operator<=>(const LogPosition&, const LogPosition&) = default;
+};
+
+/// Returns InvalidArgument unless `history` is not empty, its terms increase and its positions do not
+/// decrease.
+Status validate_history(const TermHistory& history);
+
+/// Returns 0 for an empty history.
+Term get_last_term(const TermHistory& history);
+
+/// Returns the position of a log that follows `history` and ends at `flush_lsn`.
+LogPosition get_log_position(const TermHistory& history, Lsn flush_lsn);
+
+/// Returns the position up to which logs that follow the two histories have the same bytes: kMaxLsn for
+/// equal histories, and 0 without a common term.
+Lsn find_divergence_lsn(const TermHistory& left, const TermHistory& right);
+
+}  // namespace baton::consensus

@@ -1,0 +1,1 @@
+baton_add_library(keeper DEPENDS baton_consensus baton_log_client baton_node)

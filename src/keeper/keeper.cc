@@ -1,0 +1,367 @@
+#include "keeper/keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "consensus/quorum.h"
+
+namespace baton::keeper {
+namespace {
+
+/// Keeps sums of a position and a size from overflowing.
+constexpr uint64_t kMaxValidLsn = UINT64_MAX / 2;
+
+Status validate_log(uint64_t timeline, const proto::Configuration& configuration) {
+  if (timeline == 0) return make_error(StatusCode::kInvalidArgument, "timeline must not be 0");
+  return Membership::validate_configuration(configuration);
+}
+
+}  // namespace
+
+Keeper::Keeper(Options options, Environment& environment)
+    : options_(std::move(options)),
+      environment_(environment),
+      store_(options_, environment,
+             {.handle_metadata_change = [this](Log& log) { handle_log_change(log); },
+              .handle_flush = [this](Log& log) { streams_.send_acks(log); },
+              .handle_commit = [this](Log& log) { handle_commit(log); },
+              .handle_incarnation_change =
+                  [this](const std::string& keeper_id) {
+                    streams_.publish_incarnation(keeper_id);
+                    synchronizer_.handle_incarnation_change(keeper_id);
+                  }}),
+      reader_(environment, store_, [this](Log& log) { synchronizer_.handle_damage(log); }),
+      streams_(options_, environment, store_, readers_, [this](Log& log) { return get_pressure(log); }),
+      silence_detector_(options_, [this](Log& log) { handle_silence_change(log); }),
+      read_server_(environment, store_, reader_),
+      uploader_(options_, environment, reader_, [this](Log& log) { space_manager_.add_changed_log(log); }),
+      space_manager_(options_, environment, store_, reader_, readers_),
+      verifier_(options_, environment, store_,
+                {.handle_status_change =
+                     [this](Log& log) {
+                       handle_log_change(log);
+                       if (!log.is_active()) synchronizer_.request_sync(log);
+                     },
+                 .handle_tenant = [this](const proto::TenantRecord& tenant) { handle_tenant(tenant); }}),
+      membership_(options_, store_, verifier_,
+                  [this](Log& log) {
+                    handle_log_change(log);
+                    poller_.add_peers(log);
+                    const bool is_new =
+                        log.proof == Proof::kComplete && log.acceptor.get_configuration().generation() == 1;
+                    if (!is_new) synchronizer_.request_sync(log);
+                  }),
+      poller_(options_, environment, store_, verifier_, membership_,
+              std::bind_front(&Synchronizer::handle_answer, &synchronizer_)),
+      synchronizer_(options_, environment, store_, poller_, membership_, uploader_,
+                    [this](Log& log) { handle_log_change(log); }) {}
+
+Status Keeper::start() {
+  RETURN_IF_ERROR(store_.open());
+  RETURN_IF_ERROR(verifier_.start());
+  for (const auto& [timeline, log] : store_.get_logs()) {
+    silence_detector_.add_restored_log(*log, environment_.get_time());
+    uploader_.add_log(*log);
+    synchronizer_.request_sync(*log);
+  }
+  return OkStatus();
+}
+
+void Keeper::tick() {
+  silence_detector_.tick(environment_.get_time());
+  read_server_.tick();
+  uploader_.tick();
+  space_manager_.tick();
+  store_.get_journal().tick();
+  verifier_.tick();
+  synchronizer_.tick();
+  poller_.tick();
+}
+
+void Keeper::stop(std::function<void()> finish) {
+  space_manager_.save_progress();
+  Journal& journal = store_.get_journal();
+  journal.run_when_durable([this, &journal, finish = std::move(finish)] {
+    journal.stop([this, finish] { verifier_.publish_shutdown(finish); });
+  });
+}
+
+void Keeper::handle_tenant(const proto::TenantRecord& tenant) {
+  const TimelineId timeline(tenant.timeline());
+  // While a tenant is being created or deleted, only the controller knows whether its log should exist.
+  Log* log = tenant.state() == proto::TenantRecord::ACTIVE
+                 ? membership_.apply_configuration(timeline, tenant.keepers(), Lsn(tenant.start_lsn()))
+                 : store_.find_log(timeline);
+  if (log != nullptr) log->quota_bytes = tenant.log_quota_bytes();
+}
+
+void Keeper::handle_create_log(const proto::CreateLogRequest& request,
+                               ReplyHandler<proto::LogState> handler) {
+  const TimelineId timeline(request.timeline());
+  const Lsn start_lsn(request.start_lsn());
+  Status status = validate_log(request.timeline(), request.configuration());
+  if (status.ok() && (start_lsn == Lsn() || start_lsn.value > kMaxValidLsn ||
+                      !consensus::is_listed(request.configuration(), options_.keeper_id))) {
+    status =
+        make_error(StatusCode::kInvalidArgument,
+                   "cannot create timeline {}: start_lsn={} must be valid and the configuration must list {}",
+                   timeline, start_lsn, options_.keeper_id);
+  }
+  if (status.ok() && request.is_new())
+    status = membership_.create_new_log(timeline, request.configuration(), start_lsn);
+  if (!status.ok()) return handler(status);
+  membership_.apply_configuration(timeline, request.configuration(), start_lsn);
+  reply_when_durable(timeline, std::move(handler));
+}
+
+void Keeper::handle_set_configuration(const proto::SetConfigurationRequest& request,
+                                      ReplyHandler<proto::LogState> handler) {
+  if (const Status status = validate_log(request.timeline(), request.configuration()); !status.ok()) {
+    return handler(status);
+  }
+  const TimelineId timeline(request.timeline());
+  Log* log = membership_.apply_configuration(timeline, request.configuration(), Lsn());
+  if (log == nullptr && !consensus::is_listed(request.configuration(), options_.keeper_id)) {
+    membership_.remove_log(timeline, request.configuration(), false);
+  } else if (log != nullptr && !log->is_removed() &&
+             request.configuration().generation() == log->acceptor.get_configuration().generation()) {
+    log->acceptor.raise_term(Term(request.minimum_term()));
+    store_.save_metadata(*log);
+    synchronizer_.request_sync(*log);
+  }
+  reply_when_durable(timeline, std::move(handler));
+}
+
+void Keeper::handle_delete_log(const proto::DeleteLogRequest& request, ReplyHandler<proto::Empty> handler) {
+  if (request.timeline() == 0)
+    return handler(make_error(StatusCode::kInvalidArgument, "timeline must not be 0"));
+  const TimelineId timeline(request.timeline());
+  membership_.remove_log(timeline, {}, true);
+  // The caller deletes the objects next, so no upload may finish after the reply.
+  store_.get_journal().run_when_durable([this, timeline, handler = std::move(handler)] {
+    uploader_.run_when_stopped(*store_.find_log(timeline), [handler] { handler(proto::Empty()); });
+  });
+}
+
+void Keeper::handle_get_log_state(const proto::GetLogStateRequest& request,
+                                  ReplyHandler<proto::LogState> handler) {
+  const TimelineId timeline(request.timeline());
+  const Log* log = store_.find_log(timeline);
+  if (log != nullptr && log->pending_checkpoint_count > 0)
+    return reply_when_durable(timeline, std::move(handler));
+  handler(streams_.make_state(timeline, true));
+}
+
+void Keeper::handle_list_logs(const proto::ListLogsRequest&, ReplyHandler<proto::LogStateList> handler) {
+  proto::LogStateList list;
+  for (const auto& [timeline, log] : store_.get_logs()) {
+    if (!log->is_removed()) *list.add_logs() = streams_.make_state(timeline, false);
+  }
+  handler(std::move(list));
+}
+
+void Keeper::handle_upload_log(const proto::UploadLogRequest& request,
+                               ReplyHandler<proto::LogState> handler) {
+  const StatusOr<Log*> log = get_hosted_log(request.timeline());
+  if (!log.ok()) return handler(log.status());
+  if (Lsn(request.lsn()) > (*log)->readable_lsn) synchronizer_.request_sync(**log);
+  uploader_.upload_until(**log, Lsn(request.lsn()),
+                         [this, log = *log, handler = std::move(handler)](const Status& status) {
+                           status.ok() ? handler(streams_.make_state(log->timeline, true)) : handler(status);
+                         });
+}
+
+void Keeper::handle_watch_logs(ConnectionId connection, const proto::WatchLogsRequest& request) {
+  for (const uint64_t timeline : request.remove()) streams_.unsubscribe(connection, TimelineId(timeline));
+  for (const uint64_t timeline : request.add()) {
+    streams_.subscribe(connection, TimelineId(timeline));
+    environment_.send_notification(connection, streams_.make_state(TimelineId(timeline), false));
+  }
+}
+
+void Keeper::handle_ping(ConnectionId connection, const proto::Ping& ping) {
+  proto::Pong pong;
+  pong.set_id(ping.id());
+  environment_.send_notification(connection, pong);
+}
+
+void Keeper::handle_vote(const proto::VoteRequest& request, ReplyHandler<proto::VoteReply> handler) {
+  if (const Status status = validate_log(request.timeline(), request.configuration()); !status.ok()) {
+    return handler(status);
+  }
+  const TimelineId timeline(request.timeline());
+  Log* log = request.is_pre_vote()
+                 ? store_.find_log(timeline)
+                 : membership_.apply_configuration(timeline, request.configuration(), Lsn());
+  const bool is_granted = log != nullptr && log->is_active() &&
+                          log->acceptor.can_grant_vote(request, options_.keeper_id,
+                                                       !log->is_writer_silent && !log->acceptor.is_idle());
+  const auto send_reply = [this, request, is_granted, handler = std::move(handler)] {
+    proto::VoteReply reply;
+    *reply.mutable_state() = streams_.make_state(TimelineId(request.timeline()), true);
+    reply.set_is_granted(is_granted && (request.is_pre_vote() || reply.state().term() == request.term()));
+    handler(reply);
+  };
+  if (!is_granted || request.is_pre_vote()) return send_reply();
+  log->acceptor.grant_vote(request);
+  silence_detector_.record_message(*log, environment_.get_time());
+  store_.save_metadata(*log);
+  // Appends that were accepted before the vote become durable with it, so the reported flush_lsn is final.
+  store_.get_journal().run_when_durable(send_reply);
+}
+
+void Keeper::handle_attach(ConnectionId connection, bool is_cluster_node, const proto::AttachRequest& request,
+                           ReplyHandler<proto::LogState> handler) {
+  Status status = validate_log(request.timeline(), request.configuration());
+  status.Update(consensus::validate_history(request.history()));
+  if (!status.ok()) return handler(status);
+  const TimelineId timeline(request.timeline());
+  streams_.subscribe(connection, timeline);
+  Log* log = is_cluster_node ? membership_.apply_configuration(timeline, request.configuration(),
+                                                               Lsn(request.history(0).start_lsn()))
+                             : store_.find_log(timeline);
+  if (log == nullptr || log->is_removed()) return handler(streams_.make_state(timeline, true));
+
+  const StatusOr<bool> is_attached = log->acceptor.attach(request);
+  if (is_attached.ok() && *is_attached) {
+    streams_.bind_writer(connection, timeline, log->acceptor.get_term());
+    silence_detector_.record_message(*log, environment_.get_time());
+  }
+  store_.save_metadata(*log);
+  if (!is_attached.ok()) {
+    spdlog::error("refusing a writer of timeline {}: {}", timeline, is_attached.status());
+    return handler(is_attached.status());
+  }
+  if (*is_attached &&
+      (Lsn(request.history().rbegin()->start_lsn()) > log->acceptor.get_end_lsn() ||
+       request.configuration().generation() > log->acceptor.get_configuration().generation())) {
+    synchronizer_.request_sync(*log);
+  }
+  reply_when_durable(timeline, std::move(handler));
+}
+
+void Keeper::handle_append(ConnectionId connection, const proto::Append& append, std::string_view wal) {
+  const TimelineId timeline(append.timeline());
+  const Term term(append.term());
+  Log* log = store_.find_log(timeline);
+  if (log == nullptr || !log->acceptor.is_attached(term) || !streams_.is_writer(connection, timeline, term) ||
+      append.start_lsn() > kMaxValidLsn) {
+    if (wal.empty()) environment_.send_notification(connection, streams_.make_state(timeline, false));
+    return;
+  }
+  silence_detector_.record_message(*log, environment_.get_time());
+  const Lsn previous_end_lsn = log->acceptor.get_end_lsn();
+  using enum LogStore::AppendResult;
+  const auto result = wal.empty() ? kAccepted : store_.append_wal(*log, Lsn(append.start_lsn()), wal);
+  appended_bytes_ += log->acceptor.get_end_lsn() - previous_end_lsn;
+  dropped_append_count_ += result == kNoSpace ? 1 : 0;
+  store_.advance_commit_lsn(*log, Lsn(append.commit_lsn()));
+  if (Lsn(append.retained_lsn()) > log->acceptor.get_end_lsn()) synchronizer_.request_sync(*log);
+  // Without space, a request to resend would only produce more appends to drop.
+  if (log->acceptor.get_end_lsn() == previous_end_lsn) {
+    const bool has_gap =
+        Lsn(append.start_lsn()) > previous_end_lsn && store_.get_journal().has_space(wal.size());
+    streams_.send_ack_with_pressure(connection, *log, has_gap);
+  }
+}
+
+void Keeper::handle_read_wal(const proto::ReadWalRequest& request,
+                             PayloadReplyHandler<proto::ReadWalReply> handler) {
+  const StatusOr<Log*> log = get_hosted_log(request.timeline());
+  if (!log.ok()) return handler(log.status(), {});
+  if (!(*log)->is_active() && Lsn(request.start_lsn()) >= (*log)->readable_lsn) {
+    return handler(make_error(StatusCode::kUnavailable, "keeper {} is recovering timeline {}",
+                              options_.keeper_id, (*log)->timeline),
+                   {});
+  }
+  read_server_.read_wal(**log, request, std::move(handler));
+}
+
+void Keeper::handle_reader_progress(const proto::ReaderProgress& progress) {
+  const StatusOr<Log*> log = get_hosted_log(progress.timeline());
+  if (!log.ok()) return;
+  readers_.record_progress(progress, environment_.get_time());
+  space_manager_.add_changed_log(**log);
+}
+
+void Keeper::handle_poll_peer(const proto::PollPeerRequest& request,
+                              ReplyHandler<proto::PollPeerReply> handler) {
+  poller_.handle_request(request, std::move(handler));
+}
+
+void Keeper::handle_fetch_wal(const proto::FetchWalRequest& request,
+                              PayloadReplyHandler<proto::FetchWalReply> handler) {
+  const StatusOr<Log*> log = get_hosted_log(request.timeline());
+  log.ok() ? read_server_.fetch_wal(**log, request, std::move(handler)) : handler(log.status(), {});
+}
+
+void Keeper::handle_upload_progress(const proto::UploadProgress& progress) {
+  const StatusOr<Log*> log = get_hosted_log(progress.timeline());
+  if (!log.ok()) return;
+  uploader_.handle_upload_progress(**log, progress);
+  if ((*log)->uploaded_lsn > (*log)->acceptor.get_commit_lsn()) synchronizer_.request_sync(**log);
+}
+
+bool Keeper::is_recovering() const {
+  return !store_.get_state().has_all_logs() || synchronizer_.count_incomplete_logs() > 0;
+}
+
+Keeper::Statistics Keeper::get_statistics() {
+  Statistics statistics{.incomplete_log_count = synchronizer_.count_incomplete_logs(),
+                        .journal_bytes = store_.get_journal().get_segments().get_size_bytes(),
+                        .cache_bytes = store_.get_cache().get_size_bytes(),
+                        .appended_bytes = appended_bytes_,
+                        .dropped_append_count = dropped_append_count_,
+                        .fetched_bytes = synchronizer_.get_fetched_bytes(),
+                        .journal = store_.get_journal().get_statistics(),
+                        .uploads = uploader_.get_statistics()};
+  for (const auto& [timeline, log] : store_.get_logs()) {
+    if (log->is_removed()) continue;
+    ++statistics.log_count;
+    if (log->flush_lsn <= log->uploaded_lsn) continue;
+    statistics.unuploaded_bytes += log->flush_lsn - log->uploaded_lsn;
+    statistics.max_quota_usage = std::max(statistics.max_quota_usage, space_manager_.get_quota_usage(*log));
+  }
+  return statistics;
+}
+
+StatusOr<Log*> Keeper::get_hosted_log(uint64_t timeline) const {
+  Log* log = store_.find_log(TimelineId(timeline));
+  if (log != nullptr && !log->is_removed()) return log;
+  if (log != nullptr && log->acceptor.get_metadata().is_deleted()) {
+    return make_error(StatusCode::kNotFound, "timeline {} was deleted", log->timeline);
+  }
+  return make_error(StatusCode::kUnavailable, "keeper {} does not have timeline {}", options_.keeper_id,
+                    TimelineId(timeline));
+}
+
+void Keeper::reply_when_durable(TimelineId timeline, ReplyHandler<proto::LogState> handler) {
+  store_.get_journal().run_when_durable(
+      [this, timeline, handler = std::move(handler)] { handler(streams_.make_state(timeline, true)); });
+}
+
+void Keeper::handle_log_change(Log& log) {
+  silence_detector_.update_log(log, environment_.get_time());
+  streams_.publish(log);
+}
+
+void Keeper::handle_commit(Log& log) {
+  read_server_.serve_waiting_reads(log);
+  uploader_.add_log(log);
+  space_manager_.add_changed_log(log);
+}
+
+void Keeper::handle_silence_change(Log& log) {
+  streams_.publish(log);
+  // The peers may know that the writer has suspended the log or has been replaced.
+  if (log.is_writer_silent) synchronizer_.request_sync(log);
+}
+
+proto::LogPressure Keeper::get_pressure(Log& log) {
+  proto::LogPressure pressure = readers_.get_pressure(log, environment_.get_time());
+  pressure.set_quota_usage(space_manager_.get_quota_usage(log));
+  return pressure;
+}
+
+}  // namespace baton::keeper

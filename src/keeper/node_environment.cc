@@ -1,0 +1,92 @@
+#include "keeper/node_environment.h"
+
+#include <cstdlib>
+
+#include "common/crypto.h"
+#include "keeper/uploader.h"
+
+namespace baton::keeper {
+namespace {
+
+constexpr Duration kConnectTimeout = 1s;
+
+template <class Reply, class Request>
+Task<> call_peer(rpc::Client* client, std::string address, Request request, Duration timeout,
+                 PayloadReplyHandler<Reply> handler) {
+  auto response = co_await client->call_with_payload<Reply>(std::move(address), std::move(request), timeout);
+  response.ok() ? handler(std::move(response->message), response->payload) : handler(response.status(), {});
+}
+
+Task<> notify_peer(rpc::Client* client, std::string address, proto::UploadProgress progress) {
+  const auto connection = co_await client->get_connection(std::move(address), kConnectTimeout);
+  if (connection.ok()) (*connection)->send(progress);
+}
+
+}  // namespace
+
+NodeEnvironment::NodeEnvironment(node::Node& node)
+    : node_(node), storage_(node.data_directory), control_plane_(node.etcd, node.catalog, node.get_id()) {
+  thread_pools_.emplace(WorkKind::kJournalWrite, 1);
+  thread_pools_.emplace(WorkKind::kSegmentFile, 1);
+  thread_pools_.emplace(WorkKind::kJournalRead, 4);
+  thread_pools_.emplace(WorkKind::kUpload, Uploader::kMaxConcurrentUploads);
+  thread_pools_.emplace(WorkKind::kArchiveRead, 4);
+  thread_pools_.emplace(WorkKind::kControlPlane, 1);
+}
+
+ConnectionId NodeEnvironment::register_connection(const rpc::ConnectionPtr& connection,
+                                                  const std::function<void(ConnectionId)>& handle_close) {
+  const auto [position, is_new] = connection_ids_.try_emplace(connection.get(), last_connection_id_ + 1);
+  if (!is_new) return position->second;
+  const ConnectionId id = ++last_connection_id_;
+  connections_.emplace(id, connection);
+  connection->add_close_handler([this, id, handle_close](const Status&) {
+    connection_ids_.erase(connections_.extract(id).mapped().get());
+    handle_close(id);
+  });
+  return id;
+}
+
+uint64_t NodeEnvironment::generate_random_id() { return baton::generate_random_id(); }
+
+void NodeEnvironment::defer(std::function<void()> action) { asio::post(node_.executor, std::move(action)); }
+
+void NodeEnvironment::start_work(WorkKind kind, std::function<void()> work, std::function<void()> finish) {
+  asio::post(thread_pools_.at(kind), [this, work = std::move(work), finish = std::move(finish)]() mutable {
+    work();
+    asio::post(node_.executor, std::move(finish));
+  });
+}
+
+void NodeEnvironment::send_notification(ConnectionId connection, const google::protobuf::Message& message) {
+  const auto position = connections_.find(connection);
+  if (position == connections_.end()) return;
+  const uint32_t type = compute_crc32c(message.GetDescriptor()->full_name());
+  position->second->queue_frame(rpc::FrameKind::kNotification, type, 0, message, {});
+}
+
+void NodeEnvironment::poll_peer(const proto::NodeAddress& peer, proto::PollPeerRequest request,
+                                Duration timeout, ReplyHandler<proto::PollPeerReply> handler) {
+  auto handle_reply = [handler = std::move(handler)](const auto& reply, std::string_view) { handler(reply); };
+  spawn(node_.executor,
+        call_peer<proto::PollPeerReply>(node_.client.get(), peer.address(), std::move(request), timeout,
+                                        std::move(handle_reply)));
+}
+
+void NodeEnvironment::fetch_wal(const proto::NodeAddress& peer, proto::FetchWalRequest request,
+                                Duration timeout, PayloadReplyHandler<proto::FetchWalReply> handler) {
+  spawn(node_.executor, call_peer<proto::FetchWalReply>(node_.client.get(), peer.address(),
+                                                        std::move(request), timeout, std::move(handler)));
+}
+
+void NodeEnvironment::send_upload_progress(const proto::NodeAddress& peer, proto::UploadProgress progress) {
+  spawn(node_.executor, notify_peer(node_.client.get(), peer.address(), std::move(progress)));
+}
+
+void NodeEnvironment::report_fatal_error(const Status& error) {
+  spdlog::critical("the journal is unusable, so this keeper exits: {}", error);
+  spdlog::default_logger()->flush();
+  std::_Exit(EXIT_FAILURE);
+}
+
+}  // namespace baton::keeper

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "keeper/etcd_control_plane.h"
+#include "keeper/file_storage.h"
+#include "node/node.h"
+
+namespace baton::keeper {
+
+/// The Environment of a real node: its main event loop, thread pools, files, etcd and RPC connections.
+class NodeEnvironment : public Environment {
+ public:
+  explicit NodeEnvironment(node::Node& node);
+
+  /// Returns the identifier of `connection`. `handle_close` runs once when it closes.
+  ConnectionId register_connection(const rpc::ConnectionPtr& connection,
+                                   const std::function<void(ConnectionId)>& handle_close);
+
+  TimePoint get_time() override { return Clock::now(); }
+  uint64_t get_unix_time_us() override { return baton::get_unix_time_us(); }
+  uint64_t generate_random_id() override;
+  JournalStorage& get_storage() override { return storage_; }
+  ControlPlane& get_control_plane() override { return control_plane_; }
+  std::shared_ptr<object_store::ObjectStore> get_object_store() override { return node_.object_store; }
+  void defer(std::function<void()> action) override;
+  void start_work(WorkKind kind, std::function<void()> work, std::function<void()> finish) override;
+  void send_notification(ConnectionId connection, const google::protobuf::Message& message) override;
+  void poll_peer(const proto::NodeAddress& peer, proto::PollPeerRequest request, Duration timeout,
+                 ReplyHandler<proto::PollPeerReply> handler) override;
+  void fetch_wal(const proto::NodeAddress& peer, proto::FetchWalRequest request, Duration timeout,
+                 PayloadReplyHandler<proto::FetchWalReply> handler) override;
+  void send_upload_progress(const proto::NodeAddress& peer, proto::UploadProgress progress) override;
+  void report_fatal_error(const Status& error) override;
+
+ private:
+  node::Node& node_;
+  FileStorage storage_;
+  EtcdControlPlane control_plane_;
+  std::map<WorkKind, asio::thread_pool> thread_pools_;
+  absl::flat_hash_map<const rpc::Connection*, ConnectionId> connection_ids_;
+  absl::flat_hash_map<ConnectionId, rpc::ConnectionPtr> connections_;
+  ConnectionId last_connection_id_ = 0;
+};
+
+}  // namespace baton::keeper

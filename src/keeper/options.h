@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "common/units.h"
+
+namespace baton::keeper {
+
+/// docs/configuration/keeper.md describes the settings behind these values.
+struct Options {
+  std::string keeper_id;
+
+  uint64_t segment_bytes = 16 * kMiB;
+  /// Prepared segments ahead of the current one. The last of them is reserved for metadata.
+  uint64_t spare_segment_count = 4;
+  /// Limits the journal's size; 0 leaves only the limit of the file system.
+  uint64_t disk_quota_bytes = 0;
+  /// Space on the file system that the quota leaves unused.
+  uint64_t disk_headroom_bytes = 256 * kMiB;
+  uint64_t default_log_quota_bytes = 128 * kGiB;
+  /// The most uploaded WAL that one log keeps for its readers.
+  uint64_t reader_retention_bytes = 512 * kMiB;
+  uint64_t cache_bytes = 128 * kMiB;
+
+  uint64_t upload_bytes = 16 * kMiB;
+  Duration upload_age = 5s;
+  /// Catch-up traffic per second while no quorum waits for it.
+  uint64_t catch_up_rate_bytes = 160 * kMiB;
+  /// A keeper that a quorum waits for skips a longer range of committed WAL and copies it afterwards.
+  uint64_t max_blocking_lag_bytes = 64 * kMiB;
+
+  Duration silence_timeout = 1200ms;
+  Duration marker_interval = 100ms;
+  /// How long a disk that the witness confirmed waits for the peers before it counts without them.
+  Duration unverified_timeout = 2s;
+  /// Off by default. When on, a keeper that stopped uncleanly counts only after recovery from its peers,
+  /// which also detects the rollback that the witness cannot see. In exchange, a cluster that loses power
+  /// and one keeper refuses writes. Turn it on if disks can be restored from block-level snapshots
+  /// (journal/keeper-recovery.md).
+  bool is_strict_recovery = false;
+};
+
+/// The driver calls Keeper::tick at this interval.
+inline constexpr Duration kTickInterval = 50ms;
+
+}  // namespace baton::keeper

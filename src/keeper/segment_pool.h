@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+
+#include "keeper/environment.h"
+#include "keeper/journal_replay.h"
+#include "keeper/options.h"
+
+namespace baton::keeper {
+
+/// Keeps segment files ready ahead of the journal's writer, so that a commit never waits for the file
+/// system's metadata. Released segments are renamed to future identifiers or removed, oldest first, so
+/// the identifiers of the files are always consecutive.
+class SegmentPool {
+ public:
+  /// `handle_new_segment` runs when get_last_segment_id has grown.
+  SegmentPool(const Options& options, Environment& environment, const JournalTail& tail,
+              std::function<void()> handle_new_segment);
+
+  void set_current_segment(uint64_t segment_id);
+  /// The journal has durably recorded that it needs no segment below `segment_id`.
+  void release_segments_below(uint64_t segment_id);
+  void tick();
+
+  [[nodiscard]] uint64_t get_last_segment_id() const { return last_segment_id_; }
+  [[nodiscard]] uint64_t get_size_bytes() const;
+  /// Returns by how much the journal's content can grow within the disk quota and the file system.
+  [[nodiscard]] uint64_t get_available_bytes() const;
+  /// Whether the disk quota or the file system refused the last new segment.
+  [[nodiscard]] bool is_full() const { return is_full_; }
+
+ private:
+  void start_next_operation();
+  void create_segment(bool should_fill);
+  void run_operation(std::function<Status()> operation, std::function<void(const Status&)> finish);
+  [[nodiscard]] uint64_t get_spare_count() const;
+
+  const Options& options_;
+  Environment& environment_;
+  std::function<void()> handle_new_segment_;
+  uint64_t first_segment_id_;
+  uint64_t last_segment_id_;
+  uint64_t first_needed_segment_id_;
+  uint64_t current_segment_id_;
+  /// Unlimited until the first measurement.
+  uint64_t free_bytes_ = UINT64_MAX / 2;
+  bool is_operation_running_ = false;
+  bool is_full_ = false;
+  TimePoint segment_switch_time_;
+  TimePoint next_creation_time_;
+  TimePoint next_measurement_time_;
+};
+
+}  // namespace baton::keeper

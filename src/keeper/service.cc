@@ -1,0 +1,226 @@
+#include "keeper/service.h"
+
+#include "keeper/keeper.h"
+#include "keeper/node_environment.h"
+#include "runtime/metrics.h"
+
+namespace baton::keeper {
+namespace {
+
+using rpc::Access;
+using rpc::Responder;
+
+constexpr Duration kMetricsInterval = 1s;
+/// How long a request for a new log waits for a keeper that has just started.
+constexpr Duration kCreationWait = 3s;
+/// `baton down` stops etcd too, and the next start does not depend on the clean-shutdown marker.
+constexpr Duration kShutdownTimeout = 1s;
+
+void set_counter(const std::string& name, const std::string& help, uint64_t value) {
+  prometheus::Counter& counter = metrics::get_counter("baton_keeper_" + name + "_total", help);
+  counter.Increment(static_cast<double>(value) - counter.Value());
+}
+
+void set_gauge(const std::string& name, const std::string& help, auto value) {
+  metrics::get_gauge("baton_keeper_" + name, help).Set(static_cast<double>(value));
+}
+
+void publish_metrics(const Keeper::Statistics& statistics) {
+  set_gauge("logs", "Logs on this keeper.", statistics.log_count);
+  set_gauge("recovering_logs", "Logs that do not count yet or lack WAL.", statistics.incomplete_log_count);
+  set_gauge("unuploaded_bytes", "WAL that is not in object storage.", statistics.unuploaded_bytes);
+  set_gauge("max_quota_usage", "The highest used fraction of a log's quota.", statistics.max_quota_usage);
+  set_gauge("journal_bytes", "Size of the journal's files.", statistics.journal_bytes);
+  set_gauge("cache_bytes", "Memory that holds recent WAL.", statistics.cache_bytes);
+  set_counter("appended_bytes", "WAL accepted from writers.", statistics.appended_bytes);
+  set_counter("dropped_appends", "Appends dropped for lack of space.", statistics.dropped_append_count);
+  set_counter("fetched_bytes", "WAL copied from peers.", statistics.fetched_bytes);
+  set_counter("journal_syncs", "Journal batches written and synced.", statistics.journal.batch_count);
+  set_counter("journal_written_bytes", "Bytes written to the journal.", statistics.journal.written_bytes);
+  set_counter("uploaded_bytes", "WAL uploaded by this keeper.", statistics.uploads.uploaded_bytes);
+  set_counter("upload_failures", "Uploads that failed.", statistics.uploads.failure_count);
+}
+
+template <class Reply>
+ReplyHandler<Reply> make_reply_handler(const Responder& responder) {
+  return [responder](const StatusOr<Reply>& reply) { responder.reply(reply); };
+}
+
+/// Connects a Keeper to the node's RPC router, catalog and timers, all on the main event loop.
+class KeeperService : public node::Service {
+ public:
+  explicit KeeperService(Options options) : options_(std::move(options)) {}
+
+  Status start(node::Node& node) override {
+    if (node.object_store == nullptr)
+      return make_error(StatusCode::kInvalidArgument, "a keeper needs object storage");
+    node_ = &node;
+    options_.keeper_id = node.get_id();
+    environment_ = std::make_unique<NodeEnvironment>(node);
+    keeper_ = std::make_unique<Keeper>(options_, *environment_);
+    RETURN_IF_ERROR(
+        add_context(keeper_->start(), "cannot open the journal in " + node.data_directory.string()));
+    ASSIGN_OR_RETURN(const uint64_t free_bytes, environment_->get_storage().get_free_bytes());
+    node.record.set_capacity_bytes(options_.disk_quota_bytes != 0
+                                       ? options_.disk_quota_bytes
+                                       : free_bytes + keeper_->get_statistics().journal_bytes);
+    add_request_handlers();
+    add_stream_handlers(*node.router);
+    node.catalog->add_tenant_listener([this](catalog::TenantPtr previous, catalog::TenantPtr current) {
+      asio::post(node_->executor, [this, previous, current] { apply_tenant_change(previous, current); });
+    });
+    spawn(node.executor, run_ticks());
+    return OkStatus();
+  }
+
+  [[nodiscard]] bool is_recovering() const override { return keeper_->is_recovering(); }
+
+  Task<> stop() override {
+    auto stopped = std::make_shared<AsyncCondition>(node_->executor);
+    keeper_->stop([this, stopped] {
+      is_stopped_ = true;
+      stopped->notify_all();
+    });
+    co_await stopped->wait_until([this] { return is_stopped_; }, Clock::now() + kShutdownTimeout);
+  }
+
+ private:
+  template <Access kAccess = Access::kCluster, class Request, class Reply>
+  void add_handler(void (Keeper::*method)(const Request&, ReplyHandler<Reply>)) {
+    node_->router->add_handler<Request, kAccess>(
+        [this, method](const Responder& responder, Request&& request, std::string_view) {
+          (*keeper_.*method)(request, make_reply_handler<Reply>(responder));
+        });
+  }
+
+  template <Access kAccess = Access::kCluster, class Request, class Reply>
+  void add_handler(void (Keeper::*method)(const Request&, PayloadReplyHandler<Reply>)) {
+    node_->router->add_handler<Request, kAccess>(
+        [this, method](const Responder& responder, Request&& request, std::string_view) {
+          (*keeper_.*method)(request, [responder](const StatusOr<Reply>& reply, std::string_view payload) {
+            reply.ok() ? responder.reply(*reply, {payload}) : responder.fail(reply.status());
+          });
+        });
+  }
+
+  template <Access kAccess = Access::kCluster, class Message>
+  void add_handler(void (Keeper::*method)(const Message&)) {
+    node_->router->add_handler<Message, kAccess>(
+        [this, method](const Responder&, Message&& message, std::string_view) {
+          (*keeper_.*method)(message);
+        });
+  }
+
+  void add_request_handlers() {
+    add_handler(&Keeper::handle_set_configuration);
+    add_handler(&Keeper::handle_delete_log);
+    add_handler<Access::kTimeline>(&Keeper::handle_get_log_state);
+    add_handler(&Keeper::handle_list_logs);
+    add_handler(&Keeper::handle_upload_log);
+    add_handler(&Keeper::handle_vote);
+    add_handler<Access::kTimeline>(&Keeper::handle_read_wal);
+    add_handler<Access::kTimeline>(&Keeper::handle_reader_progress);
+    add_handler(&Keeper::handle_poll_peer);
+    add_handler(&Keeper::handle_fetch_wal);
+    add_handler(&Keeper::handle_upload_progress);
+    node_->router->add_handler<proto::CreateLogRequest>(
+        [this](const Responder& responder, proto::CreateLogRequest&& request, std::string_view) {
+          spawn(node_->executor, create_log(responder, std::move(request)));
+        });
+  }
+
+  void add_stream_handlers(rpc::Router& router) {
+    router.add_handler<proto::WatchLogsRequest>(
+        [this](const Responder& responder, proto::WatchLogsRequest&& request, std::string_view) {
+          keeper_->handle_watch_logs(get_connection_id(responder), request);
+        });
+    router.add_handler<proto::Ping>([this](const Responder& responder, proto::Ping&& ping, std::string_view) {
+      keeper_->handle_ping(get_connection_id(responder), ping);
+    });
+    router.add_handler<proto::AttachRequest, Access::kTimeline>(
+        [this](const Responder& responder, proto::AttachRequest&& request, std::string_view) {
+          const bool is_cluster_node = responder.get_connection()->get_peer_timeline() == TimelineId();
+          keeper_->handle_attach(get_connection_id(responder), is_cluster_node, request,
+                                 make_reply_handler<proto::LogState>(responder));
+          apply_catalog_record(request.timeline());
+        });
+    router.add_handler<proto::Append, Access::kTimeline>(
+        [this](const Responder& responder, proto::Append&& append, std::string_view wal) {
+          keeper_->handle_append(get_connection_id(responder), append, wal);
+        });
+  }
+
+  ConnectionId get_connection_id(const Responder& responder) {
+    return environment_->register_connection(responder.get_connection(),
+                                             [this](ConnectionId id) { keeper_->handle_disconnect(id); });
+  }
+
+  Task<> create_log(Responder responder, proto::CreateLogRequest request) {
+    const TimePoint deadline = Clock::now() + kCreationWait;
+    while (request.is_new() && !keeper_->can_create_logs() && Clock::now() < deadline)
+      co_await sleep_for(10ms);
+    keeper_->handle_create_log(request, make_reply_handler<proto::LogState>(responder));
+  }
+
+  /// Sets the quota of a log that was created after its catalog record last changed.
+  void apply_catalog_record(uint64_t timeline) {
+    if (const auto tenant = node_->catalog->find_tenant(TimelineId(timeline)))
+      keeper_->handle_tenant(*tenant);
+  }
+
+  void apply_tenant_change(const catalog::TenantPtr& previous, const catalog::TenantPtr& current) {
+    if (current != nullptr) return keeper_->handle_tenant(*current);
+    // The controller finishes a deletion without a keeper that it cannot reach.
+    if (previous->state() == proto::TenantRecord::DELETING &&
+        keeper_->find_log(TimelineId(previous->timeline())) != nullptr) {
+      proto::DeleteLogRequest request;
+      request.set_timeline(previous->timeline());
+      keeper_->handle_delete_log(request, [](const StatusOr<proto::Empty>&) {});
+    }
+  }
+
+  Task<> run_ticks() {
+    for (TimePoint next_metrics_time;; co_await sleep_for(kTickInterval)) {
+      keeper_->tick();
+      if (Clock::now() < next_metrics_time) continue;
+      next_metrics_time = Clock::now() + kMetricsInterval;
+      publish_metrics(keeper_->get_statistics());
+    }
+  }
+
+  Options options_;
+  node::Node* node_ = nullptr;
+  std::unique_ptr<NodeEnvironment> environment_;
+  std::unique_ptr<Keeper> keeper_;
+  bool is_stopped_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<node::Service> make_service(Settings& settings) {
+  Options options;
+  options.disk_quota_bytes = settings.get_size("disk_quota", options.disk_quota_bytes);
+  options.disk_headroom_bytes = settings.get_size("disk_headroom", options.disk_headroom_bytes);
+  options.default_log_quota_bytes = settings.get_size("default_log_quota", options.default_log_quota_bytes);
+  options.reader_retention_bytes = settings.get_size("reader_retention", options.reader_retention_bytes);
+  options.cache_bytes = settings.get_size("cache_size", options.cache_bytes);
+  options.upload_bytes = settings.get_size("upload_size", options.upload_bytes);
+  options.upload_age = settings.get_duration("upload_age", options.upload_age);
+  options.catch_up_rate_bytes = settings.get_size("catch_up_rate", options.catch_up_rate_bytes);
+  options.max_blocking_lag_bytes = settings.get_size("max_blocking_lag", options.max_blocking_lag_bytes);
+  options.silence_timeout = settings.get_duration("silence_timeout", options.silence_timeout);
+  options.is_strict_recovery = settings.get_boolean("strict_recovery", options.is_strict_recovery);
+
+  if (options.disk_quota_bytes != 0 && options.disk_quota_bytes < 8 * options.segment_bytes) {
+    settings.reject("disk_quota", "it must be 0 or at least 128MB");
+  }
+  if (options.default_log_quota_bytes < kMiB) settings.reject("default_log_quota", "it must be at least 1MB");
+  if (options.upload_bytes == 0 || options.upload_bytes > 256 * kMiB) {
+    settings.reject("upload_size", "it must be positive and at most 256MB");
+  }
+  if (options.catch_up_rate_bytes < kMiB) settings.reject("catch_up_rate", "it must be at least 1MB");
+  if (options.silence_timeout < 300ms) settings.reject("silence_timeout", "it must be at least 300ms");
+  return std::make_unique<KeeperService>(std::move(options));
+}
+
+}  // namespace baton::keeper
