@@ -15,7 +15,7 @@ inline constexpr const char* kUnsignedPayload = "UNSIGNED-PAYLOAD";
 inline constexpr const char* kPayloadHashHeader = "x-amz-content-sha256";
 inline constexpr const char* kCrc32cHeader = "x-amz-checksum-crc32c";
 inline constexpr const char* kDateHeader = "x-amz-date";
-inline constexpr const char* kDateFormat = "%Y%m%dT%H%M%SZ";
+inline constexpr const char* kDateFormat = "%E4Y%m%dT%H%M%SZ";
 
 struct Credentials {
   std::string access_key;

@@ -1,0 +1,1 @@
+baton_add_library(blob DEPENDS baton_http_server baton_object_store baton_node)

@@ -1,0 +1,160 @@
+#include "blob/bucket.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <climits>
+
+#include "common/bytes.h"
+#include "common/checksum.h"
+#include "common/crypto.h"
+#include "common/units.h"
+#include "http/url.h"
+
+namespace baton::blob {
+namespace {
+
+constexpr const char* kObjectExtension = ".object";
+constexpr off_t kMaxTrailerBytes = 256;
+
+std::string get_file_name(const std::string& key) { return http::encode_percent(key) + kObjectExtension; }
+
+StatusOr<proto::BlobMetadata> read_trailer(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDONLY));
+  const off_t file_size = lseek(file.get(), 0, SEEK_END);
+  std::string tail(std::clamp<off_t>(file_size, 1, kMaxTrailerBytes), '\0');
+  RETURN_IF_ERROR(read_at(file.get(), tail, file_size - tail.size()));
+  const size_t message_size = static_cast<uint8_t>(tail.back());
+  tail.pop_back();
+  proto::BlobMetadata metadata;
+  RETURN_IF_ERROR(
+      decode_stored_message(tail.substr(tail.size() - std::min(message_size, tail.size())), metadata));
+  if (metadata.size_bytes() + message_size + 1 != static_cast<uint64_t>(file_size)) {
+    return make_error(StatusCode::kDataLoss, "file_size={} does not match size_bytes={}", file_size,
+                      metadata.size_bytes());
+  }
+  return metadata;
+}
+
+Status check_condition(const WriteCondition& condition, const std::optional<proto::BlobMetadata>& current) {
+  if (condition.must_not_exist && current) return absl::FailedPreconditionError("the object already exists");
+  if (!condition.expected_etag) return OkStatus();
+  if (!current) return absl::NotFoundError("the object does not exist");
+  if (condition.expected_etag == current->etag()) return OkStatus();
+  return make_error(StatusCode::kFailedPrecondition, "the object has ETag {}", current->etag());
+}
+
+}  // namespace
+
+Upload::~Upload() { unlink(path_.c_str()); }
+
+Status Upload::append_content(std::string_view content) {
+  RETURN_IF_ERROR(write_at(file_.get(), content, metadata_.size_bytes()));
+  // Starting the writeback now spares other users of the disk one large burst at the final sync.
+  sync_file_range(file_.get(), metadata_.size_bytes(), content.size(), SYNC_FILE_RANGE_WRITE);
+  metadata_.set_size_bytes(metadata_.size_bytes() + content.size());
+  metadata_.set_crc32c(compute_crc32c(content, metadata_.crc32c()));
+  return OkStatus();
+}
+
+Status Upload::write_trailer_and_sync() {
+  // Some clients compare an ETag of 32 hexadecimal digits with the content's MD5.
+  metadata_.set_etag(fmt::format("\"{}\"", encode_hex(generate_random_bytes(12))));
+  metadata_.set_modified_at_us(get_unix_time_us());
+  std::string trailer = encode_stored_message(metadata_);
+  append_value(trailer, static_cast<uint8_t>(trailer.size()));
+  RETURN_IF_ERROR(write_at(file_.get(), trailer, metadata_.size_bytes()));
+  return fdatasync(file_.get()) == 0 ? OkStatus() : make_errno_error(errno, "cannot sync the object");
+}
+
+Bucket::Bucket(const std::filesystem::path& directory)
+    : object_directory_(directory / "objects"), upload_directory_(directory / "uploads") {}
+
+StatusOr<std::unique_ptr<Bucket>> Bucket::open(const std::filesystem::path& directory) {
+  std::unique_ptr<Bucket> bucket(new Bucket(directory));
+  RETURN_IF_ERROR(remove_tree(bucket->upload_directory_));
+  RETURN_IF_ERROR(make_directories(bucket->upload_directory_));
+  RETURN_IF_ERROR(make_directories(bucket->object_directory_));
+  // A crashed predecessor may have left renames that are visible but not durable.
+  RETURN_IF_ERROR(sync_directory(bucket->object_directory_));
+  RETURN_IF_ERROR(bucket->load_index());
+  return bucket;
+}
+
+Status Bucket::load_index() {
+  std::error_code error;
+  for (const auto& file : std::filesystem::directory_iterator(object_directory_, error)) {
+    const StatusOr<std::string> key = http::decode_percent(file.path().stem().string());
+    if (!key.ok() || file.path().extension() != kObjectExtension) continue;
+    const StatusOr<proto::BlobMetadata> metadata = read_trailer(file.path());
+    if (!metadata.ok()) spdlog::error("{} is damaged: {}", file.path().string(), metadata.status());
+    index_[*key] = metadata.value_or(proto::BlobMetadata());
+  }
+  return error ? make_errno_error(error.value(), "cannot list " + object_directory_.string()) : OkStatus();
+}
+
+bool Bucket::is_storable_key(const std::string& key) { return get_file_name(key).size() <= NAME_MAX; }
+
+StatusOr<std::unique_ptr<Upload>> Bucket::begin_upload() {
+  const std::filesystem::path path = upload_directory_ / encode_hex(generate_random_bytes(16));
+  ASSIGN_OR_RETURN(FileDescriptor file, open_file(path, O_WRONLY | O_CREAT | O_EXCL));
+  return std::make_unique<Upload>(path, std::move(file));
+}
+
+Status Bucket::commit_upload(Upload& upload, const std::string& key, const WriteCondition& condition) {
+  RETURN_IF_ERROR(add_context(upload.write_trailer_and_sync(), key));
+  const std::lock_guard key_lock(get_key_mutex(key));
+  RETURN_IF_ERROR(check_condition(condition, find_metadata(key)));
+  if (rename(upload.path_.c_str(), get_object_path(key).c_str()) != 0) {
+    return absl::InternalError(make_errno_error(errno, "cannot store object " + key).message());
+  }
+  // The rename cannot be undone, and a repeated sync could succeed without making it durable.
+  const Status sync_status = sync_directory(object_directory_);
+  BATON_CHECK(sync_status.ok(), "{}", sync_status);
+  const std::lock_guard index_lock(index_mutex_);
+  index_[key] = upload.metadata_;
+  return OkStatus();
+}
+
+StatusOr<OpenObject> Bucket::open_object(const std::string& key) {
+  const std::lock_guard key_lock(get_key_mutex(key));
+  const std::optional<proto::BlobMetadata> metadata = find_metadata(key);
+  if (!metadata) return absl::NotFoundError("the object does not exist");
+  if (metadata->etag().empty())
+    return make_error(StatusCode::kDataLoss, "the file of object {} is damaged", key);
+  ASSIGN_OR_RETURN(FileDescriptor file, open_file(get_object_path(key), O_RDONLY));
+  return OpenObject{std::move(file), *metadata};
+}
+
+std::optional<Bucket::Entry> Bucket::find_lower_bound(const std::string& key) const {
+  const std::shared_lock index_lock(index_mutex_);
+  const auto entry = index_.lower_bound(key);
+  return entry == index_.end() ? std::nullopt : std::optional<Entry>(*entry);
+}
+
+Status Bucket::remove_object(const std::string& key) {
+  const std::lock_guard key_lock(get_key_mutex(key));
+  if (!find_metadata(key)) return OkStatus();
+  RETURN_IF_ERROR(remove_tree(get_object_path(key)));
+  const std::lock_guard index_lock(index_mutex_);
+  index_.erase(key);
+  return OkStatus();
+}
+
+Status Bucket::sync_removals() { return sync_directory(object_directory_); }
+
+std::optional<proto::BlobMetadata> Bucket::find_metadata(const std::string& key) const {
+  std::optional<Entry> entry = find_lower_bound(key);
+  return entry && entry->first == key ? std::optional(std::move(entry->second)) : std::nullopt;
+}
+
+std::filesystem::path Bucket::get_object_path(const std::string& key) const {
+  return object_directory_ / get_file_name(key);
+}
+
+std::mutex& Bucket::get_key_mutex(const std::string& key) {
+  return key_mutexes_[std::hash<std::string>()(key) % key_mutexes_.size()];
+}
+
+}  // namespace baton::blob
