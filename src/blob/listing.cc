@@ -12,11 +12,15 @@ namespace {
 
 using http::get_field;
 
-/// Returns the lowest key that the page may contain. A continuation token encodes that key.
+/// Keeps the token of the empty key from being empty.
+constexpr char kTokenMarker = 'k';
+
+/// Returns the lowest key that the page may contain. A continuation token is a marker and that key.
 StatusOr<std::string> get_start_key(const http::Fields& query) {
   std::string key;
   if (query.contains("continuation-token")) {
-    if (!absl::WebSafeBase64Unescape(get_field(query, "continuation-token"), &key)) {
+    const std::string token = get_field(query, "continuation-token");
+    if (!token.starts_with(kTokenMarker) || !absl::WebSafeBase64Unescape(token.substr(1), &key)) {
       return absl::InvalidArgumentError("continuation-token is malformed");
     }
   } else if (query.contains("start-after")) {
@@ -81,7 +85,8 @@ StatusOr<http::Response> list_objects(const Bucket& bucket, const std::string& b
   const bool is_truncated = max_keys > 0 && find_next_entry();
   append_text(root, "KeyCount", std::to_string(key_count));
   append_text(root, "IsTruncated", is_truncated ? "true" : "false");
-  if (is_truncated) append_text(root, "NextContinuationToken", absl::WebSafeBase64Escape(next_key));
+  if (is_truncated)
+    append_text(root, "NextContinuationToken", kTokenMarker + absl::WebSafeBase64Escape(next_key));
   return make_xml_response(document);
 }
 

@@ -1,0 +1,1 @@
+baton_add_library(controller DEPENDS baton_consensus baton_log_client baton_node)

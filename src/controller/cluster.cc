@@ -1,0 +1,78 @@
+#include "controller/cluster.h"
+
+#include <algorithm>
+
+namespace baton::controller {
+namespace {
+
+constexpr size_t kMaxPageServerAttemptCount = 3;
+
+}  // namespace
+
+Inventory Cluster::make_inventory() const {
+  std::vector<catalog::NodePtr> nodes;
+  for (const char* role : {kKeeper, kPageServer, kAgent})
+    std::ranges::move(node.catalog->list_nodes(role), std::back_inserter(nodes));
+  Inventory inventory(nodes, [this](const std::string& node_id) { return monitor.get_health(node_id); });
+  for (const catalog::TenantPtr& tenant : node.catalog->list_tenants()) inventory.count_assignments(*tenant);
+  return inventory;
+}
+
+Task<Status> Cluster::refresh_catalog() {
+  return call_etcd([this](catalog::EtcdClient&) { return node.catalog->refresh(); });
+}
+
+Task<StatusOr<proto::TenantRecord>> Cluster::read_active_tenant(std::string name) {
+  CO_ASSIGN_OR_RETURN(auto current, co_await call_etcd([&](catalog::EtcdClient& etcd) {
+                        return catalog::read_record<proto::TenantRecord>(etcd, catalog::get_tenant_key(name));
+                      }));
+  if (!current.record || current.record->state() != proto::TenantRecord::ACTIVE)
+    co_return make_missing_tenant_error(name);
+  co_return *std::move(current.record);
+}
+
+Task<StatusOr<OptionalTenant>> Cluster::modify_tenant(std::string name,
+                                                      std::function<Status(OptionalTenant&)> modify) {
+  co_return co_await call_etcd([&](catalog::EtcdClient& etcd) {
+    return catalog::modify_record<proto::TenantRecord>(etcd, catalog::get_tenant_key(name), modify);
+  });
+}
+
+Task<StatusOr<proto::TenantRecord>> Cluster::modify_active_tenant(
+    proto::TenantRecord tenant, std::function<Status(proto::TenantRecord&)> modify) {
+  CO_ASSIGN_OR_RETURN(OptionalTenant result,
+                      co_await modify_tenant(tenant.name(), [&](OptionalTenant& current) {
+                        const bool is_active = current && current->timeline() == tenant.timeline() &&
+                                               current->state() == proto::TenantRecord::ACTIVE;
+                        return is_active ? modify(*current) : make_missing_tenant_error(tenant.name());
+                      }));
+  co_return *std::move(result);
+}
+
+NodeIds Cluster::list_live_pageservers(const proto::TenantRecord& tenant) const {
+  NodeIds node_ids;
+  const auto add_if_live = [&](const std::string& node_id) {
+    if (node_ids.size() < kMaxPageServerAttemptCount && is_live(node_id) &&
+        std::ranges::count(node_ids, node_id) == 0) {
+      node_ids.push_back(node_id);
+    }
+  };
+  for (const auto& shard : tenant.shards()) std::ranges::for_each(shard.pageservers(), add_if_live);
+  for (const catalog::NodePtr& record : node.catalog->list_nodes(kPageServer))
+    add_if_live(record->node().id());
+  return node_ids;
+}
+
+Status make_missing_tenant_error(const std::string& name) {
+  return make_error(StatusCode::kNotFound, "tenant {:?} does not exist", name);
+}
+
+Task<Status> retry_until(TimePoint deadline, std::function<Task<Status>()> attempt) {
+  for (Duration delay = 10ms;; delay = std::min<Duration>(2 * delay, 500ms)) {
+    const Status status = co_await attempt();
+    if (status.ok() || !is_retryable(status) || Clock::now() + delay >= deadline) co_return status;
+    co_await sleep_for(delay);
+  }
+}
+
+}  // namespace baton::controller

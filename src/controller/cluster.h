@@ -1,0 +1,104 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "controller/inventory.h"
+#include "controller/node_monitor.h"
+#include "controller/parameter_validator.h"
+#include "node/node.h"
+
+namespace baton::controller {
+
+using OptionalTenant = std::optional<proto::TenantRecord>;
+
+/// The controller's access to the catalog and to other nodes. It belongs to the main event loop and
+/// lives until the process exits.
+class Cluster {
+ public:
+  explicit Cluster(node::Node& own_node)
+      : node(own_node), monitor(own_node), validator(own_node.data_directory / "validation") {}
+
+  node::Node& node;
+  NodeMonitor monitor;
+  ParameterValidator validator;
+  /// The tenants that this process is creating or deleting, which the repairer leaves alone.
+  absl::flat_hash_set<TimelineId> busy_timelines;
+
+  /// Returns the nodes and loads of the cached catalog.
+  [[nodiscard]] Inventory make_inventory() const;
+  [[nodiscard]] bool is_live(const std::string& node_id) const { return monitor.get_health(node_id).is_live; }
+
+  /// Runs the blocking `function(catalog::EtcdClient&)`.
+  template <class Function>
+  auto call_etcd(Function function) {
+    return run_blocking(etcd_pool_.get_executor(),
+                        [this, function = std::move(function)] { return function(*node.etcd); });
+  }
+  Task<Status> refresh_catalog();
+
+  /// Reads from etcd, not from the cache. Returns NotFound unless the tenant is ACTIVE.
+  Task<StatusOr<proto::TenantRecord>> read_active_tenant(std::string name);
+  /// As catalog::modify_record; `modify` runs on another thread.
+  Task<StatusOr<OptionalTenant>> modify_tenant(std::string name,
+                                               std::function<Status(OptionalTenant&)> modify);
+  /// Changes the ACTIVE record of `tenant`'s timeline, or returns NotFound.
+  Task<StatusOr<proto::TenantRecord>> modify_active_tenant(
+      proto::TenantRecord tenant, std::function<Status(proto::TenantRecord&)> modify);
+
+  /// Calls a registered node. An error names that node.
+  template <class Reply, class Request>
+  Task<StatusOr<Reply>> call_node(std::string node_id, Request request, Duration timeout) {
+    const catalog::NodePtr record = node.catalog->find_node(node_id);
+    if (!record) co_return make_error(StatusCode::kUnavailable, "node {} is not registered", node_id);
+    auto reply = co_await node.client->call<Reply>(record->node().address(), std::move(request), timeout);
+    if (!reply.ok()) co_return add_context(reply.status(), node_id);
+    co_return reply;
+  }
+
+  /// Calls `node_ids` concurrently and returns the results in that order. Those that are down fail at once.
+  template <class Reply, class Request>
+  Task<std::vector<StatusOr<Reply>>> call_live_nodes(NodeIds node_ids, Request request, Duration timeout) {
+    const auto call_if_live = [&](std::string node_id) -> Task<StatusOr<Reply>> {
+      if (!is_live(node_id)) co_return make_error(StatusCode::kUnavailable, "{} is unreachable", node_id);
+      co_return co_await call_node<Reply>(node_id, request, timeout);
+    };
+    std::vector<Task<StatusOr<Reply>>> calls;
+    for (const std::string& node_id : node_ids) calls.push_back(call_if_live(node_id));
+    co_return co_await await_all(std::move(calls));
+  }
+
+  /// Sends a request that any page server accepts to a live one, by preference one of `tenant`.
+  template <class Reply, class Request>
+  Task<StatusOr<Reply>> call_any_pageserver(proto::TenantRecord tenant, Request request, Duration timeout) {
+    StatusOr<Reply> reply = absl::UnavailableError("no page server is reachable");
+    for (const std::string& node_id : list_live_pageservers(tenant)) {
+      reply = co_await call_node<Reply>(node_id, request, timeout);
+      if (reply.ok() || !is_retryable(reply.status())) break;
+    }
+    co_return reply;
+  }
+
+ private:
+  [[nodiscard]] NodeIds list_live_pageservers(const proto::TenantRecord& tenant) const;
+
+  /// Concurrent writes share etcd's disk syncs.
+  asio::thread_pool etcd_pool_{32};
+};
+
+/// Returns the ids of `keepers`, a range of proto::NodeAddress.
+NodeIds list_ids(const auto& keepers) {
+  NodeIds node_ids;
+  for (const proto::NodeAddress& keeper : keepers) node_ids.push_back(keeper.id());
+  return node_ids;
+}
+
+Status make_missing_tenant_error(const std::string& name);
+
+/// Repeats `attempt`, which returns a Task<Status>, while its error is retryable and `deadline` is ahead.
+Task<Status> retry_until(TimePoint deadline, std::function<Task<Status>()> attempt);
+
+}  // namespace baton::controller

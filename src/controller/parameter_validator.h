@@ -1,0 +1,37 @@
+#pragma once
+
+#include <filesystem>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "catalog/parameters.h"
+#include "common/postgres_runtime.h"
+
+namespace baton::controller {
+
+/// Checks a tenant's settings with the bundled `postgres` program, which reads them and loads the
+/// preloaded libraries as a compute does, but allocates no shared memory. Blocking and thread-safe.
+class ParameterValidator {
+ public:
+  /// `directory` is replaced at the first use.
+  explicit ParameterValidator(std::filesystem::path directory) : directory_(std::move(directory)) {}
+
+  /// Returns the size in bytes of the shared memory that the settings need, or InvalidArgument with
+  /// PostgreSQL's explanation.
+  StatusOr<uint64_t> validate_settings(const proto::TenantRecord& tenant);
+
+ private:
+  Status create_data_directory();
+  Status write_file(const std::string& name, std::string_view content);
+  StatusOr<std::string> run_postgres(const catalog::Parameters& parameters,
+                                     std::vector<std::string> arguments);
+
+  std::filesystem::path directory_;
+  std::mutex mutex_;
+  std::optional<PostgresRuntime> runtime_;
+  bool has_data_directory_ = false;
+};
+
+}  // namespace baton::controller

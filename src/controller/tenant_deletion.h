@@ -1,0 +1,22 @@
+#pragma once
+
+#include "controller/cluster.h"
+#include "protocol/controller.pb.h"
+
+/// A deletion stores state DELETING, copies the record below kDeletionPrefix, frees the name, deletes the
+/// log and the objects, and finally removes the copy. Any controller can repeat any of these steps.
+namespace baton::controller {
+
+inline constexpr const char* kDeletionPrefix = "/baton/v1/deletions/";
+
+/// Succeeds once the name is free. Data on unreachable nodes is deleted by resume_deletions.
+Task<StatusOr<proto::Empty>> delete_tenant(Cluster* cluster, proto::DeleteTenantRequest request);
+
+/// Frees the name of a tenant that is not ACTIVE and leaves its data to resume_deletions. Does nothing if
+/// the tenant has become ACTIVE.
+Task<Status> abandon_tenant(Cluster* cluster, proto::TenantRecord tenant);
+
+/// Makes one attempt at each unfinished deletion.
+Task<Status> resume_deletions(Cluster* cluster);
+
+}  // namespace baton::controller

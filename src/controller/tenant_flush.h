@@ -1,0 +1,11 @@
+#pragma once
+
+#include "controller/cluster.h"
+#include "protocol/controller.pb.h"
+
+namespace baton::controller {
+
+/// Returns once everything that was committed before the call is in object storage, as WAL and as pages.
+Task<StatusOr<proto::Empty>> flush_tenant(Cluster* cluster, proto::FlushTenantRequest request);
+
+}  // namespace baton::controller
