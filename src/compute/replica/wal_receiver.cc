@@ -4,14 +4,13 @@
 #include <deque>
 #include <string>
 
-#include "common/bytes.h"
 #include "compute/replica/wal_stream.h"
 #include "compute/spec.h"
+#include "wal/segment.h"
 
 #include "compute/postgres_api.h"
 
 extern "C" {
-#include "access/xlog_internal.h"
 #include "port/pg_bswap.h"
 #include "replication/walreceiver.h"
 #include "utils/timestamp.h"
@@ -29,7 +28,6 @@ struct WalReceiverConn {
 namespace baton::compute {
 namespace {
 
-constexpr TimeLineID kPostgresTimeline = 1;
 /// The XLogData message of the streaming protocol: 'w', start, end and send time, then WAL.
 constexpr size_t kMessageHeaderBytes = 1 + 3 * sizeof(uint64_t);
 
@@ -43,18 +41,8 @@ void write_message_header(std::string& message, XLogRecPtr start_lsn) {
 
 /// Returns a message with a page header at `page_lsn`, followed by zeros up to `end_lsn`.
 std::string synthesize_page(XLogRecPtr page_lsn, XLogRecPtr end_lsn) {
-  const bool is_long = XLogSegmentOffset(page_lsn, wal_segment_size) == 0;
-  XLogLongPageHeaderData header = {};
-  header.std.xlp_magic = XLOG_PAGE_MAGIC;
-  header.std.xlp_info = is_long ? XLP_LONG_HEADER : 0;
-  header.std.xlp_tli = kPostgresTimeline;
-  header.std.xlp_pageaddr = page_lsn;
-  header.xlp_sysid = GetSystemIdentifier();
-  header.xlp_seg_size = wal_segment_size;
-  header.xlp_xlog_blcksz = XLOG_BLCKSZ;
-
   std::string message(kMessageHeaderBytes, '\0');
-  message.append(view_bytes(header).substr(0, XLogPageHeaderSize(&header.std)));
+  message += wal::make_page_header(GetSystemIdentifier(), Lsn(page_lsn));
   message.resize(kMessageHeaderBytes + end_lsn - page_lsn);
   write_message_header(message, page_lsn);
   return message;
@@ -101,7 +89,7 @@ WalReceiverFunctionsType keeper_transport = {
     .walrcv_get_senderinfo = [](WalReceiverConn*, char**, int*) {},
     .walrcv_identify_system =
         [](WalReceiverConn*, TimeLineID* timeline) {
-          *timeline = kPostgresTimeline;
+          *timeline = wal::kPostgresTimeline;
           return psprintf(UINT64_FORMAT, GetSystemIdentifier());
         },
     .walrcv_startstreaming = start_streaming,

@@ -1,0 +1,228 @@
+"""Read replicas: consistency, ordering across connections, and survival of faults."""
+
+import contextlib
+import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from psycopg import errors
+
+from support.computes import crash_primary
+from support.processes import kill_tree
+from support.storage import get_value
+from support.waiting import wait_until
+
+ACCOUNT_COUNT = 20000
+SETTINGS = {"shared_buffers": "2MB", "baton.file_cache_size": "0"}
+
+
+class Tenant:
+    """A tenant with one replica."""
+
+    def __init__(self, cluster, name):
+        self.cluster, self.name = cluster, name
+        self.connections = []
+        cluster.create_tenant(name, "--replicas=1", settings=SETTINGS)
+
+    def connect(self, **options):
+        self.connections.append(self.cluster.connect(self.name, **options))
+        return self.connections[-1]
+
+    def get_replica_pids(self):
+        return [replica["pid"] for replica in self.cluster.get_tenant(self.name)["replicas"]]
+
+    def replace_replica(self):
+        (pid,) = self.get_replica_pids()
+        kill_tree(pid)
+        wait_until(lambda: set(self.get_replica_pids()) - {pid, None}, "a new replica")
+
+    def crash_primary(self):
+        crash_primary(self.cluster, self.name)
+
+
+@pytest.fixture
+def tenant(shared_cluster):
+    tenant = Tenant(shared_cluster, f"replicated-{random.SystemRandom().randrange(10**9)}")
+    yield tenant
+    for connection in tenant.connections:
+        connection.close()
+    shared_cluster.run("tenant", "delete", tenant.name)
+
+
+def carry_position(source, target):
+    target.execute("SELECT baton.wait_for_lsn(%s)", [get_value(source, "SELECT baton.get_session_lsn()")])
+
+
+def test_new_connection_sees_every_earlier_commit(tenant):
+    primary = tenant.connect()
+    primary.execute("CREATE TABLE counter AS SELECT 0 AS value")
+    url = tenant.cluster.get_url(tenant.name, replica=True)
+    for expected in range(1, 100):
+        primary.execute("UPDATE counter SET value = value + 1")
+        with psycopg.connect(url) as replica:
+            assert replica.execute("SELECT value, pg_is_in_recovery() FROM counter").fetchall() == [(expected, True)]
+
+
+def test_session_position_carries_in_both_directions(tenant):
+    primary, replica = tenant.connect(), tenant.connect(replica=True)
+    primary.execute("CREATE TABLE counter AS SELECT 0 AS value")
+    for expected in range(1, 300):
+        # Record sizes vary, so that some commit records span WAL pages.
+        primary.execute(f"UPDATE counter SET value = value + 1; SELECT baton.tag_transaction(repeat('x', {expected}))")
+        carry_position(primary, replica)
+        assert get_value(replica, "SELECT value FROM counter") == expected
+        carry_position(replica, primary)
+
+    with pytest.raises(errors.InvalidParameterValue, match="beyond the end"):
+        primary.execute("SELECT baton.wait_for_lsn('FF/0')")
+    with pytest.raises(errors.ActiveSqlTransaction):
+        replica.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT baton.wait_for_lsn('0/0')")
+
+
+def test_lagging_replica_reports_57p03(tenant):
+    primary, replica = tenant.connect(), tenant.connect(replica=True, admin=True)
+    replica.execute("SELECT pg_wal_replay_pause()")
+    wait_until(lambda: primary.execute("SELECT pg_current_xact_id()") and is_replay_paused(replica), "the pause")
+    primary.execute("CREATE TABLE later AS SELECT 1 AS id")
+
+    replica.execute("SET baton.wait_timeout_ms = 200")
+    with pytest.raises(errors.CannotConnectNow):
+        carry_position(primary, replica)
+    with pytest.raises(psycopg.OperationalError, match="replica"):
+        tenant.connect(replica=True)
+
+    replica.execute("SELECT pg_wal_replay_resume()")
+    assert get_value(tenant.connect(replica=True), "SELECT id FROM later") == 1
+
+
+def is_replay_paused(replica):
+    return get_value(replica, "SELECT pg_get_wal_replay_pause_state()") == "paused"
+
+
+def test_replica_refuses_writes_and_verdicts(tenant):
+    replica = tenant.connect(replica=True)
+    for statement in ("CREATE TABLE refused ()", "SELECT baton.get_outcome('a')", "SELECT baton.tag_transaction('a')"):
+        with pytest.raises(errors.ReadOnlySqlTransaction):
+            replica.execute(statement)
+
+
+def test_replica_session_survives_twenty_primary_crashes(tenant):
+    tenant.connect().execute("CREATE TABLE terms (term bigint)")
+    replica = tenant.connect(replica=True)
+    for crash_count in range(1, 21):
+        writer = tenant.connect()
+        writer.execute("BEGIN; INSERT INTO terms VALUES (-1)")
+        xid = get_value(writer, "SELECT pg_current_xact_id()")
+        tenant.crash_primary()
+        primary = tenant.connect()
+        primary.execute("INSERT INTO terms VALUES (baton.get_term())")
+        carry_position(primary, replica)
+        assert replica.execute("SELECT count(DISTINCT term), min(term) > 0 FROM terms").fetchone() == (crash_count, True)
+        assert get_value(replica, "SELECT pg_xact_status(%s::xid8)", [xid]) == "aborted"
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT pg_logical_emit_message(false, 'large', repeat('x', 100 * 1024 * 1024))",
+        "SELECT pg_logical_emit_message(false, 'small', 'x'), pg_switch_wal() FROM generate_series(1, 20)",
+    ],
+)
+def test_replica_continues_after_a_crash_inside_a_record(tenant, statement):
+    observer, writer = tenant.connect(admin=True), tenant.connect(admin=True)
+    observer.execute("CREATE TABLE markers AS SELECT 1 AS id")
+    replica = tenant.connect(replica=True)
+    postmaster_pid = tenant.cluster.get_tenant(tenant.name)["primary"]["pid"]
+    term, start_lsn = observer.execute("SELECT baton.get_term(), pg_current_wal_flush_lsn()").fetchone()
+    with ThreadPoolExecutor() as executor:
+        result = executor.submit(writer.execute, statement)
+        flushed = "SELECT pg_current_wal_flush_lsn() - %s::pg_lsn > 1e6"
+        wait_until(lambda: get_value(observer, flushed, [start_lsn]), "the first megabyte of WAL", interval=0)
+        kill_tree(postmaster_pid)
+        result.exception()
+    tenant.cluster.wait_for_primary(tenant.name, above_term=term)
+
+    primary = tenant.connect()
+    primary.execute("INSERT INTO markers VALUES (2)")
+    carry_position(primary, replica)
+    assert get_value(replica, "SELECT sum(id) FROM markers") == 3
+
+
+def transfer_balances(tenant, should_stop):
+    """Moves money between accounts and renumbers them, which splits index pages. Returns the commit count."""
+    url, generator, commit_count = tenant.cluster.get_url(tenant.name), random.Random(), 0
+    update = "UPDATE accounts SET balance = balance + %s, position = %s WHERE id = %s"
+    while not should_stop.is_set():
+        with contextlib.suppress(psycopg.OperationalError), psycopg.connect(url) as connection:
+            while not should_stop.is_set():
+                for amount, account in zip((-7, 7), sorted(generator.sample(range(1, ACCOUNT_COUNT), 2))):
+                    connection.execute(update, (amount, f"{generator.random():.60f}", account))
+                connection.commit()
+                commit_count += 1
+    return commit_count
+
+
+def check_sums(replica):
+    replica.execute("SET enable_seqscan = off; SET enable_bitmapscan = off")
+    for _ in range(3):
+        for condition in ("position >= ''", "id > 0"):
+            statement = f"SELECT count(*), sum(balance) FROM accounts WHERE {condition}"
+            assert replica.execute(statement).fetchone() == (ACCOUNT_COUNT, 0)
+
+
+def test_replica_started_during_a_transaction_reads_constant_sums(tenant):
+    primary = tenant.connect()
+    primary.execute("CREATE TABLE accounts (id int PRIMARY KEY, balance int, position text)")
+    primary.execute("CREATE INDEX ON accounts (position) INCLUDE (balance) WITH (fillfactor = 100)")
+    primary.execute(f"INSERT INTO accounts SELECT n, 0, random() FROM generate_series(1, {ACCOUNT_COUNT}) n")
+    primary.execute(f"BEGIN; UPDATE accounts SET balance = 1000 WHERE id = {ACCOUNT_COUNT}")
+
+    should_stop = threading.Event()
+    with ThreadPoolExecutor() as executor:
+        writers = [executor.submit(transfer_balances, tenant, should_stop) for _ in range(3)]
+        try:
+            tenant.replace_replica()
+            replica = tenant.connect(replica=True)
+            check_sums(replica)
+            for replace_primary in (tenant.crash_primary, lambda: tenant.cluster.swap(tenant.name)):
+                replace_primary()
+                check_sums(replica)
+        finally:
+            should_stop.set()
+    assert sum(writer.result() for writer in writers) > 100
+
+
+def test_feedback_keeps_rows_for_a_replica_snapshot(tenant):
+    primary = tenant.connect(admin=True)
+    primary.execute("CREATE TABLE versions AS SELECT generate_series(1, 1000) AS id")
+    replica = tenant.connect(replica=True, admin=True)
+    replica.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM versions")
+    primary.execute("DELETE FROM versions")
+
+    def is_table_vacuumed():
+        primary.execute("VACUUM versions")
+        return get_value(primary, "SELECT pg_relation_size('versions')") == 0
+
+    # Feedback is asynchronous: it is sent every 100 ms and relayed with the next heartbeat.
+    primary.execute("SELECT pg_sleep(2)")
+    assert not is_table_vacuumed()
+    carry_position(primary, tenant.connect(replica=True))
+    assert get_value(replica, "SELECT count(*) FROM versions") == 1000
+    replica.execute("COMMIT")
+    wait_until(is_table_vacuumed, "the release of the replica's xmin")
+
+
+def test_branch_has_a_replica_and_replica_survives_each_keeper_stop(cluster):
+    cluster.query("CREATE TABLE events AS SELECT 0 AS id")
+    cluster.run("tenant", "branch", "main", "child", "--replicas=1")
+    with cluster.connect("child", replica=True) as replica:
+        for index, keeper in enumerate(cluster.list_nodes("keeper"), start=1):
+            cluster.stop_node(keeper["id"])
+            with cluster.connect("child") as primary:
+                primary.execute("INSERT INTO events VALUES (%s)", [index])
+                carry_position(primary, replica)
+            assert get_value(replica, "SELECT count(*) FROM events") == index + 1
+            cluster.start_node(keeper["id"])
+            cluster.wait_until_up(keeper["id"])

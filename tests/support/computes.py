@@ -1,0 +1,38 @@
+"""Connects to a compute without a proxy, so that a test sees the compute's own behavior."""
+
+import re
+from pathlib import Path
+
+import psycopg
+
+from support.storage import get_value
+from support.waiting import wait_until
+
+
+def connect_to_compute(cluster, compute, name="main", token=None):
+    """Returns a superuser connection to an entry of `baton status`. The default token is the valid one."""
+    data_directory = Path(compute["data_dir"])
+    if token is None:
+        # Field 5 of the ComputeSpec message, a string of 64 bytes.
+        token = re.search(rb"\x2a\x40([0-9a-f]{64})", (data_directory / "baton.spec").read_bytes())[1].decode()
+    port = (data_directory / "postmaster.pid").read_text().splitlines()[3]
+    return psycopg.connect(
+        cluster.get_url(name, admin=True),
+        host=cluster.host,
+        port=port,
+        sslmode="disable",
+        options=f"-c baton.proxy_token={token}" if token else "",
+        autocommit=True,
+    )
+
+
+def wait_for_event(observer, connection, event):
+    """Waits until the backend of `connection` reports the wait event."""
+    statement = "SELECT (SELECT wait_event = %s FROM pg_stat_activity WHERE pid = %s)"
+    pid = connection.info.backend_pid
+    wait_until(lambda: get_value(observer, statement, (event, pid)), f"wait_event={event} of process {pid}")
+
+
+def crash_primary(cluster, name="main"):
+    """Kills the primary and waits for its successor."""
+    cluster.wait_for_primary(name, above_term=cluster.kill_primary(name))
