@@ -119,7 +119,10 @@ def test_replica_session_survives_twenty_primary_crashes(tenant):
         primary = tenant.connect()
         primary.execute("INSERT INTO terms VALUES (baton.get_term())")
         carry_position(primary, replica)
-        assert replica.execute("SELECT count(DISTINCT term), min(term) > 0 FROM terms").fetchone() == (crash_count, True)
+        assert replica.execute("SELECT count(DISTINCT term), min(term) > 0 FROM terms").fetchone() == (
+            crash_count,
+            True,
+        )
         assert get_value(replica, "SELECT pg_xact_status(%s::xid8)", [xid]) == "aborted"
 
 
