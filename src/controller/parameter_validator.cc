@@ -20,7 +20,8 @@ Status check_messages(const std::string& output) {
     const std::pair<std::string, std::string> parts = absl::StrSplit(line, absl::MaxSplits(":  ", 1));
     const auto& [severity, text] = parts;
     if (text.empty() || absl::StrContains(text, kSentinelLibrary) || absl::StrContains(severity, "DEBUG") ||
-        absl::StrContains(severity, "LOCATION") || absl::StrContains(text, "contains errors")) {
+        absl::StrContains(severity, "LOCATION") || absl::StrContains(text, "contains errors") ||
+        absl::StrContains(text, "is shut down")) {
       continue;
     }
     messages.push_back(text.substr(0, text.find(" in file \"")));
@@ -58,9 +59,10 @@ StatusOr<uint64_t> ParameterValidator::validate_settings(const proto::TenantReco
 Status ParameterValidator::create_data_directory() {
   ASSIGN_OR_RETURN(runtime_, PostgresRuntime::open());
   RETURN_IF_ERROR(runtime_->create_private_directory(directory_));
-  for (const char* name : {"global", "base/1", "pg_dynshmem", "pg_notify", "pg_wal/archive_status", "pg_xact",
-                           "pg_logical/mappings", "pg_logical/snapshots", "pg_replslot", "pg_twophase",
-                           "pg_tblspc", "pg_subtrans", "pg_multixact/members", "pg_multixact/offsets"}) {
+  for (const char* name :
+       {"global", "base/1", "pg_dynshmem", "pg_notify", "pg_wal/archive_status", "pg_xact",
+        "pg_logical/mappings", "pg_logical/snapshots", "pg_replslot", "pg_commit_ts", "pg_twophase",
+        "pg_tblspc", "pg_subtrans", "pg_multixact/members", "pg_multixact/offsets"}) {
     std::error_code error;
     std::filesystem::create_directories(directory_ / name, error);
     if (error) return make_errno_error(error.value(), "cannot create a directory in " + directory_.string());

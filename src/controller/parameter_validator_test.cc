@@ -52,7 +52,7 @@ TEST_F(ParameterValidatorTest, RejectsInvalidValues) {
 
 TEST_F(ParameterValidatorTest, RejectsValuesThatConflictWithOthers) {
   EXPECT_THAT(get_rejection({{"max_connections", "2"}}), HasSubstr("max_connections"));
-  EXPECT_THAT(get_rejection({{"max_connections", "262143"}}), HasSubstr("too many"));
+  EXPECT_THAT(get_rejection({{"max_connections", "262143"}}), HasSubstr("max_connections"));
 }
 
 }  // namespace
