@@ -7,10 +7,13 @@ namespace {
 
 /// Bounds a merge's memory, which holds a read buffer per input.
 constexpr size_t kMaxMergeWidth = 32;
+/// A merge's output is at least this many times its largest input, which bounds write amplification.
+constexpr uint64_t kGrowthFactor = 6;
+/// Runs of very uneven sizes never reach that factor. Beyond this count a lower one is accepted.
+constexpr size_t kMaxRunCount = 3 * kMergeWidth;
+constexpr uint64_t kMinGrowthFactor = 3;
 
-}  // namespace
-
-RunList choose_merge(std::span<const RunPtr> runs, const BusyRuns& busy_runs) {
+RunList choose_window(std::span<const RunPtr> runs, const BusyRuns& busy_runs, uint64_t growth_factor) {
   std::vector<uint64_t> sizes;
   for (const RunPtr& run : runs) sizes.push_back(run->get_raw_bytes());
   std::span<const RunPtr> best_window;
@@ -23,8 +26,7 @@ RunList choose_merge(std::span<const RunPtr> runs, const BusyRuns& busy_runs) {
       total_bytes += sizes[end];
       max_bytes = std::max(max_bytes, sizes[end]);
       const size_t width = ++end - begin;
-      // Every merged byte moves to a run at least 3 times as large, which bounds write amplification.
-      const bool is_balanced = max_bytes * 3 <= total_bytes;
+      const bool is_balanced = max_bytes * growth_factor <= total_bytes;
       // Windows of about the same tier prefer the oldest start, so that no small run is left behind.
       const bool is_better = total_bytes / width < best_mean_bytes / 2 || best_window.data() == &runs[begin];
       if (width >= kMergeWidth && is_balanced && is_better) {
@@ -34,6 +36,16 @@ RunList choose_merge(std::span<const RunPtr> runs, const BusyRuns& busy_runs) {
     }
   }
   return {best_window.begin(), best_window.end()};
+}
+
+}  // namespace
+
+RunList choose_merge(std::span<const RunPtr> runs, const BusyRuns& busy_runs) {
+  RunList window = choose_window(runs, busy_runs, kGrowthFactor);
+  if (window.empty() && runs.size() > kMaxRunCount + busy_runs.size()) {
+    window = choose_window(runs, busy_runs, kMinGrowthFactor);
+  }
+  return window;
 }
 
 bool should_build_base(std::span<const RunPtr> current_runs, uint64_t logical_bytes,

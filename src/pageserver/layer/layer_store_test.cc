@@ -1,0 +1,155 @@
+#include <fcntl.h>
+
+#include "pageserver/testing/test_shard.h"
+
+namespace baton::pageserver {
+namespace {
+
+class LayerStoreTest : public ShardTest {
+ protected:
+  static void damage_files(const TestNode& node) {
+    for (const auto& path : node.list_files()) {
+      const FileDescriptor file = get_value(open_file(path, O_WRONLY));
+      for (uint64_t offset = 100; offset < file_size(path); offset += 1000)
+        ASSERT_OK(write_at(file.get(), "damage", offset));
+    }
+  }
+};
+
+TEST_F(LayerStoreTest, DamagedLocalFileIsAMiss) {
+  write_run(20);
+  damage_files(node_);
+
+  EXPECT_TRUE(is_miss(shard_.read_digest(make_page_key(0), shard_.lsn, IoMode::kLocal).status()));
+  shard_.expect_all_pages(shard_.lsn);
+  bucket_->has_outage = true;
+  shard_.expect_all_pages(shard_.lsn);
+}
+
+TEST_F(LayerStoreTest, CompactionReadsAroundDamagedLocalFiles) {
+  write_run(20);
+  write_run(20);
+  damage_files(node_);
+
+  shard_.compact(false);
+
+  shard_.expect_all_pages(shard_.lsn);
+}
+
+TEST_F(LayerStoreTest, DamagedLocalOnlyFileIsReportedAndNotUploaded) {
+  write_all_pages(shard_, 20);
+  shard_.seal();
+  damage_files(node_);
+
+  EXPECT_TRUE(is_local_layer_lost(shard_.read_digest(make_page_key(0), shard_.lsn).status()));
+  EXPECT_TRUE(is_local_layer_lost(shard_.flush()));
+  EXPECT_THAT(list_objects(to_string(kKey) + "/layer-"), testing::IsEmpty());
+}
+
+TEST_F(LayerStoreTest, DamagedObjectGivesAnErrorOrTheRightPage) {
+  write_run(20);
+  const std::string key = list_objects(to_string(kKey) + "/layer-").front();
+  const std::string content = get_value(bucket_->get(key)).content;
+
+  for (size_t offset = 0; offset < content.size();
+       offset += std::min<size_t>(4999, content.size() - offset - 1) + 1) {
+    std::string damaged_content = content;
+    damaged_content[offset] ^= 1;
+    ASSERT_OK(bucket_->put(key, damaged_content));
+    TestNode node(bucket_);
+    TestShard shard(node, kKey);
+    int error_count = 0;
+    for (const auto& [page, digests] : shard_.history) {
+      const StatusOr<uint64_t> digest = shard.read_digest(page, shard_.lsn);
+      error_count += static_cast<int>(absl::IsDataLoss(digest.status()));
+      ASSERT_TRUE(absl::IsDataLoss(digest.status()) || *digest == digests.rbegin()->second);
+    }
+    EXPECT_GT(error_count, 0) << "offset=" << offset;
+  }
+}
+
+TEST_F(LayerStoreTest, ObjectOfAnotherLayerIsRejected) {
+  write_run(20);
+  const auto keys = list_objects(to_string(kKey) + "/layer-");
+  for (const std::string& key : keys)
+    ASSERT_OK(bucket_->put(key, get_value(bucket_->get(keys.front())).content));
+  TestNode node(bucket_);
+  TestShard shard(node, kKey);
+
+  EXPECT_TRUE(std::ranges::any_of(shard_.history, [&](const auto& entry) {
+    return absl::IsDataLoss(shard.read_digest(entry.first, shard_.lsn).status());
+  }));
+}
+
+TEST_F(LayerStoreTest, DownloadsIntoAFullCacheEvictOtherFiles) {
+  constexpr uint64_t kLimitBytes = 256 * kKiB;
+  for (int run = 0; run < 8; ++run) write_run(25);
+  ASSERT_GT(node_.cache.get_disk_bytes(), 10 * kLimitBytes);
+  TestNode node(bucket_, {.disk_bytes = kLimitBytes});
+  TestShard shard(node, kKey);
+  shard.history = shard_.history;
+
+  shard.expect_all_pages(shard_.lsn);
+
+  uint64_t file_bytes = 0;
+  for (const auto& path : node.list_files()) file_bytes += file_size(path);
+  EXPECT_LE(file_bytes, kLimitBytes + 2 * node.storage.max_layer_bytes);
+}
+
+TEST_F(LayerStoreTest, ReadsSucceedWhenTheCacheCannotBeWritten) {
+  write_run(20);
+  TestNode node(bucket_);
+  TestShard shard(node, kKey);
+  shard.history = shard_.history;
+  ASSERT_OK(remove_tree(node.directory.get_path()));
+
+  shard.expect_all_pages(shard_.lsn);
+}
+
+TEST_F(LayerStoreTest, FilesThatAreNotUploadedAreNeverEvicted) {
+  TestNode node(bucket_, {.disk_bytes = 64 * kKiB});
+  TestShard shard(node, {TimelineId(0xb), {}});
+  shard.set_size(kBlockCount);
+  write_all_pages(shard, 30);
+  shard.seal();
+  node.cache.sweep();
+
+  shard.expect_all_pages(shard.lsn);
+  ASSERT_OK(shard.flush());
+  node.cache.sweep();
+  EXPECT_LE(node.cache.get_disk_bytes(), 64 * kKiB);
+}
+
+TEST_F(LayerStoreTest, RestartKeepsReferencedFilesAndRemovesTheRest) {
+  write_run(20);
+  const auto files = node_.list_files();
+  ASSERT_GT(files.size(), 1);
+  const uint64_t kept_id = shard_.layers.get_remote_runs().back()->layers.front()->info.id();
+  FileCache cache(node_.directory.get_path(), {});
+
+  ASSERT_OK(cache.load({kept_id}));
+
+  EXPECT_EQ(node_.list_files().size(), 1);
+  EXPECT_GT(cache.get_file(kept_id)->get_disk_bytes(), 0);
+}
+
+TEST_F(LayerStoreTest, DetachedShardHoldsNoDescriptor) {
+  const auto count_descriptors = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+  };
+  const auto initial_count = count_descriptors();
+  {
+    TestShard shard(node_, {TimelineId(0xb), {}});
+    write_all_pages(shard, 20);
+    ASSERT_OK(shard.flush());
+    ASSERT_GT(count_descriptors(), initial_count);
+  }
+
+  node_.cache.sweep();
+
+  EXPECT_EQ(count_descriptors(), initial_count);
+  EXPECT_THAT(node_.list_files(), testing::Not(testing::IsEmpty()));
+}
+
+}  // namespace
+}  // namespace baton::pageserver

@@ -1,0 +1,242 @@
+#pragma once
+
+#include <array>
+#include <map>
+
+#include "common/testing.h"
+#include "object_store/memory_store.h"
+#include "pageserver/remote/family.h"
+#include "pageserver/remote/manifest_edit.h"
+#include "pageserver/store/compaction.h"
+#include "pageserver/store/view_reader.h"
+#include "pageserver/timeline/layer_set.h"
+
+namespace baton::pageserver {
+
+template <class Value>
+Value get_value(StatusOr<Value> result) {
+  BATON_CHECK(result.ok(), "{}", result.status());
+  return *std::move(result);
+}
+
+inline PageKey make_page_key(uint32_t block, uint32_t relation = 16384) {
+  return {KeyKind::kMainFork, 1663, 5, relation, block};
+}
+
+/// A page's first 8 bytes are a digest of its records, so a lost, repeated or reordered record shows.
+class DigestRedo final : public Redo {
+ public:
+  static uint64_t apply_record(uint64_t digest, Lsn lsn) { return digest * 31 + lsn.value; }
+
+  Status rebuild_page(TimelineId, const PageKey& key, std::span<const Version> versions,
+                      std::span<char, kPageSize> page) override {
+    if (key == failing_key) return absl::DataLossError("injected redo failure");
+    max_chain_length = std::max(max_chain_length, versions.size());
+    uint64_t digest = 0;
+    for (const Version& version : versions) {
+      if (version.kind != VersionKind::kImage) {
+        digest = apply_record(digest, version.lsn);
+      } else if (!version.bytes.empty()) {
+        digest = load_value<uint64_t>(version.bytes.data());
+      }
+    }
+    std::ranges::fill(page, 0);
+    std::ranges::copy(view_bytes(digest), page.data());
+    return OkStatus();
+  }
+  [[nodiscard]] bool is_blocking(const PageKey&, std::span<const Version>) const override { return false; }
+
+  std::optional<PageKey> failing_key;
+  size_t max_chain_length = 0;
+};
+
+using BucketPtr = std::shared_ptr<object_store::MemoryStore>;
+
+/// One page server's caches.
+struct TestNode {
+  explicit TestNode(BucketPtr shared_bucket, FileCacheLimits limits = {}, uint64_t value_cache_bytes = 0)
+      : bucket(std::move(shared_bucket)), cache(directory.get_path(), limits), values(value_cache_bytes) {}
+
+  [[nodiscard]] std::vector<std::filesystem::path> list_files() const {
+    return {std::filesystem::directory_iterator(directory.get_path()), {}};
+  }
+
+  BucketPtr bucket;
+  TemporaryDirectory directory;
+  FileCache cache;
+  LayerStore layers{cache, bucket};
+  ValueCache values;
+  DigestRedo redo;
+  Storage storage{layers, values, redo, 64 * kKiB};
+};
+
+/// Drives one shard synchronously through the steps of a timeline's tasks, and remembers what each page
+/// should be at each position. Every failure aborts.
+class TestShard {
+ public:
+  static constexpr Lsn kStartLsn{1000};
+  static constexpr int64_t kRetentionUs = 1000;
+
+  /// Creates an empty shard, or attaches to the one that exists.
+  TestShard(TestNode& node, ShardKey shard_key) : key(shard_key), layers(node.cache, key), node_(node) {
+    proto::Manifest manifest;
+    manifest.set_state(proto::Manifest::ACTIVE);
+    manifest.set_family(key.timeline.value);
+    *manifest.add_runs() = Run{kStartLsn, kStartLsn, true}.encode();
+    if (write_manifest(*node.bucket, to_string(key), manifest, std::nullopt).ok()) {
+      BATON_CHECK(register_family_member(*node.bucket, key.timeline, key).ok());
+    }
+    refresh();
+    lsn = layers.get_sealed_lsn();
+    layers.reset_memtables(lsn);
+  }
+
+  void set_size(uint32_t block_count, uint32_t relation = 16384) {
+    add_version(wal::get_size_key(make_page_key(0, relation)), VersionKind::kImage, view_bytes(block_count));
+  }
+  void drop_relation(uint32_t relation) {
+    add_version(wal::get_size_key(make_page_key(0, relation)), VersionKind::kImage, {});
+  }
+  /// The first record of a page initializes it.
+  void write_page(const PageKey& page, size_t record_count = 1) {
+    for (size_t index = 0; index < record_count; ++index) {
+      auto& digests = history[page];
+      std::array<uint64_t, 8> record{};
+      std::ranges::generate(
+          record, [&, count = 0U]() mutable { return hash_key(make_page_key(lsn.value, ++count)); });
+      add_version(page, digests.empty() ? VersionKind::kInitialRecord : VersionKind::kRecord,
+                  view_bytes(record));
+      const uint64_t digest = DigestRedo::apply_record(digests.empty() ? 0 : digests.rbegin()->second, lsn);
+      digests[lsn] = digest;
+    }
+  }
+
+  void freeze() {
+    if (lsn != layers.get_active_memtable().get_start_lsn()) layers.freeze_memtable(lsn, "snapshot", 0, {});
+  }
+  void seal() {
+    freeze();
+    while (!layers.get_frozen_memtables().empty()) {
+      const ViewPtr view = layers.make_view();
+      layers.add_local_run(get_value(seal_memtable({node_.storage, *view, make_syncer(node_.layers)},
+                                                   *layers.get_frozen_memtables().front().memtable)));
+    }
+  }
+  void acquire(uint64_t owner_epoch = 1) {
+    stored = get_value(acquire_manifest(*node_.bucket, key, owner_epoch));
+    layers.adopt_manifest(stored.manifest);
+  }
+  void refresh() { layers.adopt_manifest(get_value(read_active_manifest(*node_.bucket, key)).manifest); }
+  Status commit(const proto::Manifest& manifest) {
+    ASSIGN_OR_RETURN(stored, write_manifest(*node_.bucket, to_string(key), manifest, stored.etag));
+    layers.adopt_manifest(stored.manifest);
+    return OkStatus();
+  }
+  /// Seals, uploads and commits everything.
+  Status flush() {
+    if (stored.etag.empty()) acquire();
+    seal();
+    proto::Manifest manifest = stored.manifest;
+    for (const RunPtr& local_run : layers.get_local_runs()) {
+      Run run = *local_run;
+      for (LayerPtr& layer : run.layers) {
+        const std::string object_key =
+            make_layer_key(to_string(key), manifest.generation(), layer->info.id());
+        ASSIGN_OR_RETURN(layer, node_.layers.upload(*layer, object_key));
+      }
+      append_run(manifest, run.encode(), now_us, kRetentionUs);
+    }
+    return commit(manifest);
+  }
+  /// Merges the current delta runs, or builds a base run from the current runs.
+  void compact(bool is_base) {
+    const ViewPtr view = layers.make_view();
+    const auto runs = get_current_runs(layers.get_remote_runs());
+    if (runs.size() < 2) return;
+    const RunJob job{node_.storage, *view,
+                     make_uploader(node_.layers, to_string(key), stored.manifest.generation())};
+    const RunPtr run = get_value(is_base ? build_base_run(job, runs) : merge_runs(job, runs.subspan(1)));
+    proto::Manifest manifest = stored.manifest;
+    BATON_CHECK(apply_compaction(manifest, run->encode(), now_us) && commit(manifest).ok());
+  }
+  /// Lets the retention period pass and deletes what is no longer needed.
+  Status collect_garbage(Lsn oldest_reader_lsn = Lsn(UINT64_MAX)) {
+    proto::Manifest manifest = stored.manifest;
+    expire_history(manifest, now_us += kRetentionUs, kRetentionUs, oldest_reader_lsn);
+    RETURN_IF_ERROR(commit(manifest));
+    std::vector<std::string> keys;
+    for (const auto& object : manifest.unlinked_objects()) keys.push_back(object.key());
+    RETURN_IF_ERROR(remove_unreferenced_objects(*node_.bucket, TimelineId(manifest.family()), keys));
+    manifest = stored.manifest;
+    manifest.clear_unlinked_objects();
+    return commit(manifest);
+  }
+
+  [[nodiscard]] uint64_t get_expected_digest(const PageKey& page, Lsn read_lsn) const {
+    const auto digests = history.find(page);
+    if (digests == history.end()) return 0;
+    const auto next = digests->second.upper_bound(read_lsn);
+    return next == digests->second.begin() ? 0 : std::prev(next)->second;
+  }
+  StatusOr<uint64_t> read_digest(const PageKey& page, Lsn read_lsn, IoMode mode = IoMode::kRemote,
+                                 ViewPtr view = nullptr) {
+    if (!view) view = layers.make_view();
+    std::array<char, kPageSize> bytes{};
+    RETURN_IF_ERROR(ViewReader(node_.storage, *view, mode).read_pages({&page, 1}, read_lsn, bytes.data()));
+    return load_value<uint64_t>(bytes.data());
+  }
+  void expect_all_pages(Lsn read_lsn, const ViewPtr& view = nullptr) {
+    for (const auto& [page, digests] : history) {
+      if (!is_stored_by_shard(page, key.shard)) continue;
+      ASSERT_EQ(read_digest(page, read_lsn, IoMode::kRemote, view),
+                StatusOr<uint64_t>(get_expected_digest(page, read_lsn)))
+          << to_string(page) << " at " << to_string(read_lsn);
+    }
+  }
+
+  const ShardKey key;
+  LayerSet layers;
+  StoredManifest stored;
+  Lsn lsn;
+  int64_t now_us = 0;
+  std::map<PageKey, std::map<Lsn, uint64_t>> history;
+
+ private:
+  void add_version(const PageKey& page, VersionKind kind, std::string_view bytes) {
+    lsn = lsn + 8;
+    layers.get_active_memtable().add_version(page, {lsn, kind, bytes});
+    layers.get_active_memtable().publish();
+  }
+
+  TestNode& node_;
+};
+
+/// A shard whose relation 16384 has kBlockCount blocks, on a node with an unlimited cache.
+class ShardTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kBlockCount = 200;
+  static constexpr ShardKey kKey{TimelineId(0xa), {}};
+
+  ShardTest() { shard_.set_size(kBlockCount); }
+
+  static void write_all_pages(TestShard& shard, size_t record_count = 3) {
+    for (uint32_t block = 0; block < kBlockCount; ++block)
+      shard.write_page(make_page_key(block), record_count);
+  }
+  /// Writes every page and uploads the result as one run.
+  void write_run(size_t record_count = 3) {
+    write_all_pages(shard_, record_count);
+    ASSERT_OK(shard_.flush());
+  }
+  std::vector<std::string> list_objects(const std::string& prefix = {}) {
+    std::vector<std::string> keys;
+    for (const auto& object : get_value(bucket_->list(prefix))) keys.push_back(object.key);
+    return keys;
+  }
+
+  BucketPtr bucket_ = std::make_shared<object_store::MemoryStore>();
+  TestNode node_{bucket_};
+  TestShard shard_{node_, kKey};
+};
+
+}  // namespace baton::pageserver
