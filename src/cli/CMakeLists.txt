@@ -6,7 +6,7 @@ endforeach()
 file(GLOB role_headers CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/*/service.h)
 string(MD5 role_hash "${roles}")
 set_source_files_properties(roles.cc PROPERTIES COMPILE_DEFINITIONS BATON_ROLE_SET=${role_hash})
-baton_add_library(cli DEPENDS ${roles} baton_log_client baton_node libpq nlohmann_json::nlohmann_json)
+baton_add_library(cli DEPENDS ${roles} baton_log_client baton_node baton_wal libpq nlohmann_json::nlohmann_json)
 target_compile_definitions(baton_cli PUBLIC BATON_VERSION="${PROJECT_VERSION}")
 
 add_executable(baton main.cc)

@@ -22,6 +22,7 @@ int run_command(int argument_count, char** arguments) {
   CLI::App& tenant = add_group(app, "tenant", "Manage tenants");
   add_tenant_commands(tenant, command_line);
   add_connection_commands(app, tenant, command_line);
+  add_export_wal_command(tenant, command_line);
   add_node_commands(app, command_line);
   add_blob_commands(app, command_line);
   add_serve_command(app, command_line);

@@ -96,8 +96,8 @@ Task<StatusOr<Lsn>> find_current_commit_lsn(rpc::Client* client, TimelineId time
   }
 }
 
-LogReader::LogReader(rpc::Client* client, WalArchive archive, Executor blocking_executor, TimelineId timeline,
-                     const proto::Configuration& configuration, std::string zone)
+LogReader::LogReader(rpc::Client* client, std::optional<WalArchive> archive, Executor blocking_executor,
+                     TimelineId timeline, const proto::Configuration& configuration, std::string zone)
     : client_(client),
       archive_(std::move(archive)),
       blocking_executor_(std::move(blocking_executor)),
@@ -118,7 +118,7 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read(Lsn lsn, Duration wait) {
   request.set_start_lsn(lsn.value);
   request.set_max_bytes(kMaxReadBytes);
   request.set_wait_ms(to_milliseconds(wait));
-  request.set_is_local_only(true);
+  request.set_is_local_only(archive_.has_value());
 
   Status error = make_error(StatusCode::kUnavailable, "timeline {} has no keepers", timeline_);
   for (size_t attempt = 0; attempt < keepers_.size(); ++attempt, ++keeper_index_) {
@@ -136,8 +136,9 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read(Lsn lsn, Duration wait) {
   // On a slow network every keeper can exceed the timeout.
   if (absl::IsDeadlineExceeded(error))
     reply_timeout_ = std::min<Duration>(2 * reply_timeout_ + kReplyTimeout, 20s);
-  auto wal =
-      co_await run_blocking(blocking_executor_, [archive = archive_, lsn] { return archive.read_from(lsn); });
+  if (!archive_) co_return error;
+  auto wal = co_await run_blocking(blocking_executor_,
+                                   [archive = *archive_, lsn] { return archive.read_from(lsn); });
   if (absl::IsNotFound(wal.status()))
     co_return make_error(StatusCode::kUnavailable, "{}; {}", error, wal.status());
   CO_RETURN_IF_ERROR(wal.status());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -33,9 +34,10 @@ class LogReader {
     Lsn commit_lsn;
   };
 
-  /// Object storage is read on `blocking_executor`. Keepers in `zone` are tried first.
-  LogReader(rpc::Client* client, WalArchive archive, Executor blocking_executor, TimelineId timeline,
-            const proto::Configuration& configuration, std::string zone);
+  /// Object storage is read on `blocking_executor`. Keepers in `zone` are tried first. Without `archive`
+  /// the keepers read object storage for the caller.
+  LogReader(rpc::Client* client, std::optional<WalArchive> archive, Executor blocking_executor,
+            TimelineId timeline, const proto::Configuration& configuration, std::string zone);
 
   void set_configuration(const proto::Configuration& configuration);
 
@@ -48,7 +50,7 @@ class LogReader {
 
  private:
   rpc::Client* client_;
-  WalArchive archive_;
+  std::optional<WalArchive> archive_;
   Executor blocking_executor_;
   TimelineId timeline_;
   std::string zone_;

@@ -11,8 +11,7 @@ constexpr Duration kSweepInterval = 1s;
 
 class PostgresRedo final : public Redo {
  public:
-  PostgresRedo(PostgresRuntime runtime, std::filesystem::path scratch_directory)
-      : rebuilder_(std::move(runtime), std::move(scratch_directory)) {}
+  explicit PostgresRedo(PostgresRuntime runtime) : rebuilder_(std::move(runtime)) {}
 
   Status rebuild_page(TimelineId timeline, const PageKey& key, std::span<const Version> versions,
                       std::span<char, kPageSize> page) override {
@@ -36,7 +35,7 @@ class PageServer final : public node::Service {
     ASSIGN_OR_RETURN(const PostgresRuntime runtime, PostgresRuntime::open(options_.postgres_user));
     context_ =
         std::make_unique<Context>(options_, node.data_directory, node.object_store,
-                                  std::make_unique<PostgresRedo>(runtime, node.data_directory / "redo"));
+                                  std::make_unique<PostgresRedo>(runtime);
     context_->node_id = node.get_id();
     context_->zone = node.record.node().zone();
     template_ = std::make_unique<TenantTemplate>(context_->storage, runtime, node.data_directory / "initdb");

@@ -43,7 +43,7 @@ struct PageRebuilder::Implementation {
   RedoProcessPool processes;
 };
 
-PageRebuilder::PageRebuilder(PostgresRuntime runtime, std::filesystem::path /*scratch_directory*/)
+PageRebuilder::PageRebuilder(PostgresRuntime runtime)
     : implementation_(std::make_unique<Implementation>(std::move(runtime))) {}
 
 PageRebuilder::~PageRebuilder() = default;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <filesystem>
 #include <memory>
 #include <span>
 
@@ -13,10 +12,11 @@ namespace baton::wal {
 /// PostgreSQL redo process, which is started on demand, serves one timeline and exits when idle.
 class PageRebuilder {
  public:
-  PageRebuilder(PostgresRuntime runtime, std::filesystem::path scratch_directory);
+  explicit PageRebuilder(PostgresRuntime runtime);
   ~PageRebuilder();
 
   /// `versions` are in LSN order, and only the first is not a kRecord. Not for kRelationSize keys.
+  /// Returns DataLoss if a record does not fit the page, and Unavailable if a redo process did not reply.
   Status rebuild_page(TimelineId timeline, const PageKey& key, std::span<const Version> versions,
                       std::span<char, kPageSize> page);
 

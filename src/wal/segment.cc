@@ -1,6 +1,10 @@
 #include "wal/segment.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include "common/bytes.h"
+#include "common/file.h"
 #include "wal/postgres_headers.h"
 
 namespace baton::wal {
@@ -42,6 +46,21 @@ std::string make_segment_prefix(uint64_t system_identifier, Lsn log_start) {
     end = page_start;
   }
   return prefix;
+}
+
+Status write_segment_files(const std::filesystem::path& directory, Lsn lsn, std::string_view wal) {
+  while (!wal.empty()) {
+    const std::filesystem::path path = directory / get_segment_file_name(lsn);
+    ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_WRONLY | O_CREAT));
+    if (::ftruncate(file.get(), kWalSegmentSize) != 0)
+      return make_errno_error(errno, "resize " + path.string());
+    const uint64_t offset = lsn - get_segment_start(lsn);
+    const std::string_view bytes = wal.substr(0, kWalSegmentSize - offset);
+    RETURN_IF_ERROR(add_context(write_at(file.get(), bytes, offset), path.string()));
+    wal.remove_prefix(bytes.size());
+    lsn = lsn + bytes.size();
+  }
+  return OkStatus();
 }
 
 }  // namespace baton::wal

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <string>
+#include <string_view>
 
 #include "common/ids.h"
 
@@ -32,5 +34,9 @@ std::string make_page_header(uint64_t system_identifier, Lsn page_start, uint16_
 /// Returns a substitute for the bytes between the start of a segment and `log_start`, the record end at which
 /// a timeline's log begins. PostgreSQL's readers skip it as the remainder of an earlier record.
 std::string make_segment_prefix(uint64_t system_identifier, Lsn log_start);
+
+/// Writes `wal`, which starts at `lsn`, into the segment files of `directory`. Creates them with their full
+/// size, and keeps what they hold at other positions.
+Status write_segment_files(const std::filesystem::path& directory, Lsn lsn, std::string_view wal);
 
 }  // namespace baton::wal

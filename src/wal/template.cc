@@ -128,7 +128,7 @@ Status initialize_data_directory(const PostgresRuntime& runtime, const fs::path&
   RETURN_IF_ERROR(add_context(run_process(initdb).status(), "initdb failed"));
 
   // Each line is one statement. The last VACUUM also freezes the shared catalogs.
-  constexpr std::string_view kDatabaseScript = "CREATE EXTENSION baton\nVACUUM (FREEZE, ANALYZE)\n";
+  constexpr std::string_view kDatabaseScript = "CREATE EXTENSION baton\nANALYZE\nVACUUM FREEZE\n";
   RETURN_IF_ERROR(run_script(runtime, data_directory, "template1",
                              fmt::format("{0}CREATE ROLE {1} LOGIN CREATEDB CREATEROLE\n"
                                          "CREATE ROLE {2} LOGIN SUPERUSER\n"

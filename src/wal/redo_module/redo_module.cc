@@ -1,11 +1,11 @@
 // The redo process: `postgres --baton-redo`. It runs PostgreSQL's redo routines on one page per request, in
 // local buffers, so it needs no data directory and no shared memory. Frames here have trivial destructors.
 
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <cstring>
 
+#include "wal/redo_module/sandbox.h"
 #include "wal/redo_protocol.h"
 
 // clang-format off
@@ -146,8 +146,6 @@ void serve_request(XLogReaderState* reader) {
 }
 
 [[noreturn]] void serve_requests() {
-  const rlimit no_core_dumps{0, 0};
-  setrlimit(RLIMIT_CORE, &no_core_dumps);
   static char input_buffer[64 * 1024];
   setvbuf(stdin, input_buffer, _IOFBF, sizeof(input_buffer));
   emit_log_hook = report_message;
@@ -163,6 +161,7 @@ void serve_request(XLogReaderState* reader) {
   MemoryContext request_context = AllocSetContextCreateInternal(TopMemoryContext, "redo request", 256 * 1024,
                                                                 256 * 1024, ALLOCSET_DEFAULT_MAXSIZE);
   MemoryContextSwitchTo(request_context);
+  enter_sandbox();
   for (unsigned request_count = 1;; ++request_count) {
     serve_request(reader);
     MemoryContextReset(request_context);

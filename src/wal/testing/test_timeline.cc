@@ -88,7 +88,7 @@ std::string get_fork_path(const PageKey& fork) {
 }
 
 TestTimeline::TestTimeline(fs::path scratch_directory)
-    : scratch_directory_(std::move(scratch_directory)), rebuilder_(get_test_runtime(), scratch_directory_) {
+    : scratch_directory_(std::move(scratch_directory)), rebuilder_(get_test_runtime()) {
   static VersionStore template_store;
   static const std::string snapshot =
       get_value(create_template(get_test_runtime(), scratch_directory_, template_store));
@@ -118,22 +118,41 @@ void TestTimeline::ingest(std::string_view wal) {
   log_.append(wal);
 }
 
+Encoder TestTimeline::make_encoder() const {
+  return {ingester_->get_primary_state()->position, get_log_end()};
+}
+
+void TestTimeline::add_record(uint8_t resource_manager, uint8_t info, std::string_view body, uint32_t xid) {
+  Encoder encoder = make_encoder();
+  encoder.add_record(resource_manager, info, xid, body);
+  ingest(encoder.get_wal());
+}
+
+void TestTimeline::start_term() {
+  ingest(get_value(build_startup(*ingester_->get_primary_state(), get_page_reader())).term_start_wal);
+}
+
+PageReader TestTimeline::get_page_reader() {
+  return [this](std::span<const PageKey> keys, Lsn lsn) {
+    std::string pages;
+    for (const PageKey& key : keys) pages += read_page(key, lsn);
+    return pages;
+  };
+}
+
 std::string TestTimeline::query(std::string_view script) {
   const std::string output = run_term(script).output;
   const std::regex column(R"re(\t *(\d+): \S+ = "([^"]*)")re");
   std::string row;
   for (std::sregex_iterator match(output.begin(), output.end(), column), end; match != end; ++match) {
-    row = ((*match)[1] == "1" ? "" : row + ",") + (*match)[2].str();
+    if ((*match)[1] == "1") row.clear();
+    row.append(row.empty() ? "" : ",").append((*match)[2]);
   }
   return row;
 }
 
 Startup TestTimeline::write_data_directory(const StartupState& state, Lsn lsn, const fs::path& directory) {
-  Startup startup = get_value(build_startup(state, [&](std::span<const PageKey> keys, Lsn read_lsn) {
-    std::string pages;
-    for (const PageKey& key : keys) pages += read_page(key, read_lsn);
-    return pages;
-  }));
+  Startup startup = get_value(build_startup(state, get_page_reader()));
   check_ok(get_test_runtime().create_private_directory(directory));
   check_ok(extract_archive(startup.archive, directory));
   for (const auto& [fork, block_count] : store_.list_forks(lsn)) {
@@ -148,12 +167,7 @@ Startup TestTimeline::write_data_directory(const StartupState& state, Lsn lsn, c
 }
 
 void TestTimeline::write_segments(const fs::path& directory) const {
-  for (size_t offset = 0; offset < log_.size(); offset += kWalSegmentSize) {
-    std::string segment = log_.substr(offset, kWalSegmentSize);
-    segment.resize(kWalSegmentSize);
-    check_ok(write_file_atomically(directory / get_segment_file_name(log_start_ + offset), segment,
-                                   Durability::kUnsynced));
-  }
+  check_ok(write_segment_files(directory, log_start_, log_));
 }
 
 std::string TestTimeline::read_page(const PageKey& key, Lsn lsn) {

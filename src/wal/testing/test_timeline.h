@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "wal/encoder.h"
 #include "wal/ingester.h"
 #include "wal/redo.h"
 #include "wal/startup.h"
@@ -62,6 +63,12 @@ class TestTimeline {
   /// are lines of postgresql.conf.
   Term run_term(std::string_view script, std::string_view settings = {});
   void ingest(std::string_view wal);
+  /// Returns an encoder that continues the ingested WAL.
+  [[nodiscard]] Encoder make_encoder() const;
+  /// Ingests one synthetic record.
+  void add_record(uint8_t resource_manager, uint8_t info, std::string_view body, uint32_t xid = 0);
+  /// Ingests the term-start WAL of a term that writes nothing else.
+  void start_term();
   /// Returns the columns that the last statement of `script` returns, separated by commas, and ingests
   /// nothing.
   std::string query(std::string_view script);
@@ -71,6 +78,7 @@ class TestTimeline {
   /// Writes the ingested WAL as segment files.
   void write_segments(const std::filesystem::path& directory) const;
   std::string read_page(const PageKey& key, Lsn lsn);
+  PageReader get_page_reader();
 
   [[nodiscard]] Ingester& get_ingester() { return *ingester_; }
   [[nodiscard]] const VersionStore& get_store() const { return store_; }
