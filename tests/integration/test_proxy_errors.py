@@ -1,0 +1,123 @@
+"""The SQLSTATEs that clients get when a compute, a quorum or the proxy goes away."""
+
+import os
+import select
+import signal
+import threading
+import time
+
+import psycopg
+import pytest
+
+from support.libpq_requests import read_error, send_query, start_sleeping_query
+from support.processes import freeze_tree, kill_tree, resume_processes
+from support.waiting import wait_until
+from support.wire import request_session
+
+SHORT_WAIT_LIMIT = {"proxy.wait_limit": "3s"}
+
+
+def read_idle_error(connection):
+    """Returns the error that the next request of an idle connection gets once the proxy has ended it."""
+    wait_until(lambda: is_readable(connection), "the proxy to end the connection")
+    send_query(connection, "SELECT 1")
+    return read_error(connection)
+
+
+def is_readable(connection):
+    return bool(select.select([connection.pgconn.socket], [], [], 0)[0])
+
+
+FAULTS = {
+    "swap": lambda cluster, pids: cluster.swap(),
+    "kill": lambda cluster, pids: cluster.kill_primary(),
+    "freeze": lambda cluster, pids: freeze_tree(cluster.wait_for_primary()["primary"]["pid"]),
+    "backend-crash": lambda cluster, pids: os.kill(cluster.connect().info.backend_pid, signal.SIGKILL),
+    "terminate": lambda cluster, pids: cluster.query("SELECT pg_terminate_backend(unnest(%s::int[]))", (pids,)),
+}
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_only_outstanding_request_has_unknown_outcome(shared_cluster, fault):
+    cluster = shared_cluster
+    idle, in_transaction, busy = (cluster.connect() for _ in range(3))
+    in_transaction.execute("BEGIN; SELECT pg_current_xact_id()")
+    start_sleeping_query(cluster, busy)
+
+    FAULTS[fault](cluster, [connection.info.backend_pid for connection in (idle, in_transaction, busy)])
+
+    assert read_error(busy)[0] == "08007"
+    assert read_idle_error(idle)[0] == "57P01"
+    assert read_idle_error(in_transaction)[0] == "57P01"
+    assert cluster.query("SELECT 1") == [(1,)]
+
+
+def test_connection_is_held_while_frozen_primary_is_replaced(cluster):
+    tenant, url = cluster.wait_for_primary(), cluster.get_url()
+    freeze_tree(tenant["primary"]["pid"])
+    with psycopg.connect(url) as connection:
+        assert connection.execute("SELECT baton.get_term()").fetchone()[0] > tenant["term"]
+
+
+def test_proxy_requests_swap_of_primary_that_accepts_no_connections(cluster):
+    tenant, url = cluster.wait_for_primary(), cluster.get_url()
+    os.kill(tenant["primary"]["pid"], signal.SIGSTOP)  # The proposer and the backends keep running.
+    with psycopg.connect(url) as connection:
+        assert connection.execute("SELECT baton.get_term()").fetchone()[0] > tenant["term"]
+
+
+@pytest.mark.parametrize("fault", [kill_tree, freeze_tree])
+def test_lost_quorum_gives_errors_that_name_the_keepers(new_cluster, fault):
+    cluster = new_cluster
+    cluster.start(node_options=SHORT_WAIT_LIMIT)
+    cluster.query("CREATE TABLE item (id int)")
+    reader, writer, running = (cluster.connect() for _ in range(3))
+    start_sleeping_query(cluster, running)
+    for pid in [cluster.get_node(node_id)["pid"] for node_id in ("keeper-1", "keeper-3")]:
+        fault(pid)
+    send_query(reader, "SELECT 1")
+    send_query(writer, "INSERT INTO item VALUES (1)")
+
+    for connection in (reader, writer, running):
+        sqlstate, message = read_error(connection, timeout=10)
+        assert sqlstate == "08007"
+        assert "no quorum of keepers: keeper-1, keeper-3" in message
+    sqlstate, message = request_session(cluster, user="app", database="main")
+    assert sqlstate == "57P03"
+    assert "no quorum of keepers: keeper-1" in message
+
+
+def test_missing_agents_give_errors_that_name_the_cause(new_cluster):
+    cluster = new_cluster
+    cluster.start(node_options=SHORT_WAIT_LIMIT)
+    connection = cluster.connect()
+    frozen = [process for agent in cluster.list_nodes("agent") for process in freeze_tree(agent["pid"])]
+    send_query(connection, "SELECT 1")
+
+    sqlstate, message = read_error(connection, timeout=10)
+    assert sqlstate == "08007"
+    assert "no replacement has been elected" in message
+    start_time = time.monotonic()
+    sqlstate, message = request_session(cluster, user="app", database="main")
+    assert time.monotonic() - start_time > 2.5
+    assert sqlstate == "57P03"
+    assert "no agent has replaced it" in message
+    resume_processes(frozen)
+
+
+def test_stopping_proxy_lets_transactions_finish(new_cluster):
+    cluster = new_cluster
+    cluster.start("--proxies", 2)
+    cluster.query("CREATE TABLE item (id int)")
+    idle, in_transaction = cluster.connect(), cluster.connect()
+    assert idle.info.port == in_transaction.info.port == cluster.base_port
+    in_transaction.execute("BEGIN; INSERT INTO item VALUES (1)")
+    stop = threading.Thread(target=cluster.stop_node, args=["proxy-1"])
+    stop.start()
+
+    assert read_idle_error(idle) == ("57P01", "the proxy is shutting down")
+    assert cluster.query("SELECT count(*) FROM item") == [(0,)]
+    in_transaction.execute("COMMIT")
+    assert read_idle_error(in_transaction)[0] == "57P01"
+    stop.join()
+    assert cluster.query("SELECT count(*) FROM item") == [(1,)]
