@@ -1,7 +1,9 @@
 """Read replicas: consistency, ordering across connections, and survival of faults."""
 
 import contextlib
+import os
 import random
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,13 +11,14 @@ import psycopg
 import pytest
 from psycopg import errors
 
+from support.cluster import run_program
 from support.computes import crash_primary
 from support.processes import kill_tree
 from support.storage import get_value
 from support.waiting import wait_until
 
 ACCOUNT_COUNT = 20000
-SETTINGS = {"shared_buffers": "2MB", "baton.file_cache_size": "0"}
+SETTINGS = {"shared_buffers": "2MB", "baton.file_cache_size": "0", "wal_keep_size": "1GB"}
 
 
 class Tenant:
@@ -126,31 +129,44 @@ def test_replica_session_survives_twenty_primary_crashes(tenant):
         assert get_value(replica, "SELECT pg_xact_status(%s::xid8)", [xid]) == "aborted"
 
 
-@pytest.mark.parametrize(
-    "statement",
-    [
-        "SELECT pg_logical_emit_message(false, 'large', repeat('x', 100 * 1024 * 1024))",
-        "SELECT pg_logical_emit_message(false, 'small', 'x'), pg_switch_wal() FROM generate_series(1, 20)",
-    ],
-)
-def test_replica_continues_after_a_crash_inside_a_record(tenant, statement):
-    observer, writer = tenant.connect(admin=True), tenant.connect(admin=True)
-    observer.execute("CREATE TABLE markers AS SELECT 1 AS id")
-    replica = tenant.connect(replica=True)
-    postmaster_pid = tenant.cluster.get_tenant(tenant.name)["primary"]["pid"]
-    term, start_lsn = observer.execute("SELECT baton.get_term(), pg_current_wal_flush_lsn()").fetchone()
+def crash_during_statement(tenant, statement):
+    """Kills the primary once the statement has flushed a megabyte. Returns whether it was still running."""
+    observer, writer = tenant.connect(), tenant.connect(admin=True)
+    status = tenant.cluster.wait_for_primary(tenant.name)
+    start_lsn = get_value(observer, "SELECT pg_current_wal_flush_lsn()")
     with ThreadPoolExecutor() as executor:
         result = executor.submit(writer.execute, statement)
         flushed = "SELECT pg_current_wal_flush_lsn() - %s::pg_lsn > 1e6"
         wait_until(lambda: get_value(observer, flushed, [start_lsn]), "the first megabyte of WAL", interval=0)
-        kill_tree(postmaster_pid)
-        result.exception()
-    tenant.cluster.wait_for_primary(tenant.name, above_term=term)
+        os.kill(status["primary"]["pid"], signal.SIGKILL)
+        was_running = result.exception() is not None
+    tenant.cluster.wait_for_primary(tenant.name, above_term=status["term"])
+    return was_running
+
+
+@pytest.mark.parametrize(
+    "statement, expected_record",
+    [
+        ("SELECT pg_logical_emit_message(true, 'large', repeat('x', 100 << 20))", "OVERWRITE_CONTRECORD"),
+        ("SELECT pg_logical_emit_message(true, 'small', 'x'), pg_switch_wal() FROM generate_series(1, 9)", "SWITCH"),
+    ],
+    ids=["large_record", "segment_switch"],
+)
+def test_replica_and_waldump_continue_after_a_crash_inside_a_record(tenant, statement, expected_record):
+    primary, replica = tenant.connect(), tenant.connect(replica=True)
+    start_lsn = get_value(replica, "SELECT pg_last_wal_replay_lsn()")
+    primary.execute("CREATE TABLE markers AS SELECT 1 AS id")
+    wait_until(lambda: crash_during_statement(tenant, statement), "a crash before the statement ends")
 
     primary = tenant.connect()
     primary.execute("INSERT INTO markers VALUES (2)")
     carry_position(primary, replica)
     assert get_value(replica, "SELECT sum(id) FROM markers") == 3
+
+    end_lsn = get_value(replica, "SELECT pg_last_wal_replay_lsn()")
+    directory = tenant.cluster.get_tenant(tenant.name)["replicas"][0]["data_dir"]
+    records = run_program("pg_waldump", "-p", directory, "-s", start_lsn, "-e", end_lsn, "--rmgr=XLOG").stdout
+    assert expected_record in records and "CHECKPOINT_SHUTDOWN" in records
 
 
 def transfer_balances(tenant, should_stop):
