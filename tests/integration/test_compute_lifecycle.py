@@ -1,0 +1,248 @@
+"""What agents do besides swaps: credentials, parameters, replicas, suspension, handover and admission."""
+
+import os
+import re
+
+import psutil
+import psycopg
+import pytest
+
+from support.load import WriteLoad
+from support.processes import freeze_tree, is_running, kill_tree, list_process_tree
+from support.waiting import wait_until
+
+
+def try_query(cluster, statement, **options):
+    """Returns None if a swap or a restart interrupted the statement."""
+    try:
+        return cluster.query(statement, **options)
+    except psycopg.OperationalError:
+        return None
+
+
+def wait_for_parameter(cluster, name, parameter, expected, **options):
+    statement = f"SHOW {parameter}"
+    wait_until(lambda: try_query(cluster, statement, name=name, **options) == [(expected,)], f"{parameter}={expected}")
+
+
+def wait_for_suspension(cluster, name):
+    def count_suspensions():
+        logs = "".join(cluster.read_log(agent["id"]) for agent in cluster.list_nodes("agent"))
+        return len(re.findall(f"{name}: term {term} ended: suspended", logs))
+
+    term = cluster.get_tenant(name)["term"]
+    wait_until(count_suspensions, f"the suspension of {name}")
+    return term
+
+
+def check_stays_running(cluster, name):
+    """A tenant that idles with the same timeout shows that enough time has passed."""
+    term = cluster.wait_for_primary(name)["term"]
+    cluster.create_tenant(f"{name}_idle", "--suspend-after=1s")
+    for _ in range(2):
+        cluster.query("CREATE TEMPORARY TABLE touch ()", name=f"{name}_idle")
+        wait_for_suspension(cluster, f"{name}_idle")
+    assert cluster.get_tenant(name)["primary"] and cluster.get_tenant(name)["term"] == term
+
+
+def test_password_set_by_the_user_survives_swaps_until_rotation(shared_cluster):
+    cluster = shared_cluster
+    cluster.create_tenant("passwords")
+    original_url = cluster.get_url("passwords")
+    cluster.query("ALTER ROLE app PASSWORD 'chosen by the user'", name="passwords")
+    cluster.swap("passwords")
+    psycopg.connect(original_url, password="chosen by the user").close()
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        psycopg.connect(original_url)
+
+    cluster.run("tenant", "set", "passwords", "--rotate-passwords")
+    wait_until(lambda: try_query(cluster, "SELECT 1", name="passwords"), "the rotated password")
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        psycopg.connect(original_url, password="chosen by the user")
+
+
+def test_branch_gets_its_own_name_and_passwords(shared_cluster):
+    cluster = shared_cluster
+    cluster.create_tenant("trunk")
+    cluster.query("BEGIN; CREATE TABLE prepared_table (); PREPARE TRANSACTION 'inherited'", name="trunk")
+    cluster.run("tenant", "branch", "trunk", "twig")
+    assert cluster.query("SELECT current_database(), gid FROM pg_prepared_xacts", name="twig") == [("twig", "inherited")]
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        psycopg.connect(cluster.get_url("trunk"), dbname="twig")
+
+
+def test_parameter_is_reloaded_or_causes_one_planned_swap(shared_cluster):
+    cluster = shared_cluster
+    cluster.create_tenant("tuned")
+    term = cluster.wait_for_primary("tuned")["term"]
+    cluster.run("tenant", "set", "tuned", "work_mem=17MB")
+    wait_for_parameter(cluster, "tuned", "work_mem", "17MB")
+    assert cluster.get_tenant("tuned")["term"] == term
+    cluster.run("tenant", "set", "tuned", "shared_buffers=48MB")
+    wait_for_parameter(cluster, "tuned", "shared_buffers", "48MB")
+    assert cluster.get_tenant("tuned")["term"] == term + 1
+
+
+def test_tenant_survives_a_superuser_locking_the_agent_out(shared_cluster):
+    cluster = shared_cluster
+    cluster.create_tenant("locked")
+    cluster.query("ALTER ROLE baton_agent NOLOGIN", name="locked", admin=True)
+    cluster.swap("locked")
+    assert cluster.query("SELECT 1", name="locked") == [(1,)]
+
+
+@pytest.mark.parametrize("fail", [kill_tree, freeze_tree])
+def test_failed_replica_is_replaced(shared_cluster, fail):
+    cluster, name = shared_cluster, f"replica_{fail.__name__}"
+    cluster.create_tenant(name, "--replicas=1")
+    cluster.query("CREATE TABLE numbers AS SELECT 7 AS number", name=name)
+    (replica,) = cluster.get_tenant(name)["replicas"]
+    processes = list_process_tree(replica["pid"])
+    fail(replica["pid"])
+    wait_until(lambda: not any(map(is_running, processes)), "the exit of the replica")
+    assert cluster.query("SELECT number, pg_is_in_recovery() FROM numbers", name=name, replica=True) == [(7, True)]
+
+
+def test_replica_follows_raised_and_lowered_limits(shared_cluster):
+    cluster = shared_cluster
+    cluster.create_tenant("limits", "--replicas=1")
+    cluster.query("CREATE TABLE steps (max_connections text)", name="limits")
+    for value in ("400", "50"):
+        cluster.run("tenant", "set", "limits", f"max_connections={value}")
+        wait_for_parameter(cluster, "limits", "max_connections", value)
+        cluster.query("INSERT INTO steps VALUES (%s)", [value], name="limits")
+        statement = f"SELECT FROM steps WHERE max_connections = '{value}'"
+        wait_until(lambda: try_query(cluster, statement, name="limits", replica=True), f"the row {value} on a replica")
+
+
+def test_replica_count_changes_online(shared_cluster):
+    cluster = shared_cluster
+    cluster.create_tenant("scaled")
+    for count in (3, 0):
+        cluster.run("tenant", "set", "scaled", f"--replicas={count}")
+        wait_until(lambda: len(cluster.get_tenant("scaled")["replicas"]) == count, f"{count} replicas")
+
+
+def test_deletion_removes_processes_and_directories(shared_cluster):
+    cluster = shared_cluster
+    cluster.create_tenant("doomed", "--replicas=1")
+    tenant = cluster.wait_for_primary("doomed")
+    computes = [tenant["primary"], *tenant["replicas"]]
+    processes = [process for compute in computes for process in list_process_tree(compute["pid"])]
+    cluster.run("tenant", "delete", "doomed")
+    wait_until(lambda: not any(map(is_running, processes)), "the exit of the computes")
+    wait_until(lambda: not any(os.path.exists(compute["data_dir"]) for compute in computes), "directory removal")
+
+
+def test_idle_tenant_is_suspended_and_resumes_on_connection(shared_cluster):
+    cluster = shared_cluster
+    cluster.create_tenant("sleepy", "--suspend-after=1s")
+    with cluster.connect("sleepy") as connection:
+        connection.execute("CREATE UNLOGGED TABLE empty (id int PRIMARY KEY); CREATE TABLE kept AS SELECT 7")
+        pid = cluster.wait_for_primary("sleepy")["primary"]["pid"]
+    term = wait_for_suspension(cluster, "sleepy")
+    wait_until(lambda: not psutil.pid_exists(pid), "the exit of the compute")
+    assert cluster.get_tenant("sleepy")["primary"] is None
+    assert cluster.query("SELECT *, baton.get_term() FROM kept", name="sleepy") == [(7, term + 1)]
+
+
+def test_tenant_with_a_connection_is_not_suspended(shared_cluster):
+    shared_cluster.create_tenant("connected", "--suspend-after=1s")
+    with shared_cluster.connect("connected") as connection:
+        check_stays_running(shared_cluster, "connected")
+        connection.execute("SELECT 1")
+
+
+@pytest.mark.parametrize(
+    "name, statement",
+    [
+        ("unlogged_rows", "CREATE UNLOGGED TABLE rows AS SELECT 1"),
+        ("unlogged_sequence", "CREATE UNLOGGED SEQUENCE counter; SELECT nextval('counter')"),
+    ],
+)
+def test_tenant_with_unlogged_data_is_not_suspended(shared_cluster, name, statement):
+    shared_cluster.create_tenant(name, "--suspend-after=1s")
+    shared_cluster.query(statement, name=name)
+    check_stays_running(shared_cluster, name)
+
+
+def test_dead_rows_of_short_terms_add_up_to_an_autovacuum(shared_cluster):
+    cluster = shared_cluster
+    cluster.create_tenant("churn", "--suspend-after=1s")
+    cluster.query(
+        """CREATE TABLE items WITH (autovacuum_vacuum_threshold = 250, autovacuum_vacuum_scale_factor = 0,
+                                    autovacuum_vacuum_insert_threshold = -1)
+           AS SELECT generate_series(1, 1000) AS id""",
+        name="churn",
+    )
+    # VACUUM alone sets relallvisible. No single term reaches the threshold.
+    for limit in (100, 200, 300):
+        assert cluster.query("SELECT relallvisible FROM pg_class WHERE relname = 'items'", name="churn") == [(0,)]
+        cluster.query(f"DELETE FROM items WHERE id <= {limit}", name="churn")
+        wait_for_suspension(cluster, "churn")
+    statement = "SELECT relallvisible > 0, reltuples FROM pg_class WHERE relname = 'items'"
+    assert cluster.query(statement, name="churn") == [(True, 700)]
+
+
+def test_table_counters_survive_a_crash(shared_cluster):
+    cluster = shared_cluster
+    cluster.create_tenant("counted", settings={"autovacuum": "off"})
+    cluster.query("CREATE TABLE items AS SELECT generate_series(1, 54321) AS id", name="counted")
+    saved = "SELECT FROM baton_agent.table_statistics WHERE position('\\x31d4000000000000' IN counters) > 0"
+    options = {"name": "counted", "admin": True, "dbname": "postgres", "options": "-c baton.tenant=counted"}
+    wait_until(lambda: cluster.query(saved, **options), "the agent to save the counters")
+    cluster.kill_primary("counted")
+    statement = "SELECT n_mod_since_analyze FROM pg_stat_user_tables"
+    wait_until(lambda: try_query(cluster, statement, name="counted") == [(54321,)], "the restored counter")
+
+
+def test_stopping_agent_hands_its_primary_over(cluster):
+    with WriteLoad(cluster.get_url()) as load:
+        tenant = cluster.wait_for_primary()
+        cluster.stop_node(tenant["primary"]["agent"])
+        successor = cluster.get_tenant()["primary"]
+        load.wait_for_progress()
+    load.check_durability()
+    assert f"reason: {tenant['primary']['agent']} is stopping" in cluster.read_log(successor["agent"])
+    assert not os.path.exists(tenant["primary"]["data_dir"])
+
+
+def test_drained_agent_gives_up_its_primary_and_replica(cluster):
+    cluster.run("tenant", "set", "main", "--replicas=2")
+    wait_until(lambda: len(cluster.get_tenant()["replicas"]) == 2, "two replicas")
+    with WriteLoad(cluster.get_url()) as load:
+        agent = cluster.get_node(cluster.wait_for_primary()["primary"]["agent"])
+        cluster.run("node", "drain", agent["id"])
+        wait_until(lambda: not psutil.Process(agent["pid"]).children(), "the drained agent to have no compute")
+        load.wait_for_progress()
+    load.check_durability()
+
+
+def test_full_agent_leaves_the_start_to_another_candidate(new_cluster):
+    new_cluster.start(node_options={"agent.max_computes": 2})
+    for name in ("second", "third", "fourth"):
+        new_cluster.create_tenant(name)
+    new_cluster.create_tenant("fifth", "--no-start")
+    with pytest.raises(psycopg.OperationalError, match="max_computes=2"):
+        new_cluster.connect("fifth")
+    new_cluster.run("tenant", "delete", "second")
+    assert new_cluster.query("SELECT 1", name="fifth") == [(1,)]
+
+
+def test_busiest_tenant_starts_first_after_an_agent_is_lost(new_cluster):
+    cluster = new_cluster
+    cluster.start(node_options={"agent.max_concurrent_starts": 1})
+    names = [f"tenant{index}" for index in range(8)]
+    for name in names:
+        cluster.create_tenant(name, settings={"shared_buffers": "16MB"})
+        cluster.run("tenant", "swap", name, "--agent", "agent-1")
+    cluster.query("CREATE TABLE bulk AS SELECT generate_series(1, 200000)", name="tenant5")
+    log_offset = len(cluster.read_log("agent-2"))
+    cluster.kill_node("agent-1")
+
+    def list_started_tenants():
+        return re.findall(r"(tenant\d) term-\d+: ready", cluster.read_log("agent-2")[log_offset:])
+
+    wait_until(lambda: len(list_started_tenants()) == len(names), "all primaries")
+    # The first start may begin before the other tenants' silence is known.
+    assert "tenant5" in list_started_tenants()[:2]

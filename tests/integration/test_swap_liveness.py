@@ -1,0 +1,202 @@
+"""Every way of losing a primary ends with a new one, and nothing else causes a swap."""
+
+import contextlib
+import os
+import re
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psutil
+import pytest
+
+from support.load import WriteLoad
+from support.processes import freeze_tree, is_running, kill_tree, list_process_tree, resume_processes, send_signal
+from support.rpc import call_node
+from support.waiting import wait_until
+
+RECOVERY_LIMIT_SECONDS = 10
+# Longer than the keepers' silence timeout plus the agent's hang timeout.
+OBSERVATION_SECONDS = 8
+
+
+@pytest.fixture
+def load(cluster):
+    with WriteLoad(cluster.get_url()) as running_load:
+        yield running_load
+    running_load.check_durability()
+
+
+def find_processes(primary_pid, title):
+    processes = []
+    for process in list_process_tree(primary_pid):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if re.search(title, " ".join(process.cmdline())):
+                processes.append(process)
+    assert processes, f"no process matches {title}"
+    return processes
+
+
+def check_replacement(cluster, load, old_tenant, old_processes):
+    cluster.wait_for_primary(above_term=old_tenant["term"], timeout=RECOVERY_LIMIT_SECONDS)
+    load.wait_for_progress(timeout=RECOVERY_LIMIT_SECONDS)
+    wait_until(lambda: not any(map(is_running, old_processes)), "the exit of the old compute")
+
+
+def check_no_swap(cluster, load, term):
+    """Writes must flow in the same term throughout the observation."""
+    deadline = time.monotonic() + OBSERVATION_SECONDS
+    while time.monotonic() < deadline:
+        load.wait_for_progress()
+    assert cluster.query("SELECT baton.get_term()") == [(term,)]
+
+
+@pytest.mark.parametrize(
+    "title, signal_number",
+    [
+        ("bin/postgres", signal.SIGKILL),
+        ("checkpointer", signal.SIGKILL),
+        ("proposer", signal.SIGKILL),
+        ("bin/postgres", signal.SIGSTOP),
+        ("proposer", signal.SIGSTOP),
+        (" (app main|baton_agent postgres) ", signal.SIGSTOP),
+    ],
+    ids=["postmaster_killed", "child_killed", "proposer_killed", "postmaster_hung", "proposer_hung", "backends_hung"],
+)
+def test_partial_compute_failure_is_repaired(cluster, load, title, signal_number):
+    tenant = cluster.wait_for_primary()
+    processes = list_process_tree(tenant["primary"]["pid"])
+    send_signal(find_processes(tenant["primary"]["pid"], title), signal_number)
+    check_replacement(cluster, load, tenant, processes)
+
+
+def test_computes_die_with_their_agent_and_another_takes_over(cluster, load):
+    tenant = cluster.wait_for_primary()
+    agent_id = tenant["primary"]["agent"]
+    processes = list_process_tree(tenant["primary"]["pid"])
+    os.kill(cluster.get_node(agent_id)["pid"], signal.SIGKILL)
+    check_replacement(cluster, load, tenant, processes)
+    cluster.start_node(agent_id)
+    wait_until(lambda: not os.path.exists(tenant["primary"]["data_dir"]), "the removal of the stale directory")
+
+
+def test_restarted_agent_kills_a_compute_that_was_frozen_when_it_died(cluster, load):
+    tenant = cluster.wait_for_primary()
+    agent = cluster.get_node(tenant["primary"]["agent"])
+    processes = freeze_tree(tenant["primary"]["pid"])
+    os.kill(agent["pid"], signal.SIGKILL)
+    cluster.wait_for_primary(above_term=tenant["term"])
+    cluster.start_node(agent["id"])
+    check_replacement(cluster, load, tenant, processes)
+
+
+def test_frozen_machine_is_replaced_and_does_not_take_the_primary_back(cluster, load):
+    tenant = cluster.wait_for_primary()
+    compute_processes = list_process_tree(tenant["primary"]["pid"])
+    processes = freeze_tree(cluster.get_node(tenant["primary"]["agent"])["pid"])
+    try:
+        assert load.wait_for_progress() < RECOVERY_LIMIT_SECONDS
+        new_term = cluster.wait_for_primary(above_term=tenant["term"])["term"]
+    finally:
+        resume_processes(processes)
+    check_replacement(cluster, load, tenant, compute_processes)
+    check_no_swap(cluster, load, new_term)
+
+
+def test_swaps_need_no_controller_or_etcd(cluster, load):
+    for node in cluster.list_nodes("controller") + cluster.list_nodes("etcd"):
+        cluster.kill_node(node["id"])
+    cluster.kill_primary()
+    assert load.wait_for_progress() < RECOVERY_LIMIT_SECONDS
+    first_agent_id = cluster.wait_for_primary()["primary"]["agent"]
+    cluster.kill_node(first_agent_id)
+    assert load.wait_for_progress() < RECOVERY_LIMIT_SECONDS
+    second_agent_id = cluster.wait_for_primary()["primary"]["agent"]
+    cluster.start_node(first_agent_id)
+    cluster.kill_node(second_agent_id)
+    assert load.wait_for_progress() < RECOVERY_LIMIT_SECONDS
+
+
+def test_competing_agents_converge_on_one_primary(new_cluster):
+    new_cluster.start("--agents", 3)
+    agents = new_cluster.list_nodes("agent")
+    with WriteLoad(new_cluster.get_url()) as load, ThreadPoolExecutor(len(agents)) as pool:
+        for _ in range(8):
+            swaps = [pool.submit(new_cluster.run, "tenant", "swap", "main", "--agent", node["id"]) for node in agents]
+            for swap in swaps:
+                swap.result()
+            assert load.wait_for_progress() < RECOVERY_LIMIT_SECONDS
+        check_no_swap(new_cluster, load, new_cluster.wait_for_primary()["term"])
+    load.check_durability()
+    assert sum(len(psutil.Process(agent["pid"]).children()) for agent in agents) == 1
+
+
+def test_candidate_that_dies_while_starting_is_replaced(cluster, load):
+    tenant = cluster.wait_for_primary()
+    candidate = next(node for node in cluster.list_nodes("agent") if node["id"] != tenant["primary"]["agent"])
+    computes_directory = os.path.join(candidate["data_dir"], "computes")
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(cluster.run, "tenant", "swap", "main", "--agent", candidate["id"], check=False)
+        wait_until(lambda: os.listdir(computes_directory), "the candidate's data directory", interval=0)
+        os.kill(candidate["pid"], signal.SIGSTOP)
+        kill_tree(candidate["pid"])
+    assert load.wait_for_progress() < RECOVERY_LIMIT_SECONDS
+    assert cluster.wait_for_primary()["term"] > tenant["term"] + 1
+
+
+def test_keeper_left_in_a_higher_term_is_regained(cluster, load):
+    tenant = cluster.wait_for_primary()
+    timeline = f"timeline: {int(tenant['timeline'], 16)}"
+    state = call_node(cluster, "keeper-1", "GetLogStateRequest", timeline, "LogState")
+    configuration = re.search(r"^configuration {.*?^}", state, re.MULTILINE | re.DOTALL)[0]
+    vote = f"{timeline} {configuration} term: {tenant['term'] + 5} nonce: 1 replaces_term: {tenant['term']}"
+    assert "is_granted: true" in call_node(cluster, "keeper-1", "VoteRequest", vote, "VoteReply")
+
+    term = cluster.wait_for_primary(above_term=tenant["term"] + 5, timeout=RECOVERY_LIMIT_SECONDS)["term"]
+    cluster.kill_node("keeper-2")
+    check_no_swap(cluster, load, term)
+
+
+def test_frozen_keeper_causes_no_swap(cluster, load):
+    term = cluster.wait_for_primary()["term"]
+    processes = freeze_tree(cluster.get_node("keeper-1")["pid"])
+    try:
+        check_no_swap(cluster, load, term)
+    finally:
+        resume_processes(processes)
+    check_no_swap(cluster, load, term)
+
+
+@pytest.mark.parametrize("node_ids", [("keeper-1", "keeper-2"), ("pageserver-1", "pageserver-2")], ids="+".join)
+def test_storage_outage_causes_no_swap(cluster, load, node_ids):
+    term = cluster.wait_for_primary()["term"]
+    processes = [process for pid in [cluster.get_node(id)["pid"] for id in node_ids] for process in freeze_tree(pid)]
+    time.sleep(OBSERVATION_SECONDS)  # The duration of the fault.
+    resume_processes(processes)
+    check_no_swap(cluster, load, term)
+
+
+def test_cpu_starvation_causes_no_swap(cluster, load):
+    tenant = cluster.wait_for_primary()
+    cpu = os.getpid() % len(os.sched_getaffinity(0))
+    spinners = [subprocess.Popen([sys.executable, "-c", "while True: pass"], start_new_session=True) for _ in range(24)]
+    try:
+        agent_processes = list_process_tree(cluster.get_node(tenant["primary"]["agent"])["pid"])
+        for pid in [process.pid for process in agent_processes + spinners]:
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(pid, {sorted(os.sched_getaffinity(0))[cpu]})
+        check_no_swap(cluster, load, tenant["term"])
+    finally:
+        for spinner in spinners:
+            spinner.kill()
+            spinner.wait()
+
+
+def test_terminating_the_agents_backend_causes_no_swap(cluster, load):
+    term = cluster.wait_for_primary()["term"]
+    statement = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'baton_agent'"
+    for _ in range(5):
+        wait_until(lambda: cluster.query(statement, admin=True), "the agent's connection")
+    check_no_swap(cluster, load, term)

@@ -1,0 +1,49 @@
+"""Calls a node of a test cluster directly, to set up states that no command produces."""
+
+import hashlib
+import hmac
+import socket
+import struct
+import subprocess
+
+from support.cluster import REPOSITORY
+
+# See docs/formats/rpc.md. The checksum precedes these fields.
+HEADER = struct.Struct("<HBBIIIQ")
+NOTIFICATION, REQUEST, REPLY = 0, 1, 2
+
+
+def compute_crc32c(data):
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = (crc >> 1) ^ (0x82F63B78 if crc & 1 else 0)
+    return crc ^ 0xFFFFFFFF
+
+
+def run_protoc(option, data):
+    schemas = sorted((REPOSITORY / "src/protocol").glob("*.proto"))
+    arguments = ["protoc", f"-I{REPOSITORY / 'src'}", option, *schemas]
+    return subprocess.run(arguments, input=data, stdout=subprocess.PIPE, check=True).stdout
+
+
+def make_frame(kind, name, text):
+    message = run_protoc(f"--encode=baton.proto.{name}", text.encode())
+    message_type = compute_crc32c(f"baton.proto.{name}".encode())
+    body = HEADER.pack(0x7442, 1, kind, message_type, len(message), 0, int(kind == REQUEST)) + message
+    return struct.pack("<I", compute_crc32c(body)) + body
+
+
+def call_node(cluster, node_id, request_name, request_text, reply_name):
+    """Sends a request in protobuf text format and returns the reply in that format."""
+    secret = (cluster.directory / "secret").read_bytes().strip()
+    token = hmac.new(secret, b"rpc " + b"0" * 16, hashlib.sha256).hexdigest()
+    frames = make_frame(NOTIFICATION, "Hello", f'token: "{token}"') + make_frame(REQUEST, request_name, request_text)
+    host, port = cluster.get_node(node_id)["address"].rsplit(":", 1)
+    with socket.create_connection((host, int(port)), timeout=30) as connection, connection.makefile("rb") as stream:
+        connection.sendall(frames)
+        _, _, kind, _, message_bytes, _, _ = HEADER.unpack(stream.read(4 + HEADER.size)[4:])
+        message = stream.read(message_bytes)
+    assert kind == REPLY, message
+    return run_protoc(f"--decode=baton.proto.{reply_name}", message).decode()
