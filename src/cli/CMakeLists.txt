@@ -1,11 +1,4 @@
-foreach(role agent blob controller keeper pageserver proxy)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${role}/service.h)
-    list(APPEND roles baton_${role})
-  endif()
-endforeach()
-file(GLOB role_headers CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/*/service.h)
-string(MD5 role_hash "${roles}")
-set_source_files_properties(roles.cc PROPERTIES COMPILE_DEFINITIONS BATON_ROLE_SET=${role_hash})
+set(roles baton_agent baton_blob baton_controller baton_keeper baton_pageserver baton_proxy)
 baton_add_library(cli DEPENDS ${roles} baton_log_client baton_node baton_wal libpq nlohmann_json::nlohmann_json)
 target_compile_definitions(baton_cli PUBLIC BATON_VERSION="${PROJECT_VERSION}")
 

@@ -5,7 +5,6 @@
 #include <array>
 #include <sstream>
 
-#include "cli/roles.h"
 #include "common/address.h"
 
 namespace baton::cli {
@@ -55,7 +54,6 @@ std::string LocalLayout::get_address(int port_offset) const {
 std::vector<LocalNode> LocalLayout::list_nodes() const {
   std::vector<LocalNode> nodes;
   for (const auto& [role, first_offset] : kRolePorts) {
-    if (std::ranges::count(list_roles(), role) == 0) continue;
     const int count = node_counts.contains(role) ? node_counts.at(role) : 1;
     for (int index = 0; index < count; ++index) {
       LocalNode& node = nodes.emplace_back(fmt::format("{}-{}", role, index + 1), role, index,

@@ -2,49 +2,22 @@
 
 #include <map>
 
-#include "cli/etcd_launcher.h"
-#include "node/node.h"
-#if __has_include("agent/service.h")
 #include "agent/service.h"
-#endif
-#if __has_include("blob/service.h")
 #include "blob/service.h"
-#endif
-#if __has_include("controller/service.h")
+#include "cli/etcd_launcher.h"
 #include "controller/service.h"
-#endif
-#if __has_include("keeper/service.h")
 #include "keeper/service.h"
-#endif
-#if __has_include("pageserver/service.h")
+#include "node/node.h"
 #include "pageserver/service.h"
-#endif
-#if __has_include("proxy/service.h")
 #include "proxy/service.h"
-#endif
 
 namespace baton::cli {
 namespace {
 
 const std::map<std::string, node::ServiceFactory> kServiceFactories = {
-#if __has_include("agent/service.h")
-    {"agent", agent::make_service},
-#endif
-#if __has_include("blob/service.h")
-    {"blob", blob::make_service},
-#endif
-#if __has_include("controller/service.h")
-    {"controller", controller::make_service},
-#endif
-#if __has_include("keeper/service.h")
-    {"keeper", keeper::make_service},
-#endif
-#if __has_include("pageserver/service.h")
-    {"pageserver", pageserver::make_service},
-#endif
-#if __has_include("proxy/service.h")
-    {"proxy", proxy::make_service},
-#endif
+    {"agent", agent::make_service},           {"blob", blob::make_service},
+    {"controller", controller::make_service}, {"keeper", keeper::make_service},
+    {"pageserver", pageserver::make_service}, {"proxy", proxy::make_service},
 };
 
 }  // namespace
