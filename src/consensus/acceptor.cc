@@ -36,8 +36,13 @@ void Acceptor::remove(bool is_deleted) {
   reset_log(Lsn());
 }
 
-void Acceptor::set_stale(bool is_stale) {
-  if (metadata_.is_stale() != is_stale) change_metadata().set_is_stale(is_stale);
+void Acceptor::mark_stale() {
+  if (!metadata_.is_stale()) change_metadata().set_is_stale(true);
+}
+
+void Acceptor::mark_proven(uint64_t incarnation) {
+  change_metadata().set_is_stale(false);
+  metadata_.set_proven_incarnation(incarnation);
 }
 
 bool Acceptor::adopt_configuration(const proto::Configuration& configuration) {

@@ -25,7 +25,9 @@ class Acceptor {
   void learn_start_lsn(Lsn start_lsn);
   /// Leaves a tombstone.
   void remove(bool is_deleted);
-  void set_stale(bool is_stale);
+  void mark_stale();
+  /// The log is new or has been recovered from its peers.
+  void mark_proven(uint64_t incarnation);
   /// Returns whether `configuration` was newer and has been adopted.
   bool adopt_configuration(const proto::Configuration& configuration);
   /// Promises `term`, if it is higher, to nobody: no candidate can get this keeper's vote for it.

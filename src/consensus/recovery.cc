@@ -12,11 +12,21 @@ bool is_marker_behind(const proto::DiskMarker& marker, const proto::DiskMarker& 
          std::pair(other.incarnation(), other.sequence());
 }
 
-DiskVerdict classify_disk(const proto::DiskMarker& disk_marker,
+bool contains_marker(const DiskLineage& lineage, const proto::DiskMarker& marker) {
+  return marker.incarnation() < lineage[0].incarnation() ||
+         std::ranges::any_of(
+             lineage,
+             [&](const proto::DiskMarker& last_marker) {
+               return last_marker.incarnation() == marker.incarnation() &&
+                      last_marker.sequence() >= marker.sequence();
+             });
+}
+
+DiskVerdict classify_disk(const DiskLineage& lineage,
                           const std::optional<proto::DiskMarker>& witness_marker) {
   if (!witness_marker) return DiskVerdict::kUnknown;
-  if (is_marker_behind(disk_marker, *witness_marker)) return DiskVerdict::kStale;
-  const bool is_equal = !is_marker_behind(*witness_marker, disk_marker);
+  if (!contains_marker(lineage, *witness_marker)) return DiskVerdict::kStale;
+  const bool is_equal = !is_marker_behind(*witness_marker, *lineage.rbegin());
   return is_equal && witness_marker->is_clean_shutdown() ? DiskVerdict::kVerified : DiskVerdict::kUnverified;
 }
 

@@ -24,7 +24,14 @@ enum class DiskVerdict {
 
 [[nodiscard]] bool is_marker_behind(const proto::DiskMarker& marker, const proto::DiskMarker& other);
 
-[[nodiscard]] DiskVerdict classify_disk(const proto::DiskMarker& disk_marker,
+/// The last marker of each recent incarnation that wrote to a disk, oldest first. Not empty.
+using DiskLineage = google::protobuf::RepeatedPtrField<proto::DiskMarker>;
+
+/// Returns whether the disk has the point that an earlier incarnation published as `marker`. Comparing
+/// with the latest marker alone would not do: a restart writes a later one to a rolled-back disk.
+[[nodiscard]] bool contains_marker(const DiskLineage& lineage, const proto::DiskMarker& marker);
+
+[[nodiscard]] DiskVerdict classify_disk(const DiskLineage& lineage,
                                         const std::optional<proto::DiskMarker>& witness_marker);
 
 /// A recovering keeper counts again once it has promised `term` and its log has reached `position`.

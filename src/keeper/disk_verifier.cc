@@ -20,19 +20,16 @@ Status DiskVerifier::start() {
   ASSIGN_OR_RETURN(storage_identity_, environment_.get_storage().get_identity());
   start_time_ = environment_.get_time();
   proto::KeeperState& state = store_.get_state();
-  // What this process writes must not make a rolled-back disk look current to the next one.
-  if (!state.has_unchecked_marker()) *state.mutable_unchecked_marker() = store_.get_durable_marker();
-  start_marker_ = state.unchecked_marker();
+
   if (state.storage_identity().empty()) state.set_storage_identity(storage_identity_);
-  uint64_t& incarnation = (*state.mutable_incarnations())[options_.keeper_id];
-  incarnation = std::max(incarnation + 1, environment_.get_unix_time_us());
+  store_.start_incarnation(store_.get_incarnation(options_.keeper_id));
   store_.save_state();
   run_next_step();
   return OkStatus();
 }
 
 void DiskVerifier::check_peer_marker(const proto::DiskMarker& marker) {
-  if (consensus::is_marker_behind(start_marker_, marker)) mark_disk_stale(marker);
+  if (!consensus::contains_marker(store_.get_state().lineage(), marker)) mark_disk_stale(marker);
 }
 
 std::optional<proto::DiskMarker> DiskVerifier::get_marker() const {
@@ -96,7 +93,7 @@ void DiskVerifier::read_marker() {
 void DiskVerifier::apply_verdict(const std::optional<proto::DiskMarker>& witness_marker) {
   using consensus::DiskVerdict;
   proto::KeeperState& state = store_.get_state();
-  const DiskVerdict verdict = consensus::classify_disk(start_marker_, witness_marker);
+  const DiskVerdict verdict = consensus::classify_disk(state.lineage(), witness_marker);
   const bool is_copy = state.storage_identity() != storage_identity_;
   if (verdict == DiskVerdict::kStale) {
     mark_disk_stale(*witness_marker);
@@ -110,7 +107,7 @@ void DiskVerifier::apply_verdict(const std::optional<proto::DiskMarker>& witness
     state.set_has_all_logs(false);
   }
   is_verdict_known_ = true;
-  state.clear_unchecked_marker();
+
   if (witness_marker) {
     google::protobuf::Map<std::string, uint64_t> incarnations;
     incarnations[options_.keeper_id] = witness_marker->incarnation();
@@ -172,15 +169,14 @@ bool DiskVerifier::finish_request(const Status& status) {
 }
 
 void DiskVerifier::mark_disk_stale(const proto::DiskMarker& evidence) {
-  if (std::exchange(is_stale_, true)) return;
-  spdlog::warn("the disk is stale: it ends at marker {}/{}, but this keeper published {}/{}",
-               start_marker_.incarnation(), start_marker_.sequence(), evidence.incarnation(),
-               evidence.sequence());
-  trust_time_.reset();
+  spdlog::warn("the disk is stale: it lacks sequence {} of incarnation {}, which this keeper published",
+               evidence.sequence(), evidence.incarnation());
   store_.get_state().set_has_all_logs(false);
   for (const auto& [timeline, log] : store_.get_logs()) {
-    if (log->proof == Proof::kComplete || log->is_removed()) continue;
-    log->acceptor.set_stale(true);
+    const bool is_proven = log->proof == Proof::kComplete ||
+                           log->acceptor.get_metadata().proven_incarnation() > evidence.incarnation();
+    if (is_proven || log->is_removed()) continue;
+    log->acceptor.mark_stale();
     store_.save_metadata(*log);
     handlers_.handle_status_change(*log);
   }
@@ -189,7 +185,7 @@ void DiskVerifier::mark_disk_stale(const proto::DiskMarker& evidence) {
 
 void DiskVerifier::trust_disk() {
   trust_time_.reset();
-  if (is_stale_) return;
+
   for (const auto& [timeline, log] : store_.get_logs()) {
     if (log->proof != Proof::kNone || log->checkpoint_segment_id == 0) continue;
     log->proof = Proof::kWitness;

@@ -64,12 +64,12 @@ class DiskVerifier {
   TimePoint next_request_time_;
   TimePoint next_recovery_check_time_;
   std::string storage_identity_;
-  proto::DiskMarker start_marker_;
+
   proto::DiskMarker published_marker_;
   /// Set if the witness's verdict lets the logs count without their peers, from that time on.
   std::optional<TimePoint> trust_time_;
   bool is_verdict_known_ = false;
-  bool is_stale_ = false;
+
   bool is_recovery_finished_ = false;
   bool has_reported_failure_ = false;
 };

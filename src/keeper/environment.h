@@ -14,8 +14,8 @@
 #include "protocol/catalog.pb.h"
 #include "protocol/keeper_peer.pb.h"
 
-/// Everything outside the keeper's logic. service.cc implements it with Asio, files and etcd, and
-/// simulated_cluster.h with a deterministic event queue.
+/// Everything outside the keeper's logic. NodeEnvironment implements it with Asio, files and etcd, and
+/// testing/ with a deterministic event queue.
 namespace baton::keeper {
 
 /// Identifies an accepted connection. Never reused.

@@ -9,6 +9,8 @@ namespace {
 
 /// A frame may end at any boundary of a WAL page.
 constexpr uint64_t kWalPageBytes = 8192;
+constexpr int kRandomIncarnationBits = 20;
+constexpr int kMaxLineageSize = 64;
 
 template <class Message>
 StatusOr<Message> parse_payload(const Record& record) {
@@ -129,11 +131,23 @@ uint64_t LogStore::get_incarnation(const std::string& keeper_id) const {
   return position == state_.incarnations().end() ? 0 : position->second;
 }
 
+void LogStore::start_incarnation(uint64_t known_incarnation) {
+  auto& lineage = *state_.mutable_lineage();
+  if (lineage.size() == kMaxLineageSize) lineage.erase(lineage.begin());
+  *lineage.Add() = get_durable_marker();
+  // The random bits keep an empty disk with a wrong clock from repeating the incarnation that it lost.
+  const uint64_t counter =
+      std::max((known_incarnation >> kRandomIncarnationBits) + 1, environment_.get_unix_time_us() / 1000);
+  (*state_.mutable_incarnations())[options_.keeper_id] =
+      counter << kRandomIncarnationBits | environment_.generate_random_id() >> (64 - kRandomIncarnationBits);
+}
+
 void LogStore::merge_incarnations(const google::protobuf::Map<std::string, uint64_t>& incarnations) {
   std::vector<std::string> changed_keeper_ids;
   for (const auto& [keeper_id, incarnation] : incarnations) {
     if (incarnation <= get_incarnation(keeper_id)) continue;
-    (*state_.mutable_incarnations())[keeper_id] = incarnation + (keeper_id == options_.keeper_id ? 1 : 0);
+    (*state_.mutable_incarnations())[keeper_id] = incarnation;
+    if (keeper_id == options_.keeper_id) start_incarnation(incarnation);
     changed_keeper_ids.push_back(keeper_id);
   }
   if (changed_keeper_ids.empty()) return;

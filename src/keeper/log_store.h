@@ -57,6 +57,8 @@ class LogStore {
   [[nodiscard]] const proto::KeeperState& get_state() const { return state_; }
   void save_state();
   [[nodiscard]] uint64_t get_incarnation(const std::string& keeper_id) const;
+  /// Gives this keeper an incarnation above `known_incarnation`. The caller saves the state.
+  void start_incarnation(uint64_t known_incarnation);
   /// Adopts and saves the greater incarnations. One above this keeper's own makes it choose a higher one.
   void merge_incarnations(const google::protobuf::Map<std::string, uint64_t>& incarnations);
   [[nodiscard]] proto::DiskMarker get_durable_marker() const;

@@ -60,6 +60,7 @@ Log& Membership::create_log(TimelineId timeline, const proto::Configuration& con
                             Proof proof) {
   Log& log = store_.get_or_add_log(timeline);
   log.acceptor.create(timeline, start_lsn, configuration, proof == Proof::kNone);
+  if (proof == Proof::kComplete) log.acceptor.mark_proven(store_.get_incarnation(options_.keeper_id));
   log.proof = Proof::kNone;
   store_.save_metadata(log);
   // Until then flush_lsn is 0, which must not be reported by a keeper that counts.

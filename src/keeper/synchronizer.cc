@@ -219,7 +219,7 @@ void Synchronizer::check_recovery(Sync& sync) {
   if (log.flush_lsn == Lsn()) return;
   const bool was_stale = log.acceptor.get_metadata().is_stale();
   log.acceptor.raise_term(sync.target->term);
-  log.acceptor.set_stale(false);
+  log.acceptor.mark_proven(store_.get_incarnation(options_.keeper_id));
   log.proof = Proof::kComplete;
   sync.target.reset();
   store_.save_metadata(log);

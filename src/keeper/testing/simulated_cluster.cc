@@ -1,0 +1,237 @@
+#include "keeper/testing/simulated_cluster.h"
+
+namespace baton::keeper {
+
+SimulatedHost::SimulatedHost(SimulatedCluster& cluster, std::string keeper_id)
+    : options{.keeper_id = std::move(keeper_id),
+              .segment_bytes = 256 * kKiB,
+              .disk_headroom_bytes = 0,
+              .cache_bytes = 512 * kKiB,
+              .upload_bytes = 256 * kKiB,
+              .max_blocking_lag_bytes = kMiB},
+      cluster_(cluster) {}
+
+void SimulatedHost::start() {
+  kill();
+  fatal_error = OkStatus();
+  keeper_ = std::make_unique<Keeper>(options, *this);
+  const Status status = keeper_->start();
+  BATON_CHECK(status.ok(), "{}", status);
+  run_tick();
+}
+
+void SimulatedHost::kill() {
+  ++process_number_;
+  keeper_.reset();
+  running_write_ = nullptr;
+  paused_actions_.reset();
+  connections_.clear();
+}
+
+void SimulatedHost::cut_power() {
+  if (running_write_) {
+    storage.should_fail_next_sync = true;
+    running_write_();
+  }
+  kill();
+  storage.lose_power(cluster_.random);
+}
+
+void SimulatedHost::stop_cleanly() {
+  auto is_stopped = std::make_shared<bool>(false);
+  keeper_->stop([is_stopped] { *is_stopped = true; });
+  std::ignore = cluster_.run_until([&] { return *is_stopped; }, 1s);
+  kill();
+}
+
+void SimulatedHost::wipe() {
+  kill();
+  storage = MemoryStorage();
+}
+
+void SimulatedHost::set_isolated(bool is_isolated) {
+  is_isolated_ = is_isolated;
+  while (is_isolated && !connections_.empty()) disconnect(connections_.begin()->first);
+}
+
+void SimulatedHost::pause(Duration duration) {
+  if (paused_actions_) return;
+  paused_actions_.emplace();
+  cluster_.schedule(duration, [this, process_number = process_number_] {
+    if (process_number != process_number_) return;
+    const auto actions = *std::exchange(paused_actions_, std::nullopt);
+    for (const auto& action : actions) action();
+  });
+}
+
+ConnectionId SimulatedHost::connect(MessageHandler handle_message) {
+  ++last_connection_id_;
+  if (is_reachable()) connections_.emplace(last_connection_id_, std::move(handle_message));
+  return last_connection_id_;
+}
+
+void SimulatedHost::disconnect(ConnectionId connection) {
+  if (connections_.erase(connection) == 0) return;
+  schedule(SimulatedCluster::kNetworkLatency, [this, connection] { keeper_->handle_disconnect(connection); });
+}
+
+void SimulatedHost::deliver(std::function<void(Keeper&)> action) {
+  if (!is_reachable()) return;
+  schedule(SimulatedCluster::kNetworkLatency, [this, action = std::move(action)] { action(*keeper_); });
+}
+
+void SimulatedHost::send(std::function<void()> action) {
+  if (is_reachable()) cluster_.schedule(SimulatedCluster::kNetworkLatency, std::move(action));
+}
+
+TimePoint SimulatedHost::get_time() { return cluster_.get_time(); }
+
+uint64_t SimulatedHost::generate_random_id() { return cluster_.random() | 1; }
+
+std::shared_ptr<object_store::ObjectStore> SimulatedHost::get_object_store() { return cluster_.object_store; }
+
+void SimulatedHost::start_work(WorkKind kind, std::function<void()> work, std::function<void()> finish) {
+  const bool is_write = kind == WorkKind::kJournalWrite;
+  const bool is_remote = kind == WorkKind::kUpload || kind == WorkKind::kArchiveRead;
+  const Duration latency = is_write ? sync_latency : is_remote ? Duration(10ms) : Duration(500us);
+  // The control plane has one thread, so its requests do not overtake each other.
+  const Duration jitter(kind == WorkKind::kControlPlane ? 0 : cluster_.random() % latency.count());
+  if (is_write) running_write_ = work;
+  schedule((latency + jitter) / 2, [=, this] {
+    if (is_write) running_write_ = nullptr;
+    work();
+    schedule(latency / 4, finish);
+  });
+}
+
+void SimulatedHost::send_notification(ConnectionId connection, const google::protobuf::Message& message) {
+  const std::shared_ptr<google::protobuf::Message> copy(message.New());
+  copy->CopyFrom(message);
+  send([this, connection, copy] {
+    if (!is_connected(connection)) return;
+    // The handler can close its own connection.
+    const MessageHandler handle_message = connections_[connection];
+    handle_message(*copy);
+  });
+}
+
+template <class Reply>
+void SimulatedHost::call_peer(const proto::NodeAddress& peer, Duration timeout,
+                              PayloadReplyHandler<Reply> handler,
+                              std::function<void(Keeper&, PayloadReplyHandler<Reply>)> handle_request) {
+  ++sent_message_count;
+  auto pending_handler = std::make_shared<PayloadReplyHandler<Reply>>(std::move(handler));
+  const auto finish = [this, pending_handler, process_number = process_number_](
+                          Duration delay, const StatusOr<Reply>& reply, const std::string& payload) {
+    if (process_number != process_number_) return;
+    schedule(delay, [=] {
+      if (*pending_handler) std::exchange(*pending_handler, nullptr)(reply, payload);
+    });
+  };
+  SimulatedHost& host = cluster_.find_host(peer.id());
+  const bool is_refused = !host.is_running() && !is_isolated_;
+  finish(is_refused ? Duration(1ms) : timeout,
+         make_error(StatusCode::kUnavailable, "{} did not answer", peer.id()), {});
+  if (is_isolated_) return;
+  host.deliver([=, this, &host](Keeper& keeper) {
+    handle_request(keeper, [=, this, &host](const StatusOr<Reply>& reply, std::string_view payload) {
+      if (host.is_reachable() && !is_isolated_)
+        finish(SimulatedCluster::kNetworkLatency, reply, std::string(payload));
+    });
+  });
+}
+
+void SimulatedHost::poll_peer(const proto::NodeAddress& peer, proto::PollPeerRequest request,
+                              Duration timeout, ReplyHandler<proto::PollPeerReply> handler) {
+  call_peer<proto::PollPeerReply>(
+      peer, timeout, [handler](const auto& reply, std::string_view) { handler(reply); },
+      [request](Keeper& keeper, const auto& send_reply) {
+        keeper.handle_poll_peer(request, [send_reply](const auto& reply) { send_reply(reply, {}); });
+      });
+}
+
+void SimulatedHost::fetch_wal(const proto::NodeAddress& peer, proto::FetchWalRequest request,
+                              Duration timeout, PayloadReplyHandler<proto::FetchWalReply> handler) {
+  call_peer<proto::FetchWalReply>(
+      peer, timeout, std::move(handler),
+      [request](Keeper& keeper, const auto& send_reply) { keeper.handle_fetch_wal(request, send_reply); });
+}
+
+void SimulatedHost::send_upload_progress(const proto::NodeAddress& peer, proto::UploadProgress progress) {
+  ++sent_message_count;
+  if (is_isolated_) return;
+  cluster_.find_host(peer.id()).deliver(
+      [progress](Keeper& keeper) { keeper.handle_upload_progress(progress); });
+}
+
+StatusOr<std::optional<proto::DiskMarker>> SimulatedHost::read_marker() {
+  RETURN_IF_ERROR(begin_control_plane_request());
+  return witness_marker;
+}
+
+Status SimulatedHost::write_marker(const proto::DiskMarker& marker) {
+  RETURN_IF_ERROR(begin_control_plane_request());
+  if (!witness_marker || !consensus::is_marker_behind(marker, *witness_marker)) witness_marker = marker;
+  return OkStatus();
+}
+
+StatusOr<std::vector<proto::TenantRecord>> SimulatedHost::list_tenants() {
+  RETURN_IF_ERROR(begin_control_plane_request());
+  std::vector<proto::TenantRecord> tenants;
+  tenants.reserve(cluster_.catalog.size());
+  for (const auto& [timeline, tenant] : cluster_.catalog) tenants.push_back(tenant);
+  return tenants;
+}
+
+void SimulatedHost::schedule(Duration delay, std::function<void()> action) {
+  cluster_.schedule(delay, [this, process_number = process_number_, action = std::move(action)] {
+    if (process_number != process_number_) return;
+    paused_actions_ ? paused_actions_->push_back(action) : action();
+  });
+}
+
+void SimulatedHost::run_tick() {
+  keeper_->tick();
+  schedule(kTickInterval, [this] { run_tick(); });
+}
+
+Status SimulatedHost::begin_control_plane_request() {
+  ++sent_message_count;
+  if (!cluster_.has_control_plane_outage && !is_isolated_) return OkStatus();
+  return make_error(StatusCode::kUnavailable, "injected control plane outage");
+}
+
+SimulatedCluster::SimulatedCluster(size_t host_count, uint64_t seed) : random(seed) {
+  for (size_t index = 0; index < host_count; ++index)
+    hosts.emplace_back(*this, fmt::format("keeper-{}", index));
+}
+
+void SimulatedCluster::schedule(Duration delay, std::function<void()> action) {
+  events_.emplace(now_ + delay, std::move(action));
+}
+
+void SimulatedCluster::run_for(Duration duration) {
+  std::ignore = run_until([] { return false; }, duration);
+}
+
+bool SimulatedCluster::run_until(const std::function<bool()>& predicate, Duration timeout) {
+  const TimePoint deadline = now_ + timeout;
+  while (!predicate()) {
+    if (events_.empty() || events_.begin()->first > deadline) {
+      now_ = std::max(now_, deadline);
+      return false;
+    }
+    const auto event = events_.extract(events_.begin());
+    now_ = event.key();
+    event.mapped()();
+  }
+  return true;
+}
+
+SimulatedHost& SimulatedCluster::find_host(const std::string& keeper_id) {
+  const auto host = std::ranges::find(hosts, keeper_id, &SimulatedHost::get_id);
+  BATON_CHECK(host != hosts.end(), "keeper_id={}", keeper_id);
+  return *host;
+}
+
+}  // namespace baton::keeper

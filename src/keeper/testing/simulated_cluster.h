@@ -1,0 +1,136 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <random>
+
+#include "keeper/keeper.h"
+#include "keeper/testing/memory_storage.h"
+#include "object_store/memory_store.h"
+
+namespace baton::keeper {
+
+class SimulatedCluster;
+
+/// The machine of one keeper: its disk, its marker in the witness, and its process while that runs.
+class SimulatedHost : public Environment, public ControlPlane {
+ public:
+  using MessageHandler = std::function<void(const google::protobuf::Message&)>;
+
+  SimulatedHost(SimulatedCluster& cluster, std::string keeper_id);
+
+  void start();
+  /// Ends the process at once; writes that were not synced remain.
+  void kill();
+  /// Ends the process in the middle of the write that it has started, and tears that write.
+  void cut_power();
+  void stop_cleanly();
+  void wipe();
+  /// Messages to and from an isolated host are lost, and its connections break.
+  void set_isolated(bool is_isolated);
+  /// Runs nothing in the process for `duration`, like SIGSTOP.
+  void pause(Duration duration);
+
+  [[nodiscard]] bool is_running() const { return keeper_ != nullptr; }
+  [[nodiscard]] bool is_reachable() const { return is_running() && !is_isolated_; }
+  [[nodiscard]] Keeper& get_keeper() { return *keeper_; }
+  [[nodiscard]] const std::string& get_id() const { return options.keeper_id; }
+
+  /// Returns a connection whose notifications go to `handle_message`. It breaks with the next fault.
+  ConnectionId connect(MessageHandler handle_message);
+  [[nodiscard]] bool is_connected(ConnectionId connection) const { return connections_.contains(connection); }
+  void disconnect(ConnectionId connection);
+  /// Runs `action` in the process after one network latency, unless the message is lost.
+  void deliver(std::function<void(Keeper&)> action);
+  /// Runs `action` after one network latency, unless this host is unreachable now.
+  void send(std::function<void()> action);
+
+  TimePoint get_time() override;
+  uint64_t get_unix_time_us() override { return 0; }
+  uint64_t generate_random_id() override;
+  JournalStorage& get_storage() override { return storage; }
+  ControlPlane& get_control_plane() override { return *this; }
+  std::shared_ptr<object_store::ObjectStore> get_object_store() override;
+  void defer(std::function<void()> action) override { schedule({}, std::move(action)); }
+  void start_work(WorkKind kind, std::function<void()> work, std::function<void()> finish) override;
+  void send_notification(ConnectionId connection, const google::protobuf::Message& message) override;
+  void poll_peer(const proto::NodeAddress& peer, proto::PollPeerRequest request, Duration timeout,
+                 ReplyHandler<proto::PollPeerReply> handler) override;
+  void fetch_wal(const proto::NodeAddress& peer, proto::FetchWalRequest request, Duration timeout,
+                 PayloadReplyHandler<proto::FetchWalReply> handler) override;
+  void send_upload_progress(const proto::NodeAddress& peer, proto::UploadProgress progress) override;
+  void report_fatal_error(const Status& error) override { fatal_error = error; }
+
+  StatusOr<std::optional<proto::DiskMarker>> read_marker() override;
+  Status write_marker(const proto::DiskMarker& marker) override;
+  StatusOr<std::vector<proto::TenantRecord>> list_tenants() override;
+
+  Options options;
+  MemoryStorage storage;
+  Duration sync_latency = 200us;
+  std::optional<proto::DiskMarker> witness_marker;
+  Status fatal_error;
+  /// Requests and notifications to peers, and requests to the control plane.
+  uint64_t sent_message_count = 0;
+
+ private:
+  /// Runs `action` in this process, unless it has ended by then.
+  void schedule(Duration delay, std::function<void()> action);
+  void run_tick();
+  Status begin_control_plane_request();
+  template <class Reply>
+  void call_peer(const proto::NodeAddress& peer, Duration timeout, PayloadReplyHandler<Reply> handler,
+                 std::function<void(Keeper&, PayloadReplyHandler<Reply>)> handle_request);
+
+  SimulatedCluster& cluster_;
+  std::unique_ptr<Keeper> keeper_;
+  uint64_t process_number_ = 0;
+  bool is_isolated_ = false;
+  /// What is due while the process is paused.
+  std::optional<std::vector<std::function<void()>>> paused_actions_;
+  std::function<void()> running_write_;
+  std::map<ConnectionId, MessageHandler> connections_;
+  ConnectionId last_connection_id_ = 0;
+};
+
+/// Production keepers on simulated machines, with a witness, a catalog and object storage, driven by one
+/// event queue. The same seed gives the same run.
+class SimulatedCluster {
+ public:
+  static constexpr Duration kNetworkLatency = 100us;
+
+  /// Hosts are named keeper-0, keeper-1 and so on, have small segments, and are not yet started.
+  explicit SimulatedCluster(size_t host_count, uint64_t seed = 1);
+
+  void schedule(Duration delay, std::function<void()> action);
+  void run_for(Duration duration);
+  /// Returns whether `predicate` became true within `timeout`.
+  [[nodiscard]] bool run_until(const std::function<bool()>& predicate, Duration timeout = 10s);
+  [[nodiscard]] TimePoint get_time() const { return now_; }
+
+  SimulatedHost& find_host(const std::string& keeper_id);
+
+  /// Sends a request and runs the simulation until it is answered; DeadlineExceeded after 10 s.
+  template <class Request, class Reply>
+  StatusOr<Reply> call(size_t index, void (Keeper::*method)(const Request&, ReplyHandler<Reply>),
+                       const Request& request) {
+    auto result = std::make_shared<std::optional<StatusOr<Reply>>>();
+    hosts[index].deliver(
+        [=](Keeper& keeper) { (keeper.*method)(request, [=](const auto& reply) { *result = reply; }); });
+    if (run_until([&] { return result->has_value(); })) return **result;
+    return make_error(StatusCode::kDeadlineExceeded, "keeper {} did not answer", index);
+  }
+
+  std::deque<SimulatedHost> hosts;
+  std::mt19937_64 random;
+  std::shared_ptr<object_store::MemoryStore> object_store = std::make_shared<object_store::MemoryStore>();
+  std::map<TimelineId, proto::TenantRecord> catalog;
+  bool has_control_plane_outage = false;
+
+ private:
+  TimePoint now_ = TimePoint() + 1h;
+  /// Events at the same time run in the order in which they were scheduled.
+  std::multimap<TimePoint, std::function<void()>> events_;
+};
+
+}  // namespace baton::keeper
