@@ -63,10 +63,13 @@ def test_seen_xid_is_not_reused_near_a_clog_page_boundary(shared_cluster, distan
         assert get_xid_status(connection, new_xid) == "committed"
 
 
-def test_sequence_value_covered_by_an_open_transaction_does_not_recur(shared_cluster):
-    shared_cluster.query("CREATE SEQUENCE numbers")
-    with contextlib.closing(shared_cluster.connect()) as first, shared_cluster.connect() as second:
-        first.execute("BEGIN; SELECT nextval('numbers')")
+@pytest.mark.parametrize("prefix", ["", "BEGIN; "], ids=["autocommit", "open_transaction"])
+def test_selected_sequence_value_does_not_recur(shared_cluster, prefix):
+    shared_cluster.query("DROP SEQUENCE IF EXISTS numbers; CREATE SEQUENCE numbers")
+    with contextlib.closing(shared_cluster.connect()) as first, contextlib.closing(shared_cluster.connect()) as second:
+        # Only this unflushed record covers the value that the second connection fetches.
+        first.execute("BEGIN; DO $$ BEGIN PERFORM nextval('numbers'); END $$")
+        second.execute(prefix + "SELECT")
         value = get_value(second, "SELECT nextval('numbers')")
         crash_primary(shared_cluster)
     assert shared_cluster.query("SELECT nextval('numbers')")[0][0] > value
@@ -107,6 +110,34 @@ def test_multixacts_across_an_offsets_page_survive_a_crash(shared_cluster):
     shared_cluster.query("UPDATE locked SET version = version + 1")
     shared_cluster.query("VACUUM FREEZE locked")
     assert shared_cluster.query("SELECT version, count(*) FROM locked GROUP BY 1") == [(2, row_count)]
+
+
+@pytest.mark.parametrize("wal_buffers", ["32kB", "64MB"])
+def test_concurrent_large_writes_survive_with_extreme_wal_buffers(shared_cluster, wal_buffers):
+    name = f"buffers-{wal_buffers.lower()}"
+    shared_cluster.create_tenant(name, settings={"wal_buffers": wal_buffers})
+    shared_cluster.query("CREATE TABLE blobs (payload text STORAGE EXTERNAL)", name=name)
+    size_bytes = 2 * 1024 * 1024
+    statement = f"""SELECT pg_logical_emit_message(true, 'large', repeat('x', {size_bytes}));
+                    INSERT INTO blobs VALUES (repeat('y', {size_bytes}))"""
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(lambda _: shared_cluster.query(statement, name=name), range(8)))
+    crash_primary(shared_cluster, name)
+    assert shared_cluster.query(f"SELECT count(*) FROM blobs WHERE payload = repeat('y', {size_bytes})", name=name) == [
+        (8,)
+    ]
+
+
+def test_keeper_that_fell_behind_the_retained_wal_rejoins_the_quorum(cluster):
+    first, second, _ = cluster.list_nodes("keeper")
+    with cluster.connect() as connection:
+        processes = freeze_tree(first["pid"])
+        connection.execute("SELECT pg_logical_emit_message(true, 'large', repeat('x', 80 << 20))")
+        resume_processes(processes)
+        cluster.kill_node(second["id"])
+        connection.execute("CREATE TABLE later AS SELECT 1 AS id")
+        crash_primary(cluster)
+    assert cluster.query("SELECT id FROM later") == [(1,)]
 
 
 WAITING_STATEMENTS = [

@@ -36,3 +36,8 @@ def test_session_cannot_read_the_proxy_token(shared_cluster):
 def test_unsupported_feature_names_the_cause(shared_cluster, statement, message):
     with pytest.raises(psycopg.errors.FeatureNotSupported, match=message):
         shared_cluster.query(statement, admin=True)
+
+
+def test_tenant_without_a_worker_slot_for_the_proposer_is_refused(shared_cluster):
+    result = shared_cluster.run("tenant", "create", "no-workers", "--set=max_worker_processes=0", check=False)
+    assert result.returncode == 1 and "max_worker_processes=0" in result.stderr

@@ -213,6 +213,34 @@ def test_replica_started_during_a_transaction_reads_constant_sums(tenant):
     assert sum(writer.result() for writer in writers) > 100
 
 
+def test_replica_started_during_a_prepared_transaction_sees_its_commit(tenant):
+    primary = tenant.connect()
+    primary.execute("CREATE TABLE events (id int)")
+    insert_in_subtransactions = "BEGIN; " + "SAVEPOINT point; INSERT INTO events VALUES (1); " * 200
+    primary.execute(insert_in_subtransactions + "PREPARE TRANSACTION 'pending'")
+    tenant.crash_primary()
+    tenant.replace_replica()
+    replica = tenant.connect(replica=True)
+    assert get_value(replica, "SELECT count(*) FROM events") == 0
+
+    primary = tenant.connect()
+    primary.execute("COMMIT PREPARED 'pending'")
+    carry_position(primary, replica)
+    assert get_value(replica, "SELECT count(*) FROM events") == 200
+
+
+def test_replica_follows_a_raised_max_connections(tenant):
+    tenant.cluster.run("tenant", "set", tenant.name, "max_connections=400")
+    tenant.cluster.swap(tenant.name)
+    tenant.connect().execute("CREATE TABLE later AS SELECT 1 AS id")
+
+    def read_from_replica():
+        with contextlib.suppress(psycopg.OperationalError):
+            return tenant.cluster.query("SELECT id FROM later", name=tenant.name, replica=True)
+
+    assert wait_until(read_from_replica, "a replica with the new setting") == [(1,)]
+
+
 def test_feedback_keeps_rows_for_a_replica_snapshot(tenant):
     primary = tenant.connect(admin=True)
     primary.execute("CREATE TABLE versions AS SELECT generate_series(1, 1000) AS id")

@@ -14,6 +14,7 @@ extern "C" {
 #include "access/xloginsert.h"
 #include "catalog/pg_control.h"
 #include "commands/sequence.h"
+#include "executor/executor.h"
 }
 
 namespace baton::compute {
@@ -34,6 +35,8 @@ struct ReservationState {
 ReservationState* reservation = nullptr;
 /// Covers every sequence value that this process has fetched.
 XLogRecPtr sequence_lsn = InvalidXLogRecPtr;
+uint64_t fetch_count = 0;
+ExecutorRun_hook_type previous_executor_hook = nullptr;
 
 void log_reservation(uint64_t next_xid) {
   FullTransactionId limit =
@@ -69,12 +72,32 @@ void flush_sequences_before_commit(XactEvent event, void* /*argument*/) {
   if (!TransactionIdIsValid(GetTopTransactionIdIfAny())) XLogFlush(sequence_lsn);
 }
 
+/// Clients cache the result of `SELECT nextval(...)` beyond the transaction, as the id generators of
+/// object-relational mappers do. Statements that modify rows do not pay for this additional flush.
+void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_count, bool is_executed_once) {
+  const uint64_t previous_fetch_count = fetch_count;
+  (previous_executor_hook != nullptr ? previous_executor_hook : standard_ExecutorRun)(
+      query, direction, row_count, is_executed_once);
+  if (fetch_count == previous_fetch_count || !IsTransactionBlock()) return;
+  const CommandDest destination = query->dest->mydest;
+  if (query->operation == CMD_SELECT && !query->plannedstmt->hasModifyingCTE &&
+      (destination == DestRemote || destination == DestRemoteExecute)) {
+    XLogFlush(sequence_lsn);
+  }
+}
+
+void record_sequence_fetch(XLogRecPtr lsn) {
+  sequence_lsn = std::max(sequence_lsn, lsn);
+  ++fetch_count;
+}
+
 }  // namespace
 
 void init_id_durability() {
   register_shared_state("baton xid reservation", &reservation);
   xid_assignment_hook = reserve_next_xid;
-  sequence_fetch_hook = [](XLogRecPtr lsn) { sequence_lsn = std::max(sequence_lsn, lsn); };
+  sequence_fetch_hook = record_sequence_fetch;
+  previous_executor_hook = std::exchange(ExecutorRun_hook, run_executor);
   RegisterXactCallback(flush_sequences_before_commit, nullptr);
 }
 

@@ -3,7 +3,7 @@
 namespace baton::compute {
 
 /// Keeps later terms from repeating a transaction id that this term assigned, or a sequence value that a
-/// committed transaction fetched. Call it from _PG_init.
+/// committed transaction fetched or a SELECT returned. Call it from _PG_init.
 void init_id_durability();
 
 }  // namespace baton::compute

@@ -19,6 +19,7 @@ extern "C" {
 #include "postmaster/bgworker.h"
 #include "postmaster/interrupt.h"
 #include "postmaster/postmaster.h"
+#include "replication/logicallauncher.h"
 #include "storage/pmsignal.h"
 }
 
@@ -211,6 +212,13 @@ extern "C" PGDLLEXPORT void baton_run_proposer(Datum /*argument*/) {
 }
 
 void register_proposer_worker() {
+  // PostgreSQL only logs a worker that finds no slot. The logical replication launcher registers first.
+  const int required_count = max_logical_replication_workers > 0 ? 2 : 1;
+  if (max_worker_processes < required_count) {
+    ereport(FATAL, errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+            errmsg("max_worker_processes=%d, but a compute requires at least %d", max_worker_processes,
+                   required_count));
+  }
   BackgroundWorker worker = {
       .bgw_name = "baton proposer",
       .bgw_type = "baton proposer",

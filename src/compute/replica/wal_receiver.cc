@@ -105,6 +105,8 @@ void init_wal_receiver() {
   WalReceiverFunctions = &keeper_transport;
   // An idle log sends nothing, and WalStream has its own timeouts.
   SetConfigOption("wal_receiver_timeout", "0", PGC_POSTMASTER, PGC_S_OVERRIDE);
+  // WAL files are never synced, so filling them with zeros would only stall the stream.
+  SetConfigOption("wal_init_zero", "off", PGC_POSTMASTER, PGC_S_OVERRIDE);
   // A promoted replica holds no term, so nothing that it writes may be acknowledged.
   xlog_flush_hook = [](XLogRecPtr) { ereport(PANIC, errmsg("a Baton replica cannot write WAL")); };
 }
