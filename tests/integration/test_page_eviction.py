@@ -282,7 +282,7 @@ def test_tablespace_with_relation_cannot_be_dropped_after_swap(tenant_cluster, c
 def test_directory_operations_are_refused(connect):
     connection = connect()
     with pytest.raises(psycopg.errors.FeatureNotSupported, match="tablespaces with a location"):
-        connection.execute("CREATE TABLESPACE located LOCATION '/nonexistent'")
+        connection.execute("CREATE TABLESPACE located LOCATION '/proc/self/cwd'")
     connection.execute("SET allow_in_place_tablespaces = on")
     connection.execute("CREATE TABLESPACE target LOCATION ''")
     with pytest.raises(psycopg.errors.FeatureNotSupported, match="moving a database"):

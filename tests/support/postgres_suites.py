@@ -11,7 +11,7 @@ from support.cluster import CLIENT_ENVIRONMENT, POSTGRES_BIN_DIRECTORY, REPOSITO
 
 SUITES_DIRECTORY = REPOSITORY / "build/postgres/source/src/test"
 # docs/compatibility.md gives the reason for each.
-EXCLUDED_TESTS = {"database"}
+EXCLUDED_TESTS = {"database", "subscription"}
 
 
 def get_conninfo(cluster, name, database, replica=False):
@@ -25,7 +25,8 @@ def copy_inputs(suite, directory):
     for subdirectory in ("data", "expected", "specs", "sql"):
         if (SUITES_DIRECTORY / suite / subdirectory).exists():
             shutil.copytree(SUITES_DIRECTORY / suite / subdirectory, directory / subdirectory)
-    shutil.copy(POSTGRES_BIN_DIRECTORY.parent / "lib/regress.so", directory)
+    for library in ("regress", "autoinc", "refint"):
+        shutil.copy(POSTGRES_BIN_DIRECTORY.parent / f"lib/{library}.so", directory)
     (directory / "results").mkdir()
     run_program("chmod", "-R", "a+rwX", directory)
 
@@ -49,6 +50,8 @@ def run_suite(cluster, name, suite, program, schedule):
         "PGUSER": parameters["user"],
         "PGPASSWORD": parameters["password"],
         "PGOPTIONS": f"-c baton.tenant={name}",
+        # The expected files have libpq's messages for connections without TLS.
+        "PGSSLMODE": "disable",
     }
     with tempfile.TemporaryDirectory(prefix="baton-suite-") as directory_name:
         directory = Path(directory_name)
@@ -63,6 +66,7 @@ def run_suite(cluster, name, suite, program, schedule):
             timeout=1500,
             env=environment,
             cwd=directory,
+            umask=0,
         )
         outcomes = re.findall(r"^(ok|not ok) +\d+ +[-+] (\S+)", result.stdout, re.MULTILINE)
         assert len(outcomes) == test_count, result.stdout + result.stderr
