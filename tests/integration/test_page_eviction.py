@@ -112,13 +112,13 @@ def test_all_visible_flag_survives_eviction_while_pageservers_lag(tenant_cluster
     # The first pass caches the catalogs, so that the second needs no page server until it deletes.
     for row_id in (1, 2):
         connection.execute("VACUUM visible")
-        evict_pages(connection, "visible")
+        evict_pages(connection, "visible", last_fork=0)
         connection.execute("DELETE FROM visible WHERE id = %s", [row_id])
     wait_for_event(observer, connection.info.backend_pid, "ClientRead")
     with ThreadPoolExecutor() as executor:
         with freeze_pageservers(tenant_cluster):
             connection.execute("VACUUM visible")
-            evict_pages(connection, "visible")
+            evict_pages(connection, "visible", last_fork=0)
             deletion = executor.submit(connection.execute, "DELETE FROM visible WHERE id = 3")
             wait_for_event(observer, connection.info.backend_pid, "DataFileRead")
         deletion.result()

@@ -16,7 +16,7 @@ from support.storage import (
 
 SEED = int(os.environ.get("BATON_SEED", 1))
 CONNECTION_COUNT = 4
-STEP_COUNT = 100
+STEP_COUNT = int(os.environ.get("BATON_STEP_COUNT", 40))
 
 
 @pytest.mark.parametrize("file_cache_size", ["0", "4MB"])

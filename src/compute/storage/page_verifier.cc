@@ -75,6 +75,11 @@ void mask_index_page(Page page, RmgrId manager, BlockNumber block) {
   PageSetLSN(page, PageGetLSN(original.data));
   if (manager == RM_BTREE_ID)
     BTPageGetOpaque(page)->btpo_cycleid = BTPageGetOpaque(original.data)->btpo_cycleid;
+  // After its magic number, the metapage only suggests pages with free space.
+  if (manager == RM_SPGIST_ID && block == 0) {
+    char* hints = PageGetContents(page) + sizeof(uint32_t);
+    std::fill(hints, PageGetSpecialPointer(page), 0);
+  }
   if (manager == RM_GIST_ID) {
     GistPageGetOpaque(page)->nsn = GistPageGetOpaque(original.data)->nsn;
     if (!GistFollowRight(original.data)) GistClearFollowRight(page);
@@ -113,9 +118,9 @@ void verify_page(const ForkId& fork, uint32_t block, const void* page) {
   if (local_byte == std::end(local.data)) return;
   ++storage.shared->counters.page_mismatches;
   ereport(LOG, errmsg("page mismatch in block %u of %s", block, get_fork_path(fork)),
-          errdetail("%s page: local_lsn=%s remote_lsn=%s offset=%td local_byte=%02X remote_byte=%02X",
+          errdetail("%s page: local_lsn=%s remote_lsn=%s offset=%d local_byte=%02X remote_byte=%02X",
                     RmgrTable[get_resource_manager(local.data)].rm_name, to_string(lsn).c_str(),
-                    to_string(Lsn(PageGetLSN(remote.data))).c_str(), local_byte - local.data,
+                    to_string(Lsn(PageGetLSN(remote.data))).c_str(), static_cast<int>(local_byte - local.data),
                     static_cast<uint8_t>(*local_byte), static_cast<uint8_t>(*remote_byte)));
 }
 
