@@ -13,7 +13,9 @@ is on the write path.
 | A WAL record and a shared hash table | Needs its own storage, start-up state and purge on the page server. Unbounded memory. |
 | **A lock of the top-level transaction, and a row inserted just before commit** | Chosen. The lock manager provides waiting, deadlock detection and two-phase state. |
 
-The cost is one lock, one index lookup, and one heap and index insertion at commit, with no extra round trip.
+The cost is one lock, one index lookup, and one heap and index insertion at commit, with no extra round trip. For a
+one-row insert with a 36-byte token it measured 23 to 28 µs of backend CPU (on top of 83 to 107 µs) and 250 bytes
+of WAL, in 3 alternating runs of 2,000 commits on a loaded machine.
 
 ## Storing `aborted` outside the caller's transaction
 
