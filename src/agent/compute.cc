@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <boost/asio/as_tuple.hpp>
+#include <boost/asio/local/connect_pair.hpp>
 #include <csignal>
 #include <fstream>
 
@@ -36,71 +38,85 @@ Task<> remove_data_directory(Executor blocking_executor, fs::path directory) {
 
 }  // namespace
 
-Compute::Compute(Context& context, catalog::TenantPtr tenant, ReservationPtr reservation,
-                 const proto::AttachRequest* attach, Lsn start_lsn,
-                 std::function<void(const Status&)> handle_end)
+Compute::Compute(Context& context, catalog::TenantPtr tenant, ReservationPtr reservation, bool is_replica)
     : context_(context),
       tenant_(std::move(tenant)),
       reservation_(std::move(reservation)),
-      handle_end_(std::move(handle_end)) {
+      gate_(context.node.executor),
+      gate_reached_(context.node.executor) {
   const TimelineId timeline(tenant_->timeline());
-  const Term term(attach == nullptr ? 0 : attach->writer().term());
-  const std::string suffix =
-      attach == nullptr ? "replica-" + encode_hex(generate_random_bytes(4)) : fmt::format("term-{}", term);
-  local_ = {.label = fmt::format("{} {}", tenant_->name(), suffix),
+  const std::string name =
+      fmt::format("{}-{}", is_replica ? "replica" : "primary", encode_hex(generate_random_bytes(4)));
+  local_ = {.label = fmt::format("{} {}", tenant_->name(), name),
             .listen_host = context.node.listen_host,
             .port = reservation_->port,
             .shared_buffers_bytes = reservation_->shared_buffers_bytes,
-            .is_replica = attach == nullptr};
-  directory_ = context.computes_directory / fmt::format("{}-{}", timeline, suffix);
+            .is_replica = is_replica};
+  directory_ = context.computes_directory / fmt::format("{}-{}", timeline, name);
 
+  spec_.set_is_placeholder(true);
   spec_.set_timeline(timeline.value);
-  spec_.set_is_replica(is_replica());
-  spec_.set_compute_id(fmt::format("{}/{}", context.node.get_id(), suffix));
+  spec_.set_is_replica(is_replica);
+  spec_.set_compute_id(fmt::format("{}/{}", context.node.get_id(), name));
   spec_.set_timeline_token(context.node.secret.get_timeline_credential(timeline).token);
-  spec_.set_proxy_token(context.node.secret.get_proxy_token(timeline, term));
-  spec_.set_start_lsn(start_lsn.value);
   spec_.set_log_start_lsn(tenant_->start_lsn());
-  if (attach != nullptr) {
-    *spec_.mutable_attach() = *attach;
-    *spec_.mutable_keepers() = attach->configuration();
-  }
 }
 
 Compute::~Compute() {
+  send_signal(SIGKILL);
   spawn(context_.node.executor, remove_data_directory(context_.node.blocking_executor, directory_));
 }
 
-Task<Status> Compute::prepare(std::string archive) {
+void Compute::prestart() {
+  if (!std::exchange(is_prestarted_, true))
+    spawn(context_.node.executor, run_to_start_gate(shared_from_this()));
+}
+
+Task<Status> Compute::wait_for_start_gate(TimePoint deadline) {
+  if (!co_await gate_reached_.wait_until([&] { return is_at_gate_ || !end_cause_.ok(); }, deadline)) {
+    kill(absl::DeadlineExceededError("the postmaster did not initialize its shared memory in time"));
+  }
+  co_return end_cause_;
+}
+
+bool Compute::can_serve(const proto::TenantRecord& tenant) const {
+  return end_cause_.ok() && !context_.reaper.get_stop_time(pid_) &&
+         make_compute_parameters(tenant, local_) == make_compute_parameters(*tenant_, local_);
+}
+
+Task<Status> Compute::install_archive(std::string archive, proto::AttachRequest attach, Lsn start_lsn) {
+  if (!is_replica()) CO_RETURN_IF_ERROR(co_await wait_for_start_gate());
   std::map<std::string, int> minimums;
   CO_RETURN_IF_ERROR(co_await run_blocking(context_.node.blocking_executor, [&]() -> Status {
-    RETURN_IF_ERROR(context_.runtime.create_private_directory(directory_));
+    if (is_replica()) RETURN_IF_ERROR(create_directory());
     RETURN_IF_ERROR(wal::extract_archive(archive, directory_));
-    RETURN_IF_ERROR(
-        write_file_atomically(directory_ / "pg_hba.conf", make_hba_configuration(), Durability::kUnsynced));
-    RETURN_IF_ERROR(write_file_atomically(directory_ / "pg_ident.conf", "", Durability::kUnsynced));
     if (is_replica()) {
       ASSIGN_OR_RETURN(minimums, read_primary_limits(directory_));
     }
     return context_.runtime.transfer_ownership(directory_);
   }));
   local_.minimums = std::move(minimums);
+  spec_.set_is_placeholder(false);
+  spec_.set_start_lsn(start_lsn.value);
+  spec_.set_proxy_token(
+      context_.node.secret.get_proxy_token(TimelineId(spec_.timeline()), Term(attach.writer().term())));
+  if (!is_replica()) {
+    *spec_.mutable_keepers() = attach.configuration();
+    *spec_.mutable_attach() = std::move(attach);
+  }
   co_return OkStatus();
 }
 
 Task<Status> Compute::start(TimePoint deadline) {
   CO_RETURN_IF_ERROR(end_cause_);
   CO_RETURN_IF_ERROR(write_changed_files());
-  ProcessOptions options =
-      context_.runtime.make_options("postgres", {"-D", PostgresRuntime::kDataDirectory}, directory_);
-  options.error_descriptor = STDERR_FILENO;
-  // An immediate shutdown, unlike SIGKILL, also ends the backends.
-  options.parent_death_signal = SIGQUIT;
-  CO_ASSIGN_OR_RETURN(
-      pid_, context_.reaper.spawn(options, [self = shared_from_this()](const std::string& description) {
-        self->handle_exit(description);
-      }));
-  is_running_ = true;
+  if (is_replica()) {
+    CO_RETURN_IF_ERROR(spawn_postmaster(-1));
+  } else {
+    // If this fails the postmaster has exited, which the reaper reports.
+    (void)co_await gate_.async_write_some(asio::buffer("", 1), asio::as_tuple(asio::use_awaitable));
+    gate_.close();
+  }
   for (int poll_count = 0; !is_postmaster_ready(); ++poll_count) {
     co_await sleep_for(poll_count < kFastReadinessPollCount ? kReadinessPollInterval
                                                             : kSlowReadinessPollInterval);
@@ -119,7 +135,8 @@ void Compute::kill(const Status& cause) {
   end_cause_ = cause;
   send_signal(SIGKILL);
   reservation_.reset();
-  std::exchange(handle_end_, nullptr)(end_cause_);
+  gate_reached_.notify_all();
+  if (handle_end_) std::exchange(handle_end_, nullptr)(end_cause_);
 }
 
 void Compute::send_signal(int signal_number) const {
@@ -128,7 +145,7 @@ void Compute::send_signal(int signal_number) const {
 
 void Compute::update_tenant(catalog::TenantPtr tenant) {
   tenant_ = std::move(tenant);
-  // SIGHUP would terminate a postmaster that has not yet installed its handler.
+  // `start` catches up on changes, because SIGHUP terminates a postmaster that has no handler yet.
   if (!is_ready_ || !end_cause_.ok()) return;
   if (const Status status = write_changed_files(); !status.ok()) {
     spdlog::warn("{}: cannot update the configuration: {}", get_label(), status);
@@ -156,6 +173,58 @@ proto::ComputeInfo Compute::get_info() const {
   return info;
 }
 
+Task<> Compute::run_to_start_gate(std::shared_ptr<Compute> self) {
+  Status status = co_await run_blocking(self->context_.node.blocking_executor, [&]() -> Status {
+    RETURN_IF_ERROR(self->create_directory());
+    RETURN_IF_ERROR(write_placeholder_files(self->directory_));
+    return self->context_.runtime.transfer_ownership(self->directory_);
+  });
+  asio::local::stream_protocol::socket child_socket(self->context_.node.executor);
+  boost::system::error_code error;
+  asio::local::connect_pair(self->gate_, child_socket, error);
+  if (error) status.Update(make_errno_error(error.value(), "cannot create a socket pair"));
+  status.Update(self->end_cause_);
+  if (status.ok()) status = self->write_changed_files();
+  if (status.ok()) status = self->spawn_postmaster(child_socket.native_handle());
+  if (!status.ok()) {
+    self->kill(status);
+    co_return;
+  }
+  child_socket.close();
+  char byte = 0;
+  const auto [read_error, size_bytes] =
+      co_await self->gate_.async_read_some(asio::buffer(&byte, 1), asio::as_tuple(asio::use_awaitable));
+  self->is_at_gate_ = !read_error;
+  self->gate_reached_.notify_all();
+}
+
+Status Compute::create_directory() const {
+  RETURN_IF_ERROR(context_.runtime.create_private_directory(directory_));
+  RETURN_IF_ERROR(
+      write_file_atomically(directory_ / "pg_hba.conf", make_hba_configuration(), Durability::kUnsynced));
+  // PostgreSQL logs the absence of these.
+  RETURN_IF_ERROR(write_file_atomically(directory_ / "pg_ident.conf", "", Durability::kUnsynced));
+  return write_file_atomically(directory_ / "postgresql.auto.conf", "", Durability::kUnsynced);
+}
+
+Status Compute::spawn_postmaster(int input_descriptor) {
+  ProcessOptions options =
+      context_.runtime.make_options("postgres", {"-D", PostgresRuntime::kDataDirectory}, directory_);
+  options.input_descriptor = input_descriptor;
+  options.error_descriptor = STDERR_FILENO;
+  // An immediate shutdown, unlike SIGKILL, also ends the backends.
+  options.parent_death_signal = SIGQUIT;
+  const auto handle_exit = [weak_self = weak_from_this()](const std::string& description) {
+    if (const auto self = weak_self.lock()) {
+      self->is_running_ = false;
+      self->kill(make_error(StatusCode::kUnavailable, "the postmaster {}", description));
+    }
+  };
+  ASSIGN_OR_RETURN(pid_, context_.reaper.spawn(options, handle_exit));
+  is_running_ = true;
+  return OkStatus();
+}
+
 Status Compute::write_changed_files() {
   if (tenant_->keepers().generation() >= spec_.keepers().generation())
     *spec_.mutable_keepers() = tenant_->keepers();
@@ -165,13 +234,15 @@ Status Compute::write_changed_files() {
   }
   std::string spec = encode_stored_message(spec_);
   std::string configuration = catalog::render_configuration(make_compute_parameters(*tenant_, local_));
+  // A postmaster that has read its configuration can be told of a new one only once it is ready.
+  if (is_running_ && !is_ready_) configuration = written_configuration_;
   if (spec == written_spec_ && configuration == written_configuration_) return OkStatus();
   RETURN_IF_ERROR(replace_file("baton.spec", spec));
   RETURN_IF_ERROR(replace_file("postgresql.conf", configuration));
   if (is_running_ && configuration != written_configuration_) reload_time_ = Clock::now();
   written_spec_ = std::move(spec);
   written_configuration_ = std::move(configuration);
-  send_signal(SIGHUP);
+  if (is_ready_) send_signal(SIGHUP);
   return OkStatus();
 }
 
@@ -191,12 +262,6 @@ bool Compute::is_postmaster_ready() const {
     if (!std::getline(file, line)) return false;
   }
   return line.starts_with("ready");
-}
-
-void Compute::handle_exit(const std::string& description) {
-  is_running_ = false;
-  remove_shared_memory_segment(pid_);
-  kill(make_error(StatusCode::kUnavailable, "the postmaster {}", description));
 }
 
 }  // namespace baton::agent

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/asio/local/stream_protocol.hpp>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -13,22 +14,33 @@
 
 namespace baton::agent {
 
-/// One postmaster and its data directory. It starts at most once. The directory is removed when the
-/// object is destroyed, which happens only after the process has been reaped.
+/// One postmaster and its data directory. It starts at most once. Destroying the object kills the
+/// processes and removes the directory.
+///
+/// A primary calls prestart, which needs no term, then install_archive and start. A replica omits prestart.
 class Compute : public std::enable_shared_from_this<Compute> {
  public:
   using ReservationPtr = std::shared_ptr<const ResourcePool::Reservation>;
 
-  /// `attach` is null for a replica. `handle_end` runs once, when the postmaster exits or is killed.
-  Compute(Context& context, catalog::TenantPtr tenant, ReservationPtr reservation,
-          const proto::AttachRequest* attach, Lsn start_lsn,
-          std::function<void(const Status& cause)> handle_end);
+  Compute(Context& context, catalog::TenantPtr tenant, ReservationPtr reservation, bool is_replica);
   Compute(const Compute&) = delete;
   ~Compute();
 
-  /// Creates the data directory from a start-up archive.
-  Task<Status> prepare(std::string archive);
-  /// Runs the postmaster and returns once it accepts connections, or with an error once it has ended.
+  /// `handle_end` runs once, when the postmaster exits or is killed.
+  void set_end_handler(std::function<void(const Status& cause)> handle_end) {
+    handle_end_ = std::move(handle_end);
+  }
+
+  /// Runs the postmaster up to its start gate (compute/start_gate.h), in the background. Idempotent. A
+  /// failure ends the compute.
+  void prestart();
+  Task<Status> wait_for_start_gate(TimePoint deadline = TimePoint::max());
+  /// Whether a prestarted compute is alive and has the parameters that `tenant` calls for.
+  [[nodiscard]] bool can_serve(const proto::TenantRecord& tenant) const;
+
+  /// Fills the data directory. `attach` is empty for a replica.
+  Task<Status> install_archive(std::string archive, proto::AttachRequest attach, Lsn start_lsn);
+  /// Returns once the postmaster accepts connections, or with an error once it has ended.
   Task<Status> start(TimePoint deadline = TimePoint::max());
   /// Kills all processes and returns the reservation. Does nothing once get_end_cause is an error.
   void kill(const Status& cause);
@@ -53,10 +65,12 @@ class Compute : public std::enable_shared_from_this<Compute> {
   [[nodiscard]] proto::ComputeInfo get_info() const;
 
  private:
+  static Task<> run_to_start_gate(std::shared_ptr<Compute> self);
+  [[nodiscard]] Status create_directory() const;
+  Status spawn_postmaster(int input_descriptor);
   Status write_changed_files();
   Status replace_file(const std::string& name, const std::string& content) const;
   [[nodiscard]] bool is_postmaster_ready() const;
-  void handle_exit(const std::string& description);
 
   Context& context_;
   catalog::TenantPtr tenant_;
@@ -68,6 +82,10 @@ class Compute : public std::enable_shared_from_this<Compute> {
   std::string written_configuration_;
   std::string written_spec_;
   std::optional<TimePoint> reload_time_;
+  asio::local::stream_protocol::socket gate_;
+  AsyncCondition gate_reached_;
+  bool is_prestarted_ = false;
+  bool is_at_gate_ = false;
   pid_t pid_ = 0;
   bool is_running_ = false;
   bool is_ready_ = false;

@@ -19,6 +19,8 @@ struct Context {
   consensus::SwapPolicyOptions policy_options;
   /// How long a probe may stay unanswered although the compute has CPU time, keepers and a page server.
   Duration hang_timeout;
+  /// A primary that writes this much WAL per second keeps a spare compute; 0 keeps none.
+  uint64_t spare_wal_bytes_per_second = 0;
   ProcessReaper reaper;
   ResourcePool resources;
   StartQueue start_queue;

@@ -68,8 +68,10 @@ Task<Status> HealthProbe::query_compute() {
                                            "SELECT pg_current_wal_flush_lsn(), pg_current_wal_insert_lsn() - "
                                            "pg_current_wal_flush_lsn() > 40"));
   // WAL that stays unflushed (beyond a page header) is either not urgent or stuck behind a hung process.
-  const bool is_flush_pending =
-      std::exchange(pending_flush_lsn_, rows[0][1] == "t" ? rows[0][0] : "") == rows[0][0];
+  CO_ASSIGN_OR_RETURN(const Lsn flush_lsn, parse_lsn(rows[0][0]));
+  const bool is_flush_pending = has_unflushed_wal_ && flush_lsn == flush_lsn_;
+  has_unflushed_wal_ = rows[0][1] == "t";
+  flush_lsn_ = flush_lsn;
   co_return is_flush_pending ? (co_await flush_wal(&connection_)).status() : OkStatus();
 }
 

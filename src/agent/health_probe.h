@@ -23,6 +23,9 @@ class HealthProbe {
   /// Returns whether a recently reloaded parameter needs a new postmaster.
   Task<bool> is_restart_needed();
 
+  /// A primary's flush position at the last answered probe.
+  [[nodiscard]] Lsn get_flush_lsn() const { return flush_lsn_; }
+
   /// For other statements between probes; their stalls count like a probe's.
   [[nodiscard]] SqlConnection& get_connection() { return connection_; }
 
@@ -48,8 +51,8 @@ class HealthProbe {
   std::shared_ptr<Stall> stall_ = std::make_shared<Stall>();
   TimePoint reconnect_time_;
   int failed_probe_count_ = 0;
-  /// The flush position at the last probe, if there was unflushed WAL.
-  std::string pending_flush_lsn_;
+  Lsn flush_lsn_;
+  bool has_unflushed_wal_ = false;
   std::optional<TimePoint> checked_reload_time_;
   bool is_restart_needed_ = false;
 };

@@ -26,7 +26,8 @@ Primary::Primary(Context& context, catalog::TenantPtr tenant, Parameters paramet
     : context_(context),
       tenant_(std::move(tenant)),
       parameters_(std::move(parameters)),
-      handlers_(std::move(handlers)) {}
+      handlers_(std::move(handlers)),
+      spare_(context) {}
 
 void Primary::start() { spawn(context_.node.executor, run(shared_from_this())); }
 
@@ -66,23 +67,55 @@ Task<> Primary::run(std::shared_ptr<Primary> self) {
 Task<Status> Primary::start_term() {
   CO_RETURN_IF_ERROR(co_await check_pageservers(&context_.node, tenant_, kPageserverCheckTimeout));
   record_step("pageserver_check");
+  CO_RETURN_IF_ERROR(co_await admit_compute());
+  record_step("admission");
+  // An election that replaces no live writer may be refused, so it comes before the costly prestart.
+  if (parameters_.decision.is_planned) {
+    compute_->prestart();
+    CO_RETURN_IF_ERROR(
+        co_await compute_->wait_for_start_gate(Clock::now() + parameters_.decision.start_timeout));
+    record_step("prestart");
+  }
+  start_election();
+  CO_RETURN_IF_ERROR(co_await driver_->wait_for_phase(Phase::kCommittingTail));
+  compute_->prestart();
+  CO_RETURN_IF_ERROR(co_await start_compute());
+  CO_RETURN_IF_ERROR(co_await provision_compute());
+  proto::Writer writer = describe_writer();
+  writer.set_address(compute_->get_info().address());
+  writer.set_pid(compute_->get_pid());
+  driver_->publish_compute(writer);
+  co_return co_await driver_->wait_for_phase(Phase::kReady);
+}
+
+Task<Status> Primary::admit_compute() {
   StartQueue::Permit permit = co_await context_.start_queue.acquire(parameters_.priority);
   if (end_cause_) co_return *end_cause_;
   start_permit_ = std::move(permit);
-  CO_ASSIGN_OR_RETURN(auto reservation, context_.resources.reserve(find_shared_buffers_bytes(*tenant_),
-                                                                   parameters_.replaced_buffers_bytes));
-  record_step("admission");
-  start_election();
-  CO_RETURN_IF_ERROR(co_await driver_->wait_for_phase(Phase::kFetchingArchive));
-  CO_RETURN_IF_ERROR(co_await start_compute(std::move(reservation)));
-  CO_RETURN_IF_ERROR(co_await provision_compute());
-  driver_->publish_compute(compute_->get_info().address(), compute_->get_pid());
-  co_return co_await driver_->wait_for_phase(Phase::kReady);
+  compute_ = std::exchange(parameters_.spare, nullptr);
+  if (compute_ && compute_->can_serve(*tenant_)) {
+    compute_->update_tenant(tenant_);
+  } else {
+    compute_.reset();
+    CO_ASSIGN_OR_RETURN(auto reservation, context_.resources.reserve(find_shared_buffers_bytes(*tenant_),
+                                                                     parameters_.replaced_buffers_bytes));
+    compute_ = std::make_shared<Compute>(context_, tenant_, std::move(reservation), false);
+  }
+  compute_->set_end_handler([weak_self = weak_from_this()](const Status& cause) {
+    const auto self = weak_self.lock();
+    if (self && !absl::IsCancelled(cause)) self->abandon(cause);
+  });
+  co_return OkStatus();
 }
 
 void Primary::start_election() {
   const TimelineId timeline(tenant_->timeline());
   const consensus::QuorumView& view = *context_.watcher.find_view(timeline);
+  for (const auto& [keeper_id, state] : view.get_states()) {
+    if (!state.writer().has_credentials_version()) continue;
+    applied_credentials_version_ =
+        std::max(applied_credentials_version_.value_or(0), state.writer().credentials_version());
+  }
   consensus::TermSequence sequence({.timeline = timeline,
                                     .configuration = view.get_configuration(),
                                     .nonce = generate_random_id(),
@@ -97,7 +130,8 @@ void Primary::start_election() {
   driver_->start();
 }
 
-Task<Status> Primary::start_compute(Compute::ReservationPtr reservation) {
+Task<Status> Primary::start_compute() {
+  CO_RETURN_IF_ERROR(co_await driver_->wait_for_phase(Phase::kFetchingArchive));
   const consensus::TermSequence& sequence = driver_->get_sequence();
   CO_ASSIGN_OR_RETURN(auto startup,
                       co_await fetch_startup_archive(&context_.node, tenant_, sequence.get_term_start_lsn(),
@@ -109,14 +143,9 @@ Task<Status> Primary::start_compute(Compute::ReservationPtr reservation) {
                          "the archive's start_lsn={} does not follow {} bytes of WAL at {}", start_lsn,
                          startup.message.term_start_wal().size(), sequence.get_term_start_lsn());
   }
-  compute_ =
-      std::make_shared<Compute>(context_, tenant_, std::move(reservation), &sequence.get_attach_request(),
-                                start_lsn, [weak_self = weak_from_this()](const Status& cause) {
-                                  const auto self = weak_self.lock();
-                                  if (self && !absl::IsCancelled(cause)) self->abandon(cause);
-                                });
   driver_->append_term_start(std::move(*startup.message.mutable_term_start_wal()));
-  CO_RETURN_IF_ERROR(co_await compute_->prepare(std::move(startup.payload)));
+  CO_RETURN_IF_ERROR(co_await compute_->install_archive(std::move(startup.payload),
+                                                        sequence.get_attach_request(), start_lsn));
   CO_RETURN_IF_ERROR(co_await driver_->wait_for_phase(Phase::kStartingCompute));
   record_step("data_directory");
   CO_RETURN_IF_ERROR(co_await compute_->start());
@@ -130,9 +159,10 @@ Task<Status> Primary::provision_compute() {
   });
   SqlConnection* connection = &probe_->get_connection();
   statistics_.emplace(connection);
-  const catalog::TenantPtr tenant = tenant_;
-  const Status status = co_await connection->connect();
   idle_monitor_.emplace(context_.reaper, compute_, connection, &*statistics_);
+  const catalog::TenantPtr tenant = tenant_;
+  if (applied_credentials_version_ >= tenant->credentials_version()) co_return OkStatus();
+  const Status status = co_await connection->connect();
   if (is_agent_locked_out(status)) {
     spdlog::error("{}: running without probes, password changes or suspension: {}", compute_->get_label(),
                   status);
@@ -158,11 +188,12 @@ Task<> Primary::supervise_compute() {
 }
 
 Task<Status> Primary::maintain_compute() {
+  spare_.update(*compute_, probe_->get_flush_lsn());
   if (co_await probe_->is_restart_needed()) {
     handlers_.request_replacement(*get_term(), "a changed parameter needs a restart");
   }
   if (const catalog::TenantPtr tenant = tenant_;
-      applied_credentials_version_ != tenant->credentials_version()) {
+      applied_credentials_version_ < tenant->credentials_version()) {
     CO_RETURN_IF_ERROR(
         add_context(co_await provision_tenant(&probe_->get_connection(), tenant), "cannot change passwords"));
     applied_credentials_version_ = tenant->credentials_version();
@@ -171,7 +202,7 @@ Task<Status> Primary::maintain_compute() {
   CO_ASSIGN_OR_RETURN(auto final_state, co_await idle_monitor_->try_stop_compute());
   if (!final_state) co_return OkStatus();
 
-  proto::Writer writer;
+  proto::Writer writer = describe_writer();
   if (final_state->logins) {
     *writer.mutable_logins() = *std::move(final_state->logins);
     writer.mutable_logins()->set_credentials_version(*applied_credentials_version_);
@@ -179,6 +210,12 @@ Task<Status> Primary::maintain_compute() {
   compute_->kill(absl::CancelledError("the tenant is being suspended"));
   driver_->suspend(final_state->commit_lsn, writer);
   co_return OkStatus();
+}
+
+proto::Writer Primary::describe_writer() const {
+  proto::Writer writer;
+  if (applied_credentials_version_) writer.set_credentials_version(*applied_credentials_version_);
+  return writer;
 }
 
 void Primary::republish_writer() {
@@ -210,8 +247,8 @@ void Primary::handle_phase_change(Phase previous_phase) {
     const Duration duration = Clock::now() - start_time_;
     metrics::get_latency_histogram("baton_agent_swap_seconds", "Time from the decision to elect to READY")
         .Observe(to_seconds(duration));
-    spdlog::info("{}: ready after {} ms; reason: {}; steps in ms:{}", compute_->get_label(),
-                 to_milliseconds(duration), parameters_.decision.reason, step_summary_);
+    spdlog::info("{}: term {} is ready after {} ms; reason: {}; steps in ms:{}", compute_->get_label(),
+                 *get_term(), to_milliseconds(duration), parameters_.decision.reason, step_summary_);
   } else if (sequence.get_phase() == Phase::kSuspended) {
     end_cause_ = OkStatus();
   }

@@ -6,6 +6,7 @@
 
 #include "agent/compute.h"
 #include "agent/health_probe.h"
+#include "agent/spare_compute.h"
 #include "agent/suspension.h"
 #include "agent/term_driver.h"
 
@@ -26,6 +27,8 @@ class Primary : public std::enable_shared_from_this<Primary> {
     double priority = 0;
     /// Set if this agent runs the primary that is being replaced.
     std::optional<uint64_t> replaced_buffers_bytes;
+    /// The previous primary's take_spare.
+    std::shared_ptr<Compute> spare;
   };
 
   Primary(Context& context, catalog::TenantPtr tenant, Parameters parameters, Handlers handlers);
@@ -34,6 +37,9 @@ class Primary : public std::enable_shared_from_this<Primary> {
   /// Kills the compute and gives up the term.
   void abandon(const Status& cause);
   void update_tenant(catalog::TenantPtr tenant);
+
+  /// Returns the prestarted compute that a busy primary keeps for its successor, or null.
+  std::shared_ptr<Compute> take_spare() { return spare_.take(); }
 
   /// Unset until the election is won.
   [[nodiscard]] std::optional<Term> get_term() const;
@@ -47,7 +53,7 @@ class Primary : public std::enable_shared_from_this<Primary> {
   }
   /// Unset while the attempt lasts, OK after a suspension.
   [[nodiscard]] const std::optional<Status>& get_end_cause() const { return end_cause_; }
-  /// Null until the start-up archive has arrived.
+  /// Null until the attempt has been admitted.
   [[nodiscard]] const Compute* get_compute() const { return compute_.get(); }
 
  private:
@@ -55,11 +61,13 @@ class Primary : public std::enable_shared_from_this<Primary> {
 
   static Task<> run(std::shared_ptr<Primary> self);
   Task<Status> start_term();
+  Task<Status> admit_compute();
   void start_election();
-  Task<Status> start_compute(Compute::ReservationPtr reservation);
+  Task<Status> start_compute();
   Task<Status> provision_compute();
   Task<> supervise_compute();
   Task<Status> maintain_compute();
+  [[nodiscard]] proto::Writer describe_writer() const;
   void republish_writer();
   void handle_phase_change(Phase previous_phase);
   void record_step(std::string_view name);
@@ -70,6 +78,7 @@ class Primary : public std::enable_shared_from_this<Primary> {
   Handlers handlers_;
   std::shared_ptr<TermDriver> driver_;
   std::shared_ptr<Compute> compute_;
+  SpareCompute spare_;
   std::optional<HealthProbe> probe_;
   std::optional<TableStatistics> statistics_;
   std::optional<IdleMonitor> idle_monitor_;

@@ -77,6 +77,7 @@ void ProcessReaper::reap_children() {
     } else if (WIFCONTINUED(wait_status)) {
       child->second.stop_time.reset();
     } else {
+      remove_shared_memory_segment(pid);
       exits.emplace_back(std::move(child->second.handle_exit), wait_status);
       children_.erase(child);
     }

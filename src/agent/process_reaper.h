@@ -24,7 +24,8 @@ class ProcessReaper {
 
   explicit ProcessReaper(const Executor& executor);
 
-  /// `handle_exit` runs once the process has been reaped and its children have been sent SIGKILL.
+  /// `handle_exit` runs once the process has been reaped, its System V segment removed and its
+  /// children sent SIGKILL.
   StatusOr<pid_t> spawn(const ProcessOptions& options, ExitHandler handle_exit);
 
   /// Returns since when a signal has stopped the child `pid`; nullopt while it runs.

@@ -75,9 +75,9 @@ Task<Status> Replica::start_compute() {
   if (startup.message.start_lsn() < tenant_->start_lsn()) {
     co_return absl::FailedPreconditionError("the timeline has no checkpoint until its first primary starts");
   }
-  compute_ = std::make_shared<Compute>(context_, tenant_, std::move(reservation), nullptr,
-                                       Lsn(startup.message.start_lsn()), [](const Status&) {});
-  CO_RETURN_IF_ERROR(co_await compute_->prepare(std::move(startup.payload)));
+  compute_ = std::make_shared<Compute>(context_, tenant_, std::move(reservation), true);
+  CO_RETURN_IF_ERROR(
+      co_await compute_->install_archive(std::move(startup.payload), {}, Lsn(startup.message.start_lsn())));
   CO_RETURN_IF_ERROR(co_await compute_->start(Clock::now() + kStartTimeout));
   is_ready_ = true;
   spdlog::info("{}: ready after {} ms", compute_->get_label(), to_milliseconds(Clock::now() - start_time));

@@ -26,6 +26,7 @@ struct Options {
   size_t max_compute_count = 0;
   size_t max_concurrent_start_count = 0;
   Duration hang_timeout;
+  uint64_t spare_wal_bytes_per_second = 0;
   consensus::SwapPolicyOptions policy;
 };
 
@@ -46,6 +47,7 @@ Options read_options(Settings& settings) {
   options.max_concurrent_start_count = settings.get_integer(
       "max_concurrent_starts", std::max(4U, std::thread::hardware_concurrency()), 1, 65535);
   options.hang_timeout = read_timeout(settings, "hang_timeout", 5s);
+  options.spare_wal_bytes_per_second = settings.get_size("spare_wal_rate", 4 * kMiB);
   options.policy.start_timeout = read_timeout(settings, "start_timeout", options.policy.start_timeout);
   return options;
 }
@@ -91,6 +93,7 @@ Status AgentService::start(node::Node& node) {
       .computes_directory = computes_directory,
       .policy_options = options_.policy,
       .hang_timeout = options_.hang_timeout,
+      .spare_wal_bytes_per_second = options_.spare_wal_bytes_per_second,
       .reaper = ProcessReaper(node.executor),
       .resources = ResourcePool(node.listen_host, options_.compute_ports, options_.compute_memory_bytes,
                                 options_.max_compute_count),

@@ -1,5 +1,7 @@
 #include "agent/tenant_supervisor.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "common/crypto.h"
@@ -122,7 +124,9 @@ Task<> TenantSupervisor::hand_over_primary(std::string reason) {
 void TenantSupervisor::list_computes(proto::ComputeList& list) const {
   for (const Primary* primary : {running_.get(), starting_.get()}) {
     const Compute* compute = primary == nullptr ? nullptr : primary->get_compute();
-    if (compute == nullptr || compute->get_pid() == 0 || !compute->get_end_cause().ok()) continue;
+    if (compute == nullptr || !primary->get_term() || compute->get_pid() == 0 ||
+        !compute->get_end_cause().ok())
+      continue;
     proto::ComputeInfo& info = *list.add_computes() = compute->get_info();
     info.set_is_ready(primary->is_serving());
   }
@@ -146,6 +150,7 @@ void TenantSupervisor::schedule_reconcile() {
 
 void TenantSupervisor::reconcile() {
   if (!shutdown_cause_.ok()) return;
+  const absl::Cleanup release_spare = [this] { spare_.reset(); };
   if (starting_) collect_starting_primary();
   if (running_) collect_running_primary();
   if (context_.is_stopping) return;
@@ -198,11 +203,12 @@ void TenantSupervisor::collect_running_primary() {
   count_term_end(cause->ok() ? "suspended" : (absl::IsAborted(*cause) ? "fenced" : "crashed"));
   policy_.handle_writer_end(term, *cause);
   ended_term_ = term;
-  running_.reset();
+  spare_ = std::exchange(running_, nullptr)->take_spare();
 }
 
 void TenantSupervisor::launch_primary(consensus::SwapPolicy::Decision decision) {
   Primary::Parameters parameters{.decision = std::move(decision), .priority = wal_bytes_per_second_};
+  parameters.spare = running_ ? running_->take_spare() : spare_;
   if (running_) parameters.replaced_buffers_bytes = running_->get_compute()->get_shared_buffers_bytes();
   Primary::Handlers handlers{.handle_change =
                                  [weak_self = weak_from_this()] {

@@ -55,6 +55,8 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   /// Both are set while this agent replaces its own primary.
   std::shared_ptr<Primary> starting_;
   std::shared_ptr<Primary> running_;
+  /// Passes from an ended primary to its successor, within one call of `reconcile`.
+  std::shared_ptr<Compute> spare_;
   std::vector<std::shared_ptr<Replica>> replicas_;
   asio::steady_timer timer_;
   AsyncCondition changed_;

@@ -60,9 +60,9 @@ void TermDriver::append_term_start(std::string wal) {
   drive();
 }
 
-void TermDriver::publish_compute(const std::string& address, pid_t pid) {
+void TermDriver::publish_compute(const proto::Writer& writer) {
   if (sequence_.is_finished()) return;
-  sequence_.publish_compute(address, pid);
+  sequence_.publish_compute(writer);
   drive();
 }
 

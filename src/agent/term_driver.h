@@ -25,7 +25,7 @@ class TermDriver : public std::enable_shared_from_this<TermDriver> {
 
   /// As in TermSequence; they do nothing once the term has been abandoned.
   void append_term_start(std::string wal);
-  void publish_compute(const std::string& address, pid_t pid);
+  void publish_compute(const proto::Writer& writer);
   void suspend(Lsn commit_lsn, const proto::Writer& writer);
   void abandon(Status cause);
 

@@ -8,6 +8,7 @@
 #include "compute/spec.h"
 #include "compute/sql/commit_visibility.h"
 #include "compute/sql/unsupported.h"
+#include "compute/start_gate.h"
 #include "compute/storage/storage.h"
 
 #include "compute/postgres_api.h"
@@ -17,6 +18,7 @@ namespace {
 
 void init_compute() {
   load_spec();
+  init_start_gate();
   // One term has one set of processes: after a crash there is no local WAL to recover from.
   SetConfigOption("restart_after_crash", "off", PGC_POSTMASTER, PGC_S_OVERRIDE);
   init_client_admission();

@@ -151,7 +151,7 @@ class TermSequenceTest : public ::testing::Test {
     ASSERT_EQ(advance(), Phase::kCommittingTermStart);
     acknowledge(1, 950);
     ASSERT_EQ(advance(), Phase::kStartingCompute);
-    sequence_.publish_compute("host:1", 42);
+    sequence_.publish_compute({});
     ASSERT_EQ(advance(), Phase::kPublishing);
     ASSERT_EQ(attach_quorum(950), Phase::kReady);
   }

@@ -6,6 +6,7 @@ namespace baton::consensus {
 namespace {
 
 constexpr uint32_t kMaxTimeoutDoublingCount = 5;
+constexpr uint32_t kMaxRetryDelayFactor = 8;
 constexpr uint32_t kMinRetryDelayMs = 50;
 
 bool is_silent(const proto::LogState& state) { return state.is_writer_silent(); }
@@ -57,14 +58,15 @@ std::optional<SwapPolicy::Decision> SwapPolicy::evaluate(const QuorumView& view,
   return Decision{
       .replaces_term = plan->demand.replaces_term,
       .start_timeout = options_.start_timeout * (1 << std::min(failure_count_, kMaxTimeoutDoublingCount)),
-      .reason = std::move(plan->demand.reason)};
+      .reason = std::move(plan->demand.reason),
+      .is_planned = find_live_term(view).has_value()};
 }
 
 void SwapPolicy::handle_start_success(Term term) {
   is_attempt_running_ = false;
   running_term_ = term;
   failed_term_.reset();
-  failure_count_ = 0;
+  failure_count_ = unelected_count_ = 0;
   if (request_ && request_->replaces_term < term) request_.reset();
 }
 
@@ -74,7 +76,7 @@ void SwapPolicy::handle_start_failure(std::optional<Term> elected_term, const St
   retry_time_ = now + std::chrono::milliseconds(kMinRetryDelayMs + random_() % (2 * kMinRetryDelayMs));
   if (absl::IsAborted(cause)) return;
   if (!elected_term) {
-    retry_time_ += options_.rank_delay;
+    retry_time_ += options_.rank_delay * std::min(++unelected_count_, kMaxRetryDelayFactor);
     return;
   }
   failed_term_ = {*elected_term, fmt::format("term {} failed to start: {}", *elected_term, cause)};
@@ -99,15 +101,11 @@ void SwapPolicy::observe_keepers(const QuorumView& view, TimePoint now) {
                                                        }),
                   now, higher_term_start_);
 
-  const proto::Writer* writer = find_ready_writer(view);
-  const Term ready_term(writer == nullptr ? 0 : writer->term());
-  const bool has_live_writer = ready_term > (failed_term_ ? failed_term_->replaces_term : Term());
-  if (request_ && (now >= request_->expiry || (has_live_writer && ready_term > request_->replaces_term))) {
-    request_.reset();
-  }
-  if (has_live_writer && !is_attempt_running_ && ready_term != running_term_) {
+  const std::optional<Term> live_term = find_live_term(view);
+  if (request_ && (now >= request_->expiry || live_term > request_->replaces_term)) request_.reset();
+  if (live_term && !is_attempt_running_ && live_term != running_term_) {
     failed_term_.reset();
-    failure_count_ = 0;
+    failure_count_ = unelected_count_ = 0;
     retry_time_ = TimePoint::min();
   }
 }
@@ -135,6 +133,13 @@ std::optional<SwapPolicy::Plan> SwapPolicy::make_plan(const QuorumView& view) co
                 {*running_term_, fmt::format("a keeper was left in term {}", get_highest_term(view))}};
   }
   return std::nullopt;
+}
+
+std::optional<Term> SwapPolicy::find_live_term(const QuorumView& view) const {
+  const proto::Writer* writer = find_ready_writer(view);
+  if (writer == nullptr || (failed_term_ && writer->term() <= failed_term_->replaces_term.value))
+    return std::nullopt;
+  return Term(writer->term());
 }
 
 std::optional<size_t> SwapPolicy::get_rank(const QuorumView& view) const {

@@ -37,6 +37,8 @@ class SwapPolicy {
     Term replaces_term;
     Duration start_timeout;
     std::string reason;
+    /// The old writer may still be serving, so whatever needs no term is prepared before the election.
+    bool is_planned = false;
   };
 
   SwapPolicy(std::string agent_id, uint32_t seed, SwapPolicyOptions options = {})
@@ -72,6 +74,7 @@ class SwapPolicy {
 
   void observe_keepers(const QuorumView& view, TimePoint now);
   [[nodiscard]] std::optional<Plan> make_plan(const QuorumView& view) const;
+  [[nodiscard]] std::optional<Term> find_live_term(const QuorumView& view) const;
   [[nodiscard]] std::optional<size_t> get_rank(const QuorumView& view) const;
 
   std::string agent_id_;
@@ -86,7 +89,9 @@ class SwapPolicy {
   std::optional<TimePoint> silence_start_;
   std::optional<TimePoint> higher_term_start_;
   bool is_attempt_running_ = false;
+  /// Consecutive failed attempts that won a term, and those that did not.
   uint32_t failure_count_ = 0;
+  uint32_t unelected_count_ = 0;
   TimePoint retry_time_ = TimePoint::min();
   TimePoint next_deadline_ = TimePoint::max();
 };

@@ -44,22 +44,15 @@ void TermSequence::append_term_start(uint64_t size_bytes) {
   phase_ = Phase::kCommittingTermStart;
 }
 
-void TermSequence::publish_compute(const std::string& address, int32_t pid) {
+void TermSequence::publish_compute(proto::Writer writer) {
   BATON_CHECK(phase_ == Phase::kStartingCompute);
-  proto::Writer writer = get_attach_request().writer();
-  writer.set_phase(proto::Writer::READY);
-  writer.set_address(address);
-  writer.set_pid(pid);
-  proposer_->set_writer(writer);
+  proposer_->set_writer(complete_writer(std::move(writer), proto::Writer::READY));
   phase_ = Phase::kPublishing;
 }
 
-void TermSequence::suspend(Lsn commit_lsn, const proto::Writer& writer, TimePoint now) {
+void TermSequence::suspend(Lsn commit_lsn, proto::Writer writer, TimePoint now) {
   BATON_CHECK(phase_ == Phase::kReady);
-  suspended_writer_ = writer;
-  suspended_writer_.set_term(get_term().value);
-  suspended_writer_.set_phase(proto::Writer::SUSPENDED);
-  suspended_writer_.set_agent_id(agent_id_);
+  suspended_writer_ = complete_writer(std::move(writer), proto::Writer::SUSPENDED);
   proto::AttachRequest attach = get_attach_request();
   proposer_.emplace(std::move(attach), commit_lsn, commit_lsn, kProposerOptions);
   deadline_ = now + kSuspensionTimeout;
@@ -70,6 +63,13 @@ void TermSequence::abandon(Status cause) {
   if (is_finished()) return;
   error_ = std::move(cause);
   phase_ = Phase::kAbandoned;
+}
+
+proto::Writer TermSequence::complete_writer(proto::Writer writer, proto::Writer::Phase phase) const {
+  writer.set_term(get_term().value);
+  writer.set_phase(phase);
+  writer.set_agent_id(agent_id_);
+  return writer;
 }
 
 void TermSequence::advance_election(TimePoint now) {

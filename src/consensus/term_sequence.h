@@ -45,10 +45,11 @@ class TermSequence {
 
   /// The driver holds `size_bytes` of WAL at get_term_start_lsn, which are sent as one frame.
   void append_term_start(uint64_t size_bytes);
-  void publish_compute(const std::string& address, int32_t pid);
+  /// The term, the phase and the agent of `writer` are filled in, here and in `suspend`.
+  void publish_compute(proto::Writer writer);
   /// Requires that the compute has been killed and that `commit_lsn` is its last flush position.
-  /// `writer` supplies the fields that describe a suspended writer. The driver uses new connections.
-  void suspend(Lsn commit_lsn, const proto::Writer& writer, TimePoint now);
+  /// The driver uses new connections.
+  void suspend(Lsn commit_lsn, proto::Writer writer, TimePoint now);
   /// Ends the term; the driver kills its compute. Does nothing once is_finished holds.
   void abandon(Status cause);
 
@@ -73,6 +74,7 @@ class TermSequence {
   }
 
  private:
+  [[nodiscard]] proto::Writer complete_writer(proto::Writer writer, proto::Writer::Phase phase) const;
   void advance_election(TimePoint now);
   void advance_replication();
 

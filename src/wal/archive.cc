@@ -33,7 +33,8 @@ Status extract_entry(const proto::StartupArchive::Entry& entry, const std::files
   }
   const std::filesystem::path path = data_directory / entry.path();
   if (entry.path().ends_with('/')) {
-    return ::mkdir(path.c_str(), S_IRWXU) == 0 ? OkStatus() : make_errno_error(errno, "mkdir");
+    return ::mkdir(path.c_str(), S_IRWXU) == 0 || errno == EEXIST ? OkStatus()
+                                                                  : make_errno_error(errno, "mkdir");
   }
   RETURN_IF_ERROR(decompress_entry(entry, buffer));
   ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_WRONLY | O_CREAT));

@@ -24,7 +24,7 @@ using PageReader = std::function<StatusOr<std::string>(std::span<const PageKey> 
 /// Builds what a compute starts from: a primary or a replica, depending on the origin of `state`.
 StatusOr<Startup> build_startup(const StartupState& state, const PageReader& read_pages);
 
-/// Writes an archive's files into the existing, empty `data_directory`, without syncing.
+/// Writes an archive's files into the existing `data_directory`, without syncing.
 Status extract_archive(std::string_view archive, const std::filesystem::path& data_directory);
 
 /// Creates the database from which every tenant starts, by running initdb in `scratch_directory`. Emits

@@ -241,7 +241,7 @@ def test_busiest_tenant_starts_first_after_an_agent_is_lost(new_cluster):
     cluster.kill_node("agent-1")
 
     def list_started_tenants():
-        return re.findall(r"(tenant\d) term-\d+: ready", cluster.read_log("agent-2")[log_offset:])
+        return re.findall(r"(tenant\d) primary-\w+: term \d+ is ready", cluster.read_log("agent-2")[log_offset:])
 
     wait_until(lambda: len(list_started_tenants()) == len(names), "all primaries")
     # The first start may begin before the other tenants' silence is known.

@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psutil
 import pytest
@@ -133,17 +134,49 @@ def test_competing_agents_converge_on_one_primary(new_cluster):
     assert sum(len(psutil.Process(agent["pid"]).children()) for agent in agents) == 1
 
 
-def test_candidate_that_dies_while_starting_is_replaced(cluster, load):
+def test_candidate_that_dies_after_winning_its_term_is_replaced(new_cluster):
+    cluster = new_cluster
+    cluster.start("--agents", 3)
+    with WriteLoad(cluster.get_url()) as load:
+        tenant = cluster.wait_for_primary()
+        survivors = [node for node in cluster.list_nodes("agent") if node["id"] != tenant["primary"]["agent"]]
+        cluster.kill_node(tenant["primary"]["agent"])
+
+        def find_candidate():
+            """Without a live writer, an agent creates the data directory only once it has won."""
+            return next((node for node in survivors if os.listdir(os.path.join(node["data_dir"], "computes"))), None)
+
+        kill_tree(wait_until(find_candidate, "a candidate's data directory", interval=0.001)["pid"])
+        assert load.wait_for_progress() < RECOVERY_LIMIT_SECONDS
+    assert cluster.wait_for_primary()["term"] > tenant["term"] + 1
+    load.check_durability()
+
+
+def test_busy_primary_keeps_a_spare_that_replaces_it_after_a_crash(new_cluster):
+    cluster = new_cluster
+    cluster.start(node_options={"agent.spare_wal_rate": "1kB"})
+    with WriteLoad(cluster.get_url()) as load:
+        tenant = cluster.wait_for_primary()
+        agent = psutil.Process(cluster.get_node(tenant["primary"]["agent"])["pid"])
+        wait_until(lambda: len(agent.children()) == 2, "the spare")
+        (spare,) = (process for process in agent.children() if process.pid != tenant["primary"]["pid"])
+        cluster.kill_primary()
+        assert cluster.wait_for_primary(above_term=tenant["term"])["primary"]["pid"] == spare.pid
+        load.wait_for_progress()
+        wait_until(lambda: len(agent.children()) == 2 and all(map(is_running, agent.children())), "the next spare")
+    wait_until(lambda: agent.children() == [spare], "the exit of the idle primary's spare")
+    load.check_durability()
+
+
+def test_planned_swap_that_cannot_start_leaves_the_primary_running(cluster, load):
     tenant = cluster.wait_for_primary()
     candidate = next(node for node in cluster.list_nodes("agent") if node["id"] != tenant["primary"]["agent"])
-    computes_directory = os.path.join(candidate["data_dir"], "computes")
-    with ThreadPoolExecutor(1) as pool:
-        pool.submit(cluster.run, "tenant", "swap", "main", "--agent", candidate["id"], check=False)
-        wait_until(lambda: os.listdir(computes_directory), "the candidate's data directory", interval=0)
-        os.kill(candidate["pid"], signal.SIGSTOP)
-        kill_tree(candidate["pid"])
-    assert load.wait_for_progress() < RECOVERY_LIMIT_SECONDS
-    assert cluster.wait_for_primary()["term"] > tenant["term"] + 1
+    computes_directory = Path(candidate["data_dir"], "computes")
+    computes_directory.rmdir()
+    computes_directory.touch()
+    result = cluster.run("tenant", "swap", "main", "--agent", candidate["id"], check=False)
+    assert result.returncode == 1 and "cannot start a primary" in result.stderr
+    check_no_swap(cluster, load, tenant["term"])
 
 
 def test_keeper_left_in_a_higher_term_is_regained(cluster, load):

@@ -60,6 +60,7 @@ void request_shared_memory() {
 
 void attach_shared_memory() {
   if (previous_startup_hook) previous_startup_hook();
+  storage.start_lsn = Lsn(get_spec().start_lsn());
   storage.shared = allocate_zeroed_shared_memory<SharedStorageState>("baton storage");
   storage.size_cache =
       new SizeCache(allocate_zeroed_shared_memory<char>("baton size cache", get_size_cache_bytes()),
@@ -77,7 +78,6 @@ void handle_transaction_event(XactEvent event, void*) {
 
 void init_storage() {
   storage.is_replica = get_spec().is_replica();
-  storage.start_lsn = Lsn(get_spec().start_lsn());
   define_settings();
   previous_request_hook = std::exchange(shmem_request_hook, request_shared_memory);
   previous_startup_hook = std::exchange(shmem_startup_hook, attach_shared_memory);
