@@ -103,7 +103,7 @@ void SwapPolicy::observe_keepers(const QuorumView& view, TimePoint now) {
 
   const std::optional<Term> live_term = find_live_term(view);
   if (request_ && (now >= request_->expiry || live_term > request_->replaces_term)) request_.reset();
-  if (live_term && !is_attempt_running_ && live_term != running_term_) {
+  if (live_term && !request_ && !is_attempt_running_ && live_term != running_term_) {
     failed_term_.reset();
     failure_count_ = unelected_count_ = 0;
     retry_time_ = TimePoint::min();

@@ -111,7 +111,7 @@ def test_replica_follows_raised_and_lowered_limits(shared_cluster):
         cluster.run("tenant", "set", "limits", f"max_connections={value}")
         wait_for_parameter(cluster, "limits", "max_connections", value)
         cluster.query("INSERT INTO steps VALUES (%s)", [value], name="limits")
-        statement = f"SELECT FROM steps WHERE max_connections = '{value}'"
+        statement = f"SELECT 1 FROM steps WHERE max_connections = '{value}'"
         wait_until(lambda: try_query(cluster, statement, name="limits", replica=True), f"the row {value} on a replica")
 
 
@@ -188,8 +188,10 @@ def test_table_counters_survive_a_crash(shared_cluster):
     cluster = shared_cluster
     cluster.create_tenant("counted", settings={"autovacuum": "off"})
     cluster.query("CREATE TABLE items AS SELECT generate_series(1, 54321) AS id", name="counted")
-    saved = "SELECT FROM baton_agent.table_statistics WHERE position('\\x31d4000000000000' IN counters) > 0"
+    # The counters are 64-bit little-endian integers, and 54321 is 0xd431.
+    saved = "SELECT 1 FROM baton_agent.table_statistics WHERE position('\\x31d4000000000000' IN counters) > 0"
     options = {"name": "counted", "admin": True, "dbname": "postgres", "options": "-c baton.tenant=counted"}
+    wait_until(lambda: cluster.query("SELECT to_regnamespace('baton_agent')", **options) != [(None,)], "the schema")
     wait_until(lambda: cluster.query(saved, **options), "the agent to save the counters")
     cluster.kill_primary("counted")
     statement = "SELECT n_mod_since_analyze FROM pg_stat_user_tables"
