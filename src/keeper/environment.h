@@ -47,6 +47,10 @@ class JournalStorage {
   virtual Status rename_segment(uint64_t segment_id, uint64_t new_segment_id) = 0;
   virtual Status remove_segment(uint64_t segment_id) = 0;
 
+  /// A summary need not be durable. It is removed when its segment is renamed or removed.
+  virtual Status write_summary(uint64_t segment_id, std::string_view bytes) = 0;
+  virtual StatusOr<std::string> read_summary(uint64_t segment_id) = 0;
+
   /// Atomically moves all segments out of the journal, and keeps them until `remove_quarantine`.
   virtual Status quarantine_segments() = 0;
   virtual Status remove_quarantine() = 0;

@@ -109,12 +109,24 @@ Status FileStorage::create_segment(uint64_t segment_id, uint64_t size_bytes, boo
 }
 
 Status FileStorage::rename_segment(uint64_t segment_id, uint64_t new_segment_id) {
+  RETURN_IF_ERROR(remove_tree(get_summary_path(segment_id)));
   return rename_durably(get_path(segment_id), get_path(new_segment_id));
 }
 
 Status FileStorage::remove_segment(uint64_t segment_id) {
+  RETURN_IF_ERROR(remove_tree(get_summary_path(segment_id)));
   RETURN_IF_ERROR(remove_tree(get_path(segment_id)));
   return sync_directory(directory_);
+}
+
+Status FileStorage::write_summary(uint64_t segment_id, std::string_view bytes) {
+  ASSIGN_OR_RETURN(const FileDescriptor file,
+                   open_file(get_summary_path(segment_id), O_WRONLY | O_CREAT | O_TRUNC));
+  return write_at(file.get(), bytes, 0);
+}
+
+StatusOr<std::string> FileStorage::read_summary(uint64_t segment_id) {
+  return read_file(get_summary_path(segment_id));
 }
 
 Status FileStorage::quarantine_segments() {
@@ -141,6 +153,10 @@ StatusOr<std::string> FileStorage::get_identity() {
 
 fs::path FileStorage::get_path(uint64_t segment_id) const {
   return directory_ / fmt::format("{:016x}{}", segment_id, kSegmentExtension);
+}
+
+fs::path FileStorage::get_summary_path(uint64_t segment_id) const {
+  return get_path(segment_id).replace_extension(".summary");
 }
 
 Status FileStorage::open_for_writing(uint64_t segment_id) {

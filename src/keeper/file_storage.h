@@ -21,6 +21,8 @@ class FileStorage : public JournalStorage {
   Status create_segment(uint64_t segment_id, uint64_t size_bytes, bool should_fill) override;
   Status rename_segment(uint64_t segment_id, uint64_t new_segment_id) override;
   Status remove_segment(uint64_t segment_id) override;
+  Status write_summary(uint64_t segment_id, std::string_view bytes) override;
+  StatusOr<std::string> read_summary(uint64_t segment_id) override;
   Status quarantine_segments() override;
   Status remove_quarantine() override;
   StatusOr<uint64_t> get_free_bytes() override;
@@ -28,6 +30,7 @@ class FileStorage : public JournalStorage {
 
  private:
   [[nodiscard]] std::filesystem::path get_path(uint64_t segment_id) const;
+  [[nodiscard]] std::filesystem::path get_summary_path(uint64_t segment_id) const;
   Status open_for_writing(uint64_t segment_id);
 
   const std::filesystem::path directory_;

@@ -117,7 +117,7 @@ void Journal::finish_write() {
   }
   handlers_.handle_batch_end();
   for (const auto& action : std::exchange(batch->actions, {})) action();
-  segments_.release_segments_below(batch->first_segment_id);
+  segments_.record_durable_batch(batch->segment_id, batch->first_segment_id);
   if (batch->builder.get_capacity_bytes() <= kMaxReusedBufferBytes) unused_batch_ = std::move(batch);
   if (stop_action_) std::exchange(stop_action_, nullptr)();
 }

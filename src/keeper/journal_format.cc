@@ -5,11 +5,14 @@
 
 #include "common/bytes.h"
 #include "common/checksum.h"
+#include "common/units.h"
 
 namespace baton::keeper {
 namespace {
 
 constexpr uint8_t kFormatVersion = 1;
+constexpr uint64_t kMaxSpanBytes = 256 * kKiB;
+constexpr uint64_t kMaxRecordDistanceBytes = 32 * kKiB;
 
 struct RecordHeader {
   RecordType type;
@@ -41,6 +44,12 @@ void encode_record(const Record& record, char* output) {
 }
 
 }  // namespace
+
+bool can_merge_spans(const SegmentSpan& first, const SegmentSpan& second) {
+  return first.segment_id == second.segment_id && first.end_offset <= second.begin_offset &&
+         second.begin_offset - first.end_offset <= kMaxRecordDistanceBytes &&
+         second.end_offset - first.begin_offset <= kMaxSpanBytes;
+}
 
 AlignedBuffer allocate_aligned_buffer(uint64_t size_bytes) {
   AlignedBuffer buffer(static_cast<char*>(std::aligned_alloc(kBlockBytes, round_up_to_block(size_bytes))));
@@ -113,7 +122,7 @@ bool RecordCursor::advance() {
     span_.end_offset = offset += kRecordHeaderBytes + header.payload_bytes;
     if (header.type == RecordType::kBatchHeader) continue;
     record_ = {header.type, TimelineId(header.timeline), Lsn(header.lsn),
-               rest.substr(kRecordHeaderBytes, header.payload_bytes)};
+               rest.substr(kRecordHeaderBytes, header.payload_bytes), Lsn(header.lsn) + header.payload_bytes};
     return true;
   }
   return false;

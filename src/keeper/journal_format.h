@@ -32,11 +32,17 @@ enum class RecordType : uint8_t {
   kKeeperState = 6,
 };
 
+constexpr bool is_wal_record(RecordType type) {
+  return type == RecordType::kWal || type == RecordType::kWalCopy;
+}
+
 struct Record {
   RecordType type = RecordType::kPadding;
   TimelineId timeline;
   Lsn lsn;
   std::string_view payload;
+  /// The end of the WAL, in records that were read. A record from a segment summary has no payload.
+  Lsn end_lsn;
 };
 
 /// The bytes [begin_offset, end_offset) of a segment.
@@ -45,6 +51,9 @@ struct SegmentSpan {
   uint32_t begin_offset = 0;
   uint32_t end_offset = 0;
 };
+
+/// Returns whether one read should cover both spans, and the records of other logs between them.
+bool can_merge_spans(const SegmentSpan& first, const SegmentSpan& second);
 
 struct BatchHeader {
   /// Random and never disclosed, so that WAL left in a recycled segment cannot imitate a batch.

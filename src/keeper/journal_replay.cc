@@ -1,6 +1,11 @@
 #include "keeper/journal_replay.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <vector>
+
+#include "common/file.h"
+#include "protocol/keeper_journal.pb.h"
 
 namespace baton::keeper {
 namespace {
@@ -28,11 +33,38 @@ class Replay {
     return OkStatus();
   }
 
+  /// Returns whether the summary continues the journal and has been handled.
+  StatusOr<bool> read_summary(uint64_t segment_id, const proto::SegmentSummary& summary) {
+    if (summary.segment_id() != segment_id ||
+        !is_next_batch(summary.journal_id(), summary.first_sequence())) {
+      return false;
+    }
+    for (const proto::SegmentSummary::Entry& entry : summary.entries()) {
+      const Record record{static_cast<RecordType>(entry.type()), TimelineId(entry.timeline()),
+                          Lsn(entry.start_lsn()), entry.payload(), Lsn(entry.end_lsn())};
+      RETURN_IF_ERROR(handle_record_(record, {segment_id, entry.begin_offset(), entry.end_offset()}));
+    }
+    advance_tail({summary.journal_id(), segment_id, summary.last_sequence(), summary.first_segment_id()},
+                 summary.end_offset());
+    tail_.summarized_segment_id = segment_id;
+    return true;
+  }
+
+  /// Describes the only segment that has been read.
+  void complete_summary(proto::SegmentSummary& summary) const {
+    summary.set_journal_id(tail_.journal_id);
+    summary.set_segment_id(tail_.segment_id);
+    summary.set_first_sequence(first_read_batch_.sequence);
+    summary.set_last_sequence(tail_.sequence);
+    summary.set_first_segment_id(first_needed_segment_id_);
+    summary.set_end_offset(tail_.offset);
+  }
+
   StatusOr<JournalTail> finish(uint64_t first_segment_id, uint64_t last_segment_id) {
     tail_.first_segment_id = first_segment_id;
     tail_.last_segment_id = last_segment_id;
     if (tail_.journal_id == 0) tail_.segment_id = first_segment_id;
-    if (tail_.journal_id != 0 && first_read_segment_id_ > first_needed_segment_id_) {
+    if (tail_.journal_id != 0 && first_read_batch_.segment_id > first_needed_segment_id_) {
       return make_error(StatusCode::kDataLoss, "segment {} is missing or damaged", first_needed_segment_id_);
     }
     return tail_;
@@ -49,23 +81,31 @@ class Replay {
     if (!parsed.ok()) return offset == 0 ? StatusOr<bool>(parsed.status()) : false;
     if (!is_own_header(*parsed, segment_id) || !has_intact_body(bytes, **parsed)) return false;
     const BatchHeader& header = **parsed;
-    if (tail_.journal_id == 0) {
-      first_read_segment_id_ = segment_id;
-    } else if (header.sequence != tail_.sequence + 1) {
-      return false;
-    }
+    if (!is_next_batch(header.journal_id, header.sequence)) return false;
     const uint64_t size_bytes = kBatchHeaderBytes + header.body_bytes;
     for (RecordCursor cursor(bytes.substr(0, size_bytes), segment_id, offset); cursor.advance();) {
       RETURN_IF_ERROR(handle_record_(cursor.get_record(), cursor.get_span()));
     }
-    tail_ = {header.journal_id, header.sequence, segment_id, offset + round_up_to_block(size_bytes)};
-    first_needed_segment_id_ = header.first_segment_id;
+    advance_tail(header, offset + round_up_to_block(size_bytes));
     return true;
+  }
+
+  [[nodiscard]] bool is_next_batch(uint64_t journal_id, uint64_t sequence) const {
+    return tail_.journal_id == 0 || (journal_id == tail_.journal_id && sequence == tail_.sequence + 1);
+  }
+
+  void advance_tail(const BatchHeader& header, uint64_t end_offset) {
+    if (tail_.journal_id == 0) first_read_batch_ = header;
+    tail_.journal_id = header.journal_id;
+    tail_.sequence = header.sequence;
+    tail_.segment_id = header.segment_id;
+    tail_.offset = end_offset;
+    first_needed_segment_id_ = header.first_segment_id;
   }
 
   const RecordHandler& handle_record_;
   JournalTail tail_;
-  uint64_t first_read_segment_id_ = 0;
+  BatchHeader first_read_batch_;
   uint64_t first_needed_segment_id_ = 0;
 };
 
@@ -80,13 +120,51 @@ StatusOr<JournalTail> replay_journal(JournalStorage& storage, const RecordHandle
   }
   Replay replay(handle_record);
   for (const uint64_t segment_id : segment_ids) {
+    const StatusOr<std::string> stored_summary = storage.read_summary(segment_id);
+    if (proto::SegmentSummary summary;
+        stored_summary.ok() && decode_stored_message(*stored_summary, summary).ok()) {
+      ASSIGN_OR_RETURN(const bool is_handled, replay.read_summary(segment_id, summary));
+      if (is_handled) continue;
+    }
     ASSIGN_OR_RETURN(const std::string bytes, storage.read(segment_id, 0, UINT32_MAX));
     RETURN_IF_ERROR(replay.read_segment(segment_id, bytes));
   }
   ASSIGN_OR_RETURN(const JournalTail tail, replay.finish(segment_ids.front(), segment_ids.back()));
+  if (tail.summarized_segment_id == tail.segment_id) {
+    return make_error(StatusCode::kDataLoss, "the batches after the closed segment {} are missing",
+                      tail.segment_id);
+  }
   // The last batch may have been written and not synced when the previous process was killed.
   RETURN_IF_ERROR(storage.sync(tail.segment_id));
   return tail;
+}
+
+Status summarize_segment(JournalStorage& storage, uint64_t segment_id) {
+  proto::SegmentSummary summary;
+  absl::flat_hash_map<TimelineId, proto::SegmentSummary::Entry*> last_entries;
+  const RecordHandler add_entry = [&](const Record& record, const SegmentSpan& span) {
+    proto::SegmentSummary::Entry*& entry = last_entries[record.timeline];
+    const bool is_continuation =
+        entry != nullptr && is_wal_record(record.type) &&
+        static_cast<RecordType>(entry->type()) == record.type && Lsn(entry->end_lsn()) == record.lsn &&
+        can_merge_spans({segment_id, entry->begin_offset(), entry->end_offset()}, span);
+    if (!is_continuation) {
+      entry = summary.add_entries();
+      entry->set_type(static_cast<uint32_t>(record.type));
+      entry->set_timeline(record.timeline.value);
+      entry->set_start_lsn(record.lsn.value);
+      entry->set_begin_offset(span.begin_offset);
+      if (!is_wal_record(record.type)) entry->set_payload(std::string(record.payload));
+    }
+    entry->set_end_lsn(record.end_lsn.value);
+    entry->set_end_offset(span.end_offset);
+    return OkStatus();
+  };
+  ASSIGN_OR_RETURN(const std::string bytes, storage.read(segment_id, 0, UINT32_MAX));
+  Replay replay(add_entry);
+  RETURN_IF_ERROR(replay.read_segment(segment_id, bytes));
+  replay.complete_summary(summary);
+  return storage.write_summary(segment_id, encode_stored_message(summary));
 }
 
 }  // namespace baton::keeper

@@ -174,7 +174,7 @@ Status LogStore::apply_record(const Record& record, const SegmentSpan& span) {
   }
   // During replay, WAL can precede the log's oldest remaining checkpoint.
   Log& log = get_or_add_log(record.timeline);
-  const WalRun run{record.lsn, record.lsn + record.payload.size(), span};
+  const WalRun run{record.lsn, record.end_lsn, span};
   switch (record.type) {
     case RecordType::kWal:
       log.index.insert(run);

@@ -188,6 +188,34 @@ TEST_F(RecoveryTest, CorruptWalIsAnErrorForReadersAndIsCopiedAgain) {
   EXPECT_TRUE(has_committed_wal(0, writer_));
 }
 
+TEST_F(RecoveryTest, RestartDoesNotReadLongBacklog) {
+  cluster.object_store->has_outage = true;
+  ASSERT_TRUE(commit_frames(writer_, 1000, 20000));
+  cluster.run_for(1s);
+  hosts[0].storage.summaries.begin()->second.resize(20);
+  hosts[0].storage.read_bytes = 0;
+  hosts[0].start();
+  EXPECT_LE(hosts[0].storage.read_bytes, 2 * kMiB);
+  EXPECT_TRUE(has_committed_wal(0, writer_));
+  EXPECT_EQ(hosts[0].get_keeper().get_statistics().fetched_bytes, 0);
+}
+
+TEST_F(RecoveryTest, CorruptUncommittedWalBehindSummaryMakesDiskStale) {
+  writer_.unreachable_keeper_ids = {"keeper-1", "keeper-2"};
+  for (int index = 0; index < 100; ++index) {
+    writer_.write(20000);
+    cluster.run_for(1ms);
+  }
+  writer_.stop();
+  cluster.run_for(100ms);
+  ASSERT_EQ(hosts[0].storage.corrupt(make_wal(Term(1), {kStartLsn + 3000, kStartLsn + 3032})), 1);
+  hosts[1].start();
+  ASSERT_TRUE(cluster.run_until([&] { return !hosts[0].fatal_error.ok(); }));
+  hosts[0].start();
+  EXPECT_TRUE(hosts[0].storage.has_quarantine);
+  expect_no_lost_commit_without(3);
+}
+
 TEST_F(RecoveryTest, AcknowledgesNothingAfterFailedSync) {
   hosts[2].kill();
   hosts[0].storage.should_fail_next_sync = true;

@@ -28,6 +28,8 @@ SegmentPool::SegmentPool(const Options& options, Environment& environment, const
       last_segment_id_(tail.last_segment_id),
       first_needed_segment_id_(tail.first_segment_id),
       current_segment_id_(tail.segment_id),
+      durable_segment_id_(tail.segment_id),
+      summarized_segment_id_(tail.summarized_segment_id),
       segment_switch_time_(environment.get_time() - kBusyPeriod) {
   start_next_operation();
 }
@@ -38,9 +40,10 @@ void SegmentPool::set_current_segment(uint64_t segment_id) {
   segment_switch_time_ = environment_.get_time();
 }
 
-void SegmentPool::release_segments_below(uint64_t segment_id) {
-  if (segment_id <= first_needed_segment_id_) return;
-  first_needed_segment_id_ = segment_id;
+void SegmentPool::record_durable_batch(uint64_t segment_id, uint64_t first_segment_id) {
+  durable_segment_id_ = segment_id;
+  if (first_segment_id <= first_needed_segment_id_) return;
+  first_needed_segment_id_ = first_segment_id;
   start_next_operation();
 }
 
@@ -74,20 +77,19 @@ void SegmentPool::start_next_operation() {
 
   if (first_id < first_needed_segment_id_ && get_spare_count() < max_spare_count) {
     run_operation([=] { return storage->rename_segment(first_id, last_id + 1); },
-                  [this](const Status&) {
+                  [this] {
                     ++first_segment_id_;
                     ++last_segment_id_;
                     is_full_ = false;
                     handle_new_segment_();
                   });
   } else if (first_id < first_needed_segment_id_) {
-    run_operation([=] { return storage->remove_segment(first_id); },
-                  [this](const Status&) { ++first_segment_id_; });
+    run_operation([=] { return storage->remove_segment(first_id); }, [this] { ++first_segment_id_; });
   } else if (get_spare_count() < options_.spare_segment_count && now >= next_creation_time_) {
     create_segment(get_spare_count() >= 2 && now >= segment_switch_time_ + kMinimumFillInterval);
   } else if (get_spare_count() > max_spare_count) {
     --last_segment_id_;
-    run_operation([=] { return storage->remove_segment(last_id); }, [](const Status&) {});
+    run_operation([=] { return storage->remove_segment(last_id); }, [] {});
   } else if (now >= next_measurement_time_) {
     next_measurement_time_ = now + kMeasurementInterval;
     auto free_bytes = std::make_shared<uint64_t>();
@@ -96,7 +98,17 @@ void SegmentPool::start_next_operation() {
           ASSIGN_OR_RETURN(*free_bytes, storage->get_free_bytes());
           return OkStatus();
         },
-        [this, free_bytes](const Status&) { free_bytes_ = *free_bytes; });
+        [this, free_bytes] { free_bytes_ = *free_bytes; });
+  } else if (const uint64_t segment_id = std::max(summarized_segment_id_ + 1, first_id);
+             segment_id + options_.unsummarized_segment_count < durable_segment_id_ && !is_full_) {
+    summarized_segment_id_ = segment_id;
+    run_operation(
+        [=] {
+          const Status status = summarize_segment(*storage, segment_id);
+          if (!status.ok()) spdlog::warn("cannot summarize journal segment {}: {}", segment_id, status);
+          return OkStatus();
+        },
+        [] {});
   }
 }
 
@@ -128,8 +140,7 @@ void SegmentPool::create_segment(bool should_fill) {
       });
 }
 
-void SegmentPool::run_operation(std::function<Status()> operation,
-                                std::function<void(const Status&)> finish) {
+void SegmentPool::run_operation(std::function<Status()> operation, std::function<void()> finish) {
   is_operation_running_ = true;
   environment_.run_in_background(WorkKind::kSegmentFile, std::move(operation),
                                  [this, finish = std::move(finish)](const Status& status) {
@@ -139,7 +150,7 @@ void SegmentPool::run_operation(std::function<Status()> operation,
                                      return;
                                    }
                                    if (!status.ok()) return environment_.report_fatal_error(status);
-                                   finish(status);
+                                   finish();
                                    is_operation_running_ = false;
                                    start_next_operation();
                                  });

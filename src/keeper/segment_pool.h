@@ -10,7 +10,7 @@ namespace baton::keeper {
 
 /// Keeps segment files ready ahead of the journal's writer, so that a commit never waits for the file
 /// system's metadata. Released segments are renamed to future identifiers or removed, oldest first, so
-/// the identifiers of the files are always consecutive.
+/// the identifiers of the files are always consecutive. Old segments that remain get a summary.
 class SegmentPool {
  public:
   /// `handle_new_segment` runs when get_last_segment_id has grown.
@@ -18,8 +18,8 @@ class SegmentPool {
               std::function<void()> handle_new_segment);
 
   void set_current_segment(uint64_t segment_id);
-  /// The journal has durably recorded that it needs no segment below `segment_id`.
-  void release_segments_below(uint64_t segment_id);
+  /// A batch in `segment_id` is durable, and records that no segment below `first_segment_id` is needed.
+  void record_durable_batch(uint64_t segment_id, uint64_t first_segment_id);
   void tick();
 
   [[nodiscard]] uint64_t get_last_segment_id() const { return last_segment_id_; }
@@ -32,7 +32,7 @@ class SegmentPool {
  private:
   void start_next_operation();
   void create_segment(bool should_fill);
-  void run_operation(std::function<Status()> operation, std::function<void(const Status&)> finish);
+  void run_operation(std::function<Status()> operation, std::function<void()> finish);
   [[nodiscard]] uint64_t get_spare_count() const;
 
   const Options& options_;
@@ -42,6 +42,8 @@ class SegmentPool {
   uint64_t last_segment_id_;
   uint64_t first_needed_segment_id_;
   uint64_t current_segment_id_;
+  uint64_t durable_segment_id_;
+  uint64_t summarized_segment_id_;
   /// Unlimited until the first measurement.
   uint64_t free_bytes_ = UINT64_MAX / 2;
   bool is_operation_running_ = false;

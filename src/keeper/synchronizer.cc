@@ -117,7 +117,10 @@ void Synchronizer::tick() {
 size_t Synchronizer::count_incomplete_logs() const {
   return std::ranges::count_if(syncs_, [](const auto& entry) {
     const Log& log = *entry.second.log;
-    return !log.is_removed() && (!log.is_active() || find_gap(entry.second));
+    const bool is_behind = std::ranges::any_of(entry.second.peers, [&](const auto& peer) {
+      return can_extend(log) && Lsn(peer.second.commit_lsn()) > log.flush_lsn + kUrgentFetchBytes;
+    });
+    return !log.is_removed() && (!log.is_active() || is_behind || find_gap(entry.second));
   });
 }
 
@@ -284,27 +287,28 @@ void Synchronizer::start_fetch(Sync& sync, const Fetch& fetch) {
   ++running_fetch_count_;
   const Term own_term = log.acceptor.get_history_term();
   const Term peer_term = get_last_term(sync.peers[fetch.peer_id].metadata().history());
-  environment_.fetch_wal(*peer, request, kFetchTimeout,
-                         [=, this, &sync](const StatusOr<proto::FetchWalReply>& reply, std::string_view wal) {
-                           // The common range was computed from these two histories.
-                           const bool is_current = reply.ok() && Term(reply->history_term()) == peer_term &&
-                                                   sync.log->acceptor.get_history_term() == own_term;
-                           if (!is_current || !store_fetched_wal(*sync.log, fetch, *reply, wal)) {
-                             sync.failed_peer_ids.insert(fetch.peer_id);
-                             sync.is_poll_requested = true;
-                           } else if (!fetch.is_gap && wal.size() >= kLargeFetchBytes) {
-                             poll_peers(sync);
-                           }
-                           store_.get_journal().run_when_durable([this, &sync] {
-                             sync.is_fetching = false;
-                             --running_fetch_count_;
-                             advance(sync);
-                             if (throttled_timelines_.empty()) return;
-                             const auto next = syncs_.find(*throttled_timelines_.begin());
-                             throttled_timelines_.erase(throttled_timelines_.begin());
-                             if (next != syncs_.end()) advance(next->second);
-                           });
-                         });
+  environment_.fetch_wal(
+      *peer, request, kFetchTimeout,
+      [=, this, &sync](const StatusOr<proto::FetchWalReply>& reply, std::string_view wal) {
+        // The common range was computed from these two histories.
+        const bool is_current = reply.ok() && Term(reply->history_term()) == peer_term &&
+                                sync.log->acceptor.get_history_term() == own_term;
+        if (!is_current || !store_fetched_wal(*sync.log, fetch, *reply, wal)) {
+          sync.failed_peer_ids.insert(fetch.peer_id);
+          sync.is_poll_requested = true;
+        } else if (!fetch.is_gap && wal.size() >= kLargeFetchBytes && wal.size() >= lag_bytes) {
+          poll_peers(sync);
+        }
+        store_.get_journal().run_when_durable([this, &sync] {
+          sync.is_fetching = false;
+          --running_fetch_count_;
+          advance(sync);
+          if (throttled_timelines_.empty()) return;
+          const auto next = syncs_.find(*throttled_timelines_.begin());
+          throttled_timelines_.erase(throttled_timelines_.begin());
+          if (next != syncs_.end()) advance(next->second);
+        });
+      });
 }
 
 bool Synchronizer::store_fetched_wal(Log& log, const Fetch& fetch, const proto::FetchWalReply& reply,

@@ -2,27 +2,12 @@
 
 #include <algorithm>
 
-#include "common/units.h"
-
 namespace baton::keeper {
-namespace {
-
-constexpr uint64_t kMaxSpanBytes = kMiB;
-/// Bounds the foreign bytes that a read passes over between two records of a run.
-constexpr uint64_t kMaxRecordDistanceBytes = 32 * kKiB;
-
-bool can_merge(const SegmentSpan& first, const SegmentSpan& second) {
-  return first.segment_id == second.segment_id && first.end_offset <= second.begin_offset &&
-         second.begin_offset - first.end_offset <= kMaxRecordDistanceBytes &&
-         second.end_offset - first.begin_offset <= kMaxSpanBytes;
-}
-
-}  // namespace
 
 void WalIndex::insert(const WalRun& run) {
   erase({run.start_lsn, run.end_lsn});
   const auto previous = runs_.find(run.start_lsn);
-  if (previous == runs_.end() || !can_merge(previous->second.span, run.span)) return add_run(run);
+  if (previous == runs_.end() || !can_merge_spans(previous->second.span, run.span)) return add_run(run);
   WalRun merged = take_run(previous);
   merged.end_lsn = run.end_lsn;
   merged.span.end_offset = run.span.end_offset;

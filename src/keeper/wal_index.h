@@ -31,7 +31,7 @@ struct JournalUsage {
 };
 
 /// Locates the durable WAL of one log in the journal. Runs do not overlap and can have gaps between them.
-/// Neighboring records are merged into runs of about 1 MiB, so the index is small however small the
+/// Neighboring records are merged into runs of up to 256 KiB, so the index is small however small the
 /// appends are.
 class WalIndex {
  public:

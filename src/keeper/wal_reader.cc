@@ -21,10 +21,11 @@ Status read_run(JournalStorage& storage, TimelineId timeline, const WalRun& run,
   while (is_intact && cursor.advance()) {
     is_intact = cursor.has_valid_checksum();
     const Record& record = cursor.get_record();
-    const bool is_wal = record.type == RecordType::kWal || record.type == RecordType::kWalCopy;
+
     const Lsn start_lsn = std::max(record.lsn, run.start_lsn);
-    const Lsn end_lsn = std::min(record.lsn + record.payload.size(), run.end_lsn);
-    if (!is_intact || !is_wal || record.timeline != timeline || start_lsn >= end_lsn) continue;
+    const Lsn end_lsn = std::min(record.end_lsn, run.end_lsn);
+    if (!is_intact || !is_wal_record(record.type) || record.timeline != timeline || start_lsn >= end_lsn)
+      continue;
     std::ranges::copy(record.payload.substr(start_lsn - record.lsn, end_lsn - start_lsn),
                       output + (start_lsn - run.start_lsn));
     if (start_lsn <= covered_lsn) covered_lsn = std::max(covered_lsn, end_lsn);
@@ -124,8 +125,16 @@ void WalReader::drop_damaged_run(Log& log, const WalRun& piece, const Status& er
       run->span.begin_offset != piece.span.begin_offset) {
     return;
   }
-  // Uncommitted WAL may exist nowhere else. The next start finds the damage and recovers as a stale disk.
-  if (run->end_lsn > log.readable_lsn) return environment_.report_fatal_error(error);
+  // Uncommitted WAL may exist nowhere else. Without the segment's summary, the next start finds the
+  // damage and recovers as a stale disk.
+  if (run->end_lsn > log.readable_lsn) {
+    return environment_.run_in_background(
+        WorkKind::kSegmentFile,
+        [storage = &environment_.get_storage(), segment_id = run->span.segment_id] {
+          return storage->write_summary(segment_id, {});
+        },
+        [this, error](const Status&) { environment_.report_fatal_error(error); });
+  }
   spdlog::error("{}; copying it again unless it is in object storage", error);
   log.index.erase({run->start_lsn, run->end_lsn});
   handle_damage_(log);

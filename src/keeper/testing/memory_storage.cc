@@ -18,7 +18,9 @@ StatusOr<std::vector<uint64_t>> MemoryStorage::list_segments() {
 
 StatusOr<std::string> MemoryStorage::read(uint64_t segment_id, uint64_t offset, uint64_t size_bytes) {
   ASSIGN_OR_RETURN(const std::string* segment, find_segment(segment_id));
-  return segment->substr(std::min(offset, segment->size()), size_bytes);
+  std::string bytes = segment->substr(std::min(offset, segment->size()), size_bytes);
+  read_bytes += bytes.size();
+  return bytes;
 }
 
 Status MemoryStorage::write(uint64_t segment_id, uint64_t offset, std::string_view data) {
@@ -53,11 +55,24 @@ Status MemoryStorage::rename_segment(uint64_t segment_id, uint64_t new_segment_i
 
 Status MemoryStorage::remove_segment(uint64_t segment_id) {
   segments.erase(segment_id);
+  summaries.erase(segment_id);
   std::erase_if(unsynced_sectors_, [&](const auto& sector) { return sector.segment_id == segment_id; });
   return OkStatus();
 }
 
+Status MemoryStorage::write_summary(uint64_t segment_id, std::string_view bytes) {
+  summaries[segment_id] = bytes;
+  return OkStatus();
+}
+
+StatusOr<std::string> MemoryStorage::read_summary(uint64_t segment_id) {
+  if (!summaries.contains(segment_id))
+    return make_error(StatusCode::kNotFound, "segment {} has no summary", segment_id);
+  return summaries[segment_id];
+}
+
 Status MemoryStorage::quarantine_segments() {
+  summaries.clear();
   segments.clear();
   unsynced_sectors_.clear();
   has_quarantine = true;

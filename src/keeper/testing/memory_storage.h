@@ -18,6 +18,8 @@ class MemoryStorage : public JournalStorage {
   Status create_segment(uint64_t segment_id, uint64_t size_bytes, bool should_fill) override;
   Status rename_segment(uint64_t segment_id, uint64_t new_segment_id) override;
   Status remove_segment(uint64_t segment_id) override;
+  Status write_summary(uint64_t segment_id, std::string_view bytes) override;
+  StatusOr<std::string> read_summary(uint64_t segment_id) override;
   Status quarantine_segments() override;
   Status remove_quarantine() override;
   StatusOr<uint64_t> get_free_bytes() override;
@@ -30,6 +32,7 @@ class MemoryStorage : public JournalStorage {
   [[nodiscard]] uint64_t get_used_bytes() const;
 
   std::map<uint64_t, std::string> segments;
+  std::map<uint64_t, std::string> summaries;
   bool has_quarantine = false;
   uint64_t capacity_bytes = 1024 * kGiB;
   /// Change it to model a file-level copy.
@@ -37,6 +40,7 @@ class MemoryStorage : public JournalStorage {
   /// The next sync fails and leaves its data unsynced.
   bool should_fail_next_sync = false;
   uint64_t sync_count = 0;
+  uint64_t read_bytes = 0;
 
  private:
   struct OverwrittenSector {

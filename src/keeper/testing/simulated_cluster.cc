@@ -5,6 +5,7 @@ namespace baton::keeper {
 SimulatedHost::SimulatedHost(SimulatedCluster& cluster, std::string keeper_id)
     : options{.keeper_id = std::move(keeper_id),
               .segment_bytes = 256 * kKiB,
+              .unsummarized_segment_count = 1,
               .disk_headroom_bytes = 0,
               .cache_bytes = 512 * kKiB,
               .upload_bytes = 256 * kKiB,
