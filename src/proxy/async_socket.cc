@@ -11,7 +11,6 @@
 namespace baton::proxy {
 namespace {
 
-constexpr Duration kAbandonCheckInterval = 10ms;
 constexpr size_t kMaxMessageBytes = 64 * kKiB;
 /// Detects a vanished compute machine within 10 s.
 constexpr int kComputeKeepaliveIdleSeconds = 4;
@@ -33,6 +32,13 @@ Task<StatusOr<asio::ip::tcp::endpoint>> resolve_address(std::string address) {
 }
 
 }  // namespace
+
+void AbandonSignal::abandon() {
+  is_abandoned_ = true;
+  boost::system::error_code ignored_error;
+  // NOLINTNEXTLINE(bugprone-unused-return-value): a released descriptor has nothing to cancel.
+  if (const auto descriptor = waiting_descriptor_.lock()) descriptor->cancel(ignored_error);
+}
 
 AsyncSocket::AsyncSocket(const Executor& executor, FileDescriptor socket, int keepalive_idle_seconds)
     : transport_(std::make_unique<Transport>(std::move(socket), keepalive_idle_seconds)),
@@ -62,13 +68,11 @@ Task<StatusOr<AsyncSocket>> AsyncSocket::connect(std::string address) {
 }
 
 Task<Status> AsyncSocket::wait_for_socket(Descriptor::wait_type wait_type, Deadline deadline) {
-  const TimePoint now = Clock::now();
-  if (now >= deadline.time || (deadline.is_abandoned && deadline.is_abandoned())) {
+  if (Clock::now() >= deadline.time || (deadline.signal != nullptr && deadline.signal->is_abandoned())) {
     co_return absl::DeadlineExceededError("the peer did not respond in time");
   }
-  asio::steady_timer timer(
-      descriptor_->get_executor(),
-      deadline.is_abandoned ? std::min(deadline.time, now + kAbandonCheckInterval) : deadline.time);
+  if (deadline.signal != nullptr) deadline.signal->waiting_descriptor_ = descriptor_;
+  asio::steady_timer timer(descriptor_->get_executor(), deadline.time);
   timer.async_wait([descriptor = descriptor_](boost::system::error_code error) {
     if (!error) descriptor->cancel(error);
   });

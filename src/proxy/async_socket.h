@@ -1,7 +1,6 @@
 #pragma once
 
 #include <boost/asio/posix/stream_descriptor.hpp>
-#include <functional>
 #include <memory>
 #include <string>
 
@@ -11,11 +10,23 @@
 
 namespace baton::proxy {
 
-/// When a socket operation fails with DeadlineExceeded: at `time`, or soon after `is_abandoned`, if
-/// set, returns true.
+/// Ends a series of socket operations early.
+class AbandonSignal {
+ public:
+  void abandon();
+  [[nodiscard]] bool is_abandoned() const { return is_abandoned_; }
+
+ private:
+  friend class AsyncSocket;
+
+  bool is_abandoned_ = false;
+  std::weak_ptr<asio::posix::stream_descriptor> waiting_descriptor_;
+};
+
+/// When a socket operation fails with DeadlineExceeded: at `time`, or once `signal`, if any, is abandoned.
 struct Deadline {
   TimePoint time;
-  std::function<bool()> is_abandoned;
+  std::shared_ptr<AbandonSignal> signal;
 };
 
 /// Coroutine I/O on a Transport while a connection is set up. It never reads beyond the requested bytes,

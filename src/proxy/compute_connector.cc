@@ -10,8 +10,10 @@ namespace {
 
 constexpr Duration kRetryDelay = 20ms;
 constexpr Duration kRecheckInterval = 100ms;
-/// Limits one attempt to reach a compute.
-constexpr Duration kAttemptTimeout = 2s;
+/// After this long without a response, an attempt to reach a primary counts toward a swap.
+constexpr Duration kSlowAttemptTime = 500ms;
+/// Limits the first attempt to reach a replica. Later ones get as long as the client has already waited.
+constexpr Duration kReplicaAttemptTimeout = 2s;
 /// Agents replace a lost primary by themselves; a request after this long only covers their failure to.
 constexpr Duration kStartRequestDelay = 3s;
 
@@ -129,9 +131,12 @@ Task<StatusOr<SessionSetup>> ComputeConnector::try_primary(Request* request) {
   }
 
   const Term term(writer.term());
-  const auto is_replaced = [this, timeline, term] { return primaries_.is_replaced(timeline, term); };
-  auto setup = co_await open_compute(request, writer.address(), term, {},
-                                     {std::min(request->deadline, now + kAttemptTimeout), is_replaced});
+  const auto is_replaced = [&] { return primaries_.is_replaced(timeline, term); };
+  // The attempt has no timeout of its own: repeating it would add to the backlog of an overloaded compute.
+  const auto signal = std::make_shared<AbandonSignal>();
+  spawn(node_.executor, supervise_attempt(tenant, writer, signal));
+  auto setup = co_await open_compute(request, writer.address(), term, {}, {request->deadline, signal});
+  signal->abandon();
   if (setup.ok() && !is_replaced()) {
     primaries_.report_response(timeline);
     co_return setup;
@@ -143,6 +148,17 @@ Task<StatusOr<SessionSetup>> ComputeConnector::try_primary(Request* request) {
   co_return make_error(StatusCode::kUnavailable, "the compute of term {} on {} is unreachable: {}", term,
                        writer.agent_id(),
                        setup.ok() ? absl::AbortedError("it was replaced") : setup.status());
+}
+
+Task<> ComputeConnector::supervise_attempt(catalog::TenantPtr tenant, proto::Writer writer,
+                                           std::shared_ptr<AbandonSignal> signal) {
+  const TimelineId timeline(tenant->timeline());
+  const TimePoint start_time = Clock::now();
+  while (!signal->is_abandoned() && !primaries_.is_replaced(timeline, Term(writer.term()))) {
+    if (Clock::now() >= start_time + kSlowAttemptTime) primaries_.report_failure(tenant, writer, start_time);
+    co_await primaries_.wait_for_change(timeline, Clock::now() + kSlowAttemptTime);
+  }
+  signal->abandon();
 }
 
 Task<Status> ComputeConnector::authenticate_before_resume(Request* request, proto::LoginVerifiers logins) {
@@ -179,13 +195,13 @@ Task<StatusOr<SessionSetup>> ComputeConnector::try_replica(Request* request) {
   if (primaries_.locate_primary(*tenant).is_stopped) primaries_.request_start(tenant);
   CO_ASSIGN_OR_RETURN(const std::string address, co_await replicas_.select_replica(tenant));
   const TimePoint now = Clock::now();
+  const Duration timeout =
+      std::min(request->deadline - now, std::max(kReplicaAttemptTimeout, now - request->start_time));
   // A lagging replica refuses before the attempt times out, and the next attempt tries another one.
-  const int64_t wait_timeout_ms =
-      std::max<int64_t>(to_milliseconds(std::min(request->deadline - now, kAttemptTimeout) / 2), 1);
+  const int64_t wait_timeout_ms = std::max<int64_t>(to_milliseconds(timeout / 2), 1);
   const Parameters parameters = {{std::string(kMinReplayLsnParameter), to_string(*request->min_replay_lsn)},
                                  {std::string(kWaitTimeoutParameter), std::to_string(wait_timeout_ms)}};
-  auto setup = co_await open_compute(request, address, Term(), parameters,
-                                     {std::min(request->deadline, now + kAttemptTimeout)});
+  auto setup = co_await open_compute(request, address, Term(), parameters, {now + timeout});
   if (setup.ok()) co_return setup;
   replicas_.report_failure(timeline, address);
   co_await sleep_for(kRetryDelay);

@@ -44,6 +44,10 @@ class ComputeConnector {
                                             Parameters parameters, Deadline deadline);
   Task<Status> authenticate_before_resume(Request* request, proto::LoginVerifiers logins);
 
+  /// Abandons an attempt when its primary is replaced, and reports it while it is slow.
+  Task<> supervise_attempt(catalog::TenantPtr tenant, proto::Writer writer,
+                           std::shared_ptr<AbandonSignal> signal);
+
   /// Returns once the catalog has every change made before the call.
   Task<Status> refresh_catalog(TimePoint deadline);
   Task<> run_catalog_refresh();

@@ -20,7 +20,7 @@ Duration read_duration(Settings& settings, const std::string& key, Duration defa
 }  // namespace
 
 Options read_options(Settings& settings) {
-  // Fewer loops batch better; each relays about 50,000 round trips per second.
+  // Fewer loops batch better and send fewer pings; see journal/proxy-relay.md.
   const int64_t default_thread_count = std::clamp<int64_t>(std::thread::hardware_concurrency() / 6, 1, 8);
   Options options{
       .primary_listen = node::read_address(settings, "primary_listen"),
@@ -34,7 +34,7 @@ Options read_options(Settings& settings) {
       .max_starting_connections =
           static_cast<size_t>(settings.get_integer("max_starting_connections", 8'000, 2, 1'000'000)),
       .wait_limit = read_duration(settings, "wait_limit", 10s, 1s, 1h),
-      .startup_timeout = read_duration(settings, "startup_timeout", 10s, 100ms, 1h),
+      .startup_timeout = read_duration(settings, "startup_timeout", 30s, 100ms, 1h),
       .drain_timeout = read_duration(settings, "drain_timeout", 10s, 0s, 12s),
       .max_ping_interval = read_duration(settings, "max_ping_interval", 200us, 0s, 10ms),
   };

@@ -10,6 +10,7 @@ from psycopg.conninfo import make_conninfo
 from support import wire
 from support.cluster import run_program
 from support.libpq_requests import has_result, read_error, read_result, send_query
+from support.processes import freeze_tree
 from support.waiting import wait_until
 
 MIB = 1024 * 1024
@@ -130,6 +131,23 @@ def test_limits_refuse_quickly_and_recover(new_cluster):
         assert wire.read_message(client)[0] == b"R"
         assert wire.read_refusal(client) == ("57P03", "the connection was not established within 3 s")
     assert cluster.query("SELECT 1") == [(1,)]
+
+
+def test_many_simultaneous_connections_are_held_through_swap(shared_cluster):
+    cluster, client_count = shared_cluster, 400
+    cluster.create_tenant("busy", settings={"max_connections": 500})
+    url, tenant = cluster.get_url("busy"), cluster.wait_for_primary("busy")
+    freeze_tree(tenant["primary"]["pid"])
+
+    clients = [wire.connect_to_proxy(cluster) for _ in range(client_count)]
+    for client in clients:
+        client.sendall(wire.encode_startup_packet(user="app", database="busy"))
+    for client in clients:
+        assert wire.read_message(client)[0] == b"R"
+    with psycopg.connect(url) as connection:
+        assert connection.execute("SELECT baton.get_term()").fetchall() == [(tenant["term"] + 1,)]
+    for client in clients:
+        client.close()
 
 
 def test_wrong_credentials_do_not_resume_suspended_tenant(shared_cluster):
