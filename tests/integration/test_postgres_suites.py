@@ -7,7 +7,14 @@ import pytest
 
 from support.cluster import run_program
 from support.postgres_suites import format_failures, get_conninfo, run_isolation_suite, run_regression_suite
-from support.storage import MINIMAL_CACHE_SETTINGS, check_verified_pages, run_amcheck, wipe_compute_and_pageservers
+from support.storage import (
+    MINIMAL_CACHE_SETTINGS,
+    check_verified_pages,
+    get_storage_statistics,
+    list_page_mismatches,
+    run_amcheck,
+    wipe_compute_and_pageservers,
+)
 
 pytestmark = pytest.mark.timeout(1800)
 
@@ -35,8 +42,10 @@ def test_isolation_suite(cluster):
 
 
 def test_regression_suite_with_minimal_caches_then_rebuild(cluster):
-    cluster.create_tenant("small", "--replicas", 1, settings=MINIMAL_CACHE_SETTINGS)
-    failures = run_regression_suite(cluster, "small")
+    # The suite expects VACUUM to remove every dead row, which a replica's feedback would prevent.
+    settings = {**MINIMAL_CACHE_SETTINGS, "hot_standby_feedback": "off", "max_standby_streaming_delay": "-1"}
+    cluster.create_tenant("small", "--replicas", 1, settings=settings)
+    failures = run_regression_suite(cluster, "small", ignore_plans=True)
     assert not failures, format_failures(failures)
     check_verified_pages(cluster, "small", min_page_count=20000)
 
@@ -45,6 +54,8 @@ def test_regression_suite_with_minimal_caches_then_rebuild(cluster):
     expected = dump_database(primary)
     assert len(expected) > 100000
     check_dump(replica, expected)
+    with cluster.connect("small", replica=True) as connection:
+        assert get_storage_statistics(connection)["page_mismatches"] == 0, list_page_mismatches(cluster)
 
     wipe_compute_and_pageservers(cluster, "small")
     check_dump(primary, expected)

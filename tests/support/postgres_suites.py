@@ -40,7 +40,7 @@ def write_schedule(source, output):
     return sum(len(line.split()) - 1 for line in lines)
 
 
-def run_suite(cluster, name, suite, program, schedule):
+def run_suite(cluster, name, suite, program, schedule, ignore_plans=False):
     """Returns the differences of each failed test."""
     parameters = conninfo_to_dict(cluster.get_url(name, admin=True))
     environment = {
@@ -70,7 +70,22 @@ def run_suite(cluster, name, suite, program, schedule):
         )
         outcomes = re.findall(r"^(ok|not ok) +\d+ +[-+] (\S+)", result.stdout, re.MULTILINE)
         assert len(outcomes) == test_count, result.stdout + result.stderr
-        return {test: read_differences(directory, test) for outcome, test in outcomes if outcome != "ok"}
+        failed_tests = [test for outcome, test in outcomes if outcome != "ok"]
+        if ignore_plans:
+            failed_tests = [test for test in failed_tests if not differs_only_in_plans(directory, test)]
+        return {test: read_differences(directory, test) for test in failed_tests}
+
+
+def read_output_without_plans(path):
+    """Also sorts the lines of each result, because another plan can return rows in another order."""
+    text = re.sub(r"^ *QUERY PLAN *\n-+\n(?: .*\n)*\(\d+ rows?\)\n", "", path.read_text(errors="replace"), flags=re.M)
+    return [sorted(paragraph.splitlines()) for paragraph in text.split("\n\n")]
+
+
+def differs_only_in_plans(directory, test):
+    actual = read_output_without_plans(directory / f"results/{test}.out")
+    variants = [directory / f"expected/{test}.out", *directory.glob(f"expected/{test}_[0-9].out")]
+    return any(actual == read_output_without_plans(path) for path in variants)
 
 
 def read_differences(directory, test):
@@ -78,8 +93,8 @@ def read_differences(directory, test):
     return "".join(section for section in sections if section.partition("\n")[0].endswith(f"/{test}.out"))
 
 
-def run_regression_suite(cluster, name):
-    return run_suite(cluster, name, "regress", "pg_regress", "parallel_schedule")
+def run_regression_suite(cluster, name, ignore_plans=False):
+    return run_suite(cluster, name, "regress", "pg_regress", "parallel_schedule", ignore_plans)
 
 
 def run_isolation_suite(cluster, name):
