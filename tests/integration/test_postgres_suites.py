@@ -1,6 +1,8 @@
 """PostgreSQL's regression and isolation suites, with default and with minimal caches."""
 
 import difflib
+import tempfile
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -19,6 +21,13 @@ from support.storage import (
 pytestmark = pytest.mark.timeout(1800)
 
 
+@pytest.fixture
+def suite_directory():
+    """Unlike tmp_path, it has no private parent directory, so the server can reach it."""
+    with tempfile.TemporaryDirectory(prefix="baton-suite-") as directory:
+        yield Path(directory)
+
+
 def dump_database(conninfo):
     """Omits what a swap may change: it empties unlogged tables and skips pre-logged sequence values."""
     dump = run_program("pg_dump", "--no-unlogged-table-data", "--restrict-key=test", conninfo, errors="replace").stdout
@@ -31,21 +40,21 @@ def check_dump(conninfo, expected):
         pytest.fail("\n".join(list(difflib.unified_diff(expected, actual, lineterm=""))[:100]))
 
 
-def test_regression_suite(cluster):
-    failures = run_regression_suite(cluster, "main")
+def test_regression_suite(cluster, suite_directory):
+    failures = run_regression_suite(cluster, "main", suite_directory)
     assert not failures, format_failures(failures)
 
 
-def test_isolation_suite(cluster):
-    failures = run_isolation_suite(cluster, "main")
+def test_isolation_suite(cluster, suite_directory):
+    failures = run_isolation_suite(cluster, "main", suite_directory)
     assert not failures, format_failures(failures)
 
 
-def test_regression_suite_with_minimal_caches_then_rebuild(cluster):
+def test_regression_suite_with_minimal_caches_then_rebuild(cluster, suite_directory):
     # The suite expects VACUUM to remove every dead row, which a replica's feedback would prevent.
     settings = {**MINIMAL_CACHE_SETTINGS, "hot_standby_feedback": "off", "max_standby_streaming_delay": "-1"}
     cluster.create_tenant("small", "--replicas", 1, settings=settings)
-    failures = run_regression_suite(cluster, "small", ignore_plans=True)
+    failures = run_regression_suite(cluster, "small", suite_directory, ignore_plans=True)
     assert not failures, format_failures(failures)
     check_verified_pages(cluster, "small", min_page_count=20000)
 
@@ -65,8 +74,8 @@ def test_regression_suite_with_minimal_caches_then_rebuild(cluster):
         assert connection.execute("SELECT count(*) FROM tenk1").fetchone() == (10000,)
 
 
-def test_isolation_suite_with_minimal_caches(cluster):
+def test_isolation_suite_with_minimal_caches(cluster, suite_directory):
     cluster.create_tenant("small", settings=MINIMAL_CACHE_SETTINGS)
-    failures = run_isolation_suite(cluster, "small")
+    failures = run_isolation_suite(cluster, "small", suite_directory)
     assert not failures, format_failures(failures)
     check_verified_pages(cluster, "small", min_page_count=1000)

@@ -2,8 +2,6 @@
 
 import re
 import shutil
-import tempfile
-from pathlib import Path
 
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
@@ -40,7 +38,7 @@ def write_schedule(source, output):
     return sum(len(line.split()) - 1 for line in lines)
 
 
-def run_suite(cluster, name, suite, program, schedule, ignore_plans=False):
+def run_suite(cluster, name, directory, suite, program, schedule, ignore_plans=False):
     """Returns the differences of each failed test."""
     parameters = conninfo_to_dict(cluster.get_url(name, admin=True))
     environment = {
@@ -53,27 +51,25 @@ def run_suite(cluster, name, suite, program, schedule, ignore_plans=False):
         # The expected files have libpq's messages for connections without TLS.
         "PGSSLMODE": "disable",
     }
-    with tempfile.TemporaryDirectory(prefix="baton-suite-") as directory_name:
-        directory = Path(directory_name)
-        copy_inputs(suite, directory)
-        test_count = write_schedule(SUITES_DIRECTORY / suite / schedule, directory / "schedule")
-        result = run_program(
-            POSTGRES_BIN_DIRECTORY / program,
-            *(f"--{option}={directory}" for option in ("inputdir", "outputdir", "dlpath")),
-            f"--bindir={POSTGRES_BIN_DIRECTORY}",
-            f"--schedule={directory / 'schedule'}",
-            check=False,
-            timeout=1500,
-            env=environment,
-            cwd=directory,
-            umask=0,
-        )
-        outcomes = re.findall(r"^(ok|not ok) +\d+ +[-+] (\S+)", result.stdout, re.MULTILINE)
-        assert len(outcomes) == test_count, result.stdout + result.stderr
-        failed_tests = [test for outcome, test in outcomes if outcome != "ok"]
-        if ignore_plans:
-            failed_tests = [test for test in failed_tests if not differs_only_in_plans(directory, test)]
-        return {test: read_differences(directory, test) for test in failed_tests}
+    copy_inputs(suite, directory)
+    test_count = write_schedule(SUITES_DIRECTORY / suite / schedule, directory / "schedule")
+    result = run_program(
+        POSTGRES_BIN_DIRECTORY / program,
+        *(f"--{option}={directory}" for option in ("inputdir", "outputdir", "dlpath")),
+        f"--bindir={POSTGRES_BIN_DIRECTORY}",
+        f"--schedule={directory / 'schedule'}",
+        check=False,
+        timeout=1500,
+        env=environment,
+        cwd=directory,
+        umask=0,
+    )
+    outcomes = re.findall(r"^(ok|not ok) +\d+ +[-+] (\S+)", result.stdout, re.MULTILINE)
+    assert len(outcomes) == test_count, result.stdout + result.stderr
+    failed_tests = [test for outcome, test in outcomes if outcome != "ok"]
+    if ignore_plans:
+        failed_tests = [test for test in failed_tests if not differs_only_in_plans(directory, test)]
+    return {test: read_differences(directory, test) for test in failed_tests}
 
 
 def read_output_without_plans(path):
@@ -93,12 +89,12 @@ def read_differences(directory, test):
     return "".join(section for section in sections if section.partition("\n")[0].endswith(f"/{test}.out"))
 
 
-def run_regression_suite(cluster, name, ignore_plans=False):
-    return run_suite(cluster, name, "regress", "pg_regress", "parallel_schedule", ignore_plans)
+def run_regression_suite(cluster, name, directory, ignore_plans=False):
+    return run_suite(cluster, name, directory, "regress", "pg_regress", "parallel_schedule", ignore_plans)
 
 
-def run_isolation_suite(cluster, name):
-    return run_suite(cluster, name, "isolation", "pg_isolation_regress", "isolation_schedule")
+def run_isolation_suite(cluster, name, directory):
+    return run_suite(cluster, name, directory, "isolation", "pg_isolation_regress", "isolation_schedule")
 
 
 def format_failures(failures):
