@@ -49,6 +49,13 @@ def shared_cluster():
         next(manager, None)
 
 
+@pytest.fixture
+def suite_directory():
+    """Unlike tmp_path, it has no private parent directory, so a compute can be given access."""
+    with tempfile.TemporaryDirectory(prefix="baton-suite-") as directory:
+        yield Path(directory)
+
+
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport():
     report = (yield).get_result()

@@ -5,9 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from support.computes import wait_for_event
 from support.postgres_suites import get_conninfo
 from support.storage import evict_pages, freeze_pageservers, get_storage_statistics, get_value
-from support.waiting import wait_until
 
 TENANT = "evicting"
 SETTINGS = {"shared_buffers": "4MB", "baton.file_cache_size": "0", "autovacuum": "off"}
@@ -42,11 +42,6 @@ def count_rows(connection, table, condition, use_index):
         statement = f"SELECT count(*) FROM {table} WHERE {condition}"
         assert ("Index" in str(connection.execute(f"EXPLAIN {statement}").fetchall())) == use_index
         return get_value(connection, statement)
-
-
-def wait_for_event(connection, pid, event):
-    statement = "SELECT wait_event = %s FROM pg_stat_activity WHERE pid = %s"
-    wait_until(lambda: get_value(connection, statement, (event, pid)), f"wait_event={event} of process {pid}")
 
 
 @pytest.mark.parametrize("second_write", ["insert", "copy", "lock", "update"])
@@ -98,7 +93,7 @@ def test_speculative_insertion_aborts_after_eviction(connect):
     upsert = "INSERT INTO speculative VALUES (1, %s) ON CONFLICT (id) DO UPDATE SET writer = 'merged'"
     with ThreadPoolExecutor() as executor:
         blocked_upsert = executor.submit(inserter.execute, upsert, ["blocked"])
-        wait_for_event(controller, inserter.info.backend_pid, "advisory")
+        wait_for_event(controller, inserter, "advisory")
         controller.execute(upsert, ["first"])
         evict_pages(controller, "speculative")
         controller.execute("SELECT pg_advisory_unlock(1)")
@@ -114,13 +109,13 @@ def test_all_visible_flag_survives_eviction_while_pageservers_lag(tenant_cluster
         connection.execute("VACUUM visible")
         evict_pages(connection, "visible", last_fork=0)
         connection.execute("DELETE FROM visible WHERE id = %s", [row_id])
-    wait_for_event(observer, connection.info.backend_pid, "ClientRead")
+    wait_for_event(observer, connection, "ClientRead")
     with ThreadPoolExecutor() as executor:
         with freeze_pageservers(tenant_cluster):
             connection.execute("VACUUM visible")
             evict_pages(connection, "visible", last_fork=0)
             deletion = executor.submit(connection.execute, "DELETE FROM visible WHERE id = 3")
-            wait_for_event(observer, connection.info.backend_pid, "DataFileRead")
+            wait_for_event(observer, connection, "DataFileRead")
         deletion.result()
     assert count_rows(connection, "visible", "id > 0", use_index=True) == 97
     assert get_value(connection, "SELECT count(*) FROM pg_check_visible('visible')") == 0
@@ -145,7 +140,7 @@ def test_vacuum_follows_btree_split_after_eviction(connect):
     reader.execute("DECLARE pinning CURSOR FOR SELECT id FROM cycle WHERE id > 100000; FETCH pinning")
     with ThreadPoolExecutor() as executor:
         blocked_vacuum = executor.submit(vacuum.execute, "VACUUM (INDEX_CLEANUP ON) cycle")
-        wait_for_event(connection, vacuum.info.backend_pid, "BufferPin")
+        wait_for_event(connection, vacuum, "BufferPin")
         connection.execute("INSERT INTO cycle SELECT generate_series(160001, 190001, 5000)")
         evict_pages(connection, "cycle_index")
         reader.execute("COMMIT")

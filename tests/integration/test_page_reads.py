@@ -6,11 +6,19 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from support.storage import evict_pages, freeze_pageservers, get_storage_statistics, get_value
+from support.storage import (
+    MINIMAL_CACHE_SETTINGS,
+    check_verified_pages,
+    evict_pages,
+    freeze_pageservers,
+    get_storage_statistics,
+    get_value,
+)
 from support.waiting import wait_until
 
 ROW_COUNT = 100000
 EXPECTED_SUM = ROW_COUNT * (ROW_COUNT + 1) // 2
+STRIPE_BYTES = 16 << 20
 SUM_QUERY = "SELECT sum(id) FROM numbers"
 
 
@@ -91,3 +99,19 @@ def test_read_waits_for_restart_of_every_pageserver(cluster, connection):
         wait_until(lambda: get_value(observer, wait_query) == "DataFileRead", "the read to wait")
         cluster.start_node(node_ids[-1])
         assert scan.result() == EXPECTED_SUM
+
+
+def test_reads_span_shards(cluster):
+    cluster.create_tenant("sharded", "--shards", 4, settings=MINIMAL_CACHE_SETTINGS)
+    query = "SELECT sum(id), pg_relation_size('striped') FROM striped"
+    with cluster.connect("sharded") as connection:
+        connection.execute(
+            f"""CREATE TABLE striped (id int PRIMARY KEY, payload text);
+                INSERT INTO striped SELECT generate_series(1, {ROW_COUNT}), repeat('x', 1000);
+                UPDATE striped SET payload = repeat('y', 1000) WHERE id % 100 = 0"""
+        )
+        expected = connection.execute(query).fetchall()
+    assert expected[0][0] == EXPECTED_SUM and expected[0][1] > 6 * STRIPE_BYTES
+    check_verified_pages(cluster, "sharded", min_page_count=12000)
+    cluster.swap("sharded")
+    assert cluster.query(query, name="sharded") == expected

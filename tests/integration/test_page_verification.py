@@ -1,8 +1,10 @@
 """Pages rebuilt from the WAL equal the pages that the compute wrote. BATON_SEED selects another workload."""
 
+import contextlib
 import os
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 
 from support.random_workload import create_schema, run_random_steps, summarize_items
@@ -33,7 +35,13 @@ def test_random_workload_on_every_index_type(shared_cluster, file_cache_size):
     assert run_on_connection(summarize_items, replica=True) == run_on_connection(summarize_items)
     with ThreadPoolExecutor(CONNECTION_COUNT) as executor:
         seeds = (f"{SEED}-{index}" for index in range(CONNECTION_COUNT))
-        list(executor.map(lambda seed: run_on_connection(run_random_steps, seed, STEP_COUNT), seeds))
+        writers = [executor.submit(run_on_connection, run_random_steps, seed, STEP_COUNT) for seed in seeds]
+        while not all(writer.done() for writer in writers):
+            # A conflict with replay cancels the query; every result that is returned must be right.
+            with contextlib.suppress(psycopg.errors.SerializationFailure, psycopg.errors.DeadlockDetected):
+                run_on_connection(summarize_items, replica=True)
+        for writer in writers:
+            writer.result()
     check_verified_pages(shared_cluster, name, min_page_count=10000)
     assert (run_on_connection(get_storage_statistics)["file_cache_hits"] > 0) == (file_cache_size != "0")
 

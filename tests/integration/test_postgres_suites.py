@@ -1,8 +1,6 @@
 """PostgreSQL's regression and isolation suites, with default and with minimal caches."""
 
 import difflib
-import tempfile
-from pathlib import Path
 
 import psycopg
 import pytest
@@ -19,13 +17,6 @@ from support.storage import (
 )
 
 pytestmark = pytest.mark.timeout(1800)
-
-
-@pytest.fixture
-def suite_directory():
-    """Unlike tmp_path, it has no private parent directory, so the server can reach it."""
-    with tempfile.TemporaryDirectory(prefix="baton-suite-") as directory:
-        yield Path(directory)
 
 
 def dump_database(conninfo):

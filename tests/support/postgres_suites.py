@@ -7,7 +7,7 @@ from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from support.cluster import CLIENT_ENVIRONMENT, POSTGRES_BIN_DIRECTORY, REPOSITORY, run_program
 
-SUITES_DIRECTORY = REPOSITORY / "build/postgres/source/src/test"
+SOURCE_DIRECTORY = REPOSITORY / "build/postgres/source"
 # docs/compatibility.md gives the reason for each.
 EXCLUDED_TESTS = {"database", "subscription"}
 
@@ -21,17 +21,17 @@ def get_conninfo(cluster, name, database, replica=False):
 def copy_inputs(suite, directory):
     """The server reads and writes these files, and may run as a user that cannot reach the repository."""
     for subdirectory in ("data", "expected", "specs", "sql"):
-        if (SUITES_DIRECTORY / suite / subdirectory).exists():
-            shutil.copytree(SUITES_DIRECTORY / suite / subdirectory, directory / subdirectory)
+        if (SOURCE_DIRECTORY / suite / subdirectory).exists():
+            shutil.copytree(SOURCE_DIRECTORY / suite / subdirectory, directory / subdirectory)
     for library in ("regress", "autoinc", "refint"):
         shutil.copy(POSTGRES_BIN_DIRECTORY.parent / f"lib/{library}.so", directory)
     (directory / "results").mkdir()
     run_program("chmod", "-R", "a+rwX", directory)
 
 
-def write_schedule(source, output):
+def write_schedule(schedule, output):
     lines = []
-    for line in source.read_text().splitlines():
+    for line in schedule.splitlines():
         if line.startswith("test:") and (tests := [test for test in line.split()[1:] if test not in EXCLUDED_TESTS]):
             lines.append(f"test: {' '.join(tests)}\n")
     output.write_text("".join(lines))
@@ -52,12 +52,13 @@ def run_suite(cluster, name, directory, suite, program, schedule, ignore_plans=F
         "PGSSLMODE": "disable",
     }
     copy_inputs(suite, directory)
-    test_count = write_schedule(SUITES_DIRECTORY / suite / schedule, directory / "schedule")
+    test_count = write_schedule(schedule, directory / "schedule")
     result = run_program(
         POSTGRES_BIN_DIRECTORY / program,
         *(f"--{option}={directory}" for option in ("inputdir", "outputdir", "dlpath")),
         f"--bindir={POSTGRES_BIN_DIRECTORY}",
         f"--schedule={directory / 'schedule'}",
+        *(["--dbname=contrib_regression"] if suite.startswith("contrib/") else []),
         check=False,
         timeout=1500,
         env=environment,
@@ -65,7 +66,7 @@ def run_suite(cluster, name, directory, suite, program, schedule, ignore_plans=F
         umask=0,
     )
     outcomes = re.findall(r"^(ok|not ok) +\d+ +[-+] (\S+)", result.stdout, re.MULTILINE)
-    assert len(outcomes) == test_count, result.stdout + result.stderr
+    assert len(outcomes) == test_count > 0, result.stdout + result.stderr
     failed_tests = [test for outcome, test in outcomes if outcome != "ok"]
     if ignore_plans:
         failed_tests = [test for test in failed_tests if not differs_only_in_plans(directory, test)]
@@ -90,11 +91,22 @@ def read_differences(directory, test):
 
 
 def run_regression_suite(cluster, name, directory, ignore_plans=False):
-    return run_suite(cluster, name, directory, "regress", "pg_regress", "parallel_schedule", ignore_plans)
+    schedule = (SOURCE_DIRECTORY / "src/test/regress/parallel_schedule").read_text()
+    return run_suite(cluster, name, directory, "src/test/regress", "pg_regress", schedule, ignore_plans)
 
 
 def run_isolation_suite(cluster, name, directory):
-    return run_suite(cluster, name, directory, "isolation", "pg_isolation_regress", "isolation_schedule")
+    schedule = (SOURCE_DIRECTORY / "src/test/isolation/isolation_schedule").read_text()
+    return run_suite(cluster, name, directory, "src/test/isolation", "pg_isolation_regress", schedule)
+
+
+def run_contrib_suite(cluster, name, directory, module):
+    suite = f"contrib/{module}"
+    listing = run_program(
+        "make", "-sC", SOURCE_DIRECTORY / suite, "--eval=list-tests: ; @echo $(REGRESS)", "list-tests"
+    )
+    schedule = "".join(f"test: {test}\n" for test in listing.stdout.split())
+    return run_suite(cluster, name, directory, suite, "pg_regress", schedule)
 
 
 def format_failures(failures):

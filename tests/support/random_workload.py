@@ -91,6 +91,7 @@ def run_random_steps(connection, seed, step_count):
 def summarize_items(connection):
     """Returns a hash of the table, after asserting that each index finds the rows that a table scan finds."""
     with connection.transaction():
+        connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; LOCK items IN ACCESS SHARE MODE")
         for name, (_, condition) in INDEXES.items():
             statement = f"SELECT count(*), sum(id) FROM items WHERE {condition}"
             connection.execute("SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = on")

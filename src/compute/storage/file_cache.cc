@@ -19,7 +19,6 @@ namespace baton::compute {
 namespace {
 
 constexpr const char* kFileName = "baton.cache";
-constexpr const char* kLockName = "BatonFileCache";
 constexpr int kLockCount = 256;
 constexpr size_t kWayCount = 16;
 
@@ -115,17 +114,11 @@ class LockedBucket {
 
 }  // namespace
 
-void request_file_cache_memory() {
+void init_file_cache() {
   if (get_bucket_count() == 0) return;
-  RequestAddinShmemSpace(get_bucket_count() * sizeof(Bucket) + sizeof(Generations));
-  RequestNamedLWLockTranche(kLockName, kLockCount);
-}
-
-void attach_file_cache_memory() {
-  if (get_bucket_count() == 0) return;
-  buckets = allocate_zeroed_shared_memory<Bucket>("baton file cache", get_bucket_count());
-  generations = allocate_zeroed_shared_memory<Generations>("baton file cache generations");
-  locks = GetNamedLWLockTranche(kLockName);
+  register_zeroed_memory("baton file cache", &buckets, get_bucket_count());
+  register_zeroed_memory("baton file cache generations", &generations);
+  register_locks("BatonFileCache", &locks, kLockCount);
 }
 
 bool is_page_cached(const ForkId& fork, uint32_t block) {

@@ -13,9 +13,8 @@
 
 namespace baton::compute {
 
-/// Call from shmem_request_hook and shmem_startup_hook.
-void request_file_cache_memory();
-void attach_file_cache_memory();
+/// Call it from _PG_init, after the settings are defined.
+void init_file_cache();
 
 bool is_page_cached(const ForkId& fork, uint32_t block);
 /// Returns whether the page is cached. Overwrites `page` also on some misses.

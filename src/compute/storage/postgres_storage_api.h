@@ -2,6 +2,7 @@
 
 // Include this file last, like compute/postgres_api.h.
 
+#include "compute/shared_memory.h"
 #include "compute/storage/fork_id.h"
 // clang-format off
 #include "compute/postgres_api.h"
@@ -34,12 +35,25 @@ inline char* get_fork_path(const ForkId& fork) {
   return relpathperm(get_locator(fork), static_cast<ForkNumber>(fork.fork));
 }
 
-/// Call it from shmem_startup_hook. PostgreSQL's shared memory is a new anonymous mapping, so it is zeroed
-/// without being touched.
+/// Makes `*elements` point to shared memory before any child process starts. Call it from _PG_init.
+/// PostgreSQL's shared memory is a new anonymous mapping, so it is zeroed without being touched.
 template <class Element>
-Element* allocate_zeroed_shared_memory(const char* name, size_t element_count = 1) {
-  bool is_found = false;
-  return static_cast<Element*>(ShmemInitStruct(name, element_count * sizeof(Element), &is_found));
+void register_zeroed_memory(const char* name, Element** elements, size_t element_count = 1) {
+  register_shared_memory(
+      name, [=] { return element_count * sizeof(Element); },
+      [=](std::span<char> memory) { *elements = reinterpret_cast<Element*>(memory.data()); });
+}
+
+/// Like register_zeroed_memory, for locks whose wait event is `name`.
+inline void register_locks(const char* name, LWLockPadded** locks, size_t lock_count) {
+  register_shared_memory(
+      name, [=] { return lock_count * sizeof(LWLockPadded); },
+      [=](std::span<char> memory) {
+        const int tranche = LWLockNewTrancheId();
+        LWLockRegisterTranche(tranche, name);
+        *locks = reinterpret_cast<LWLockPadded*>(memory.data());
+        for (LWLockPadded& padded : std::span(*locks, lock_count)) LWLockInitialize(&padded.lock, tranche);
+      });
 }
 
 /// Calls `action` if the page is not in shared buffers, while no process can add it. Returns whether it did.

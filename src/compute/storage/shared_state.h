@@ -8,8 +8,6 @@
 #include "compute/storage/pageserver_client.h"
 #include "compute/storage/size_cache.h"
 
-struct LWLock;
-
 namespace baton::compute {
 
 /// The settings baton.*; docs/configuration/compute-storage.md describes them.
@@ -44,20 +42,15 @@ struct ReplayingRecord {
 /// Lives in shared memory. All zeros is the initial state, so untouched parts occupy no physical memory.
 struct SharedStorageState {
   LastWrittenLsns last_written_lsns;
-  /// The number of spill files, by relation hash.
-  std::array<std::atomic<uint32_t>, 16384> spill_file_counts;
   alignas(64) RoutePreferences route_preferences;
   alignas(64) ReplayingRecord replaying_record;
   alignas(64) StorageCounters counters;
 };
 
-inline constexpr int kSpillLockCount = 16;
-
 /// Set when shared memory is created, and inherited by every process.
 struct StorageContext {
   SharedStorageState* shared = nullptr;
   SizeCache* size_cache = nullptr;
-  std::array<LWLock*, kSpillLockCount> spill_locks = {};
   bool is_replica = false;
   /// The compute has written nothing below this LSN.
   Lsn start_lsn;

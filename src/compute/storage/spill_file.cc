@@ -22,18 +22,22 @@ namespace {
 
 /// The content of a sequence page's special space.
 constexpr uint32_t kSequenceMagic = 0x1717;
+constexpr size_t kLockCount = 16;
+constexpr size_t kFileCounterCount = 16384;
+
+LWLockPadded* locks = nullptr;
+/// The number of spill files, by relation hash.
+std::atomic<uint32_t>* file_counts = nullptr;
 
 /// One relation's spill file, locked and opened. Error recovery releases the lock.
 class SpillFile {
  public:
   static std::atomic<uint32_t>& get_file_count(const ForkId& fork) {
-    auto& counts = storage.shared->spill_file_counts;
-    return counts[fork.compute_hash() % counts.size()];
+    return file_counts[fork.compute_hash() % kFileCounterCount];
   }
   static bool may_exist(const ForkId& fork) { return fork.fork == MAIN_FORKNUM && get_file_count(fork) > 0; }
 
-  SpillFile(const ForkId& fork, LWLockMode mode)
-      : lock_(storage.spill_locks[fork.compute_hash() % kSpillLockCount]) {
+  SpillFile(const ForkId& fork, LWLockMode mode) : lock_(&locks[fork.compute_hash() % kLockCount].lock) {
     // relpath() allocates, which a truncation's critical section forbids.
     if (fork.tablespace == GLOBALTABLESPACE_OID) {
       snprintf(path_.data(), path_.size(), "global/%u.spill", fork.relation);
@@ -100,6 +104,11 @@ bool remove_blocks(const SpillFile& file, const ForkId& fork, uint32_t first_blo
 }
 
 }  // namespace
+
+void init_spill_files() {
+  register_zeroed_memory("baton spill file counts", &file_counts, kFileCounterCount);
+  register_locks("BatonSpill", &locks, kLockCount);
+}
 
 bool needs_spill(const ForkId& fork, const void* content) {
   auto* page = static_cast<Page>(const_cast<void*>(content));

@@ -10,6 +10,9 @@
 
 namespace baton::compute {
 
+/// Call it from _PG_init.
+void init_spill_files();
+
 /// Returns whether the WAL lacks the content of `page`.
 bool needs_spill(const ForkId& fork, const void* page);
 

@@ -8,6 +8,7 @@
 #include "compute/storage/page_reader.h"
 #include "compute/storage/replica_redo.h"
 #include "compute/storage/shared_state.h"
+#include "compute/storage/spill_file.h"
 #include "compute/storage/storage_manager.h"
 // clang-format off
 #include "compute/storage/postgres_storage_api.h"
@@ -21,11 +22,6 @@ extern "C" {
 
 namespace baton::compute {
 namespace {
-
-constexpr const char* kSpillLockName = "BatonSpill";
-
-shmem_request_hook_type previous_request_hook = nullptr;
-shmem_startup_hook_type previous_startup_hook = nullptr;
 
 void define_settings() {
   StorageSettings& settings = storage_settings;
@@ -49,25 +45,11 @@ void define_settings() {
                            nullptr);
 }
 
-size_t get_size_cache_bytes() { return SizeCache::get_memory_bytes(storage_settings.size_cache_entries); }
-
-void request_shared_memory() {
-  if (previous_request_hook) previous_request_hook();
-  RequestAddinShmemSpace(sizeof(SharedStorageState) + get_size_cache_bytes());
-  RequestNamedLWLockTranche(kSpillLockName, kSpillLockCount);
-  request_file_cache_memory();
-}
-
-void attach_shared_memory() {
-  if (previous_startup_hook) previous_startup_hook();
-  storage.start_lsn = Lsn(get_spec().start_lsn());
-  storage.shared = allocate_zeroed_shared_memory<SharedStorageState>("baton storage");
-  storage.size_cache =
-      new SizeCache(allocate_zeroed_shared_memory<char>("baton size cache", get_size_cache_bytes()),
-                    storage_settings.size_cache_entries);
-  attach_file_cache_memory();
-  LWLockPadded* locks = GetNamedLWLockTranche(kSpillLockName);
-  for (int index = 0; index < kSpillLockCount; ++index) storage.spill_locks[index] = &locks[index].lock;
+void register_size_cache() {
+  const size_t entry_count = storage_settings.size_cache_entries;
+  register_shared_memory(
+      "baton size cache", [=] { return SizeCache::get_memory_bytes(entry_count); },
+      [=](std::span<char> memory) { storage.size_cache = new SizeCache(memory.data(), entry_count); });
 }
 
 void handle_transaction_event(XactEvent event, void*) {
@@ -79,8 +61,10 @@ void handle_transaction_event(XactEvent event, void*) {
 void init_storage() {
   storage.is_replica = get_spec().is_replica();
   define_settings();
-  previous_request_hook = std::exchange(shmem_request_hook, request_shared_memory);
-  previous_startup_hook = std::exchange(shmem_startup_hook, attach_shared_memory);
+  register_zeroed_memory("baton storage", &storage.shared);
+  register_size_cache();
+  init_file_cache();
+  init_spill_files();
   RegisterXactCallback(handle_transaction_event, nullptr);
   install_storage_manager();
   if (storage.is_replica) install_replica_redo_hooks();
