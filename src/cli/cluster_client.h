@@ -12,6 +12,8 @@
 
 namespace baton::cli {
 
+inline constexpr Duration kControllerTimeout = 120s;
+
 /// A command's blocking access to the cluster that a directory's cluster.toml describes.
 class ClusterClient {
  public:

@@ -33,7 +33,7 @@ StatusOr<proto::TenantRecord> find_or_create_default_tenant(ClusterClient& clust
   if (!absl::IsNotFound(tenant.status())) return tenant;
   proto::CreateTenantRequest request;
   request.set_name(kDefaultTenant);
-  return cluster.call_role<proto::TenantRecord>("controller", request, 120s);
+  return cluster.call_role<proto::TenantRecord>("controller", request, kControllerTimeout);
 }
 
 Status start_cluster(const std::filesystem::path& directory, const UpOptions& options) {

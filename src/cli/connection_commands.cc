@@ -11,8 +11,6 @@ struct Options {
   UrlOptions url;
 };
 
-std::filesystem::path get_postgres_bin_directory() { return get_install_directory() / "postgres/bin"; }
-
 Status print_url(ClusterClient& cluster, const Options& options) {
   ASSIGN_OR_RETURN(const auto tenant, cluster.find_tenant(options.name));
   ASSIGN_OR_RETURN(const std::string url, make_tenant_url(cluster, tenant, options.url));

@@ -23,6 +23,7 @@ int run_command(int argument_count, char** arguments) {
   add_tenant_commands(tenant, command_line);
   add_connection_commands(app, tenant, command_line);
   add_export_wal_command(tenant, command_line);
+  add_import_command(tenant, command_line);
   add_node_commands(app, command_line);
   add_blob_commands(app, command_line);
   add_serve_command(app, command_line);

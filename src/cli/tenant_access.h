@@ -7,6 +7,8 @@
 
 namespace baton::cli {
 
+inline std::filesystem::path get_postgres_bin_directory() { return get_install_directory() / "postgres/bin"; }
+
 struct UrlOptions {
   bool is_replica = false;
   bool is_admin = false;

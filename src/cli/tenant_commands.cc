@@ -11,7 +11,6 @@
 namespace baton::cli {
 namespace {
 
-constexpr Duration kControllerTimeout = 120s;
 constexpr Duration kFlushTimeout = 1h;
 constexpr Duration kSwapTimeout = 30s;
 

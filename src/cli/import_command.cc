@@ -1,0 +1,189 @@
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
+#include <fcntl.h>
+#include <libpq-fe.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <cstdio>
+#include <thread>
+
+#include "cli/commands.h"
+#include "cli/tenant_access.h"
+#include "common/crypto.h"
+#include "protocol/controller.pb.h"
+
+namespace baton::cli {
+namespace {
+
+struct ImportOptions {
+  std::string name;
+  std::string source_url;
+  std::string work_directory = std::filesystem::temp_directory_path();
+  unsigned job_count = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
+  bool ignores_locale = false;
+};
+
+/// Runs on the source. Returns the clauses of CREATE DATABASE that reproduce its encoding and collation,
+/// or nothing if those of a new tenant behave the same.
+constexpr const char* kLocaleQuery = R"(
+  SELECT format('ENCODING %L LC_COLLATE %L LC_CTYPE %L', pg_encoding_to_char(encoding), datcollate, datctype)
+      || CASE to_jsonb(d) ->> 'datlocprovider'
+           WHEN 'i' THEN format(' LOCALE_PROVIDER icu ICU_LOCALE %L',
+                                coalesce(to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale'))
+                         || coalesce(' ICU_RULES ' || quote_literal(to_jsonb(d) ->> 'daticurules'), '')
+           WHEN 'b' THEN format(' LOCALE_PROVIDER builtin BUILTIN_LOCALE %L', to_jsonb(d) ->> 'datlocale')
+           ELSE '' END
+  FROM pg_database d
+  WHERE datname = current_database()
+    AND NOT (pg_encoding_to_char(encoding) = 'UTF8' AND datcollate ILIKE 'C.UTF%' AND datctype ILIKE 'C.UTF%'
+             AND coalesce(to_jsonb(d) ->> 'datlocprovider', 'c') = 'c'))";
+
+/// Runs on the source. Returns a statement that creates the roles that its grants and policies name.
+constexpr const char* kRoleQuery = R"(
+  SELECT 'DO ' || quote_literal('BEGIN ' || coalesce(string_agg(
+      format('IF to_regrole(%L) IS NULL THEN CREATE ROLE %I; END IF;', quote_ident(rolname), rolname), ' '), '') || ' END')
+  FROM pg_roles
+  WHERE oid IN (SELECT refobjid FROM pg_shdepend JOIN pg_database d ON d.oid = dbid
+                WHERE datname = current_database() AND refclassid = 'pg_authid'::regclass)
+     OR oid = 10)";
+
+/// Runs on the source. Returns a statement that repeats its ALTER DATABASE ... SET for the database $1.
+constexpr const char* kDatabaseSettingQuery = R"(
+  SELECT 'DO ' || quote_literal('BEGIN ' || coalesce(string_agg(
+      format('PERFORM set_config(%1$L, %2$L, true); ALTER DATABASE %3$I SET %1$s FROM CURRENT;',
+             split_part(setting, '=', 1), substr(setting, strpos(setting, '=') + 1), $1::text), ' '), '') || ' END')
+  FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) AS setting
+  WHERE datname = current_database() AND setrole = 0)";
+
+/// Passes `url` to a client program with its password in the environment, which other users cannot read.
+StatusOr<std::string> move_password_to_environment(const std::string& url) {
+  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> options(
+      PQconninfoParse(url.c_str(), nullptr), PQconninfoFree);
+  if (options == nullptr) return absl::InvalidArgumentError("--from is not a PostgreSQL connection URL");
+  std::string connection_string;
+  for (const PQconninfoOption* option = options.get(); option->keyword != nullptr; ++option) {
+    if (option->val == nullptr) continue;
+    if (std::string_view(option->keyword) == "password") {
+      setenv("PGPASSWORD", option->val, 1);
+    } else {
+      connection_string += fmt::format("{}='{}' ", option->keyword,
+                                       absl::StrReplaceAll(option->val, {{"\\", "\\\\"}, {"'", "\\'"}}));
+    }
+  }
+  return connection_string;
+}
+
+/// Runs a bundled client program on `url`, and prints its latest progress line about once a second.
+Status run_with_progress(const std::string& program, const std::string& url,
+                         std::vector<std::string> arguments) {
+  ASSIGN_OR_RETURN(const std::string connection_string, move_password_to_environment(url));
+  arguments.insert(arguments.begin(), {get_postgres_bin_directory() / program, "--verbose", "--no-password",
+                                       "--dbname=" + connection_string});
+  std::array<int, 2> pipe_ends{};
+  if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return make_errno_error(errno, "cannot create a pipe");
+  const std::unique_ptr<FILE, decltype(&fclose)> output(fdopen(pipe_ends[0], "r"), fclose);
+  const auto process = spawn_process(
+      {.arguments = arguments, .error_descriptor = pipe_ends[1], .parent_death_signal = SIGTERM});
+  close(pipe_ends[1]);
+  RETURN_IF_ERROR(process.status());
+
+  std::string errors;
+  TimePoint next_report_time = Clock::now();
+  for (std::array<char, 4096> line{}; fgets(line.data(), line.size(), output.get()) != nullptr;) {
+    if (absl::StrContains(line.data(), ": error: ") || (!errors.empty() && errors.size() < line.size())) {
+      errors += line.data();
+    } else if (Clock::now() >= next_report_time) {
+      fmt::print(stderr, "{}", line.data());
+      next_report_time = Clock::now() + 1s;
+    }
+  }
+  if (wait_for_exit(*process) == 0) return OkStatus();
+  return make_error(StatusCode::kAborted, "{} failed: {}", program, errors);
+}
+
+Status recreate_database(const std::string& url, const std::string& name, const std::string& locale_clauses) {
+  const std::string maintenance_url = url + "?dbname=postgres&options=-c%20baton.tenant%3D" + name;
+  RETURN_IF_ERROR(run_query(maintenance_url, fmt::format("DROP DATABASE \"{}\" (FORCE)", name)).status());
+  const Status status =
+      run_query(maintenance_url, fmt::format("CREATE DATABASE \"{}\" OID {} OWNER {} TEMPLATE template0 {}",
+                                             name, kTenantDatabaseOid, kOwnerRole, locale_clauses))
+          .status();
+  RETURN_IF_ERROR(add_context(status,
+                              "cannot use the source's locale (install it on the agents' machines, or accept "
+                              "another sort order with --ignore-locale)"));
+  return run_query(url, "CREATE EXTENSION baton").status();
+}
+
+Status copy_database(ClusterClient& cluster, const proto::TenantRecord& tenant,
+                     const ImportOptions& options) {
+  RETURN_IF_ERROR(wait_until_serving(cluster, tenant));
+  ASSIGN_OR_RETURN(const std::string url, make_tenant_url(cluster, tenant, {.is_admin = true}));
+  ASSIGN_OR_RETURN(const std::string owner_url, make_tenant_url(cluster, tenant, {}));
+  ASSIGN_OR_RETURN(const std::string locale_clauses, run_query(options.source_url, kLocaleQuery));
+  ASSIGN_OR_RETURN(const std::string role_statement, run_query(options.source_url, kRoleQuery));
+  ASSIGN_OR_RETURN(const std::string setting_statement,
+                   run_query(options.source_url, kDatabaseSettingQuery, {tenant.name()}));
+  if (!locale_clauses.empty() && !options.ignores_locale)
+    RETURN_IF_ERROR(recreate_database(url, tenant.name(), locale_clauses));
+  RETURN_IF_ERROR(run_query(owner_url, role_statement).status());
+  // The owner restores extensions as a superuser. It cannot log in meanwhile, nor after an interruption.
+  RETURN_IF_ERROR(run_query(url, fmt::format("ALTER ROLE {} SUPERUSER NOLOGIN", kOwnerRole)).status());
+
+  const std::filesystem::path dump_directory = std::filesystem::path(options.work_directory) /
+                                               ("baton-import-" + encode_hex(generate_random_bytes(6)));
+  const absl::Cleanup remove_dump = [&] { remove_tree(dump_directory).IgnoreError(); };
+  const std::string jobs = fmt::format("--jobs={}", options.job_count);
+  RETURN_IF_ERROR(run_with_progress("pg_dump", options.source_url,
+                                    {jobs, "--format=directory", "--compress=zstd:1", "--no-sync",
+                                     "--exclude-extension=baton", "--file=" + dump_directory.string()}));
+  RETURN_IF_ERROR(
+      run_with_progress("pg_restore", url,
+                        {jobs, "--exit-on-error", "--no-owner", "--no-tablespaces", "--no-subscriptions",
+                         "--no-publications", fmt::format("--role={}", kOwnerRole), dump_directory}));
+  fmt::print(stderr, "analyzing\n");
+  RETURN_IF_ERROR(run_query(url, "ANALYZE").status());
+  RETURN_IF_ERROR(run_query(url, fmt::format("ALTER ROLE {} NOSUPERUSER LOGIN", kOwnerRole)).status());
+  return run_query(url, setting_statement).status();
+}
+
+Status import_tenant(ClusterClient& cluster, const ImportOptions& options) {
+  RETURN_IF_ERROR(validate_tenant_name(options.name));
+  const auto size =
+      run_query(options.source_url, "SELECT pg_size_pretty(pg_database_size(current_database()))");
+  RETURN_IF_ERROR(add_context(size.status(), "cannot read the source database"));
+  proto::CreateTenantRequest creation;
+  creation.set_name(options.name);
+  ASSIGN_OR_RETURN(const auto tenant,
+                   cluster.call_role<proto::TenantRecord>("controller", creation, kControllerTimeout));
+  fmt::print(stderr, "importing {} into tenant {}\n", *size, options.name);
+
+  const Status status = copy_database(cluster, tenant, options);
+  if (status.ok()) return status;
+  proto::DeleteTenantRequest deletion;
+  deletion.set_name(options.name);
+  const bool is_deleted = cluster.call_role<proto::Empty>("controller", deletion, kControllerTimeout).ok();
+  return add_context(status, is_deleted ? "nothing was imported" : "the tenant is incomplete; delete it");
+}
+
+}  // namespace
+
+void add_import_command(CLI::App& tenant, CommandLine& command_line) {
+  const auto options = std::make_shared<ImportOptions>();
+  CLI::App* command = command_line.add_cluster_command(
+      tenant, "import", "Create a tenant as a copy of a PostgreSQL database",
+      [options](ClusterClient& cluster) { return import_tenant(cluster, *options); });
+  command->add_option("NAME", options->name)->required();
+  command->add_option("--from", options->source_url, "The source database")->type_name("URL")->required();
+  command->add_option("--jobs", options->job_count, "Parallel connections")
+      ->check(CLI::Range(1, 64))
+      ->capture_default_str();
+  command->add_option("--work-dir", options->work_directory, "Holds the compressed dump meanwhile")
+      ->check(CLI::ExistingDirectory)
+      ->capture_default_str();
+  command->add_flag("--ignore-locale", options->ignores_locale, "Use C.UTF-8 instead of the source's locale");
+}
+
+}  // namespace baton::cli
