@@ -24,6 +24,14 @@ void add_blob_commands(CLI::App& app, CommandLine& command_line) {
           "--lost-response-rate", [request](double value) { request->set_lost_response_rate(value); },
           "Fraction of writes that take effect without a response")
       ->check(CLI::Range(0.0, 1.0));
+  fault->add_option_function<uint32_t>(
+      "--late-write-ms", [request](uint32_t value) { request->set_late_write_ms(value); },
+      "Delay between a lost response and the effect of its write");
+  fault
+      ->add_option_function<double>(
+          "--straggler-rate", [request](double value) { request->set_straggler_rate(value); },
+          "Fraction of requests that take a further second")
+      ->check(CLI::Range(0.0, 1.0));
   fault->add_flag_callback("--outage", [request] { request->set_outage(true); }, "Fail every request");
   fault->add_flag_callback("--clear", [request] { request->set_clear(true); }, "Remove all faults");
 }

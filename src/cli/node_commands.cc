@@ -57,6 +57,11 @@ void add_node_commands(CLI::App& app, CommandLine& command_line) {
   drain->add_option("ID", *request->mutable_node_id())->required();
   drain->add_flag_callback(
       "--cancel", [request] { request->set_cancel(true); }, "Let the node take tenants again");
+  drain
+      ->add_flag_callback(
+          "--unregister", [request] { request->set_unregister(true); },
+          "Then remove the stopped node from the catalog")
+      ->excludes("--cancel");
 }
 
 }  // namespace baton::cli

@@ -229,6 +229,8 @@ void add_tenant_commands(CLI::App& tenant, CommandLine& command_line) {
                        send_named_request<proto::DeleteTenantRequest>));
   add_name(add_command("flush", "Wait until all commits are in object storage",
                        send_named_request<proto::FlushTenantRequest>));
+  add_name(add_command("split", "Double the number of page server shards, online",
+                       send_named_request<proto::SplitTenantRequest>));
   add_name(add_command("swap", "Replace the primary in a new term", swap_primary))
       ->add_option("--agent", arguments->agent_id, "The agent to start it on (default: another candidate)");
 }

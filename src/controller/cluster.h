@@ -1,9 +1,8 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "controller/inventory.h"
@@ -25,12 +24,11 @@ class Cluster {
   node::Node& node;
   NodeMonitor monitor;
   ParameterValidator validator;
-  /// The tenants that this process is creating or deleting, which the repairer leaves alone.
-  absl::flat_hash_set<TimelineId> busy_timelines;
 
   /// Returns the nodes and loads of the cached catalog.
   [[nodiscard]] Inventory make_inventory() const;
   [[nodiscard]] bool is_live(const std::string& node_id) const { return monitor.get_health(node_id).is_live; }
+  [[nodiscard]] bool is_busy(TimelineId timeline) const { return busy_timelines_.contains(timeline); }
 
   /// Runs the blocking `function(catalog::EtcdClient&)`.
   template <class Function>
@@ -83,18 +81,27 @@ class Cluster {
   }
 
  private:
+  friend class BusyTimeline;
+
   [[nodiscard]] NodeIds list_live_pageservers(const proto::TenantRecord& tenant) const;
 
+  std::multiset<TimelineId> busy_timelines_;
   /// Concurrent writes share etcd's disk syncs.
   asio::thread_pool etcd_pool_{32};
 };
 
-/// Returns the ids of `keepers`, a range of proto::NodeAddress.
-NodeIds list_ids(const auto& keepers) {
-  NodeIds node_ids;
-  for (const proto::NodeAddress& keeper : keepers) node_ids.push_back(keeper.id());
-  return node_ids;
-}
+/// Marks a tenant that a request is working on, so that the repairer does not resume that work.
+class BusyTimeline {
+ public:
+  BusyTimeline(Cluster& cluster, TimelineId timeline)
+      : timelines_(cluster.busy_timelines_), position_(timelines_.insert(timeline)) {}
+  BusyTimeline(const BusyTimeline&) = delete;
+  ~BusyTimeline() { timelines_.erase(position_); }
+
+ private:
+  std::multiset<TimelineId>& timelines_;
+  std::multiset<TimelineId>::iterator position_;
+};
 
 Status make_missing_tenant_error(const std::string& name);
 

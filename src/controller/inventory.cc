@@ -42,11 +42,20 @@ Inventory::Inventory(const std::vector<catalog::NodePtr>& nodes,
 
 void Inventory::count_assignments(const proto::TenantRecord& tenant, int sign) {
   visit_assignments(tenant, [&](const std::string& node_id, bool is_first_rank) {
-    const auto usage = nodes_.find(node_id);
-    if (usage == nodes_.end()) return;
-    usage->second.assignment_count += sign;
-    if (is_first_rank) usage->second.first_rank_count += sign;
+    count_assignment(node_id, is_first_rank, sign);
   });
+}
+
+void Inventory::count_ranked_nodes(const NodeIds& node_ids, int sign) {
+  for (size_t index = 0; index < node_ids.size(); ++index)
+    count_assignment(node_ids[index], index == 0, sign);
+}
+
+void Inventory::count_assignment(const std::string& node_id, bool is_first_rank, int sign) {
+  const auto usage = nodes_.find(node_id);
+  if (usage == nodes_.end()) return;
+  usage->second.assignment_count += sign;
+  if (is_first_rank) usage->second.first_rank_count += sign;
 }
 
 const NodeUsage& Inventory::get_node(const std::string& node_id) const {

@@ -17,6 +17,13 @@ inline constexpr const char* kKeeper = "keeper";
 inline constexpr const char* kPageServer = "pageserver";
 inline constexpr const char* kAgent = "agent";
 
+/// Returns the ids of `keepers`, a range of proto::NodeAddress.
+NodeIds list_ids(const auto& keepers) {
+  NodeIds node_ids;
+  for (const proto::NodeAddress& keeper : keepers) node_ids.push_back(keeper.id());
+  return node_ids;
+}
+
 struct NodeUsage {
   proto::NodeAddress node;
   std::string role;
@@ -47,6 +54,9 @@ class Inventory {
   /// Adds the assignments of `tenant` to the nodes' loads, or subtracts them with `sign` -1.
   void count_assignments(const proto::TenantRecord& tenant, int sign = 1);
 
+  /// Likewise for one list of nodes, of which the first has the first rank.
+  void count_ranked_nodes(const NodeIds& node_ids, int sign);
+
   /// An unregistered node is reported as draining and permanently down.
   [[nodiscard]] const NodeUsage& get_node(const std::string& node_id) const;
   /// Returns the number of nodes of `role` that are not draining.
@@ -60,6 +70,8 @@ class Inventory {
                                              const NodeIds& excluded, uint64_t seed) const;
 
  private:
+  void count_assignment(const std::string& node_id, bool is_first_rank, int sign);
+
   absl::btree_map<std::string, NodeUsage> nodes_;
 };
 

@@ -1,10 +1,13 @@
 #include "controller/service.h"
 
 #include "common/crypto.h"
+#include "controller/node_drain.h"
+#include "controller/repairer.h"
 #include "controller/tenant_creation.h"
 #include "controller/tenant_deletion.h"
 #include "controller/tenant_flush.h"
 #include "controller/tenant_options.h"
+#include "controller/tenant_split.h"
 
 namespace baton::controller {
 namespace {
@@ -20,26 +23,55 @@ Task<Status> create_catalog_identity(Cluster* cluster) {
   });
 }
 
-Task<> run_background_work(Cluster* cluster) {
+Task<> initialize_catalog(Cluster* cluster) {
   while (!(co_await create_catalog_identity(cluster)).ok()) co_await sleep_for(100ms);
+}
+
+/// Keepers rewrite their witness keys continuously, and etcd keeps every version until it is compacted.
+Task<> compact_etcd_history(Cluster* cluster, const LeaderElection* election, Duration interval) {
+  int64_t previous_revision = 0;
   while (true) {
-    for (const catalog::TenantPtr& tenant : cluster->node.catalog->list_tenants()) {
-      if (is_abandoned(*cluster, *tenant)) (co_await abandon_tenant(cluster, *tenant)).IgnoreError();
-    }
-    (co_await resume_deletions(cluster)).IgnoreError();
-    co_await sleep_for(2s);
+    co_await sleep_for(interval);
+    if (!election->is_leader()) continue;
+    const Status status = co_await cluster->call_etcd([&](catalog::EtcdClient& etcd) -> Status {
+      ASSIGN_OR_RETURN(const catalog::KeyRange range, etcd.get_prefix(catalog::kIdentityKey));
+      const int64_t revision = std::exchange(previous_revision, range.revision);
+      return revision == 0 ? OkStatus() : etcd.compact(revision);
+    });
+    if (!status.ok()) spdlog::warn("cannot compact the history of etcd: {}", status);
   }
+}
+
+RepairOptions read_repair_options(Settings& settings) {
+  const RepairOptions defaults;
+  return {.failover_timeout = settings.get_duration("failover_timeout", defaults.failover_timeout),
+          .dead_timeout = settings.get_duration("dead_timeout", defaults.dead_timeout),
+          .balance_delay = settings.get_duration("balance_delay", defaults.balance_delay),
+          .is_balancing_enabled = settings.get_boolean("balance", defaults.is_balancing_enabled),
+          .max_concurrent_moves = static_cast<size_t>(
+              settings.get_integer("max_concurrent_moves", defaults.max_concurrent_moves, 1, 1024))};
 }
 
 class ControllerService : public node::Service {
  public:
+  explicit ControllerService(Settings& settings)
+      : repair_options_(read_repair_options(settings)),
+        compaction_interval_(settings.get_duration("etcd_compaction_interval", 5min)) {
+    if (compaction_interval_ < 100ms) settings.reject("etcd_compaction_interval", "the minimum is 100ms");
+  }
+
   Status start(node::Node& node) override {
     cluster_ = std::make_unique<Cluster>(node);
     add_operation(create_tenant);
     add_operation(update_tenant);
     add_operation(delete_tenant);
     add_operation(flush_tenant);
-    spawn(node.executor, run_background_work(cluster_.get()));
+    add_operation(split_tenant);
+    add_operation(drain_node);
+    election_ = std::make_unique<LeaderElection>(*cluster_);
+    repairer_ = std::make_unique<Repairer>(*cluster_, *election_, repair_options_);
+    spawn(node.executor, initialize_catalog(cluster_.get()));
+    spawn(node.executor, compact_etcd_history(cluster_.get(), election_.get(), compaction_interval_));
     return OkStatus();
   }
 
@@ -50,11 +82,17 @@ class ControllerService : public node::Service {
         [this, operation](Request request) { return operation(cluster_.get(), std::move(request)); });
   }
 
+  RepairOptions repair_options_;
+  Duration compaction_interval_;
   std::unique_ptr<Cluster> cluster_;
+  std::unique_ptr<LeaderElection> election_;
+  std::unique_ptr<Repairer> repairer_;
 };
 
 }  // namespace
 
-std::unique_ptr<node::Service> make_service(Settings&) { return std::make_unique<ControllerService>(); }
+std::unique_ptr<node::Service> make_service(Settings& settings) {
+  return std::make_unique<ControllerService>(settings);
+}
 
 }  // namespace baton::controller

@@ -1,7 +1,5 @@
 #include "controller/tenant_creation.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <bit>
 
 #include "common/crypto.h"
@@ -20,7 +18,6 @@ using proto::TenantRecord;
 
 constexpr uint64_t kDefaultRetentionSeconds = 7 * 24 * 3600;
 constexpr uint64_t kDefaultSuspendAfterSeconds = 5 * 60;
-constexpr uint32_t kMaxShardCount = 64;
 /// How long each step repeats after transient errors.
 constexpr Duration kRetryTimeout = 10s;
 /// The first creation runs initdb.
@@ -166,8 +163,7 @@ Task<StatusOr<TenantRecord>> create_tenant(Cluster* cluster, proto::CreateTenant
   const TimePoint start_time = Clock::now();
   CO_ASSIGN_OR_RETURN(const Creation creation, co_await plan_creation(cluster, request));
   const TimelineId timeline(creation.tenant.timeline());
-  cluster->busy_timelines.insert(timeline);
-  const absl::Cleanup release_timeline = [&] { cluster->busy_timelines.erase(timeline); };
+  const BusyTimeline busy_timeline(*cluster, timeline);
 
   const StatusOr<TenantRecord> tenant = co_await run_creation(cluster, creation);
   if (tenant.ok()) {
@@ -184,9 +180,7 @@ Task<StatusOr<TenantRecord>> create_tenant(Cluster* cluster, proto::CreateTenant
 }
 
 bool is_abandoned(const Cluster& cluster, const TenantRecord& tenant) {
-  if (tenant.state() == TenantRecord::ACTIVE ||
-      cluster.busy_timelines.contains(TimelineId(tenant.timeline())))
-    return false;
+  if (tenant.state() == TenantRecord::ACTIVE || cluster.is_busy(TimelineId(tenant.timeline()))) return false;
   const std::string& controller_id = tenant.controller_id();
   return tenant.state() == TenantRecord::DELETING || controller_id == cluster.node.get_id() ||
          !cluster.is_live(controller_id) ||

@@ -1,7 +1,5 @@
 #include "controller/tenant_deletion.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "consensus/quorum.h"
 #include "protocol/pageserver.pb.h"
 
@@ -96,8 +94,7 @@ Task<Status> delete_data(Cluster* cluster, proto::Deletion deletion) {
 Task<StatusOr<proto::Empty>> delete_tenant(Cluster* cluster, proto::DeleteTenantRequest request) {
   CO_ASSIGN_OR_RETURN(const TenantRecord tenant, co_await cluster->read_active_tenant(request.name()));
   const TimelineId timeline(tenant.timeline());
-  cluster->busy_timelines.insert(timeline);
-  const absl::Cleanup release_timeline = [&] { cluster->busy_timelines.erase(timeline); };
+  const BusyTimeline busy_timeline(*cluster, timeline);
   CO_ASSIGN_OR_RETURN(const proto::Deletion deletion,
                       co_await begin_deletion(cluster, tenant, /*may_be_active=*/true));
   if (const Status status = co_await delete_data(cluster, deletion); !status.ok()) {
@@ -120,7 +117,7 @@ Task<Status> resume_deletions(Cluster* cluster) {
   for (const catalog::KeyValue& entry : range.entries) {
     proto::Deletion deletion;
     CO_RETURN_IF_ERROR(decode_stored_message(entry.value, deletion));
-    if (cluster->busy_timelines.contains(TimelineId(deletion.tenant().timeline()))) continue;
+    if (cluster->is_busy(TimelineId(deletion.tenant().timeline()))) continue;
     status.Update(co_await delete_data(cluster, deletion));
   }
   co_return status;

@@ -1,0 +1,184 @@
+// Runs against real etcd members on a loopback address of their own.
+#include "catalog/catalog_cache.h"
+
+#include <csignal>
+#include <thread>
+
+#include "common/process.h"
+#include "common/testing.h"
+
+namespace baton::catalog {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr int kFirstPort = 18900;
+
+bool wait_until(const std::function<bool()>& condition) {
+  for (const TimePoint deadline = Clock::now() + 60s; Clock::now() < deadline;
+       std::this_thread::sleep_for(10ms)) {
+    if (condition()) return true;
+  }
+  return false;
+}
+
+class CatalogCacheTest : public testing::Test {
+ protected:
+  ~CatalogCacheTest() override {
+    cache_.reset();
+    kill_members();
+  }
+
+  [[nodiscard]] std::string get_url(int port_offset) const {
+    return fmt::format("http://{}:{}", host_, kFirstPort + port_offset);
+  }
+
+  void start_members(int count) {
+    std::vector<std::string> peers;
+    peers.reserve(count);
+    for (int index = 0; index < count; ++index)
+      peers.push_back(fmt::format("{}={}", index, get_url(10 + index)));
+    endpoints_.clear();
+    for (int index = 0; index < count; ++index) {
+      endpoints_.push_back(get_url(index));
+      members_.push_back(
+          spawn_process(
+              {.arguments = {"/usr/bin/etcd", fmt::format("--name={}", index),
+                             fmt::format("--data-dir={}/etcd/{}", directory_.get_path().string(), index),
+                             "--listen-client-urls=" + get_url(index),
+                             "--advertise-client-urls=" + get_url(index),
+                             "--listen-peer-urls=" + get_url(10 + index),
+                             "--initial-advertise-peer-urls=" + get_url(10 + index),
+                             fmt::format("--initial-cluster={}", fmt::join(peers, ","))},
+               .environment = std::vector<std::string>(),
+               .parent_death_signal = SIGKILL})
+              .value());
+    }
+    etcd_ = std::make_shared<EtcdClient>(endpoints_);
+    ASSERT_TRUE(wait_until([&] { return etcd_->get("key").ok(); }));
+  }
+
+  void kill_members() {
+    for (const Process& member : std::exchange(members_, {})) {
+      kill(member.pid, SIGKILL);
+      wait_for_exit(member);
+    }
+  }
+
+  void start_cache() {
+    cache_.reset();
+    cache_.emplace(std::make_shared<EtcdClient>(endpoints_), directory_.get_path() / "cache");
+  }
+
+  int64_t put_record(const std::string& key, const google::protobuf::Message& record) {
+    StatusOr<int64_t> revision;
+    EXPECT_TRUE(wait_until([&] { return (revision = etcd_->put(key, encode_stored_message(record))).ok(); }));
+    return revision.value();
+  }
+
+  int64_t put_tenant(const std::string& name, uint64_t timeline) {
+    proto::TenantRecord tenant;
+    tenant.set_name(name);
+    tenant.set_timeline(timeline);
+    return put_record(get_tenant_key(name), tenant);
+  }
+
+  TemporaryDirectory directory_;
+  std::string host_ = fmt::format("127.{}.{}.1", generate_random_id() % 254 + 1, generate_random_id() % 256);
+  std::vector<Process> members_;
+  std::vector<std::string> endpoints_;
+  std::shared_ptr<EtcdClient> etcd_;
+  std::optional<CatalogCache> cache_;
+};
+
+TEST_F(CatalogCacheTest, ConditionalWriteNeedsCurrentRevision) {
+  start_members(1);
+  const int64_t revision = etcd_->put("key", "first", 0).value();
+
+  EXPECT_EQ(etcd_->put("key", "first", 0).value(), revision);
+  EXPECT_EQ(etcd_->put("key", "second", 0).status().code(), StatusCode::kAborted);
+  EXPECT_EQ(etcd_->remove("key", revision - 1).code(), StatusCode::kAborted);
+  EXPECT_OK(etcd_->remove("key", revision));
+  EXPECT_FALSE(etcd_->get("key").value());
+}
+
+TEST_F(CatalogCacheTest, WatchReportsCompactedRevision) {
+  start_members(1);
+  put_tenant("first", 1);
+  ASSERT_OK(etcd_->compact(put_tenant("second", 2)));
+  ASSERT_OK(etcd_->compact(1));
+
+  EXPECT_EQ(etcd_->watch_prefix(
+                     kCatalogPrefix, 1, [](const auto&) {}, [] { return false; })
+                .code(),
+            StatusCode::kOutOfRange);
+}
+
+TEST_F(CatalogCacheTest, RefreshSeesEveryEarlierChange) {
+  start_members(1);
+  start_cache();
+  for (uint64_t timeline = 1; timeline <= 30; ++timeline) {
+    put_tenant(std::to_string(timeline), timeline);
+    if (timeline % 2 == 0) ASSERT_OK(etcd_->remove(get_tenant_key(std::to_string(timeline - 1))));
+
+    ASSERT_OK(cache_->refresh());
+
+    ASSERT_TRUE(cache_->find_tenant(TimelineId(timeline)));
+    ASSERT_EQ(cache_->list_tenants().size(), (timeline + 1) / 2);
+  }
+}
+
+TEST_F(CatalogCacheTest, StartsFromFileAndReportsChangesMissedBeforeCompaction) {
+  start_members(1);
+  put_tenant("recreated", 1);
+  put_tenant("unchanged", 2);
+  start_cache();
+  ASSERT_OK(cache_->refresh());
+  cache_.reset();
+  ASSERT_OK(etcd_->compact(put_tenant("recreated", 3)));
+  kill_members();
+
+  start_cache();
+  std::vector<std::string> changes;
+  cache_->add_tenant_listener([&](const TenantPtr& previous, const TenantPtr& current) {
+    changes.push_back(
+        fmt::format("{}>{}", previous ? previous->timeline() : 0, current ? current->timeline() : 0));
+  });
+  start_members(1);
+  ASSERT_TRUE(wait_until([&] { return cache_->find_tenant(TimelineId(3)) != nullptr; }));
+  cache_.reset();
+
+  EXPECT_THAT(changes, ElementsAre("0>1", "0>2", "1>0", "0>3"));
+}
+
+TEST_F(CatalogCacheTest, LeavesFrozenMember) {
+  start_members(3);
+  start_cache();
+  put_tenant("first", 1);
+  ASSERT_TRUE(wait_until([&] { return cache_->find_tenant("first") != nullptr; }));
+
+  kill(members_[0].pid, SIGSTOP);
+  put_tenant("second", 2);
+
+  EXPECT_TRUE(wait_until([&] { return cache_->find_tenant("second") != nullptr; }));
+}
+
+TEST_F(CatalogCacheTest, LostEtcdDataIsNoDeletion) {
+  start_members(1);
+  proto::CatalogIdentity identity;
+  identity.set_id(7);
+  put_record(kIdentityKey, identity);
+  put_tenant("main", 1);
+  start_cache();
+  ASSERT_OK(cache_->refresh());
+
+  kill_members();
+  ASSERT_OK(remove_tree(directory_.get_path() / "etcd"));
+  start_members(1);
+
+  EXPECT_EQ(cache_->refresh().code(), StatusCode::kFailedPrecondition);
+  EXPECT_TRUE(cache_->find_tenant("main"));
+}
+
+}  // namespace
+}  // namespace baton::catalog
