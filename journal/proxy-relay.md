@@ -47,3 +47,9 @@ was not reached by either on this loaded machine. Scheduler priority and the pin
 noise, so neither default was changed; both need a quiet machine.
 
 What could still reduce the cost: Unix sockets to a compute on the same machine, and a lease in place of pings.
+
+## TLS records of 16 KB hung asynchronous clients
+
+With OpenSSL's default record size, a large result over TLS sometimes never completed. libpq guarantees only 8 KB of free
+buffer per read; the rest of a larger record stayed inside OpenSSL while the client waited on its socket. PostgreSQL never
+shows this, because it sends from an 8 KB buffer. The proxy now caps records at 8 KB, at one more `send` per 16 KB.

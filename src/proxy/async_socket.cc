@@ -16,6 +16,10 @@ constexpr size_t kMaxMessageBytes = 64 * kKiB;
 constexpr int kComputeKeepaliveIdleSeconds = 4;
 constexpr auto kAsTuple = asio::as_tuple(asio::use_awaitable);
 
+void cancel_wait(const std::shared_ptr<asio::posix::stream_descriptor>& descriptor) {
+  if (descriptor != nullptr && descriptor->is_open()) descriptor->cancel();
+}
+
 Status make_closed_error() { return absl::UnavailableError("the connection was refused or closed"); }
 
 Task<StatusOr<asio::ip::tcp::endpoint>> resolve_address(std::string address) {
@@ -35,9 +39,7 @@ Task<StatusOr<asio::ip::tcp::endpoint>> resolve_address(std::string address) {
 
 void AbandonSignal::abandon() {
   is_abandoned_ = true;
-  boost::system::error_code ignored_error;
-  // NOLINTNEXTLINE(bugprone-unused-return-value): a released descriptor has nothing to cancel.
-  if (const auto descriptor = waiting_descriptor_.lock()) descriptor->cancel(ignored_error);
+  cancel_wait(waiting_descriptor_.lock());
 }
 
 AsyncSocket::AsyncSocket(const Executor& executor, FileDescriptor socket, int keepalive_idle_seconds)
@@ -74,7 +76,7 @@ Task<Status> AsyncSocket::wait_for_socket(Descriptor::wait_type wait_type, Deadl
   if (deadline.signal != nullptr) deadline.signal->waiting_descriptor_ = descriptor_;
   asio::steady_timer timer(descriptor_->get_executor(), deadline.time);
   timer.async_wait([descriptor = descriptor_](boost::system::error_code error) {
-    if (!error) descriptor->cancel(error);
+    if (!error) cancel_wait(descriptor);
   });
   co_await descriptor_->async_wait(wait_type, kAsTuple);
   transport_->handle_events(EPOLLIN | EPOLLOUT);

@@ -12,6 +12,9 @@ namespace baton::proxy {
 namespace {
 
 constexpr int kKeepaliveProbeCount = 3;
+/// PostgreSQL's own maximum. libpq may read only this much of a larger record, and an asynchronous client
+/// then waits on its socket for bytes that OpenSSL has already buffered.
+constexpr long kMaxTlsRecordBytes = 8192;
 
 Status make_tls_error(std::string_view operation, const std::filesystem::path& path) {
   std::array<char, 256> cause{};
@@ -38,7 +41,7 @@ void set_option(int socket, int level, int name, int value) {
 
 StatusOr<TlsContext> load_tls_context(const std::filesystem::path& certificate_file,
                                       const std::filesystem::path& key_file) {
-  const TlsContext context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
+  TlsContext context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
   BATON_CHECK(context != nullptr);
   if (SSL_CTX_use_certificate_chain_file(context.get(), certificate_file.c_str()) != 1) {
     return make_tls_error("tls_certificate_file", certificate_file);
@@ -51,6 +54,7 @@ StatusOr<TlsContext> load_tls_context(const std::filesystem::path& certificate_f
   SSL_CTX_set_options(context.get(),
                       SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET | SSL_OP_IGNORE_UNEXPECTED_EOF);
   SSL_CTX_set_mode(context.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
+  SSL_CTX_set_max_send_fragment(context.get(), kMaxTlsRecordBytes);
   // PostgreSQL clients do not resume sessions.
   SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context.get(), 0);

@@ -81,6 +81,19 @@ def test_client_that_does_not_read_blocks_its_backend(shared_cluster, sslmode):
         assert read_result(connection) is None
 
 
+def test_no_tls_record_exceeds_what_libpq_reads_at_once(shared_cluster):
+    """With larger records, the end of a reply can stay inside OpenSSL while the client waits on its socket."""
+    url = shared_cluster.get_url()
+    for size_bytes in range(16_000, 100_000, 1_500):
+        with psycopg.connect(url, autocommit=True, sslmode="require") as connection:
+            send_query(
+                connection,
+                f"SELECT repeat('x', 7000) FROM generate_series(1, {size_bytes} / 7000) UNION ALL SELECT repeat('x', {size_bytes} % 7000)",
+            )
+            assert read_result(connection, timeout=10).ntuples == size_bytes // 7000 + 1
+            assert read_result(connection, timeout=10) is None
+
+
 def send_cancel_request(cluster, port_offset, backend_pid, secret_key):
     with wire.connect_to_proxy(cluster, port_offset) as client:
         client.sendall(wire.encode_packet(wire.CANCEL_REQUEST_CODE, struct.pack("!II", backend_pid, secret_key)))
