@@ -40,8 +40,9 @@ void discard_local_state(Context& context, const ShardKey& key) {
   const std::filesystem::path path = get_local_state_path(context, key);
   proto::LocalTimeline stored;
   if (read_message_file(path, stored).ok()) {
-    discard_unshared_files(decode_runs(stored.manifest().runs(), context.cache));
-    discard_unshared_files(decode_runs(stored.local_runs(), context.cache));
+    LayerSet layers(context.cache, key);
+    layers.load(stored);
+    layers.release_files();
   }
   remove_tree(path).IgnoreError();
 }

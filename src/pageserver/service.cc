@@ -1,29 +1,13 @@
 #include "pageserver/service.h"
 
 #include "pageserver/read_handlers.h"
+#include "pageserver/store/postgres_redo.h"
 #include "pageserver/timeline_handlers.h"
-#include "wal/redo.h"
 
 namespace baton::pageserver {
 namespace {
 
 constexpr Duration kSweepInterval = 1s;
-
-class PostgresRedo final : public Redo {
- public:
-  explicit PostgresRedo(PostgresRuntime runtime) : rebuilder_(std::move(runtime)) {}
-
-  Status rebuild_page(TimelineId timeline, const PageKey& key, std::span<const Version> versions,
-                      std::span<char, kPageSize> page) override {
-    return rebuilder_.rebuild_page(timeline, key, versions, page);
-  }
-  [[nodiscard]] bool is_blocking(const PageKey& key, std::span<const Version> versions) const override {
-    return wal::PageRebuilder::needs_redo_process(key, versions);
-  }
-
- private:
-  wal::PageRebuilder rebuilder_;
-};
 
 class PageServer final : public node::Service {
  public:

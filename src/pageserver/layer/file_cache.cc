@@ -21,6 +21,23 @@ uint64_t get_low_watermark(uint64_t capacity_bytes) { return capacity_bytes - ca
 
 }  // namespace
 
+void CachedFile::set_use(uint64_t user, FileUse use) {
+  const absl::MutexLock lock(&mutex_);
+  uses_[user] = use;
+  update_flags();
+}
+
+void CachedFile::release(uint64_t user) {
+  const absl::MutexLock lock(&mutex_);
+  uses_.erase(user);
+  update_flags();
+}
+
+void CachedFile::update_flags() {
+  is_obsolete_ = uses_.empty();
+  is_history_ = std::ranges::all_of(uses_, [](const auto& use) { return use.second == FileUse::kHistory; });
+}
+
 Status FileCache::load(const absl::flat_hash_set<uint64_t>& referenced_ids) {
   RETURN_IF_ERROR(make_directories(directory_));
   std::error_code error;
@@ -127,7 +144,7 @@ std::vector<FilePtr> FileCache::list_least_recent_first() {
   {
     const absl::MutexLock lock(&mutex_);
     for (const auto& [id, file] : files_) {
-      ranked_files.emplace_back(file->is_obsolete || file->is_history ? 0 : file->last_use_tick_ + 1, file);
+      ranked_files.emplace_back(file->is_obsolete_ || file->is_history_ ? 0 : file->last_use_tick_ + 1, file);
     }
   }
   std::ranges::sort(ranked_files);
@@ -157,7 +174,7 @@ void FileCache::release_unreferenced_files() {
     absl::erase_if(files_, [&](const auto& entry) {
       const FilePtr& file = entry.second;
       if (file.use_count() > 1) return false;
-      const bool is_removed = file->is_obsolete || (file->disk_bytes_ == 0 && !file->is_pinned);
+      const bool is_removed = file->is_obsolete_ || (file->disk_bytes_ == 0 && !file->is_pinned);
       (is_removed ? removed_files : unreferenced_files).push_back(file);
       return is_removed;
     });
@@ -178,7 +195,7 @@ void FileCache::close_excess_files() {
   size_t open_file_count = 0;
   const std::vector<FilePtr> files = list_least_recent_first();
   for (const FilePtr& file : std::views::reverse(files)) {
-    if (++file->unused_sweep_count_ > kHistoryExpirySweepCount && file->is_history) evict(*file);
+    if (++file->unused_sweep_count_ > kHistoryExpirySweepCount && file->is_history_) evict(*file);
     const absl::MutexLock lock(&file->mutex_);
     if (file->descriptor_ && ++open_file_count > limits_.open_file_count) file->descriptor_.reset();
     if (file->index_) index_bytes += file->index_->get_memory_bytes();

@@ -16,26 +16,40 @@ namespace baton::pageserver {
 using DescriptorPtr = std::shared_ptr<const FileDescriptor>;
 using IndexPtr = std::shared_ptr<const LayerIndex>;
 
+enum class FileUse {
+  kCurrent,
+  /// Only reads of old positions need the file, so it is evicted when they stop.
+  kHistory,
+};
+
 /// The local copy of one layer: a sparse file that holds any part of it. Holes fail their checksums,
 /// so nothing else records which parts are present.
 class CachedFile {
  public:
   explicit CachedFile(uint64_t layer_id) : id(layer_id) {}
 
+  /// Records that shard `user` has the file among its runs, whether or not it stays attached.
+  void set_use(uint64_t user, FileUse use);
+  /// Ends that use. A file without users is removed once nothing refers to it.
+  void release(uint64_t user);
+  void discard_if_unused() { release(0); }
+
+  [[nodiscard]] bool is_obsolete() const { return is_obsolete_; }
+  [[nodiscard]] uint64_t get_disk_bytes() const { return disk_bytes_; }
+
   const uint64_t id;
   /// The only copy, which is never evicted.
   std::atomic<bool> is_pinned = false;
-  /// Removed once nothing refers to it.
-  std::atomic<bool> is_obsolete = false;
-  /// Only reads of old positions need it: it is evicted when they stop.
-  std::atomic<bool> is_history = false;
-
-  [[nodiscard]] uint64_t get_disk_bytes() const { return disk_bytes_; }
 
  private:
   friend class FileCache;
 
+  void update_flags();
+
   absl::Mutex mutex_;
+  absl::flat_hash_map<uint64_t, FileUse> uses_;
+  std::atomic<bool> is_obsolete_ = false;
+  std::atomic<bool> is_history_ = false;
   DescriptorPtr descriptor_;
   IndexPtr index_;
   std::atomic<uint64_t> disk_bytes_ = 0;

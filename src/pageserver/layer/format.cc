@@ -10,7 +10,7 @@ namespace baton::pageserver {
 namespace {
 
 constexpr uint32_t kLayerMagic = 0x594c5442;  // "BTLY"
-constexpr uint32_t kLayerFormatVersion = 1;
+constexpr uint32_t kLayerFormatVersion = 2;
 constexpr size_t kFilterBitsPerKey = 12;
 constexpr int kFilterProbeCount = 5;
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -31,6 +32,11 @@ inline bool is_page_key(const PageKey& key) {
 inline bool is_relation_page_key(const PageKey& key) { return key.kind <= KeyKind::kInitFork; }
 inline bool is_stored_by_shard(const PageKey& key, ShardId shard) {
   return shard.count == 1 || key.kind == kSnapshotKey.kind || shard.stores_key(key);
+}
+
+/// Returns the end of the copy. With libstdc++ 12, std::ranges::copy would not call memmove.
+inline char* copy_bytes(char* output, std::string_view bytes) {
+  return std::copy_n(bytes.data(), bytes.size(), output);
 }
 
 /// Stable across releases: key filters store its bits.
@@ -82,9 +88,12 @@ uint32_t compute_layer_crc(uint64_t layer_id, std::string_view bytes);
 StatusOr<std::string_view> decode_block(uint64_t layer_id, const BlockEntry& block, std::string_view stored,
                                         std::string& buffer);
 
-/// An entry is a tag, the key if the tag has kHasKeyFlag, the LSN, the size and the bytes.
-inline constexpr uint8_t kHasKeyFlag = 0x80;
-inline constexpr size_t kMaxEntryHeaderBytes = 1 + sizeof(PageKey) + sizeof(Lsn) + sizeof(uint32_t);
+/// An entry starts with a varint: the size of its bytes, shifted by kEntrySizeShift, plus kHasKeyFlag, plus
+/// its VersionKind. Then come the key and the LSN or, without the flag, the distance to the previous LSN
+/// as a varint; and then the bytes.
+inline constexpr uint64_t kHasKeyFlag = 4;
+inline constexpr int kEntrySizeShift = 3;
+inline constexpr size_t kMaxEntryHeaderBytes = 10 + sizeof(PageKey) + sizeof(Lsn);
 
 /// Iterates over the entries of a decoded block, whose checksum guarantees that it is well formed.
 class BlockCursor {
@@ -95,16 +104,17 @@ class BlockCursor {
   /// Moves to the next entry, or returns false.
   bool advance() {
     if (position_ >= end_) return false;
-    const auto tag = static_cast<uint8_t>(*position_++);
+    const uint64_t tag = read_varint();
     if ((tag & kHasKeyFlag) != 0) {
       key_ = load_value<PageKey>(position_);
-      position_ += sizeof(PageKey);
+      version_.lsn = load_value<Lsn>(position_ + sizeof(PageKey));
+      position_ += sizeof(PageKey) + sizeof(Lsn);
+    } else {
+      version_.lsn.value -= read_varint();
     }
-    const auto size_bytes = load_value<uint32_t>(position_ + sizeof(Lsn));
-    const char* bytes = position_ + sizeof(Lsn) + sizeof(uint32_t);
-    version_ = {
-        load_value<Lsn>(position_), static_cast<VersionKind>(tag & ~kHasKeyFlag), {bytes, size_bytes}};
-    position_ = bytes + size_bytes;
+    version_.kind = static_cast<VersionKind>(tag % kHasKeyFlag);
+    version_.bytes = {position_, tag >> kEntrySizeShift};
+    position_ += version_.bytes.size();
     return true;
   }
 
@@ -112,6 +122,15 @@ class BlockCursor {
   [[nodiscard]] const Version& get_version() const { return version_; }
 
  private:
+  uint64_t read_varint() {
+    uint64_t value = 0;
+    for (int shift = 0;; shift += 7) {
+      const auto byte = static_cast<uint8_t>(*position_++);
+      value |= uint64_t{byte & 0x7fU} << shift;
+      if (byte < 0x80) return value;
+    }
+  }
+
   const char* position_ = nullptr;
   const char* end_ = nullptr;
   PageKey key_;

@@ -19,7 +19,7 @@ Layer::Layer(proto::LayerInfo layer_info, FilePtr cached_file)
       file(std::move(cached_file)) {}
 
 RunPtr Run::decode(const proto::RunInfo& info, FileCache& cache) {
-  Run run{Lsn(info.start_lsn()), Lsn(info.end_lsn()), info.is_base()};
+  Run run{Lsn(info.start_lsn()), Lsn(info.end_lsn()), info.is_base(), info.logical_bytes()};
   for (const proto::LayerInfo& layer : info.layers()) {
     run.layers.push_back(std::make_shared<Layer>(layer, cache.get_file(layer.id())));
   }
@@ -31,6 +31,7 @@ proto::RunInfo Run::encode() const {
   info.set_start_lsn(start_lsn.value);
   info.set_end_lsn(end_lsn.value);
   info.set_is_base(is_base);
+  info.set_logical_bytes(logical_bytes);
   for (const LayerPtr& layer : layers) *info.add_layers() = layer->info;
   return info;
 }
@@ -49,7 +50,7 @@ uint64_t Run::get_raw_bytes() const {
 }
 
 void Run::discard_files() const {
-  for (const LayerPtr& layer : layers) layer->file->is_obsolete = true;
+  for (const LayerPtr& layer : layers) layer->file->discard_if_unused();
 }
 
 RunList decode_runs(const google::protobuf::RepeatedPtrField<proto::RunInfo>& runs, FileCache& cache) {

@@ -35,12 +35,13 @@ struct Run {
   [[nodiscard]] bool is_visible_at(Lsn lsn) const { return is_base ? end_lsn <= lsn : start_lsn < lsn; }
   /// Returns whether a version at `lsn` in this run's files belongs to the run.
   [[nodiscard]] bool contains(Lsn lsn) const { return lsn <= end_lsn && (is_base || lsn > start_lsn); }
-  /// Lets the cache remove the local files once they are unreferenced.
+  /// Lets the cache remove the local files that no shard uses.
   void discard_files() const;
 
   Lsn start_lsn;
   Lsn end_lsn;
   bool is_base = false;
+  uint64_t logical_bytes = 0;
   std::vector<LayerPtr> layers;
 };
 

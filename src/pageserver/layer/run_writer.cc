@@ -1,5 +1,6 @@
 #include "pageserver/layer/run_writer.h"
 
+#include <google/protobuf/io/coded_stream.h>
 #include <lz4.h>
 
 #include <algorithm>
@@ -11,6 +12,8 @@ namespace {
 
 /// Below kPageSize, so that a block of images holds one.
 constexpr size_t kTargetBlockBytes = 8000;
+/// journal/page-store-ingest.md compares the values.
+constexpr int kLz4Acceleration = 4;
 constexpr size_t kWriteBatchBytes = 512 * kKiB;
 
 char* reserve_space(std::string& buffer, size_t used_bytes, size_t additional_bytes) {
@@ -18,7 +21,10 @@ char* reserve_space(std::string& buffer, size_t used_bytes, size_t additional_by
   return buffer.data() + used_bytes;
 }
 
-char* copy_bytes(char* output, std::string_view bytes) { return std::ranges::copy(bytes, output).out; }
+char* write_varint(char* output, uint64_t value) {
+  return reinterpret_cast<char*>(google::protobuf::io::CodedOutputStream::WriteVarint64ToArray(
+      value, reinterpret_cast<uint8_t*>(output)));
+}
 
 }  // namespace
 
@@ -27,7 +33,7 @@ RunWriter::RunWriter(FileCache& cache, uint64_t max_layer_bytes, LayerHandler ha
 
 RunWriter::~RunWriter() {
   run_.discard_files();
-  if (file_) file_->is_obsolete = true;
+  if (file_) file_->discard_if_unused();
 }
 
 void RunWriter::start_layer(const PageKey& first_key) {
@@ -49,15 +55,17 @@ Status RunWriter::add_version(const PageKey& key, const Version& version) {
                 to_string(key), version.lsn);
   }
   if (is_new_key) key_hashes_.push_back(hash_key(key));
-  last_key_ = key;
-  last_lsn_ = version.lsn;
 
   char* output = reserve_space(block_, block_bytes_, kMaxEntryHeaderBytes + version.bytes.size());
-  const bool has_key = is_new_key || block_bytes_ == 0;
-  *output++ = static_cast<char>(static_cast<uint8_t>(version.kind) | (has_key ? kHasKeyFlag : 0));
-  if (has_key) output = copy_bytes(output, view_bytes(key));
-  output = copy_bytes(output, view_bytes(version.lsn));
-  output = copy_bytes(output, view_bytes(static_cast<uint32_t>(version.bytes.size())));
+  const uint64_t tag = version.bytes.size() << kEntrySizeShift | static_cast<uint64_t>(version.kind);
+  if (is_new_key || block_bytes_ == 0) {
+    output = copy_bytes(write_varint(output, tag | kHasKeyFlag), view_bytes(key));
+    output = copy_bytes(output, view_bytes(version.lsn));
+  } else {
+    output = write_varint(write_varint(output, tag), last_lsn_ - version.lsn);
+  }
+  last_key_ = key;
+  last_lsn_ = version.lsn;
   block_bytes_ = copy_bytes(output, version.bytes) - block_.data();
   if (block_bytes_ < kTargetBlockBytes) return OkStatus();
 
@@ -69,7 +77,8 @@ Status RunWriter::finish_block() {
   const int raw_bytes = static_cast<int>(std::exchange(block_bytes_, 0));
   const int max_stored_bytes = LZ4_compressBound(raw_bytes);
   char* stored = reserve_space(output_, output_bytes_, max_stored_bytes);
-  const int stored_bytes = LZ4_compress_default(block_.data(), stored, raw_bytes, max_stored_bytes);
+  const int stored_bytes =
+      LZ4_compress_fast(block_.data(), stored, raw_bytes, max_stored_bytes, kLz4Acceleration);
   BATON_CHECK(stored_bytes > 0, "cannot compress a block of {} bytes", raw_bytes);
   output_bytes_ += stored_bytes;
   blocks_.push_back({.last_key = last_key_,
@@ -106,9 +115,10 @@ Status RunWriter::finish_layer() {
   return OkStatus();
 }
 
-StatusOr<RunPtr> RunWriter::finish(Lsn start_lsn, Lsn end_lsn, bool is_base) {
+StatusOr<RunPtr> RunWriter::finish(Run run) {
   if (file_) RETURN_IF_ERROR(finish_layer());
-  return std::make_shared<const Run>(Run{start_lsn, end_lsn, is_base, std::exchange(run_.layers, {})});
+  run.layers = std::exchange(run_.layers, {});
+  return std::make_shared<const Run>(std::move(run));
 }
 
 }  // namespace baton::pageserver

@@ -22,7 +22,8 @@ class RunWriter {
   /// Keys ascend, and the LSNs of one key descend.
   Status add_version(const PageKey& key, const Version& version);
 
-  StatusOr<RunPtr> finish(Lsn start_lsn, Lsn end_lsn, bool is_base);
+  /// Returns `run` with the written layers.
+  StatusOr<RunPtr> finish(Run run);
 
  private:
   void start_layer(const PageKey& first_key);

@@ -103,8 +103,7 @@ class TailBuilder {
  private:
   Status seal() {
     if (ingester_->get_record_end_lsn() == memtable_->get_start_lsn()) return OkStatus();
-    memtable_->freeze(ingester_->get_record_end_lsn(), ingester_->make_snapshot(),
-                      ingester_->get_last_commit_time_us());
+    memtable_->freeze(IngestState::capture(*ingester_));
     const View view{key_.timeline, key_.shard, decode_runs(manifest_.runs(), context_.cache), {memtable_}};
     const RunJob job{context_.storage, view, make_uploader(context_.layers, to_string(key_), 0), false};
     ASSIGN_OR_RETURN(const RunPtr run, seal_memtable(job, *std::exchange(memtable_, nullptr)));

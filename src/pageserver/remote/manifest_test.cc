@@ -168,6 +168,21 @@ TEST_F(ManifestTest, BranchOutlivesExpiryAndDeletionOfItsAncestors) {
   EXPECT_THAT(list_objects(), IsEmpty());
 }
 
+TEST_F(ManifestTest, BranchKeepsTheCachedFilesThatItsSourceDrops) {
+  write_run();
+  const Lsn branch_lsn = shard_.lsn;
+  create_branch(kKey, kBranchKey, branch_lsn);
+  const proto::LocalTimeline detached_branch = TestShard(node_, kBranchKey).layers.encode();
+
+  replace_all_runs();
+  for (int sweep = 0; sweep < 100; ++sweep) node_.cache.sweep();
+
+  bucket_->has_outage = true;
+  LayerSet branch_layers(node_.cache, kBranchKey);
+  branch_layers.load(detached_branch);
+  shard_.expect_all_pages(branch_lsn, branch_layers.make_view());
+}
+
 TEST_F(ManifestTest, BranchCreationPostponesDeletions) {
   write_run();
   write_run();

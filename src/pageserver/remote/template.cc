@@ -27,14 +27,15 @@ StatusOr<StoredManifest> TenantTemplate::create_template() {
   ASSIGN_OR_RETURN(const std::string snapshot, wal::create_template(runtime_, scratch_directory_, memtable));
   ASSIGN_OR_RETURN(const auto ingester, wal::Ingester::restore(snapshot));
   const Lsn lsn = ingester->get_record_end_lsn();
-  memtable.freeze(lsn, snapshot, ingester->get_last_commit_time_us());
+  memtable.freeze(IngestState::capture(*ingester));
 
   const std::string prefix = get_template_prefix();
   RunWriter writer(storage_.layers.get_cache(), storage_.max_layer_bytes,
                    make_uploader(storage_.layers, prefix, 0));
-  for (const auto& [key, entry] : memtable.list_sorted())
-    RETURN_IF_ERROR(writer.add_version(key, entry->get_version()));
-  ASSIGN_OR_RETURN(const RunPtr run, writer.finish(lsn, lsn, true));
+  const auto [entries, keys] = memtable.sort_entries();
+  for (const auto& [key, end_index] : keys)
+    RETURN_IF_ERROR(writer.add_version(key, entries[end_index - 1]->get_version()));
+  ASSIGN_OR_RETURN(const RunPtr run, writer.finish({lsn, lsn, true, memtable.get_logical_bytes()}));
 
   proto::Manifest manifest;
   manifest.set_state(proto::Manifest::ACTIVE);

@@ -216,27 +216,25 @@ Status write_base_value(const RunJob& job, ChainBuffer& chain, MergeCursor& curs
 }  // namespace
 
 StatusOr<RunPtr> seal_memtable(const RunJob& job, const Memtable& memtable) {
-  constexpr size_t kPrefetchDistance = 8;
+  constexpr size_t kPrefetchDistance = 16;
   RunWriter writer(job.storage.layers.get_cache(), job.storage.max_layer_bytes, job.handle_layer);
   ChainShortener shortener(job);
   std::vector<Version> versions;
-  const auto newest_entries = memtable.list_sorted();
-  for (size_t index = 0; index < newest_entries.size(); ++index) {
-    if (index + kPrefetchDistance < newest_entries.size()) {
-      __builtin_prefetch(newest_entries[index + kPrefetchDistance].second);
+  const auto [entries, keys] = memtable.sort_entries();
+  size_t index = 0;
+  for (const auto& [key, end_index] : keys) {
+    for (versions.clear(); index < end_index; ++index) {
+      const auto* upcoming_entry = entries[std::min(index + kPrefetchDistance, entries.size() - 1)];
+      for (const size_t offset : {0, 64, 128})
+        __builtin_prefetch(reinterpret_cast<const char*>(upcoming_entry) + offset);
+      versions.push_back(entries[index]->get_version());
     }
-    const auto& [key, newest_entry] = newest_entries[index];
-    versions.clear();
-    for (auto* entry = newest_entry; entry != nullptr; entry = entry->previous) {
-      __builtin_prefetch(reinterpret_cast<const char*>(entry) + 64);
-      versions.push_back(entry->get_version());
-    }
-    std::ranges::reverse(versions);
     if (versions.size() >= kImageChainLength && is_page_key(key)) shortener.insert_images(key, versions);
     for (const Version& version : std::views::reverse(versions))
       RETURN_IF_ERROR(writer.add_version(key, version));
   }
-  return writer.finish(memtable.get_start_lsn(), memtable.get_end_lsn(), false);
+  return writer.finish(
+      {memtable.get_start_lsn(), memtable.get_end_lsn(), false, memtable.get_logical_bytes()});
 }
 
 StatusOr<RunPtr> merge_runs(const RunJob& job, std::span<const RunPtr> runs) {
@@ -247,7 +245,10 @@ StatusOr<RunPtr> merge_runs(const RunJob& job, std::span<const RunPtr> runs) {
   Page page;
   while (true) {
     ASSIGN_OR_RETURN(const bool has_key, cursor.advance_key());
-    if (!has_key) return writer.finish(runs.front()->start_lsn, runs.back()->end_lsn, false);
+    if (!has_key) {
+      return writer.finish(
+          {runs.front()->start_lsn, runs.back()->end_lsn, false, runs.back()->logical_bytes});
+    }
     RETURN_IF_ERROR(chain.fill(cursor, kHistoryImageChainLength));
     std::vector<Version>& versions = chain.get_versions();
     const bool is_filled_once = versions.back().kind == VersionKind::kInitialRecord;
@@ -269,7 +270,7 @@ StatusOr<RunPtr> build_base_run(const RunJob& job, std::span<const RunPtr> runs)
   std::optional<uint32_t> block_count;
   while (true) {
     ASSIGN_OR_RETURN(const bool has_key, cursor.advance_key());
-    if (!has_key) return writer.finish(lsn, lsn, true);
+    if (!has_key) return writer.finish({lsn, lsn, true, runs.back()->logical_bytes});
     if (const PageKey& key = cursor.get_key(); is_relation_page_key(key)) {
       if (std::exchange(size_key, wal::get_size_key(key)) != wal::get_size_key(key)) {
         ASSIGN_OR_RETURN(block_count, reader.read_relation_size(key, lsn));

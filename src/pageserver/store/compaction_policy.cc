@@ -48,12 +48,18 @@ RunList choose_merge(std::span<const RunPtr> runs, const BusyRuns& busy_runs) {
   return window;
 }
 
-bool should_build_base(std::span<const RunPtr> current_runs, uint64_t logical_bytes,
+bool should_build_base(std::span<const RunPtr> current_runs, uint32_t shard_count,
                        uint64_t min_garbage_bytes) {
-  if (current_runs.size() < 2) return false;
+  // Estimating from the previous base run accounts for uneven shards and for pages outside relations.
+  const Run& base = *current_runs.front();
+  const uint64_t logical_bytes = current_runs.back()->logical_bytes;
+  const uint64_t expected_bytes =
+      logical_bytes >= base.logical_bytes
+          ? base.get_raw_bytes() + (logical_bytes - base.logical_bytes) / shard_count
+          : static_cast<uint64_t>(__uint128_t{base.get_raw_bytes()} * logical_bytes / base.logical_bytes);
   uint64_t total_bytes = 0;
   for (const RunPtr& run : current_runs) total_bytes += run->get_raw_bytes();
-  return total_bytes >= logical_bytes + std::max(logical_bytes, min_garbage_bytes);
+  return total_bytes >= expected_bytes + std::max(expected_bytes, min_garbage_bytes);
 }
 
 }  // namespace baton::pageserver

@@ -18,9 +18,9 @@ using BusyRuns = absl::flat_hash_set<Lsn>;
 /// Returns consecutive delta runs of `runs` to merge, the smallest tier first, or none.
 RunList choose_merge(std::span<const RunPtr> runs, const BusyRuns& busy_runs);
 
-/// Returns whether `current_runs`, which start with a base run, are so much larger than the
-/// `logical_bytes` that they represent that a new base run is worth writing.
-bool should_build_base(std::span<const RunPtr> current_runs, uint64_t logical_bytes,
+/// Returns whether `current_runs`, which start with a base run, are so much larger than a new base run
+/// would be that it is worth writing.
+bool should_build_base(std::span<const RunPtr> current_runs, uint32_t shard_count,
                        uint64_t min_garbage_bytes);
 
 }  // namespace baton::pageserver

@@ -86,7 +86,7 @@ TEST_F(CompactionTest, MergeMemoryDoesNotGrowWithAKeysHistory) {
 
   const RunPtr run = get_value(merge_runs(job, std::span(view->runs).subspan(1)));
 
-  EXPECT_GT(run->get_raw_bytes(), 30 * kMiB);
+  EXPECT_GT(run->get_raw_bytes(), 400'000 * 64);
   EXPECT_LT(peak_bytes - initial_bytes, 4 * kMiB);
 }
 
@@ -113,19 +113,19 @@ TEST_F(CompactionTest, OtherShardsIgnoreCommitLogPages) {
   Memtable memtable({1, 2}, TestShard::kStartLsn);
 
   memtable.add_version(commit_log_page, {Lsn(2000), VersionKind::kImage, {}});
-  memtable.freeze(Lsn(2000), "snapshot", 0);
+  memtable.freeze({Lsn(2000), "snapshot"});
 
   EXPECT_EQ(memtable.find(commit_log_page), nullptr);
   EXPECT_NE(memtable.find(kSnapshotKey), nullptr);
 }
 
-RunPtr make_run(uint64_t start_lsn, uint64_t end_lsn) {
+RunPtr make_run(uint64_t start_lsn, uint64_t end_lsn, uint64_t logical_bytes = 0) {
   proto::LayerInfo info;
   info.set_first_key(std::string(sizeof(PageKey), '\0'));
   info.set_last_key(info.first_key());
   info.set_raw_bytes(end_lsn - start_lsn);
   return std::make_shared<Run>(
-      Run{Lsn(start_lsn), Lsn(end_lsn), false, {std::make_shared<Layer>(info, nullptr)}});
+      Run{Lsn(start_lsn), Lsn(end_lsn), false, logical_bytes, {std::make_shared<Layer>(info, nullptr)}});
 }
 
 struct MergeCosts {
@@ -167,6 +167,21 @@ TEST(CompactionPolicyTest, UnevenRunsKeepTheRunCountBounded) {
 
   EXPECT_LE(costs.max_run_count, 5 * kMergeWidth);
   EXPECT_LE(costs.write_amplification, 5);
+}
+
+TEST(CompactionPolicyTest, BuildsABaseForGarbageButNotForGrowth) {
+  const auto should_build = [](const RunPtr& delta) {
+    return should_build_base(RunList{make_run(0, 1000, 1000), delta}, 1, 100);
+  };
+
+  EXPECT_FALSE(should_build(make_run(1000, 50'000, 45'000)));
+  EXPECT_FALSE(should_build(make_run(1000, 1900, 1000)));
+  EXPECT_TRUE(should_build(make_run(1000, 2000, 1000)));
+  EXPECT_TRUE(should_build(make_run(1000, 1001, 300)));
+}
+
+TEST(CompactionPolicyTest, BaseLargerThanItsRelationsIsNotRebuiltForEverySeal) {
+  EXPECT_FALSE(should_build_base(RunList{make_run(0, 1000, 10), make_run(1000, 1200, 10)}, 1, 100));
 }
 
 TEST(CompactionPolicyTest, SkipsBusyRuns) {

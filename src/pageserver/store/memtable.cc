@@ -11,7 +11,7 @@ constexpr size_t kMaxPooledChunkCount = 256 * kMiB / kChunkBytes;
 /// Versions per lock acquisition, which is also the prefetch distance of the hash table.
 constexpr size_t kPublishBatchSize = 64;
 /// A hash table slot at its lowest load factor.
-constexpr size_t kBytesPerKey = 72;
+constexpr size_t kBytesPerKey = 88;
 
 /// Reuses chunks, because a page fault costs more than filling the page.
 class ChunkPool {
@@ -24,11 +24,9 @@ class ChunkPool {
     return chunk;
   }
 
-  void return_chunks(std::vector<std::unique_ptr<char[]>>& chunks) {
+  void return_chunk(std::unique_ptr<char[]> chunk) {
     const absl::MutexLock lock(&mutex_);
-    for (auto& chunk : chunks) {
-      if (chunks_.size() < kMaxPooledChunkCount) chunks_.push_back(std::move(chunk));
-    }
+    if (chunks_.size() < kMaxPooledChunkCount) chunks_.push_back(std::move(chunk));
   }
 
  private:
@@ -43,68 +41,100 @@ ChunkPool& get_chunk_pool() {
 
 std::atomic<uint64_t> total_bytes = 0;
 
+size_t get_entry_bytes(size_t version_bytes) {
+  return (sizeof(Memtable::Entry) + version_bytes + alignof(Memtable::Entry) - 1) & -alignof(Memtable::Entry);
+}
+
 }  // namespace
 
 Memtable::~Memtable() {
-  total_bytes -= allocated_bytes_;
-  get_chunk_pool().return_chunks(chunks_);
+  for (Chunk& chunk : chunks_) {
+    total_bytes -= chunk.capacity_bytes;
+    if (chunk.capacity_bytes == kChunkBytes) get_chunk_pool().return_chunk(std::move(chunk.memory));
+  }
 }
 
 uint64_t Memtable::get_total_bytes() { return total_bytes; }
 
 char* Memtable::allocate(size_t size_bytes) {
   size_bytes_ += size_bytes;
-  if (size_bytes > free_bytes_) [[unlikely]] {
-    const bool is_oversized = size_bytes > kChunkBytes / 4;
-    allocated_bytes_ += is_oversized ? size_bytes : kChunkBytes;
-    total_bytes += is_oversized ? size_bytes : kChunkBytes;
-    if (is_oversized) {
-      return oversized_chunks_.emplace_back(std::make_unique_for_overwrite<char[]>(size_bytes)).get();
-    }
-    free_begin_ = chunks_.emplace_back(get_chunk_pool().take_chunk()).get();
-    free_bytes_ = kChunkBytes;
+  if (chunks_.empty() || chunks_.back().used_bytes + size_bytes > chunks_.back().capacity_bytes)
+      [[unlikely]] {
+    chunks_.push_back(size_bytes > kChunkBytes
+                          ? Chunk{std::make_unique_for_overwrite<char[]>(size_bytes), size_bytes}
+                          : Chunk{get_chunk_pool().take_chunk(), kChunkBytes});
+    total_bytes += chunks_.back().capacity_bytes;
   }
-  free_bytes_ -= size_bytes;
-  return std::exchange(free_begin_, free_begin_ + size_bytes);
+  Chunk& chunk = chunks_.back();
+  return chunk.memory.get() + std::exchange(chunk.used_bytes, chunk.used_bytes + size_bytes);
 }
 
 void Memtable::add_version(const PageKey& key, const Version& version) {
   if (!is_stored_by_shard(key, shard_)) return;
-  const size_t size_bytes = (sizeof(Entry) + version.bytes.size() + alignof(Entry) - 1) & -alignof(Entry);
-  char* memory = allocate(size_bytes);
-  auto* entry =
-      new (memory) Entry{nullptr, version.lsn, static_cast<uint32_t>(version.bytes.size()), version.kind};
-  std::ranges::copy(version.bytes, memory + sizeof(Entry));
-  newest_entries_.prefetch(key);
+  BATON_CHECK(version.bytes.size() < kGiB, "a version has {} bytes", version.bytes.size());
+  char* memory = allocate(get_entry_bytes(version.bytes.size()));
+  auto* entry = new (memory) Entry{nullptr, version.lsn, static_cast<uint32_t>(version.bytes.size()),
+                                   static_cast<uint32_t>(version.kind), 0};
+  copy_bytes(memory + sizeof(Entry), version.bytes);
+  keys_.prefetch(key);
   unpublished_.emplace_back(key, entry);
   if (unpublished_.size() == kPublishBatchSize) publish();
 }
 
 void Memtable::publish() {
   const absl::MutexLock lock(&mutex_);
-  const size_t previous_key_count = newest_entries_.size();
-  for (const auto& [key, entry] : unpublished_) entry->previous = std::exchange(newest_entries_[key], entry);
-  size_bytes_ += (newest_entries_.size() - previous_key_count) * kBytesPerKey;
+  for (const auto& [key, entry] : unpublished_) {
+    KeyState& state = keys_[key];
+    if (state.entry_count++ == 0) {
+      state.key_number = keys_.size() - 1;
+      size_bytes_ += kBytesPerKey;
+    }
+    entry->key_number = state.key_number;
+    entry->previous = std::exchange(state.newest_entry, entry);
+  }
   unpublished_.clear();
 }
 
-void Memtable::freeze(Lsn end_lsn, std::string_view snapshot, int64_t commit_time_us) {
-  end_lsn_ = end_lsn;
-  add_version(kSnapshotKey, {end_lsn, VersionKind::kImage, snapshot});
-  add_version(kCommitTimeKey, {end_lsn, VersionKind::kImage, view_bytes(commit_time_us)});
+void Memtable::freeze(const IngestState& state) {
+  end_lsn_ = state.lsn;
+  logical_bytes_ = state.logical_bytes;
+  add_version(kSnapshotKey, {end_lsn_, VersionKind::kImage, state.snapshot});
+  add_version(kCommitTimeKey, {end_lsn_, VersionKind::kImage, view_bytes(state.commit_time_us)});
   publish();
 }
 
 const Memtable::Entry* Memtable::find(const PageKey& key) const {
   const absl::ReaderMutexLock lock(&mutex_);
-  const auto entry = newest_entries_.find(key);
-  return entry == newest_entries_.end() ? nullptr : entry->second;
+  const auto state = keys_.find(key);
+  return state == keys_.end() ? nullptr : state->second.newest_entry;
 }
 
-std::vector<std::pair<PageKey, const Memtable::Entry*>> Memtable::list_sorted() const {
-  std::vector<std::pair<PageKey, const Entry*>> entries(newest_entries_.begin(), newest_entries_.end());
-  std::ranges::sort(entries, {}, &std::pair<PageKey, const Entry*>::first);
-  return entries;
+// A counting sort over the chunks reads memory sequentially. Following the lists would wait for a cache
+// miss per entry.
+Memtable::SortedEntries Memtable::sort_entries() const {
+  SortedEntries sorted;
+  std::vector<uint32_t> positions(keys_.size());
+  sorted.keys.reserve(keys_.size());
+  for (const auto& [key, state] : keys_) {
+    sorted.keys.emplace_back(key, state.key_number);
+    positions[state.key_number] = state.entry_count;
+  }
+  std::ranges::sort(sorted.keys);
+  uint32_t entry_count = 0;
+  for (auto& [key, number_then_end] : sorted.keys) {
+    entry_count += std::exchange(positions[number_then_end], entry_count);
+    number_then_end = entry_count;
+  }
+  sorted.entries.resize(entry_count);
+  for (const Chunk& chunk : chunks_) {
+    for (size_t offset = 0; offset < chunk.used_bytes;) {
+      const auto* entry = reinterpret_cast<const Entry*>(chunk.memory.get() + offset);
+      __builtin_prefetch(chunk.memory.get() + offset + kKiB);
+      sorted.entries[positions[entry->key_number]++] = entry;
+      offset += get_entry_bytes(entry->size_bytes);
+    }
+  }
+  return sorted;
 }
 
 }  // namespace baton::pageserver

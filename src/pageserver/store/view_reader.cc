@@ -158,7 +158,7 @@ Status ViewReader::read_page(const PageKey& key, Lsn lsn, std::span<char, kPageS
   }
   if (versions.size() == 1 && versions[0].kind == VersionKind::kImage &&
       versions[0].bytes.size() == kPageSize) {
-    std::ranges::copy(versions[0].bytes, page.data());
+    copy_bytes(page.data(), versions[0].bytes);
     return OkStatus();
   }
   std::ranges::reverse(versions);

@@ -112,7 +112,7 @@ class TestShard {
   }
 
   void freeze() {
-    if (lsn != layers.get_active_memtable().get_start_lsn()) layers.freeze_memtable(lsn, "snapshot", 0, {});
+    if (lsn != layers.get_active_memtable().get_start_lsn()) layers.freeze_memtable({lsn, "snapshot"}, {});
   }
   void seal() {
     freeze();

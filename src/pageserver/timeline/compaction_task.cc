@@ -21,17 +21,6 @@ struct Plan {
   RunList inputs;
 };
 
-bool needs_base(const Timeline& timeline) {
-  if (!timeline.ingester) return false;
-  // Large tables are spread evenly, but a shard may hold all the small ones.
-  const uint64_t total_bytes = timeline.ingester->get_database_block_count(0, 0) * kPageSize;
-  const auto runs = get_current_runs(timeline.layers.get_remote_runs());
-  const uint64_t base_bytes = runs.front()->get_raw_bytes();
-  const uint64_t logical_bytes =
-      std::max(total_bytes / timeline.key.shard.count, std::min(total_bytes, base_bytes));
-  return should_build_base(runs, logical_bytes, kMinGarbageFactor * timeline.context.options.memtable_bytes);
-}
-
 Plan choose_job(const Timeline& timeline) {
   if (timeline.compaction_job_count >= kMaxJobCount) return {};
   if (timeline.get_role() != Role::kOwner || timeline.is_object_storage_failing) {
@@ -40,7 +29,8 @@ Plan choose_job(const Timeline& timeline) {
   const auto runs = get_current_runs(timeline.layers.get_remote_runs());
   const Context& context = timeline.context;
   const bool has_base_slot = context.base_job_count < (context.options.compaction_thread_count + 1) / 2;
-  if (!timeline.is_building_base && has_base_slot && needs_base(timeline)) {
+  if (!timeline.is_building_base && has_base_slot &&
+      should_build_base(runs, timeline.key.shard.count, kMinGarbageFactor * context.options.memtable_bytes)) {
     // Running merges finish first, because the base run must follow a run boundary.
     return timeline.busy_runs.empty() ? Plan{JobKind::kBase, {runs.begin(), runs.end()}} : Plan{};
   }

@@ -4,14 +4,14 @@
 
 namespace baton::pageserver {
 
-void discard_unshared_files(const RunList& runs, const absl::flat_hash_set<uint64_t>& kept_ids) {
-  for (const RunPtr& run : runs) {
-    for (const LayerPtr& layer : run->layers) {
-      if (kept_ids.contains(layer->info.id()) || is_template_object(layer->info.object_key())) continue;
-      layer->file->is_obsolete = true;
-    }
-  }
+namespace {
+
+/// The template's files have one user that never releases them, instead of one per tenant.
+uint64_t get_file_user(const ShardKey& key, const Layer& layer) {
+  return is_template_object(layer.info.object_key()) ? 1 : absl::Hash<ShardKey>()(key);
 }
+
+}  // namespace
 
 void LayerSet::load(const proto::LocalTimeline& stored) {
   manifest_ = stored.manifest();
@@ -54,7 +54,7 @@ void LayerSet::set_local_runs(const RunList& candidates, RunList previous_runs) 
     const Lsn sealed_lsn = get_sealed_lsn();
     if (run->start_lsn > sealed_lsn || run->end_lsn <= sealed_lsn) continue;
     if (run->start_lsn < sealed_lsn)
-      run = std::make_shared<Run>(Run{sealed_lsn, run->end_lsn, false, run->layers});
+      run = std::make_shared<Run>(Run{sealed_lsn, run->end_lsn, false, run->logical_bytes, run->layers});
     local_runs_.push_back(std::move(run));
   }
   std::erase_if(frozen_memtables_, [&](const FrozenMemtable& frozen) {
@@ -66,32 +66,39 @@ void LayerSet::set_local_runs(const RunList& candidates, RunList previous_runs) 
     for (const LayerPtr& layer : run->layers) kept_ids.insert(layer->info.id());
   }
   previous_runs.insert(previous_runs.end(), candidates.begin(), candidates.end());
-  discard_unshared_files(previous_runs, kept_ids);
-  mark_files();
+  release_files(previous_runs, kept_ids);
+  record_file_uses();
 }
 
-void LayerSet::mark_files() const {
+void LayerSet::record_file_uses() const {
   const RunList runs = get_all_runs();
   const size_t history_run_count = runs.size() - get_current_runs(runs).size();
   for (size_t index = 0; index < runs.size(); ++index) {
     for (const LayerPtr& layer : runs[index]->layers) {
+      const bool is_history = index < history_run_count && !is_template_object(layer->info.object_key());
       layer->file->is_pinned = !layer->is_uploaded();
-      layer->file->is_obsolete = false;
-      layer->file->is_history = index < history_run_count && !is_template_object(layer->info.object_key());
+      layer->file->set_use(get_file_user(key_, *layer), is_history ? FileUse::kHistory : FileUse::kCurrent);
     }
   }
 }
 
-void LayerSet::discard_files() const { discard_unshared_files(get_all_runs()); }
+void LayerSet::release_files(const RunList& runs, const absl::flat_hash_set<uint64_t>& kept_ids) const {
+  for (const RunPtr& run : runs) {
+    for (const LayerPtr& layer : run->layers) {
+      if (kept_ids.contains(layer->info.id()) || is_template_object(layer->info.object_key())) continue;
+      layer->file->release(get_file_user(key_, *layer));
+    }
+  }
+}
 
 void LayerSet::reset_memtables(Lsn lsn) {
   frozen_memtables_.clear();
   active_memtable_ = std::make_shared<Memtable>(key_.shard, lsn);
 }
 
-void LayerSet::freeze_memtable(Lsn end_lsn, std::string_view snapshot, int64_t commit_time_us,
-                               TimePoint now) {
-  active_memtable_->freeze(end_lsn, snapshot, commit_time_us);
+void LayerSet::freeze_memtable(const IngestState& state, TimePoint now) {
+  const Lsn end_lsn = state.lsn;
+  active_memtable_->freeze(state);
   if (end_lsn > get_sealed_lsn()) frozen_memtables_.push_back({active_memtable_, now});
   active_memtable_ = std::make_shared<Memtable>(key_.shard, end_lsn);
 }

@@ -8,9 +8,6 @@
 
 namespace baton::pageserver {
 
-/// Lets the cache remove the files of `runs`, except those of `kept_ids` and of the template.
-void discard_unshared_files(const RunList& runs, const absl::flat_hash_set<uint64_t>& kept_ids = {});
-
 /// Where one shard's versions are, oldest first: the manifest's runs, local runs, frozen memtables and
 /// the active memtable. Every page server derives the same versions from the WAL, so whatever a newer
 /// manifest covers is dropped, whoever uploaded it. Performs no I/O. Not thread-safe.
@@ -32,15 +29,13 @@ class LayerSet {
   /// adds nothing or leaves a gap.
   void add_local_run(const RunPtr& run);
   void discard_local_runs();
-  /// Lets the cache remove every file of the shard, except the template's.
-  void discard_files() const;
-  /// Tells the cache which files are pinned and which are history.
-  void mark_files() const;
+  /// Lets the cache remove the files that no other shard uses.
+  void release_files() const { release_files(get_all_runs(), {}); }
 
   /// Replaces all memtables by an empty one at `lsn`, which is at most get_sealed_lsn.
   void reset_memtables(Lsn lsn);
-  /// Starts a new active memtable at `end_lsn`.
-  void freeze_memtable(Lsn end_lsn, std::string_view snapshot, int64_t commit_time_us, TimePoint now);
+  /// Starts a new active memtable at `state.lsn`.
+  void freeze_memtable(const IngestState& state, TimePoint now);
 
   [[nodiscard]] ViewPtr make_view() const;
 
@@ -61,6 +56,9 @@ class LayerSet {
   /// Makes `candidates` the local runs, less what the manifest or an earlier candidate covers, and
   /// releases the files that only `previous_runs` or the omitted candidates have.
   void set_local_runs(const RunList& candidates, RunList previous_runs);
+
+  void release_files(const RunList& runs, const absl::flat_hash_set<uint64_t>& kept_ids) const;
+  void record_file_uses() const;
 
   FileCache& cache_;
   ShardKey key_;

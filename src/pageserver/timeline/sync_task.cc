@@ -95,7 +95,6 @@ class SyncTask {
   void release() {
     timeline_->generation = 0;
     while (!timeline_->compaction_results.empty()) pop_compaction_result().run->discard_files();
-    timeline_->layers.mark_files();
   }
 
   Timeline::CompactionResult pop_compaction_result() {
@@ -116,7 +115,7 @@ class SyncTask {
       // Adopting first would drop data that an outage could then keep this node from reading.
       const RunList runs = decode_runs(manifest.runs(), context_.cache);
       const Status status = co_await download_runs(timeline_, runs, Clock::now() + kDownloadTimeout);
-      if (timeline_->phase == Timeline::Phase::kDiscarded) discard_unshared_files(runs);
+      if (!timeline_->is_running()) std::ranges::for_each(runs, &Run::discard_files);
       if (absl::IsUnavailable(status)) co_return status;
     }
     timeline_->is_manifest_current = true;
@@ -204,11 +203,13 @@ class SyncTask {
 
   /// Returns the lowest position that a running replica reads at or a new one would start from.
   Task<StatusOr<Lsn>> find_oldest_reader_lsn() {
-    if (!timeline_->ingester) co_return make_error(StatusCode::kUnavailable, "ingest has not started");
-    Lsn lsn = timeline_->ingester->get_checkpoint_redo_lsn();
     CO_ASSIGN_OR_RETURN(const auto states,
                         co_await log_client::read_quorum_states(
                             &timeline_->client, key_.timeline, timeline_->tenant->keepers(), kKeeperTimeout));
+    Lsn lsn = timeline_->get_replica_start_lsn(std::ranges::none_of(states, [](const proto::LogState& state) {
+      return state.writer().phase() == proto::Writer::STARTING ||
+             state.writer().phase() == proto::Writer::READY;
+    }));
     for (const proto::LogState& state : states) {
       if (state.oldest_replica_lsn() != 0) lsn = std::min(lsn, Lsn(state.oldest_replica_lsn()));
     }

@@ -24,7 +24,7 @@ Task<Status> load_layers(TimelinePtr timeline) {
     co_return co_await timeline->refresh_manifest();
   }
   timeline->layers.load(stored);
-  if (timeline->phase == Timeline::Phase::kDiscarded) timeline->layers.discard_files();
+  if (timeline->phase == Timeline::Phase::kDiscarded) timeline->layers.release_files();
   timeline->restart_lsn = timeline->layers.get_sealed_lsn();
   timeline->publish_layers();
   co_return OkStatus();

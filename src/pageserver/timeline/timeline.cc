@@ -66,10 +66,15 @@ bool Timeline::has_pending_work() const {
   return !layers.get_local_runs().empty() || get_next_maintenance_us() <= get_unix_time_us();
 }
 
+Lsn Timeline::get_replica_start_lsn(bool is_suspended) const {
+  if (is_suspended && tenant->replica_agents().empty()) return Lsn(UINT64_MAX);
+  return ingester ? ingester->get_checkpoint_redo_lsn() : Lsn();
+}
+
 int64_t Timeline::get_next_maintenance_us() const {
   const proto::Manifest& manifest = layers.get_manifest();
   if (manifest.runs().empty()) return INT64_MAX;
-  const Lsn oldest_reader_lsn = ingester ? ingester->get_checkpoint_redo_lsn() : Lsn();
+  const Lsn oldest_reader_lsn = get_replica_start_lsn(!is_writer_active);
   int64_t time_us =
       get_next_expiry_time(manifest, get_retention_us(*tenant), oldest_reader_lsn).value_or(INT64_MAX);
   if (!manifest.unlinked_objects().empty()) {
@@ -91,10 +96,7 @@ void Timeline::stop(Phase final_phase, const Status& reason) {
   is_compaction_cancelled = true;
   if (phase == Phase::kDiscarded) {
     remove_tree(get_local_state_path(context, key)).IgnoreError();
-    layers.discard_files();
-  } else {
-    // A timeline that shares files with this one may have discarded them.
-    layers.mark_files();
+    layers.release_files();
   }
   handle_stop_({ingested_lsn, layers.get_local_runs().empty() ? get_next_maintenance_us() : 0});
   gate.publish_view(nullptr, Lsn());
@@ -158,10 +160,8 @@ Task<Status> Timeline::refresh_manifest() {
 
 void Timeline::freeze_memtable() {
   if (!ingester || !ingest_error.ok()) return;
-  const Lsn end_lsn = ingester->get_record_end_lsn();
-  if (end_lsn == layers.get_active_memtable().get_start_lsn()) return;
-  layers.freeze_memtable(end_lsn, ingester->make_snapshot(), ingester->get_last_commit_time_us(),
-                         Clock::now());
+  if (ingester->get_record_end_lsn() == layers.get_active_memtable().get_start_lsn()) return;
+  layers.freeze_memtable(IngestState::capture(*ingester), Clock::now());
   publish_layers();
 }
 

@@ -57,6 +57,9 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
   [[nodiscard]] bool is_idle() const;
   /// Whether detaching would abandon data that is only in memory, an upload or a job.
   [[nodiscard]] bool has_pending_work() const;
+  /// Returns the position from which a new replica would start. One that is added to a suspended tenant
+  /// starts from the checkpoint that resumes it.
+  [[nodiscard]] Lsn get_replica_start_lsn(bool is_suspended) const;
   /// Returns when the owner next expires history or deletes objects.
   [[nodiscard]] int64_t get_next_maintenance_us() const;
 

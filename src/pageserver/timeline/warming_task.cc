@@ -79,7 +79,7 @@ Task<Status> download_runs(TimelinePtr timeline, RunList runs, TimePoint deadlin
     while (!layers.empty() && timeline->is_running() && Clock::now() < deadline) {
       const LayerPtr layer = std::move(layers.back());
       layers.pop_back();
-      if (layer->file->is_obsolete || !context.cache.has_room(layer->info.size_bytes())) continue;
+      if (layer->file->is_obsolete() || !context.cache.has_room(layer->info.size_bytes())) continue;
       CO_RETURN_IF_ERROR(co_await context.warming_pool.run(timeline->key.timeline,
                                                            [&] { return context.layers.download(*layer); }));
     }

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "pageserver/store/view.h"
+#include "wal/redo.h"
+
+namespace baton::pageserver {
+
+class PostgresRedo final : public Redo {
+ public:
+  explicit PostgresRedo(PostgresRuntime runtime) : rebuilder_(std::move(runtime)) {}
+
+  Status rebuild_page(TimelineId timeline, const PageKey& key, std::span<const Version> versions,
+                      std::span<char, kPageSize> page) override {
+    return rebuilder_.rebuild_page(timeline, key, versions, page);
+  }
+  [[nodiscard]] bool is_blocking(const PageKey& key, std::span<const Version> versions) const override {
+    return wal::PageRebuilder::needs_redo_process(key, versions);
+  }
+
+ private:
+  wal::PageRebuilder rebuilder_;
+};
+
+}  // namespace baton::pageserver

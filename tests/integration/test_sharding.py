@@ -1,0 +1,54 @@
+"""Tenants whose pages are striped over several shards."""
+
+import pytest
+
+from support.page_store import (
+    MIB,
+    SMALL_CACHE_SETTINGS,
+    create_items,
+    get_digest,
+    get_disk_bytes,
+    get_timeline,
+    list_objects,
+    update_items,
+)
+from support.storage import run_amcheck, wipe_compute_and_pageservers
+
+TENANT = "wide"
+
+
+@pytest.fixture
+def cluster(new_cluster):
+    new_cluster.start(node_options={"pageserver.memtable_size": "4MB"})
+    new_cluster.create_tenant(TENANT, "--shards", "4", settings=SMALL_CACHE_SETTINGS)
+    return new_cluster
+
+
+def test_pages_are_striped_and_survive_a_wipe_and_a_branch(cluster):
+    create_items(cluster, TENANT, 60_000)
+    update_items(cluster, TENANT, "id % 50 = 0")
+    expected = get_digest(cluster, TENANT)
+    cluster.run("tenant", "flush", TENANT)
+
+    for index in range(4):
+        layers = list_objects(cluster, f"{get_timeline(cluster, TENANT)}/shard-{index}-4/layer-")
+        assert get_disk_bytes(layers.values()) > 10 * MIB
+    wipe_compute_and_pageservers(cluster, TENANT)
+    assert get_digest(cluster, TENANT) == expected
+    update_items(cluster, TENANT, "id % 500 = 0")
+    cluster.run("tenant", "branch", TENANT, "copy")
+    assert get_digest(cluster, "copy") == get_digest(cluster, TENANT)
+    run_amcheck(cluster.get_url("copy", admin=True))
+
+
+def test_swap_restores_a_thousand_indexed_unlogged_tables(cluster):
+    with cluster.connect(TENANT) as connection:
+        for index in range(1000):
+            connection.execute(f"CREATE UNLOGGED TABLE scratch{index} (id int PRIMARY KEY, note text)")
+        connection.execute("INSERT INTO scratch999 VALUES (1)")
+    cluster.run("tenant", "flush", TENANT)
+
+    wipe_compute_and_pageservers(cluster, TENANT)
+
+    cluster.query("INSERT INTO scratch999 VALUES (1), (2)", name=TENANT)
+    assert cluster.query("SELECT id FROM scratch999 ORDER BY id", name=TENANT) == [(1,), (2,)]
