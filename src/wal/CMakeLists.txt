@@ -1,4 +1,6 @@
-baton_add_library(wal DEPENDS baton_common baton_protocol absl::flat_hash_map PkgConfig::lz4 PkgConfig::zstd
+file(GLOB sources CONFIGURE_DEPENDS *.cc native/*.cc)
+baton_add_library(wal SOURCES ${sources}
+                  DEPENDS baton_common baton_protocol absl::flat_hash_map PkgConfig::lz4 PkgConfig::zstd
                   TEST_DEPENDS baton_wal_testing)
 # Only record layouts are used, and no public header includes them.
 target_link_libraries(baton_wal PRIVATE postgres_server_headers)

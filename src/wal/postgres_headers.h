@@ -18,6 +18,7 @@ extern "C" {
 #include "access/heapam_xlog.h"
 #include "access/htup_details.h"
 #include "access/multixact.h"
+#include "access/nbtree.h"
 #include "access/nbtxlog.h"
 #include "access/slru.h"
 #include "access/spgxlog.h"

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "wal/native/native_redo.h"
 #include "wal/page_delta.h"
 #include "wal/redo_process.h"
 
@@ -26,6 +27,18 @@ StatusOr<std::span<const Version>> load_base_page(std::span<const Version> versi
   return versions.subspan(has_image ? 1 : 0);
 }
 
+bool is_native(const PageKey& key, const Version& version) {
+  return version.kind == VersionKind::kImage || has_page_deltas(key.kind) || has_native_redo(version.bytes);
+}
+
+Status apply_natively(const PageKey& key, std::span<const Version> records, PageBytes page) {
+  for (const Version& record : records) {
+    RETURN_IF_ERROR(has_page_deltas(key.kind) ? apply_page_delta(key.kind, record.bytes, record.lsn, page)
+                                              : apply_native_record(key, record, page));
+  }
+  return OkStatus();
+}
+
 }  // namespace
 
 struct PageRebuilder::Implementation {
@@ -34,10 +47,15 @@ struct PageRebuilder::Implementation {
   Status rebuild_page(TimelineId timeline, const PageKey& key, std::span<const Version> versions,
                       PageBytes page) {
     ASSIGN_OR_RETURN(const std::span<const Version> records, load_base_page(versions, page));
-    if (needs_redo_process(key, versions)) return processes.apply_records(timeline, key, records, page);
-    for (const Version& record : records)
-      RETURN_IF_ERROR(apply_page_delta(key.kind, record.bytes, record.lsn, page));
-    return OkStatus();
+    const auto first =
+        std::ranges::find_if(records, [&](const Version& record) { return !is_native(key, record); });
+    RETURN_IF_ERROR(apply_natively(key, {records.begin(), first}, page));
+    if (first == records.end()) return OkStatus();
+    // A round trip costs as much as many records, so one request spans all records that need the process.
+    auto end = records.end();
+    while (is_native(key, end[-1])) --end;
+    RETURN_IF_ERROR(processes.apply_records(timeline, key, {first, end}, page));
+    return apply_natively(key, {end, records.end()}, page);
   }
 
   RedoProcessPool processes;
@@ -57,7 +75,7 @@ Status PageRebuilder::rebuild_page(TimelineId timeline, const PageKey& key, std:
 }
 
 bool PageRebuilder::needs_redo_process(const PageKey& key, std::span<const Version> versions) {
-  return !has_page_deltas(key.kind) && !versions.empty() && versions.back().kind != VersionKind::kImage;
+  return !std::ranges::all_of(versions, [&](const Version& version) { return is_native(key, version); });
 }
 
 }  // namespace baton::wal

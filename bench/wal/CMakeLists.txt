@@ -1,0 +1,3 @@
+add_executable(wal_benchmark wal_benchmark.cc)
+target_link_libraries(wal_benchmark PRIVATE baton_wal_testing)
+set_target_properties(wal_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
