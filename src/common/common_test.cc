@@ -1,5 +1,6 @@
 #include "common/address.h"
 #include "common/checksum.h"
+#include "common/crypto.h"
 #include "common/ids.h"
 #include "common/page_key.h"
 #include "common/postgres_runtime.h"
@@ -14,6 +15,14 @@ using testing::HasSubstr;
 
 TEST(ChecksumTest, MatchesTheStandardCheckValueWhenContinued) {
   EXPECT_EQ(compute_crc32c("6789", compute_crc32c("12345")), 0xE3069283U);
+}
+
+TEST(ChecksumTest, ShortAndVectorizedPathsAgree) {
+  const std::string data = generate_random_bytes(600);
+  for (size_t size = 0; size <= data.size(); ++size) {
+    ASSERT_EQ(compute_crc32c(data.substr(size), compute_crc32c(data.substr(0, size))), compute_crc32c(data))
+        << size;
+  }
 }
 
 TEST(IdsTest, LsnRoundTripsInPostgresNotation) {
