@@ -61,7 +61,8 @@ void RecordEffects::apply_online_checkpoint() {
 }
 
 void RecordEffects::apply_parameter_change() {
-  const auto change = reader_.read_value<xl_parameter_change>();
+  // The two flags are read as bytes, because a bool must not hold any other value than 0 and 1.
+  const auto change = reader_.read_value<xl_parameter_change, offsetof(xl_parameter_change, wal_log_hints)>();
   ControlFileData& control = state_.cluster.control;
   control.MaxConnections = change.MaxConnections;
   control.max_worker_processes = change.max_worker_processes;
@@ -69,8 +70,8 @@ void RecordEffects::apply_parameter_change() {
   control.max_prepared_xacts = change.max_prepared_xacts;
   control.max_locks_per_xact = change.max_locks_per_xact;
   control.wal_level = control.checkPointCopy.wal_level = change.wal_level;
-  control.wal_log_hints = change.wal_log_hints;
-  control.track_commit_timestamp = change.track_commit_timestamp;
+  control.wal_log_hints = reader_.read_value<uint8_t>() != 0;
+  control.track_commit_timestamp = reader_.read_value<uint8_t>() != 0;
 }
 
 void RecordEffects::apply_xid_reservation() {

@@ -1,11 +1,10 @@
 #include "wal/decoder.h"
 
-#include <malloc.h>
-
 #include "common/testing.h"
 #include "common/units.h"
 #include "wal/postgres_headers.h"
 #include "wal/testing/test_records.h"
+#include "wal/testing/test_timeline.h"
 
 namespace baton::wal {
 namespace {
@@ -165,7 +164,6 @@ TEST_F(SyntheticLogTest, SwitchRecordEndsWithItsSegment) {
 TEST_F(SyntheticLogTest, ChecksLargeMessageWithoutBufferingIt) {
   fill_log(encoder_, kSegmentStart + 64 * kMiB);
   const std::string_view wal = encoder_.get_wal();
-  const auto get_allocated_bytes = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
   const size_t initial_bytes = get_allocated_bytes();
 
   ASSERT_OK(decode(wal.substr(0, wal.size() - 1)));

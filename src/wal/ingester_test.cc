@@ -1,6 +1,7 @@
 #include "wal/ingester.h"
 
 #include "common/testing.h"
+#include "common/units.h"
 #include "wal/cluster_state.h"
 #include "wal/testing/test_records.h"
 #include "wal/testing/test_timeline.h"
@@ -136,6 +137,26 @@ TEST_F(IngesterTest, StopsBeforeFirstLaterCommit) {
   EXPECT_EQ(ingester.get_record_end_lsn(), end_lsns[1]);
   EXPECT_EQ(ingester.get_last_commit_time_us(), kPostgresEpochUnixTimeUs + 20);
   EXPECT_EQ(ingester.ingest("x", sink_).code(), StatusCode::kFailedPrecondition);
+}
+
+TEST_F(IngesterTest, MemoryDoesNotGrowWithTransactionSize) {
+  create_relation();
+  Ingester& ingester = timeline_.get_ingester();
+  const size_t initial_bytes = get_allocated_bytes();
+  const std::string main_data(8000, '\0');
+
+  uint32_t block_count = 0;
+  while (timeline_.get_log_end() - timeline_.get_log_start() < 5 * kGiB) {
+    Encoder encoder = timeline_.make_encoder();
+    while (encoder.get_wal().size() < kMiB) {
+      encoder.add_record(RM_HEAP_ID, XLOG_HEAP_INSERT, /*xid=*/2000,
+                         encode_block_references({make_key(KeyKind::kMainFork, block_count++)}, main_data));
+    }
+    ASSERT_OK(ingester.ingest(encoder.get_wal(), sink_));
+  }
+
+  EXPECT_EQ(get_size(KeyKind::kMainFork), block_count);
+  EXPECT_LT(get_allocated_bytes(), initial_bytes + kMiB);
 }
 
 TEST_F(IngesterTest, SizeRecordNeverShrinksFork) {

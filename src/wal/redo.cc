@@ -68,7 +68,7 @@ PageRebuilder::~PageRebuilder() = default;
 
 Status PageRebuilder::rebuild_page(TimelineId timeline, const PageKey& key, std::span<const Version> versions,
                                    std::span<char, kPageSize> page) {
-  const Status status = implementation_->rebuild_page(timeline, key, versions, page);
+  Status status = implementation_->rebuild_page(timeline, key, versions, page);
   if (status.ok()) return status;
   return add_context(status, fmt::format("cannot rebuild {} of timeline {} at {}", to_string(key), timeline,
                                          versions.back().lsn));

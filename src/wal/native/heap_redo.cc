@@ -32,6 +32,7 @@ void set_xmax_flags(uint8_t flags, HeapTupleHeaderData& header) {
   const auto map_flag = [flags](uint8_t record_flag, uint16_t tuple_flag) {
     return (flags & record_flag) != 0 ? tuple_flag : 0;
   };
+  // NOLINTNEXTLINE(misc-redundant-expression): HEAP_XMAX_BITS lists a bit twice.
   header.t_infomask = (header.t_infomask & ~(HEAP_XMAX_BITS | HEAP_MOVED)) |
                       map_flag(XLHL_XMAX_IS_MULTI, HEAP_XMAX_IS_MULTI) |
                       map_flag(XLHL_XMAX_LOCK_ONLY, HEAP_XMAX_LOCK_ONLY) |

@@ -1,6 +1,7 @@
 #include "wal/testing/test_timeline.h"
 
 #include <fcntl.h>
+#include <malloc.h>
 
 #include <regex>
 
@@ -41,6 +42,8 @@ const PostgresRuntime& get_test_runtime() {
   static const PostgresRuntime runtime = get_value(PostgresRuntime::open());
   return runtime;
 }
+
+size_t get_allocated_bytes() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
 
 std::string run_program(std::string_view program, std::vector<std::string> arguments,
                         const fs::path& directory, std::string_view input) {

@@ -15,6 +15,9 @@ namespace baton::wal {
 
 const PostgresRuntime& get_test_runtime();
 
+/// Returns the heap usage of this process; 0 under sanitizers, which replace the allocator.
+size_t get_allocated_bytes();
+
 /// Keeps every version in memory, and aborts if the VersionSink contract is broken.
 class VersionStore : public VersionSink {
  public:
