@@ -45,7 +45,7 @@ void rebuild_left_page(RedoContext& context, const xl_btree_split& split) {
   const bool has_new_item = context.record.info == XLOG_BTREE_SPLIT_L;
   const std::string_view new_item = has_new_item ? read_index_tuple(context.block_data) : std::string_view();
   std::array<char, kPageSize> old_bytes;
-  std::ranges::copy(context.page_bytes, old_bytes.begin());
+  std::memcpy(old_bytes.data(), context.page_bytes.data(), kPageSize);
   SlottedPage old_page(old_bytes);
   BTPageOpaqueData old_special{};
   modify_special_space(old_page, [&](const BTPageOpaqueData& special) { old_special = special; });
