@@ -11,7 +11,7 @@
 
 namespace baton {
 
-inline const Status& get_status(const Status& status) { return status; }
+inline Status get_status(const Status& status) { return status; }
 template <class Value>
 const Status& get_status(const StatusOr<Value>& result) {
   return result.status();
