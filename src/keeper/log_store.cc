@@ -39,6 +39,11 @@ LogStore::LogStore(const Options& options, Environment& environment, Handlers ha
 Status LogStore::open() {
   const RecordHandler handle_record = std::bind_front(&LogStore::apply_record, this);
   StatusOr<JournalTail> tail = replay_journal(environment_.get_storage(), handle_record);
+  for (const auto& [timeline, log] : logs_) {
+    if (tail.ok() && log->checkpoint_segment_id == 0) {
+      tail = make_error(StatusCode::kDataLoss, "timeline {} has no checkpoint", timeline);
+    }
+  }
   if (absl::IsDataLoss(tail.status())) {
     spdlog::error("the journal is corrupt, so this keeper recovers from its peers: {}", tail.status());
     RETURN_IF_ERROR(environment_.get_storage().quarantine_segments());
@@ -55,9 +60,6 @@ Status LogStore::open() {
   }
   state_.set_keeper_id(options_.keeper_id);
   for (const auto& [timeline, log] : logs_) {
-    if (log->checkpoint_segment_id == 0) {
-      return make_error(StatusCode::kDataLoss, "the journal has no checkpoint of timeline {}", timeline);
-    }
     log->acceptor = consensus::Acceptor(log->durable_metadata, log->flush_lsn, log->readable_lsn);
     log->readable_lsn = log->acceptor.get_commit_lsn();
     log->queued_history_term = log->acceptor.get_history_term();

@@ -15,7 +15,7 @@ struct Options {
   /// Prepared segments ahead of the current one. The last of them is reserved for metadata.
   uint64_t spare_segment_count = 4;
   /// Segments further behind the current one get a summary, so that a start reads at most this many.
-  uint64_t unsummarized_segment_count = 32;
+  uint64_t unsummarized_segment_count = 16;
   /// Limits the journal's size; 0 leaves only the limit of the file system.
   uint64_t disk_quota_bytes = 0;
   /// Space on the file system that the quota leaves unused.

@@ -134,6 +134,8 @@ proto::PeerLogState PeerPoller::make_state(const Log& log) const {
   proto::PeerLogState state;
   *state.mutable_metadata() = log.durable_metadata;
   state.mutable_metadata()->set_is_stale(log.acceptor.get_metadata().is_stale());
+  // A recovery that has just finished may have raised the term, and a higher one is always safe to adopt.
+  state.mutable_metadata()->set_term(log.acceptor.get_term().value);
   state.set_is_active(log.is_active());
   state.set_incarnation(store_.get_incarnation(options_.keeper_id));
   state.set_flush_lsn(log.flush_lsn.value);

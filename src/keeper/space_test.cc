@@ -131,13 +131,16 @@ TEST_F(SpaceTest, PowerLossDuringRelocationLosesNothingAndLeaksNoSegment) {
   cluster.object_store->has_outage = true;
   ASSERT_TRUE(commit_frames(writer_, 3000, 100));
   const size_t segment_count = hosts[0].storage.segments.size();
+  int interruption_count = 0;
   for (int round = 0; round < 30; ++round) {
-    cluster.run_for(10s + std::chrono::microseconds(cluster.random() % 300000));
+    cluster.run_for(10s + cluster.random() % 100 * 1ms);
+    interruption_count += cluster.run_until([&] { return hosts[0].is_writing(); }, 1s) ? 1 : 0;
     hosts[0].cut_power();
     hosts[0].start();
   }
   cluster.run_for(30s);
   EXPECT_GT(segment_count, 45);
+  EXPECT_GT(interruption_count, 10);
   EXPECT_LE(hosts[0].storage.segments.size(), kIdleSegmentCount + 2);
   EXPECT_EQ(hosts[0].get_keeper().get_statistics().fetched_bytes, 0);
   EXPECT_TRUE(has_committed_wal(0, writer_));

@@ -299,16 +299,19 @@ void Synchronizer::start_fetch(Sync& sync, const Fetch& fetch) {
         } else if (!fetch.is_gap && wal.size() >= kLargeFetchBytes && wal.size() >= lag_bytes) {
           poll_peers(sync);
         }
-        store_.get_journal().run_when_durable([this, &sync] {
-          sync.is_fetching = false;
-          --running_fetch_count_;
-          advance(sync);
-          if (throttled_timelines_.empty()) return;
-          const auto next = syncs_.find(*throttled_timelines_.begin());
-          throttled_timelines_.erase(throttled_timelines_.begin());
-          if (next != syncs_.end()) advance(next->second);
-        });
+        store_.get_journal().run_when_durable([this, &sync] { finish_fetch(sync); });
       });
+}
+
+void Synchronizer::finish_fetch(Sync& sync) {
+  sync.is_fetching = false;
+  --running_fetch_count_;
+  // A log that waits for the slot goes first, so that a long catch-up does not keep it.
+  if (!throttled_timelines_.empty()) {
+    const auto next = syncs_.find(throttled_timelines_.extract(throttled_timelines_.begin()).value());
+    if (next != syncs_.end() && &next->second != &sync) advance(next->second);
+  }
+  advance(sync);
 }
 
 bool Synchronizer::store_fetched_wal(Log& log, const Fetch& fetch, const proto::FetchWalReply& reply,

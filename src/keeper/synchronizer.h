@@ -47,6 +47,7 @@ class Synchronizer {
     TimePoint poll_time;
     Duration poll_interval{};
     bool is_poll_requested = false;
+    /// A fetch, or a wait for the journal, refers to this entry.
     bool is_fetching = false;
   };
   struct Fetch {
@@ -66,6 +67,7 @@ class Synchronizer {
   [[nodiscard]] bool is_quorum_waiting(const Sync& sync) const;
   std::optional<Fetch> find_fetch(Sync& sync);
   void start_fetch(Sync& sync, const Fetch& fetch);
+  void finish_fetch(Sync& sync);
   /// Returns whether any WAL was stored.
   bool store_fetched_wal(Log& log, const Fetch& fetch, const proto::FetchWalReply& reply,
                          std::string_view wal);

@@ -83,7 +83,7 @@ void WalReader::read(Log& log, LsnRange range, ReadHandler handler) {
       });
 }
 
-ReadPlan WalReader::make_plan(const Log& log, LsnRange range) const {
+WalReader::ReadPlan WalReader::make_plan(const Log& log, LsnRange range) const {
   ReadPlan plan{log.timeline, range};
   for (Lsn lsn = range.start_lsn; lsn < range.end_lsn;) {
     if (std::optional<SharedBytes> cached = store_.get_cache().find(log.timeline, lsn)) {

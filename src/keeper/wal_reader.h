@@ -9,14 +9,6 @@
 
 namespace baton::keeper {
 
-/// A snapshot of where a range of WAL is, from which any thread can assemble it.
-struct ReadPlan {
-  TimelineId timeline;
-  LsnRange range;
-  /// Consecutive parts of the range, in memory or in the journal.
-  std::vector<std::variant<SharedBytes, WalRun>> pieces;
-};
-
 /// Reads a log's durable WAL from the cache or, off the keeper's thread, from the journal.
 class WalReader {
  public:
@@ -38,6 +30,13 @@ class WalReader {
   void read(Log& log, LsnRange range, ReadHandler handler);
 
  private:
+  /// A snapshot of where a range of WAL is, from which any thread can assemble it.
+  struct ReadPlan {
+    TimelineId timeline;
+    LsnRange range;
+    /// Consecutive parts of the range, in memory or in the journal.
+    std::vector<std::variant<SharedBytes, WalRun>> pieces;
+  };
   struct ReadResult {
     StatusOr<std::string> wal;
     /// The run that could not be read.
@@ -46,7 +45,7 @@ class WalReader {
 
   [[nodiscard]] ReadPlan make_plan(const Log& log, LsnRange range) const;
   static ReadResult execute_plan(const ReadPlan& plan, JournalStorage& storage);
-  void drop_damaged_run(Log& log, const WalRun& run, const Status& error);
+  void drop_damaged_run(Log& log, const WalRun& piece, const Status& error);
 
   Environment& environment_;
   LogStore& store_;

@@ -32,6 +32,7 @@ class SimulatedHost : public Environment, public ControlPlane {
   void pause(Duration duration);
 
   [[nodiscard]] bool is_running() const { return keeper_ != nullptr; }
+  [[nodiscard]] bool is_writing() const { return running_write_ != nullptr; }
   [[nodiscard]] bool is_reachable() const { return is_running() && !is_isolated_; }
   [[nodiscard]] Keeper& get_keeper() { return *keeper_; }
   [[nodiscard]] const std::string& get_id() const { return options.keeper_id; }
