@@ -38,7 +38,7 @@ proto::LogMetadata make_metadata(const std::string& members, const std::string& 
 bool has_target(const proto::LogMetadata& metadata, const std::string& active_ids,
                 const std::string& unverified_ids = {}, const std::string& stale_ids = {}) {
   PeerStates peers;
-  for (const char id : active_ids + unverified_ids + stale_ids) {
+  for (const char id : fmt::format("{}{}{}", active_ids, unverified_ids, stale_ids)) {
     proto::PeerLogState& peer = peers[std::string(1, id)];
     *peer.mutable_metadata() = metadata;
     peer.mutable_metadata()->set_is_stale(stale_ids.find(id) != std::string::npos);

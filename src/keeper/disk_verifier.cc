@@ -33,7 +33,7 @@ void DiskVerifier::check_peer_marker(const proto::DiskMarker& marker) {
 }
 
 std::optional<proto::DiskMarker> DiskVerifier::get_marker() const {
-  const proto::DiskMarker marker = store_.get_durable_marker();
+  proto::DiskMarker marker = store_.get_durable_marker();
   if (marker.incarnation() != store_.get_incarnation(options_.keeper_id)) return std::nullopt;
   return marker;
 }

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kProgressInterval = 250ms;
 constexpr Duration kExpiryInterval = 10s;
-/// Most WAL is uploaded within this time, so moving it earlier would be wasted.
+/// Most WAL is uploaded within this time, so moving much of it earlier would be wasted.
 constexpr Duration kMinRelocationAge = 10s;
 constexpr uint64_t kMaxRelocationBytes = kMiB;
 /// Keeps the batches with rewritten checkpoints small, because commits share them.
@@ -121,8 +121,9 @@ bool SpaceManager::should_relocate(uint64_t live_bytes) const {
   const uint64_t needed_bytes = usage.live_bytes + usage.checkpoint_bytes;
   if (has_disk_pressure())
     return live_bytes < options_.segment_bytes / 2 || get_closed_bytes() > 2 * needed_bytes;
-  return get_closed_bytes() > 2 * needed_bytes &&
-         environment_.get_time() >= close_times_.front() + kMinRelocationAge;
+  const bool is_cheap = live_bytes < options_.segment_bytes / 8;
+  const bool is_old = environment_.get_time() >= close_times_.front() + kMinRelocationAge;
+  return get_closed_bytes() > 2 * needed_bytes && (is_cheap || is_old);
 }
 
 void SpaceManager::plan_relocations(uint64_t segment_id) {

@@ -114,7 +114,11 @@ TEST_F(SpaceTest, IdleLogsPinNoSegment) {
   hosts[0].set_isolated(false);
   create_log(TimelineId(77));
   create_log(TimelineId(78));
-  write_within_quota(elect_writer(TimelineId(78)), 1000);
+  SimulatedWriter& busy_writer = elect_writer(TimelineId(78));
+  for (int round = 0; round < 20; ++round) {
+    write_within_quota(busy_writer, 50);
+    EXPECT_LE(hosts[0].storage.segments.size(), 20);
+  }
   cluster.run_for(60s);
   EXPECT_LE(hosts[0].storage.segments.size(), kIdleSegmentCount + 1);
 
@@ -129,20 +133,19 @@ TEST_F(SpaceTest, IdleLogsPinNoSegment) {
 TEST_F(SpaceTest, PowerLossDuringRelocationLosesNothingAndLeaksNoSegment) {
   // Small frames leave most of each block empty, so the journal is compacted.
   cluster.object_store->has_outage = true;
-  ASSERT_TRUE(commit_frames(writer_, 3000, 100));
-  const size_t segment_count = hosts[0].storage.segments.size();
-  int interruption_count = 0;
-  for (int round = 0; round < 30; ++round) {
-    cluster.run_for(10s + cluster.random() % 100 * 1ms);
-    interruption_count += cluster.run_until([&] { return hosts[0].is_writing(); }, 1s) ? 1 : 0;
+  for (int round = 0; round < 40; ++round) {
+    ASSERT_TRUE(commit_frames(writer_, 300, 100));
+    cluster.run_for(5ms + cluster.random() % 100 * 1ms);
+    ASSERT_TRUE(cluster.run_until([&] { return hosts[0].is_writing(); }, 1s));
     hosts[0].cut_power();
     hosts[0].start();
+    const Log& log = *hosts[0].get_keeper().find_log(kTimeline);
+    ASSERT_FALSE(log.index.find_gap({kStartLsn, writer_.get_proposer().get_commit_lsn()}));
+    cluster.run_for(200ms);
   }
-  cluster.run_for(30s);
-  EXPECT_GT(segment_count, 45);
-  EXPECT_GT(interruption_count, 10);
-  EXPECT_LE(hosts[0].storage.segments.size(), kIdleSegmentCount + 2);
-  EXPECT_EQ(hosts[0].get_keeper().get_statistics().fetched_bytes, 0);
+  cluster.run_for(60s);
+  // Without compaction, these frames would take 190 segments.
+  EXPECT_LE(hosts[0].storage.get_used_bytes(), 2 * get_committed_bytes() + kIdleSegmentCount * 256 * kKiB);
   EXPECT_TRUE(has_committed_wal(0, writer_));
 }
 

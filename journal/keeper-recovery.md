@@ -1,0 +1,40 @@
+# When a restarted keeper counts
+
+## Problem
+
+A keeper that returns with an empty or older disk must not form a quorum with a lagging one. Yet a cluster that lost
+power, and one keeper for good, must restart unattended. Three keepers cannot tell these cases apart by themselves.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Trust any disk that replays | Loses commits after a restore |
+| Always recover from both peers | Safe against every rollback, but refuses writes after a power loss with one keeper gone. Kept as `strict_recovery`, off by default |
+| Markers in a witness and at the peers, and a 2 s timeout | Chosen. Misses only a block-level copy that contains the last marker |
+
+The writer could also report the position that it saw acknowledged, which would narrow that window while it is alive.
+That is not built.
+
+## What went wrong
+
+- **Healthy disks were declared stale.** A restart writes to the disk, which would make a rolled-back one look current
+  to the next restart. The first design therefore kept the marker found at start-up until the witness had been asked.
+  With etcd down, the second restart compared that old marker with the ones it had meanwhile given to its peers, and
+  concluded that it was rolled back. Two such keepers refuse writes forever. The random fault test found it at seed 5.
+  The journal now keeps the last marker of every recent incarnation, and each log records the incarnation that last
+  recovered it, so that old evidence cannot revoke a recovery.
+- **An empty disk repeated its lost incarnation.** With a counter alone it chose 1 again, and the peers could not tell
+  the two apart, so a forgotten vote still counted. An incarnation is now the greater of the previous one plus 1 and
+  the time in milliseconds, followed by 20 random bits; peers and the witness correct a value that is too low. The
+  simulated hosts have no wall clock, to keep that correction tested.
+
+## A keeper that is far behind
+
+If it lags 72 GB during an upload outage and a second keeper dies, copying in order stops commits for minutes.
+Bounding the lag instead would let the slowest keeper throttle every commit. The keeper therefore skips to the commit
+position and fills the gap afterwards. Gaps need no record of their own: they are the holes in the index, so the same
+code repairs WAL that fails its checksum.
+
+A corrupt journal is set aside as a whole instead of being replayed up to the damage. The keeper is stale either way, and
+has to copy only what is not in object storage.
