@@ -40,7 +40,7 @@ void encode_record(const Record& record, char* output) {
                       .lsn = record.lsn.value};
   header.crc = compute_record_crc(header, record.payload);
   std::memcpy(output, &header, sizeof(header));
-  std::ranges::copy(record.payload, output + sizeof(header));
+  record.payload.copy(output + sizeof(header), record.payload.size());
 }
 
 }  // namespace

@@ -20,7 +20,7 @@ void WalCache::append(TimelineId timeline, Lsn start_lsn, std::string_view wal) 
     Chunk& chunk = last->second;
     if (last->first.second + chunk.size_bytes == start_lsn) {
       const std::string_view prefix = wal.substr(0, chunk.capacity_bytes - chunk.size_bytes);
-      std::ranges::copy(prefix, chunk.memory.get() + chunk.size_bytes);
+      prefix.copy(chunk.memory.get() + chunk.size_bytes, prefix.size());
       chunk.size_bytes += prefix.size();
       start_lsn = start_lsn + prefix.size();
       wal.remove_prefix(prefix.size());
@@ -32,7 +32,7 @@ void WalCache::append(TimelineId timeline, Lsn start_lsn, std::string_view wal) 
   capacity_bytes = std::max<uint64_t>(capacity_bytes, wal.size());
   Chunk chunk{std::make_shared_for_overwrite<char[]>(capacity_bytes), capacity_bytes, wal.size(),
               ++last_serial_number_};
-  std::ranges::copy(wal, chunk.memory.get());
+  wal.copy(chunk.memory.get(), wal.size());
   const Key key(timeline, start_lsn);
   chunks_.emplace(key, std::move(chunk));
   keys_by_serial_number_.emplace(last_serial_number_, key);

@@ -26,8 +26,7 @@ Status read_run(JournalStorage& storage, TimelineId timeline, const WalRun& run,
     const Lsn end_lsn = std::min(record.end_lsn, run.end_lsn);
     if (!is_intact || !is_wal_record(record.type) || record.timeline != timeline || start_lsn >= end_lsn)
       continue;
-    std::ranges::copy(record.payload.substr(start_lsn - record.lsn, end_lsn - start_lsn),
-                      output + (start_lsn - run.start_lsn));
+    record.payload.copy(output + (start_lsn - run.start_lsn), end_lsn - start_lsn, start_lsn - record.lsn);
     if (start_lsn <= covered_lsn) covered_lsn = std::max(covered_lsn, end_lsn);
   }
   if (is_intact && cursor.get_span().end_offset == span.end_offset && covered_lsn == run.end_lsn)
