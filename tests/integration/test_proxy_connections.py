@@ -86,10 +86,8 @@ def test_no_tls_record_exceeds_what_libpq_reads_at_once(shared_cluster):
     url = shared_cluster.get_url()
     for size_bytes in range(16_000, 100_000, 1_500):
         with psycopg.connect(url, autocommit=True, sslmode="require") as connection:
-            send_query(
-                connection,
-                f"SELECT repeat('x', 7000) FROM generate_series(1, {size_bytes} / 7000) UNION ALL SELECT repeat('x', {size_bytes} % 7000)",
-            )
+            full_rows = f"SELECT repeat('x', 7000) FROM generate_series(1, {size_bytes // 7000})"
+            send_query(connection, f"{full_rows} UNION ALL SELECT repeat('x', {size_bytes % 7000})")
             assert read_result(connection, timeout=10).ntuples == size_bytes // 7000 + 1
             assert read_result(connection, timeout=10) is None
 

@@ -28,11 +28,16 @@ def is_readable(connection):
     return bool(select.select([connection.pgconn.socket], [], [], 0)[0])
 
 
+def crash_backend(cluster):
+    with cluster.connect() as connection:
+        os.kill(connection.info.backend_pid, signal.SIGKILL)
+
+
 FAULTS = {
     "swap": lambda cluster, pids: cluster.swap(),
     "kill": lambda cluster, pids: cluster.kill_primary(),
     "freeze": lambda cluster, pids: freeze_tree(cluster.wait_for_primary()["primary"]["pid"]),
-    "backend-crash": lambda cluster, pids: os.kill(cluster.connect().info.backend_pid, signal.SIGKILL),
+    "backend-crash": lambda cluster, pids: crash_backend(cluster),
     "terminate": lambda cluster, pids: cluster.query("SELECT pg_terminate_backend(unnest(%s::int[]))", (pids,)),
 }
 
