@@ -86,16 +86,11 @@ bool Compute::can_serve(const proto::TenantRecord& tenant) const {
 
 Task<Status> Compute::install_archive(std::string archive, proto::AttachRequest attach, Lsn start_lsn) {
   if (!is_replica()) CO_RETURN_IF_ERROR(co_await wait_for_start_gate());
-  std::map<std::string, int> minimums;
   CO_RETURN_IF_ERROR(co_await run_blocking(context_.node.blocking_executor, [&]() -> Status {
     if (is_replica()) RETURN_IF_ERROR(create_directory());
     RETURN_IF_ERROR(wal::extract_archive(archive, directory_));
-    if (is_replica()) {
-      ASSIGN_OR_RETURN(minimums, read_primary_limits(directory_));
-    }
     return context_.runtime.transfer_ownership(directory_);
   }));
-  local_.minimums = std::move(minimums);
   spec_.set_is_placeholder(false);
   spec_.set_start_lsn(start_lsn.value);
   spec_.set_proxy_token(
@@ -125,6 +120,7 @@ Task<Status> Compute::start(TimePoint deadline) {
   }
   // From now on the kernel frees the segment, even if this process and the compute are both killed.
   remove_shared_memory_segment(pid_);
+  system_pids_ = list_child_processes(pid_);
   is_ready_ = true;
   update_tenant(tenant_);
   co_return OkStatus();
@@ -150,6 +146,10 @@ void Compute::update_tenant(catalog::TenantPtr tenant) {
   if (const Status status = write_changed_files(); !status.ok()) {
     spdlog::warn("{}: cannot update the configuration: {}", get_label(), status);
   }
+}
+
+void Compute::set_minimums(PrimaryLimits limits) {
+  if (std::exchange(local_.minimums, std::move(limits)) != local_.minimums) update_tenant(tenant_);
 }
 
 void Compute::set_autovacuum_expedited(bool is_expedited) {

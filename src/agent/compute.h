@@ -48,6 +48,8 @@ class Compute : public std::enable_shared_from_this<Compute> {
 
   /// Rewrites the configuration and the spec from the catalog, and has the postmaster reload what changed.
   void update_tenant(catalog::TenantPtr tenant);
+  /// A replica's parameters are at least `limits`.
+  void set_minimums(PrimaryLimits limits);
   void set_autovacuum_expedited(bool is_expedited);
 
   /// OK until the compute has ended.
@@ -56,6 +58,8 @@ class Compute : public std::enable_shared_from_this<Compute> {
   [[nodiscard]] const std::string& get_label() const { return local_.label; }
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
   [[nodiscard]] pid_t get_pid() const { return pid_; }
+  /// The postmaster's children from before any client could connect, such as the proposer.
+  [[nodiscard]] const std::vector<pid_t>& get_system_pids() const { return system_pids_; }
   [[nodiscard]] bool is_replica() const { return local_.is_replica; }
   [[nodiscard]] uint64_t get_shared_buffers_bytes() const { return local_.shared_buffers_bytes; }
   /// When postgresql.conf last changed under the running postmaster.
@@ -87,6 +91,7 @@ class Compute : public std::enable_shared_from_this<Compute> {
   bool is_prestarted_ = false;
   bool is_at_gate_ = false;
   pid_t pid_ = 0;
+  std::vector<pid_t> system_pids_;
   bool is_running_ = false;
   bool is_ready_ = false;
   Status end_cause_;

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <string>
 
+#include "agent/control_file.h"
 #include "catalog/parameters.h"
 
 namespace baton::agent {
@@ -17,8 +17,7 @@ struct LocalParameters {
   /// Used unless the tenant sets shared_buffers.
   uint64_t shared_buffers_bytes = 0;
   bool is_replica = false;
-  /// Lower bounds of integer parameters.
-  std::map<std::string, int> minimums;
+  PrimaryLimits minimums;
   /// Makes autovacuum visit every database within a second.
   bool is_autovacuum_expedited = false;
 };

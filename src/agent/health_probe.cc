@@ -20,6 +20,8 @@ constexpr Duration kReloadDuration = 5s;
 constexpr std::string_view kTooManyConnectionsState = "53300";
 constexpr std::string_view kCannotConnectNowState = "57P03";
 
+bool is_stopped_state(char state) { return state == 'T' || state == 't'; }
+
 }  // namespace
 
 HealthProbe::HealthProbe(Context& context, std::shared_ptr<Compute> compute, HangHandler handle_hang)
@@ -61,6 +63,7 @@ Task<Status> HealthProbe::query_compute() {
   if (Clock::now() >= reconnect_time_) {
     reconnect_time_ = Clock::now() + kReconnectInterval;
     connection_.close();
+    check_system_processes();
   }
   if (compute_->is_replica()) co_return (co_await connection_.execute("SELECT 1")).status();
 
@@ -84,7 +87,7 @@ Status HealthProbe::handle_stall(int interval_count) {
   }
   const pid_t backend_pid = connection_.get_backend_pid();
   const char state = read_process_state(backend_pid != 0 ? backend_pid : compute_->get_pid());
-  stall_->stopped_interval_count = state == 'T' || state == 't' ? stall_->stopped_interval_count + 1 : 0;
+  stall_->stopped_interval_count = is_stopped_state(state) ? stall_->stopped_interval_count + 1 : 0;
   if (state != 'R') ++stall_->unexplained_interval_count;
 
   if (stall_->stopped_interval_count * SqlConnection::kStallInterval >= kStopTimeout) {
@@ -109,6 +112,16 @@ void HealthProbe::handle_error(const Status& error) {
 void HealthProbe::check_postmaster() {
   const std::optional<TimePoint> stop_time = context_.reaper.get_stop_time(compute_->get_pid());
   if (stop_time && Clock::now() >= *stop_time + kStopTimeout) handle_hang_("the postmaster is stopped");
+}
+
+void HealthProbe::check_system_processes() {
+  // Queries still work while replay or the checkpointer is frozen.
+  const bool is_stopped = std::ranges::any_of(list_child_processes(compute_->get_pid()), [&](pid_t pid) {
+    return std::ranges::count(compute_->get_system_pids(), pid) > 0 &&
+           is_stopped_state(read_process_state(pid));
+  });
+  if (std::exchange(has_stopped_system_process_, is_stopped) && is_stopped)
+    handle_hang_("a system process is stopped");
 }
 
 Task<> HealthProbe::check_storage(node::Node* node, std::shared_ptr<Compute> compute,

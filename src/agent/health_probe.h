@@ -41,6 +41,7 @@ class HealthProbe {
   Status handle_stall(int interval_count);
   void handle_error(const Status& error);
   void check_postmaster();
+  void check_system_processes();
   static Task<> check_storage(node::Node* node, std::shared_ptr<Compute> compute,
                               std::shared_ptr<Stall> stall);
 
@@ -50,6 +51,7 @@ class HealthProbe {
   SqlConnection connection_;
   std::shared_ptr<Stall> stall_ = std::make_shared<Stall>();
   TimePoint reconnect_time_;
+  bool has_stopped_system_process_ = false;
   int failed_probe_count_ = 0;
   Lsn flush_lsn_;
   bool has_unflushed_wal_ = false;

@@ -48,6 +48,8 @@ Task<> Replica::run(std::shared_ptr<Replica> self) {
       retry_delay = kMinRetryDelay;
       cause = co_await self->supervise_compute();
     }
+    // A replica that is not yet consistent exits at such a limit instead of pausing.
+    if (self->compute_) self->follow_primary_limits().IgnoreError();
     if (self->compute_) std::exchange(self->compute_, nullptr)->kill(cause);
     self->is_ready_ = false;
     if (self->is_stopped_) break;
@@ -78,6 +80,7 @@ Task<Status> Replica::start_compute() {
   compute_ = std::make_shared<Compute>(context_, tenant_, std::move(reservation), true);
   CO_RETURN_IF_ERROR(
       co_await compute_->install_archive(std::move(startup.payload), {}, Lsn(startup.message.start_lsn())));
+  CO_RETURN_IF_ERROR(follow_primary_limits());
   CO_RETURN_IF_ERROR(co_await compute_->start(Clock::now() + kStartTimeout));
   is_ready_ = true;
   spdlog::info("{}: ready after {} ms", compute_->get_label(), to_milliseconds(Clock::now() - start_time));
@@ -88,11 +91,20 @@ Task<Status> Replica::supervise_compute() {
   HealthProbe probe(context_, compute_,
                     [this](const std::string& reason) { compute_->kill(absl::UnavailableError(reason)); });
   while (compute_->get_end_cause().ok()) {
+    // Replay pauses at a limit above the replica's own; raising that makes a restart pending.
+    CO_RETURN_IF_ERROR(follow_primary_limits());
     if (co_await probe.run_once() && co_await probe.is_restart_needed()) {
       co_return absl::UnavailableError("a changed parameter needs a restart");
     }
   }
   co_return compute_->get_end_cause();
+}
+
+Status Replica::follow_primary_limits() {
+  ASSIGN_OR_RETURN(const PrimaryLimits limits, read_primary_limits(compute_->get_directory()));
+  for (const auto& [name, value] : limits) limits_[name] = std::max(limits_[name], value);
+  compute_->set_minimums(limits_);
+  return OkStatus();
 }
 
 }  // namespace baton::agent

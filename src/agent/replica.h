@@ -24,10 +24,13 @@ class Replica : public std::enable_shared_from_this<Replica> {
   static Task<> run(std::shared_ptr<Replica> self);
   Task<Status> start_compute();
   Task<Status> supervise_compute();
+  Status follow_primary_limits();
 
   Context& context_;
   catalog::TenantPtr tenant_;
   std::shared_ptr<Compute> compute_;
+  /// The highest values seen. They outlive a compute, whose successor may replay the same records.
+  PrimaryLimits limits_;
   bool is_ready_ = false;
   bool is_stopped_ = false;
 };

@@ -85,11 +85,12 @@ Task<StatusOr<std::optional<IdleMonitor::FinalState>>> IdleMonitor::read_final_s
     if (poll_count == kStopPollCount) co_return std::nullopt;
     co_await sleep_for(1ms);
   }
-  // A backend that is still authenticating is a child without a row in pg_stat_activity.
+  // A backend that is still authenticating has no row in pg_stat_activity, and neither has the proposer.
   CO_ASSIGN_OR_RETURN(const auto rows, co_await connection_->execute(R"(
     SELECT pid, pid = pg_backend_pid() OR backend_type NOT IN ('client backend', 'autovacuum worker')
     FROM pg_stat_activity)"));
-  absl::flat_hash_set<pid_t> system_pids(initial_pids_.begin(), initial_pids_.end());
+  absl::flat_hash_set<pid_t> system_pids(compute_->get_system_pids().begin(),
+                                         compute_->get_system_pids().end());
   for (const auto& row : rows) {
     if (row[1] != "t") co_return std::nullopt;
     system_pids.insert(std::stoi(row[0]));

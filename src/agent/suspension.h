@@ -19,14 +19,9 @@ class IdleMonitor {
     std::optional<proto::LoginVerifiers> logins;
   };
 
-  /// No client may have connected to `compute` yet.
   IdleMonitor(const ProcessReaper& reaper, std::shared_ptr<Compute> compute, SqlConnection* connection,
               TableStatistics* statistics)
-      : reaper_(reaper),
-        compute_(std::move(compute)),
-        connection_(connection),
-        statistics_(statistics),
-        initial_pids_(list_child_processes(compute_->get_pid())) {}
+      : reaper_(reaper), compute_(std::move(compute)), connection_(connection), statistics_(statistics) {}
 
   /// Call it after each probe. With a result, the postmaster is stopped by SIGSTOP, has no client and no
   /// unlogged data, and has committed its whole log: the caller kills it.
@@ -42,8 +37,6 @@ class IdleMonitor {
   std::shared_ptr<Compute> compute_;
   SqlConnection* connection_;
   TableStatistics* statistics_;
-  /// Includes the workers that have no row in pg_stat_activity, such as the proposer.
-  std::vector<pid_t> initial_pids_;
   TimePoint sample_time_ = TimePoint::min();
   std::optional<TimePoint> idle_start_;
   std::string session_count_;

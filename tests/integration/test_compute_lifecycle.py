@@ -2,13 +2,14 @@
 
 import os
 import re
+import signal
 
 import psutil
 import psycopg
 import pytest
 
 from support.load import WriteLoad
-from support.processes import freeze_tree, is_running, kill_tree, list_process_tree
+from support.processes import freeze_tree, is_running, kill_tree, list_process_tree, send_signal
 from support.waiting import wait_until
 
 
@@ -91,7 +92,11 @@ def test_tenant_survives_a_superuser_locking_the_agent_out(shared_cluster):
     assert cluster.query("SELECT 1", name="locked") == [(1,)]
 
 
-@pytest.mark.parametrize("fail", [kill_tree, freeze_tree])
+def freeze_replay(pid):
+    send_signal([process for process in list_process_tree(pid) if "startup" in process.cmdline()[0]], signal.SIGSTOP)
+
+
+@pytest.mark.parametrize("fail", [kill_tree, freeze_tree, freeze_replay])
 def test_failed_replica_is_replaced(shared_cluster, fail):
     cluster, name = shared_cluster, f"replica_{fail.__name__}"
     cluster.create_tenant(name, "--replicas=1")
@@ -194,7 +199,7 @@ def test_table_counters_survive_a_crash(shared_cluster):
     wait_until(lambda: cluster.query("SELECT to_regnamespace('baton_agent')", **options) != [(None,)], "the schema")
     wait_until(lambda: cluster.query(saved, **options), "the agent to save the counters")
     cluster.kill_primary("counted")
-    statement = "SELECT n_mod_since_analyze FROM pg_stat_user_tables"
+    statement = "SELECT n_mod_since_analyze FROM pg_stat_user_tables WHERE relname = 'items'"
     wait_until(lambda: try_query(cluster, statement, name="counted") == [(54321,)], "the restored counter")
 
 
