@@ -2,19 +2,12 @@
 
 #include <absl/strings/numbers.h>
 
-#include <algorithm>
-
 #include "common/ids.h"
 #include "common/page_key.h"
 #include "common/units.h"
 
 namespace baton::agent {
 namespace {
-
-constexpr uint64_t kMinWalBuffersBytes = 4 * kMiB;
-constexpr uint64_t kMaxWalBuffersBytes = 64 * kMiB;
-/// The postmaster zeroes the WAL buffers when it starts, so small computes get small ones.
-constexpr uint64_t kWalBuffersDivisor = 64;
 
 std::string format_size(uint64_t size_bytes) { return fmt::format("{}kB", size_bytes / kKiB); }
 
@@ -36,9 +29,6 @@ catalog::Parameters make_compute_parameters(const proto::TenantRecord& tenant, c
   if (!tenant.settings().contains("shared_buffers")) {
     parameters["shared_buffers"] = format_size(local.shared_buffers_bytes);
   }
-  parameters.try_emplace("wal_buffers",
-                         format_size(std::clamp(local.shared_buffers_bytes / kWalBuffersDivisor,
-                                                kMinWalBuffersBytes, kMaxWalBuffersBytes)));
   parameters.try_emplace("cluster_name", local.label);
   parameters.try_emplace("log_line_prefix", fmt::format("%m [{}] [%p] ", local.label));
   if (local.is_autovacuum_expedited) parameters["autovacuum_naptime"] = "1s";

@@ -41,6 +41,7 @@ class Primary : public std::enable_shared_from_this<Primary> {
   /// Returns the prestarted compute that a busy primary keeps for its successor, or null.
   std::shared_ptr<Compute> take_spare() { return spare_.take(); }
 
+  [[nodiscard]] const catalog::TenantPtr& get_tenant() const { return tenant_; }
   /// Unset until the election is won.
   [[nodiscard]] std::optional<Term> get_term() const;
   /// Whether a quorum stored the phase READY; stays true after the end.

@@ -5,6 +5,8 @@
 #include <boost/asio/as_tuple.hpp>
 #include <thread>
 
+#include "agent/handover.h"
+#include "agent/pageserver_client.h"
 #include "agent/tenant_supervisor.h"
 #include "runtime/metrics.h"
 
@@ -14,6 +16,7 @@ namespace {
 constexpr Duration kStartPermitDuration = 2s;
 constexpr Duration kHousekeepingInterval = 1s;
 constexpr Duration kCatalogRefreshTimeout = 1s;
+constexpr Duration kPageserverCheckTimeout = 1500ms;
 constexpr Duration kHandoverTimeout = 10s;
 constexpr Duration kExitTimeout = 3s;
 /// Far above any term that elections reach, and far below an overflow.
@@ -52,6 +55,11 @@ Options read_options(Settings& settings) {
   return options;
 }
 
+Task<> poll_until(std::function<bool()> condition, Duration timeout) {
+  const TimePoint deadline = Clock::now() + timeout;
+  while (!condition() && Clock::now() < deadline) co_await sleep_for(2ms);
+}
+
 class AgentService : public node::Service {
  public:
   explicit AgentService(Options options) : options_(std::move(options)) {}
@@ -66,6 +74,8 @@ class AgentService : public node::Service {
   void update_tenant(TimelineId timeline);
   void schedule_update_of_all_tenants();
   Task<StatusOr<proto::Writer>> start_primary(proto::StartPrimaryRequest request);
+  Task<StatusOr<proto::Empty>> check_pageserver_access(TimelineId timeline);
+  Task<> stop_tenant(SupervisorPtr supervisor, Status cause);
   Task<> refresh_catalog();
   [[nodiscard]] proto::ComputeList list_computes(TimelineId timeline) const;
   Task<> run_housekeeping();
@@ -111,27 +121,30 @@ Status AgentService::start(node::Node& node) {
 Task<> AgentService::stop() {
   context_->is_stopping = true;
   const Status cause = make_error(StatusCode::kUnavailable, "{} is stopping", context_->node.get_id());
-  const auto finished = std::make_shared<AsyncCondition>(context_->node.executor);
-  const auto running_count = std::make_shared<size_t>(supervisors_.size());
-  const auto stop_tenant = [](SupervisorPtr supervisor, Status cause, auto finished,
-                              auto running_count) -> Task<> {
-    if (supervisor->has_primary()) co_await supervisor->hand_over_primary(std::string(cause.message()));
-    supervisor->shut_down(cause);
-    if (--*running_count == 0) finished->notify_all();
-  };
   for (const auto& [timeline, supervisor] : supervisors_) {
-    spawn(context_->node.executor, stop_tenant(supervisor, cause, finished, running_count));
+    spawn(context_->node.executor, stop_tenant(supervisor, cause));
   }
-  co_await finished->wait_until([&] { return *running_count == 0; }, Clock::now() + kHandoverTimeout);
+  const auto has_primary = [](const auto& entry) { return entry.second->get_primary() != nullptr; };
+  co_await poll_until([&] { return std::ranges::none_of(supervisors_, has_primary); }, kHandoverTimeout);
   for (const auto& [timeline, supervisor] : supervisors_) supervisor->shut_down(cause);
 
-  const TimePoint deadline = Clock::now() + kExitTimeout;
-  while (!ProcessReaper::is_idle() && Clock::now() < deadline) co_await sleep_for(2ms);
+  co_await poll_until(ProcessReaper::is_idle, kExitTimeout);
   if (const Status status = remove_tree(context_->computes_directory); !status.ok())
     spdlog::warn("{}", status);
 }
 
+Task<> AgentService::stop_tenant(SupervisorPtr supervisor, Status cause) {
+  if (auto primary = supervisor->get_primary()) {
+    co_await hand_over_primary(&context_->node, std::move(primary), std::string(cause.message()));
+  }
+  supervisor->shut_down(cause);
+}
+
 void AgentService::add_handlers(node::Node& node) {
+  node.router->add_async_handler<proto::CheckPageserversRequest>(
+      [this](const proto::CheckPageserversRequest& request) {
+        return check_pageserver_access(TimelineId(request.timeline()));
+      });
   node.router->add_async_handler<proto::StartPrimaryRequest>(
       [this](proto::StartPrimaryRequest request) { return start_primary(std::move(request)); });
   node.router->add_handler<proto::ListComputesRequest>(
@@ -197,6 +210,13 @@ Task<StatusOr<proto::Writer>> AgentService::start_primary(proto::StartPrimaryReq
   }
   const SupervisorPtr supervisor = entry->second;
   co_return co_await supervisor->start_primary(Term(request.replaces_term()), request.reason());
+}
+
+Task<StatusOr<proto::Empty>> AgentService::check_pageserver_access(TimelineId timeline) {
+  catalog::TenantPtr tenant = context_->node.catalog->find_tenant(timeline);
+  if (!tenant) co_return make_error(StatusCode::kNotFound, "timeline {} is not in the catalog", timeline);
+  CO_RETURN_IF_ERROR(co_await check_pageservers(&context_->node, std::move(tenant), kPageserverCheckTimeout));
+  co_return proto::Empty();
 }
 
 Task<> AgentService::refresh_catalog() {

@@ -44,7 +44,8 @@ Task<StatusOr<std::optional<IdleMonitor::FinalState>>> IdleMonitor::try_stop_com
     compute_->set_autovacuum_expedited(false);
     co_return std::nullopt;
   }
-  CO_RETURN_IF_ERROR(co_await statistics_->synchronize());
+  // Losing the counters, for example to an exhausted log quota, must not keep the tenant running.
+  (co_await statistics_->synchronize()).IgnoreError();
   if (!run_autovacuum_round()) co_return std::nullopt;
 
   // A stopped postmaster accepts no connection and starts no worker.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "agent/handover.h"
 #include "common/crypto.h"
 #include "consensus/term_check.h"
 #include "runtime/metrics.h"
@@ -15,8 +16,6 @@ constexpr Duration kStartRequestTimeout = 30s;
 /// A request lapses this soon after its sender stops renewing it.
 constexpr Duration kRequestLifetime = 1s;
 constexpr Duration kQuorumTimeout = 2s;
-constexpr Duration kSuccessorCheckTimeout = 500ms;
-constexpr Duration kHandoverTimeout = 10s;
 constexpr Duration kHandoverRetryDelay = 1s;
 
 void count_term_end(const char* outcome) {
@@ -103,24 +102,6 @@ Task<StatusOr<proto::Writer>> TenantSupervisor::start_primary(Term replaces_term
   }
 }
 
-Task<> TenantSupervisor::hand_over_primary(std::string reason) {
-  for (const proto::NodeAddress& successor : list_successors()) {
-    const auto status = co_await context_.node.client->call<proto::NodeStatus>(
-        successor.address(), proto::GetNodeStatusRequest(), kSuccessorCheckTimeout);
-    if (!running_ || !running_->is_serving()) co_return;
-    if (!status.ok()) continue;
-    proto::StartPrimaryRequest request;
-    request.set_timeline(timeline_.value);
-    request.set_replaces_term(running_->get_term()->value);
-    request.set_reason(reason);
-    const auto writer =
-        co_await context_.node.client->call<proto::Writer>(successor.address(), request, kHandoverTimeout);
-    if (writer.ok()) co_return;
-    spdlog::debug("{}: {} did not take the primary over: {}", tenant_->name(), successor.id(),
-                  writer.status());
-  }
-}
-
 void TenantSupervisor::list_computes(proto::ComputeList& list) const {
   for (const Primary* primary : {running_.get(), starting_.get()}) {
     const Compute* compute = primary == nullptr ? nullptr : primary->get_compute();
@@ -175,6 +156,7 @@ void TenantSupervisor::collect_starting_primary() {
     policy_.handle_start_success(*term);
     running_ = std::exchange(starting_, nullptr);
     last_start_error_ = OkStatus();
+    spawn(context_.node.executor, watch_pageserver_access(&context_.node, running_));
   } else if (const std::optional<Status> cause = starting_->get_end_cause()) {
     policy_.handle_start_failure(term, *cause, Clock::now());
     starting_.reset();
@@ -243,16 +225,6 @@ bool TenantSupervisor::is_candidate() const {
   return std::ranges::count(tenant_->agents(), context_.node.get_id()) > 0;
 }
 
-std::vector<proto::NodeAddress> TenantSupervisor::list_successors() const {
-  std::vector<proto::NodeAddress> successors;
-  for (const std::string& agent_id : tenant_->agents()) {
-    const catalog::NodePtr agent = context_.node.catalog->find_node(agent_id);
-    if (agent && !agent->is_draining() && agent_id != context_.node.get_id())
-      successors.push_back(agent->node());
-  }
-  return successors;
-}
-
 bool TenantSupervisor::should_hand_over() const { return running_ && !check_can_elect().ok(); }
 
 std::optional<proto::Writer> TenantSupervisor::find_serving_writer(Term replaces_term) const {
@@ -269,7 +241,7 @@ std::optional<proto::Writer> TenantSupervisor::find_serving_writer(Term replaces
 
 Status TenantSupervisor::check_can_elect() const {
   const catalog::NodePtr agent = context_.node.catalog->find_node(context_.node.get_id());
-  const bool is_draining = agent && agent->is_draining() && !list_successors().empty();
+  const bool is_draining = agent && agent->is_draining() && !list_successors(context_.node, *tenant_).empty();
   if (is_candidate() && !is_draining && !context_.is_stopping) return OkStatus();
   return make_error(
       StatusCode::kUnavailable, "{} is {}", context_.node.get_id(),
@@ -278,7 +250,8 @@ Status TenantSupervisor::check_can_elect() const {
 
 Task<> TenantSupervisor::drain_primary(std::shared_ptr<TenantSupervisor> self) {
   while (self->should_hand_over()) {
-    co_await self->hand_over_primary(std::string(self->check_can_elect().message()));
+    co_await hand_over_primary(&self->context_.node, self->running_,
+                               std::string(self->check_can_elect().message()));
     co_await sleep_for(kHandoverRetryDelay);
   }
   self->is_draining_ = false;

@@ -22,11 +22,10 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   void handle_view_change();
 
   Task<StatusOr<proto::Writer>> start_primary(Term replaces_term, std::string reason);
-  /// Asks the other candidates in turn to replace this agent's primary, until one has fenced it.
-  Task<> hand_over_primary(std::string reason);
 
   void list_computes(proto::ComputeList& list) const;
-  [[nodiscard]] bool has_primary() const { return running_ != nullptr; }
+  /// Null unless a primary has become READY.
+  [[nodiscard]] std::shared_ptr<const Primary> get_primary() const { return running_; }
   [[nodiscard]] const catalog::TenantPtr& get_tenant() const { return tenant_; }
   /// Whether the catalog gives this agent no part in the tenant and no primary is left.
   [[nodiscard]] bool is_unneeded() const;
@@ -41,8 +40,6 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
 
   [[nodiscard]] const consensus::QuorumView& get_view() const;
   [[nodiscard]] bool is_candidate() const;
-  /// Returns the other candidates that are not draining.
-  [[nodiscard]] std::vector<proto::NodeAddress> list_successors() const;
   [[nodiscard]] bool should_hand_over() const;
   [[nodiscard]] std::optional<proto::Writer> find_serving_writer(Term replaces_term) const;
   [[nodiscard]] Status check_can_elect() const;

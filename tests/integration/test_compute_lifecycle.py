@@ -9,7 +9,16 @@ import psycopg
 import pytest
 
 from support.load import WriteLoad
-from support.processes import freeze_tree, is_running, kill_tree, list_process_tree, send_signal
+from support.processes import (
+    find_processes,
+    freeze_tree,
+    is_running,
+    kill_tree,
+    list_process_tree,
+    resume_processes,
+    send_signal,
+)
+from support.rpc import call_node
 from support.waiting import wait_until
 
 
@@ -67,7 +76,9 @@ def test_branch_gets_its_own_name_and_passwords(shared_cluster):
     cluster.create_tenant("trunk")
     cluster.query("BEGIN; CREATE TABLE prepared_table (); PREPARE TRANSACTION 'inherited'", name="trunk")
     cluster.run("tenant", "branch", "trunk", "twig")
-    assert cluster.query("SELECT current_database(), gid FROM pg_prepared_xacts", name="twig") == [("twig", "inherited")]
+    assert cluster.query("SELECT current_database(), gid FROM pg_prepared_xacts", name="twig") == [
+        ("twig", "inherited")
+    ]
     with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
         psycopg.connect(cluster.get_url("trunk"), dbname="twig")
 
@@ -93,7 +104,7 @@ def test_tenant_survives_a_superuser_locking_the_agent_out(shared_cluster):
 
 
 def freeze_replay(pid):
-    send_signal([process for process in list_process_tree(pid) if "startup" in process.cmdline()[0]], signal.SIGSTOP)
+    send_signal(find_processes(pid, "startup"), signal.SIGSTOP)
 
 
 @pytest.mark.parametrize("fail", [kill_tree, freeze_tree, freeze_replay])
@@ -245,11 +256,19 @@ def test_busiest_tenant_starts_first_after_an_agent_is_lost(new_cluster):
         cluster.run("tenant", "swap", name, "--agent", "agent-1")
     cluster.query("CREATE TABLE bulk AS SELECT generate_series(1, 200000)", name="tenant5")
     log_offset = len(cluster.read_log("agent-2"))
+    survivor = freeze_tree(cluster.get_node("agent-2")["pid"])
     cluster.kill_node("agent-1")
+
+    def count_silent_logs(keeper):
+        return call_node(cluster, keeper, "ListLogsRequest", "", "LogStateList").count("is_writer_silent: true")
+
+    for keeper in ("keeper-1", "keeper-2", "keeper-3"):
+        wait_until(lambda: count_silent_logs(keeper) == len(names) + 1, f"{keeper} to report every writer as silent")
+    resume_processes(survivor)
 
     def list_started_tenants():
         return re.findall(r"(tenant\d) primary-\w+: term \d+ is ready", cluster.read_log("agent-2")[log_offset:])
 
     wait_until(lambda: len(list_started_tenants()) == len(names), "all primaries")
-    # The first start may begin before the other tenants' silence is known.
+    # The first start begins before the others are queued.
     assert "tenant5" in list_started_tenants()[:2]

@@ -13,8 +13,17 @@ from pathlib import Path
 import psutil
 import pytest
 
+from support.cluster import BATON
 from support.load import WriteLoad
-from support.processes import freeze_tree, is_running, kill_tree, list_process_tree, resume_processes, send_signal
+from support.processes import (
+    find_processes,
+    freeze_tree,
+    is_running,
+    kill_tree,
+    list_process_tree,
+    resume_processes,
+    send_signal,
+)
 from support.rpc import call_node
 from support.waiting import wait_until
 
@@ -28,16 +37,6 @@ def load(cluster):
     with WriteLoad(cluster.get_url()) as running_load:
         yield running_load
     running_load.check_durability()
-
-
-def find_processes(primary_pid, title):
-    processes = []
-    for process in list_process_tree(primary_pid):
-        with contextlib.suppress(psutil.NoSuchProcess):
-            if re.search(title, " ".join(process.cmdline())):
-                processes.append(process)
-    assert processes, f"no process matches {title}"
-    return processes
 
 
 def check_replacement(cluster, load, old_tenant, old_processes):
@@ -192,6 +191,36 @@ def test_keeper_left_in_a_higher_term_is_regained(cluster, load):
     check_no_swap(cluster, load, term)
 
 
+@contextlib.contextmanager
+def run_node_with_option(cluster, role, node_id, option):
+    cluster.stop_node(node_id)
+    arguments = [BATON, "serve", role, f"--config=nodes/{node_id}.toml", option]
+    with open(cluster.directory / "logs" / f"{node_id}.log", "a") as log:
+        with subprocess.Popen(arguments, cwd=cluster.directory, stderr=log) as process:
+            try:
+                yield
+            finally:
+                process.terminate()
+
+
+def test_primary_that_reaches_no_page_server_moves_to_an_agent_that_does(cluster):
+    free_addresses = (f"{cluster.host}:{cluster.base_port + offset}" for offset in (200, 201, 202))
+    with contextlib.ExitStack() as nodes, WriteLoad(cluster.get_url()) as load:
+        # Without etcd, agent-1 never learns the page servers' new ports.
+        nodes.enter_context(run_node_with_option(cluster, "agent", "agent-1", f"--etcd=http://{next(free_addresses)}"))
+        cluster.wait_until_up("agent-1")
+        cluster.run("tenant", "swap", "main", "--agent", "agent-1")
+        term = cluster.wait_for_primary()["term"]
+        for node_id in ("pageserver-1", "pageserver-2"):
+            nodes.enter_context(
+                run_node_with_option(cluster, "pageserver", node_id, f"--listen={next(free_addresses)}")
+            )
+        tenant = cluster.wait_for_primary(above_term=term, timeout=RECOVERY_LIMIT_SECONDS)
+        assert tenant["primary"]["agent"] == "agent-2"
+        load.wait_for_progress()
+        load.check_durability()
+
+
 def test_frozen_keeper_causes_no_swap(cluster, load):
     term = cluster.wait_for_primary()["term"]
     processes = freeze_tree(cluster.get_node("keeper-1")["pid"])
@@ -205,7 +234,9 @@ def test_frozen_keeper_causes_no_swap(cluster, load):
 @pytest.mark.parametrize("node_ids", [("keeper-1", "keeper-2"), ("pageserver-1", "pageserver-2")], ids="+".join)
 def test_storage_outage_causes_no_swap(cluster, load, node_ids):
     term = cluster.wait_for_primary()["term"]
-    processes = [process for pid in [cluster.get_node(id)["pid"] for id in node_ids] for process in freeze_tree(pid)]
+    processes = [
+        process for pid in [cluster.get_node(node_id)["pid"] for node_id in node_ids] for process in freeze_tree(pid)
+    ]
     time.sleep(OBSERVATION_SECONDS)  # The duration of the fault.
     resume_processes(processes)
     check_no_swap(cluster, load, term)

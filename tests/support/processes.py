@@ -1,6 +1,7 @@
 """Signals the process trees of nodes and computes."""
 
 import contextlib
+import re
 import signal
 
 import psutil
@@ -15,6 +16,17 @@ def list_process_tree(pid):
         return [root, *root.children(recursive=True)]
     except psutil.NoSuchProcess:
         return []
+
+
+def find_processes(pid, title):
+    """Returns the processes of the tree whose command line matches the regular expression title."""
+    processes = []
+    for process in list_process_tree(pid):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if re.search(title, " ".join(process.cmdline())):
+                processes.append(process)
+    assert processes, f"no process matches {title}"
+    return processes
 
 
 def send_signal(processes, signal_number):
