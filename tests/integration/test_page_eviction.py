@@ -16,7 +16,7 @@ SETTINGS = {"shared_buffers": "4MB", "baton.file_cache_size": "0", "autovacuum":
 @pytest.fixture(scope="module")
 def tenant_cluster(shared_cluster):
     shared_cluster.create_tenant(TENANT, settings=SETTINGS)
-    for extension in ("pg_buffercache", "pg_visibility", "pg_freespacemap", "amcheck"):
+    for extension in ("pg_buffercache", "pg_visibility", "pageinspect"):
         shared_cluster.query(f"CREATE EXTENSION {extension}", name=TENANT, admin=True)
     return shared_cluster
 
@@ -105,8 +105,11 @@ def test_all_visible_flag_survives_eviction_while_pageservers_lag(tenant_cluster
     connection, observer = connect(), connect()
     connection.execute("CREATE TABLE visible (id int PRIMARY KEY); INSERT INTO visible SELECT generate_series(1, 100)")
     # The first pass caches the catalogs, so that the second needs no page server until it deletes.
+    lsn_query = "SELECT lsn FROM page_header(get_raw_page('visible', %s, 0))"
     for row_id in (1, 2):
         connection.execute("VACUUM visible")
+        # A read waits only for the page's LSN, which must therefore cover the record that set the flag.
+        assert get_value(connection, lsn_query, ["main"]) == get_value(connection, lsn_query, ["vm"])
         evict_pages(connection, "visible", last_fork=0)
         connection.execute("DELETE FROM visible WHERE id = %s", [row_id])
     wait_for_event(observer, connection, "ClientRead")

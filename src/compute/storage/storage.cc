@@ -35,6 +35,9 @@ void define_settings() {
                           "0 disables the timeout.", &settings.pageserver_timeout_ms,
                           settings.pageserver_timeout_ms, 0, INT_MAX, PGC_USERSET, GUC_UNIT_MS, nullptr,
                           nullptr, nullptr);
+  // Doubles or triples point reads when the working set exceeds shared_buffers. Off because its random writes
+  // can delay a keeper's syncs on a shared disk, and spare memory does more as shared_buffers. Turn it on
+  // where computes have a local SSD of their own (journal/compute-storage.md).
   DefineCustomIntVariable("baton.file_cache_size", "Size of the local file that caches pages.", nullptr,
                           &settings.file_cache_blocks, settings.file_cache_blocks, 0, INT_MAX, PGC_POSTMASTER,
                           GUC_UNIT_BLOCKS, nullptr, nullptr, nullptr);
