@@ -1,0 +1,277 @@
+"""The faults that a schedule can name.
+
+A fault's group is the part of the cluster that it impairs. Faults of different groups can be combined without
+breaking the preconditions of P4; a fault of the group EXCLUSIVE runs alone.
+"""
+
+import time
+from dataclasses import dataclass
+
+import psycopg
+
+from faults.deployment import QUOTA_TENANT
+
+EXCLUSIVE = "exclusive"
+DIRECTIONS = ["both", "outbound", "inbound"]
+
+
+@dataclass
+class FaultType:
+    inject: object
+    group: str
+    hold_seconds: tuple  # The range from which the duration is drawn.
+    needs_partitions: bool
+    is_repeatable: bool
+
+
+FAULT_TYPES = {}
+
+
+def register_fault(group, hold_seconds=(2, 5), needs_partitions=False, is_repeatable=True):
+    def register(inject):
+        FAULT_TYPES[inject.__name__] = FaultType(inject, group, hold_seconds, needs_partitions, is_repeatable)
+        return inject
+
+    return register
+
+
+@register_fault("compute", (0, 1))
+def kill_primary(injector):
+    injector.kill_compute(injector.expect_swap())
+
+
+@register_fault("compute")
+def freeze_primary(injector):
+    injector.freeze_process(injector.expect_swap()["pid"])
+
+
+@register_fault("compute", (0, 1))
+def swap_primary(injector):
+    injector.expect_swap()
+    injector.deployment.swap(injector.tenant["name"])
+    injector.add_evidence("tenant swap returned")
+
+
+@register_fault("compute", (0, 1))
+def kill_replicas(injector):
+    for tenant in injector.deployment.get_status()["tenants"]:
+        for replica in tenant["replicas"]:
+            injector.kill_compute(replica)
+
+
+@register_fault("compute")
+def kill_agent(injector):
+    injector.kill_nodes([injector.expect_swap()["agent"]], wipe=injector.random.random() < 0.5)
+
+
+@register_fault("compute")
+def stop_agent(injector):
+    injector.stop_nodes([injector.expect_swap()["agent"]])
+
+
+@register_fault("compute")
+def freeze_agent(injector):
+    injector.freeze_nodes([injector.expect_swap()["agent"]])
+
+
+@register_fault("compute")
+def freeze_proxy_with_agent(injector):
+    injector.freeze_nodes([*injector.choose_nodes("proxy"), injector.expect_swap()["agent"]])
+
+
+@register_fault("compute")
+def kill_proxy(injector):
+    injector.kill_nodes(injector.choose_nodes("proxy"), wipe=injector.random.random() < 0.5)
+
+
+@register_fault("compute", (3, 14), needs_partitions=True)
+def partition_agent(injector):
+    injector.partition([injector.expect_swap()["agent"]], direction=injector.random.choice(DIRECTIONS))
+
+
+@register_fault("compute", (3, 14), needs_partitions=True)
+def partition_proxy_with_agent(injector):
+    injector.partition([*injector.choose_nodes("proxy"), injector.expect_swap()["agent"]])
+
+
+@register_fault("compute", (3, 14), needs_partitions=True)
+def partition_agent_from_proxies(injector):
+    injector.partition([injector.expect_swap()["agent"]], injector.deployment.list_node_ids("proxy"))
+
+
+@register_fault(EXCLUSIVE, (12, 14), needs_partitions=True)
+def partition_agent_from_pageservers(injector):
+    """The compute keeps its keepers and proxies, so nothing has crashed, but it cannot read pages."""
+    injector.partition([injector.tenant["primary"]["agent"]], injector.deployment.list_node_ids("pageserver"))
+    injector.fault.has_no_pageserver = injector.fault.is_outage = True
+
+
+@register_fault(EXCLUSIVE, (4, 14), needs_partitions=True)
+def partition_minority(injector):
+    """The old primary keeps a proxy, a keeper and a page server."""
+    nodes = [injector.choose_nodes(role)[0] for role in ("proxy", "keeper", "pageserver")]
+    injector.partition([injector.expect_swap()["agent"], *nodes])
+
+
+@register_fault("keeper")
+def kill_keeper(injector):
+    injector.kill_nodes(injector.choose_nodes("keeper"))
+
+
+@register_fault("keeper")
+def freeze_keeper(injector):
+    injector.freeze_nodes(injector.choose_nodes("keeper"))
+
+
+@register_fault("keeper", (0, 2))
+def wipe_keeper(injector):
+    injector.kill_nodes(injector.choose_nodes("keeper"), wipe=True)
+
+
+def restore_node(injector, role):
+    (node_id,) = injector.choose_nodes(role)
+    copy_directory = injector.copy_disk(node_id)
+    time.sleep(2)
+    injector.kill_nodes([node_id])
+    injector.restore_disk(node_id, copy_directory)
+
+
+@register_fault("keeper", (0, 2))
+def restore_keeper(injector):
+    restore_node(injector, "keeper")
+
+
+@register_fault("keeper", needs_partitions=True)
+def partition_keeper(injector):
+    injector.partition(injector.choose_nodes("keeper"), direction=injector.random.choice(DIRECTIONS))
+
+
+@register_fault(EXCLUSIVE, (13, 14))
+def lose_quorum(injector):
+    injector.fault.is_outage = injector.fault.has_no_quorum = True
+    for node_id in injector.random.sample(nodes := injector.deployment.list_node_ids("keeper"), len(nodes) - 1):
+        injector.random.choice([injector.kill_nodes, injector.freeze_nodes])([node_id])
+
+
+@register_fault(EXCLUSIVE, (5, 6))
+def restore_keeper_beside_lagging_keeper(injector):
+    """Only the keeper that is down has the latest commits. The other two must not form a quorum without them."""
+    restored, lagging, current = injector.choose_nodes("keeper", 3)
+    injector.fault.is_outage = True
+    deployment = injector.deployment
+    deployment.kill_node(lagging)
+    copy_directory = injector.copy_disk(restored)
+    time.sleep(3)
+    injector.kill_nodes([current])
+    restarted_nodes = [restored, *deployment.list_node_ids("agent", "pageserver")]
+    for node_id in restarted_nodes:
+        deployment.kill_node(node_id, wipe=node_id != restored)
+    injector.restore_disk(restored, copy_directory)
+    for node_id in [lagging, *restarted_nodes]:
+        deployment.start_node(node_id)
+
+
+@register_fault("pageserver")
+def kill_pageserver(injector):
+    injector.kill_nodes(injector.choose_nodes("pageserver"), wipe=injector.random.random() < 0.5)
+
+
+@register_fault("pageserver", (10, 14))
+def stop_pageserver(injector):
+    injector.stop_nodes(injector.choose_nodes("pageserver"))
+
+
+@register_fault("pageserver", (2, 12))
+def freeze_pageserver(injector):
+    injector.freeze_nodes(injector.choose_nodes("pageserver"))
+
+
+@register_fault("pageserver", (0, 2))
+def restore_pageserver(injector):
+    restore_node(injector, "pageserver")
+
+
+@register_fault("pageserver", needs_partitions=True)
+def partition_pageserver(injector):
+    injector.partition(injector.choose_nodes("pageserver"), direction=injector.random.choice(DIRECTIONS))
+
+
+@register_fault("pageserver", (0, 1))
+def flush_tenant(injector):
+    """Lets the keepers trim, so that later faults make nodes read from object storage."""
+    injector.deployment.run("tenant", "flush", injector.tenant["name"], timeout=60)
+    injector.add_evidence("tenant flush returned")
+
+
+@register_fault("control", (4, 8))
+def kill_control_plane(injector):
+    injector.kill_nodes(injector.deployment.list_node_ids("controller", "etcd"))
+
+
+@register_fault("control", (4, 8))
+def freeze_control_plane(injector):
+    injector.freeze_nodes(injector.deployment.list_node_ids("controller", "etcd"))
+
+
+@register_fault("blob", (4, 8))
+def degrade_object_storage(injector):
+    injector.set_blob_fault("--latency-ms=100", "--error-rate=0.2", "--lost-response-rate=0.1")
+
+
+@register_fault("blob", (8, 14))
+def stop_object_storage(injector):
+    injector.set_blob_fault("--outage")
+
+
+@register_fault(EXCLUSIVE, (11, 12))
+def exhaust_quota(injector):
+    injector.fault.over_quota_tenants.append(QUOTA_TENANT)
+    injector.set_blob_fault("--outage")
+    injector.fault.evidence = None
+    with injector.deployment.connect(QUOTA_TENANT) as connection:
+        connection.execute("CREATE TABLE IF NOT EXISTS ballast (payload text)")
+        try:
+            for _ in range(200):
+                connection.execute("INSERT INTO ballast SELECT repeat('x', 1000) FROM generate_series(1, 1000)")
+        except psycopg.errors.DiskFull as error:
+            injector.add_evidence(f"53100: {error.diag.message_primary}")
+
+
+@register_fault(EXCLUSIVE, (0, 2))
+def kill_cluster(injector):
+    injector.fault.is_outage = True
+    injector.kill_nodes(list(injector.deployment.processes))
+
+
+@register_fault(EXCLUSIVE, (0, 1))
+def wipe_all_but_keeper_majority(injector):
+    """The greatest loss that P1 covers."""
+    injector.fault.is_outage = True
+    node_ids = injector.choose_nodes("keeper") + injector.deployment.list_node_ids("agent", "pageserver", "proxy")
+    injector.kill_nodes(node_ids, wipe=True)
+
+
+def drain_node(injector, node_id):
+    """Drains a node, then destroys it."""
+    injector.add_targets([node_id])
+    injector.deployment.run("node", "drain", node_id, timeout=120)
+    injector.deployment.kill_node(node_id, wipe=True)
+    for tenant in injector.deployment.get_status()["tenants"]:
+        assert node_id not in tenant["keepers"] + tenant["pageservers"], f"{node_id} still serves {tenant}"
+    del injector.deployment.hosts[node_id]
+    injector.add_evidence(f"no tenant uses {node_id}")
+
+
+@register_fault(EXCLUSIVE, (0, 1), is_repeatable=False)
+def drain_keeper(injector):
+    drain_node(injector, *injector.choose_nodes("keeper"))
+
+
+@register_fault(EXCLUSIVE, (0, 1), is_repeatable=False)
+def drain_pageserver(injector):
+    drain_node(injector, *injector.choose_nodes("pageserver"))
+
+
+@register_fault(EXCLUSIVE, (0, 1), is_repeatable=False)
+def drain_agent(injector):
+    drain_node(injector, injector.expect_swap()["agent"])

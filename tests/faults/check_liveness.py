@@ -1,0 +1,129 @@
+"""Rules about time limits and errors, and about whether the run tested anything."""
+
+from faults.history import CLIENT_TIMEOUT, UNKNOWN_OUTCOME_ERRORS, Violation
+
+RECOVERY_LIMIT_SECONDS = 10
+WAIT_LIMIT_SECONDS = 10
+PAGESERVER_TIMEOUT_SECONDS = 20
+# The workload's lock_timeout, and the delivery of an error that is sent when the wait limit expires.
+REQUEST_ALLOWANCE_SECONDS = 2
+MIN_SUCCESSES_PER_SECOND = 2
+
+# Caused by the cancel requests and timeouts of the workload.
+WORKLOAD_ERRORS = {"57014", "55P03", "25P03", "25P02"}
+EXPECTED_ERRORS = {"57P01", "57P03", *UNKNOWN_OUTCOME_ERRORS, *WORKLOAD_ERRORS}
+
+
+def get_overlap(request, faults):
+    """Returns how long any of the faults, which are sorted by start, was in force during the request."""
+    total, position = 0.0, request.start
+    for fault in faults:
+        start, end = max(position, fault.start), min(request.end, fault.end)
+        if start < end:
+            total, position = total + end - start, end
+    return total
+
+
+def is_expected_error(request, history, transactions):
+    if request.error == "53100":
+        return get_overlap(request, [f for f in history.faults if history.tenant in f.over_quota_tenants]) > 0
+    if request.error == "58030":
+        return get_overlap(request, [f for f in history.faults if f.has_no_pageserver or f.stalls_replicas]) > 0
+    if request.error == "40001":  # A recovery conflict.
+        return request.is_replica
+    if request.error == "55000":  # A write that arrives after get_outcome has resolved its token.
+        return request.kind == "write" and not transactions[request.token].is_committed
+    if request.error == "42704" and request.kind == "commit_prepared":  # An earlier attempt committed it.
+        return transactions[request.token].is_committed
+    return request.error in EXPECTED_ERRORS
+
+
+def check_errors(history, transactions):
+    """Clients get only documented errors: 53100 only at the quota, 58030 only without a page server."""
+    for request in history.requests:
+        if request.error and not is_expected_error(request, history, transactions):
+            yield Violation("errors.undocumented", request.describe())
+
+
+def check_request_durations(history, transactions):
+    """No request outlasts the wait limit, not counting the time in which its own proxy or replica is stalled."""
+    for request in history.requests:
+        limit = WAIT_LIMIT_SECONDS + REQUEST_ALLOWANCE_SECONDS
+        if request.end - request.start <= limit or request.session == "final":
+            continue
+        uses_replica = request.is_replica and request.kind != "connect"
+        stalls = [f for f in history.faults if request.proxy in f.stalled_proxies or uses_replica and f.stalls_replicas]
+        if get_overlap(request, [fault for fault in history.faults if fault.has_no_pageserver]):
+            limit += PAGESERVER_TIMEOUT_SECONDS
+        duration = request.end - request.start - get_overlap(request, stalls)
+        if duration > limit or (request.error == CLIENT_TIMEOUT and not stalls):
+            yield Violation("P4.hang", f"duration={duration:.1f} s exceeds limit={limit} s: {request.describe()}")
+
+
+def is_acknowledged_write(request):
+    return not request.error and (request.kind == "commit" or request.kind == "write" and request.is_autocommit)
+
+
+def is_successful_read(request, is_replica=False):
+    return not request.error and request.kind == "read" and request.is_replica == is_replica
+
+
+def get_load_interval(history):
+    starts = [request.start for request in history.requests if request.proxy]
+    return min(starts, default=0), max(starts, default=0)
+
+
+def find_longest_gap(history, is_success, outages):
+    """Returns the duration and start of the longest time outside outages without a success or a new fault."""
+    start, end = get_load_interval(history)
+    times = [request.end for request in history.requests if is_success(request)]
+    times += [fault.start for fault in history.faults] + [fault.end for fault in outages]
+    times = sorted([start, end, *(time for time in times if start < time < end)])
+    gaps = sorted(((later - earlier, earlier) for earlier, later in zip(times, times[1:])), reverse=True)
+    return next((gap for gap in gaps if not any(f.start <= gap[1] < f.end for f in outages)), (0, start))
+
+
+def find_longest_write_gap(history):
+    outages = [fault for fault in history.faults if fault.is_outage or history.tenant in fault.over_quota_tenants]
+    return find_longest_gap(history, is_acknowledged_write, outages)
+
+
+def check_availability(history, transactions):
+    """P4: writes and reads resume within 10 s of a fault or of the end of an outage; without a quorum, none succeed."""
+    read_gap = find_longest_gap(history, is_successful_read, [fault for fault in history.faults if fault.is_outage])
+    for name, (duration, start) in (("write", find_longest_write_gap(history)), ("read", read_gap)):
+        if duration > RECOVERY_LIMIT_SECONDS:
+            faults = [fault.name for fault in history.faults if fault.start <= start + duration and fault.end >= start]
+            yield Violation("P4.unavailable", f"no {name} for {duration:.1f} s from time={start:.3f}, faults={faults}")
+    for fault in history.faults:
+        for request in history.requests if fault.has_no_quorum else ():
+            is_inside = fault.active_start < request.start and request.end < fault.active_end
+            if is_inside and (is_acknowledged_write(request) or is_successful_read(request)):
+                yield Violation("P4.no_quorum", f"{request.describe()} succeeded during {fault.name}")
+
+
+def check_coverage(history, transactions):
+    """Enough requests succeeded, and each fault that should replace the primary did."""
+    start, end = get_load_interval(history)
+    minimum = max(MIN_SUCCESSES_PER_SECOND * (end - start), 1)
+    predicates = {"writes": is_acknowledged_write, "reads": is_successful_read}
+    if any(request.is_replica for request in history.requests):
+        predicates["replica reads"] = lambda request: is_successful_read(request, is_replica=True)
+    for name, is_success in predicates.items():
+        if (count := sum(map(is_success, history.requests))) < minimum:
+            yield Violation("run.too_few_operations", f"{count} {name} succeeded, expected {minimum:.0f}")
+    for fault in history.faults:
+        if history.tenant in fault.fenced_tenants:
+            earlier_term = max((r.term for r in history.requests if r.term and r.end < fault.start), default=0)
+            if not any(r.term and r.term > earlier_term and r.start < fault.end for r in history.requests):
+                yield Violation("run.no_effect", f"{fault.name} at time={fault.start:.3f} left term={earlier_term}")
+
+
+def check_faults(faults):
+    if not faults:
+        yield Violation("run.no_effect", "faults.jsonl lists no fault")
+    for fault in faults:
+        if fault.failure:
+            yield Violation("P4.not_repaired", f"{fault.name} at time={fault.start:.3f}: {fault.failure}")
+        elif not fault.evidence:
+            yield Violation("run.no_effect", f"{fault.name} at time={fault.start:.3f} had no observed effect")

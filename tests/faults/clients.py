@@ -1,0 +1,229 @@
+"""The kinds of clients. Each runs in a thread and reconnects to one proxy until it is stopped."""
+
+import collections
+import itertools
+import random
+
+from faults import schema
+from faults.session import Session, SessionClosed
+
+HOT_KEYS = list(range(schema.HOT_KEY_COUNT))
+
+
+class SharedState:
+    """What the clients of one process tell each other."""
+
+    def __init__(self, writer, stop_event, think_seconds):
+        self.writer, self.stop_event, self.think_seconds = writer, stop_event, think_seconds
+        self.latest_term = 0
+        self.recent_keys = collections.deque([schema.HOT_KEY_COUNT], maxlen=2000)
+        self.recent_writes = collections.deque(maxlen=200)
+        self.interrupted_writes = collections.deque(maxlen=200)
+        self.session_position = None  # (token, LSN)
+
+
+class Client:
+    is_replica = False
+    # The timeouts release the row locks of sessions behind a frozen proxy.
+    settings = "-c lock_timeout=1s -c idle_in_transaction_session_timeout=2s"
+
+    def __init__(self, name, shared, proxy, conninfo, seed):
+        self.name, self.shared, self.proxy, self.conninfo = name, shared, proxy, conninfo
+        self.random = random.Random(f"{seed}-{name}")
+        self.counter = itertools.count()
+        self.session = None
+
+    def run(self):
+        while not self.shared.stop_event.is_set():
+            self.session = Session(f"{self.name}-{next(self.counter)}", self.shared.writer, self.proxy, self.is_replica)
+            synchronous_commit = self.random.choice(["on", "off"])
+            options = f"-c search_path=history_check -c synchronous_commit={synchronous_commit} {self.settings}"
+            application_name = "history_check_" + type(self).__name__.removesuffix("Client").lower()
+            try:
+                self.session.connect(f"{self.conninfo} application_name={application_name} options='{options}'")
+                self.shared.latest_term = max(self.shared.latest_term, self.session.term or 0)
+                self.use_session()
+            except SessionClosed:
+                self.shared.stop_event.wait(0.05)
+            finally:
+                self.session.close()
+
+    def repeat_actions(self, weights, count):
+        for action in self.random.choices(list(weights), list(weights.values()), k=count):
+            if self.shared.stop_event.wait(self.random.expovariate(1 / self.shared.think_seconds)):
+                return
+            action()
+            if self.session.is_in_transaction() and self.session.execute("rollback", "ROLLBACK").error:
+                return
+
+    def make_token(self):
+        return f"{self.random.choice(['tagged', 'plain'])}-{self.name}-{next(self.counter)}"
+
+    def choose_write_keys(self, hot_key_count=None):
+        hot_keys = self.random.sample(HOT_KEYS, self.random.randint(1, 2) if hot_key_count is None else hot_key_count)
+        cold_key = self.random.randrange(schema.HOT_KEY_COUNT, schema.KEY_COUNT)
+        self.shared.recent_keys.append(cold_key)
+        return [*sorted(hot_keys), cold_key]
+
+    def choose_read_keys(self):
+        recent_keys = self.shared.recent_keys
+        return sorted({*HOT_KEYS, recent_keys[-1], self.random.choice(recent_keys)})
+
+    def read(self, keys=None, template="{}", **fields):
+        keys = keys or self.choose_read_keys()
+        statement = template.format(schema.format_read(keys, self.is_replica))
+        return self.session.execute("read", statement, keys=keys, **fields)
+
+    def read_through_error(self):
+        self.read(template="SELECT ({})::text::int")
+
+    def read_through_copy(self):
+        self.read(template="COPY ({}) TO STDOUT")
+
+    def read_twice(self, pause=lambda: None):
+        if not self.begin("REPEATABLE READ") or (first_read := self.read()).error:
+            return
+        pause()
+        self.read(first_read.keys, has_old_snapshot=True)
+
+    def audit(self):
+        self.session.execute("audit", schema.AUDIT)
+
+    def begin(self, isolation="READ COMMITTED"):
+        return not self.session.execute("begin", f"BEGIN ISOLATION LEVEL {isolation}").error
+
+    def write(self, keys=None, is_autocommit=True, cancel_delay=None):
+        token, keys = self.make_token(), self.choose_write_keys() if keys is None else keys
+        fields = {"token": token, "keys": keys, "is_autocommit": is_autocommit}
+        try:
+            request = self.session.execute("write", schema.format_write(token, keys), cancel_delay, **fields)
+        except SessionClosed:
+            self.shared.interrupted_writes.append((token, None))
+            raise
+        self.shared.recent_writes.append((token, request.xid))
+        return request
+
+    def write_in_transaction(self, keys=None, kind="commit", statement="COMMIT", pause=lambda: None):
+        """Returns the write request if the transaction's last statement succeeded."""
+        if not self.begin() or self.read().error or (write := self.write(keys, is_autocommit=False)).error:
+            return None
+        pause()
+        try:
+            return None if self.session.execute(kind, statement.format(write.token), token=write.token).error else write
+        except SessionClosed:
+            self.shared.interrupted_writes.append((write.token, write.xid))
+            raise
+
+
+class ProbeClient(Client):
+    """Reads, and writes uncontended rows, so that its gaps measure availability."""
+
+    def use_session(self):
+        self.repeat_actions({lambda: self.write(self.choose_write_keys(0)): 1, self.read: 1}, 10_000)
+
+
+class MixedClient(Client):
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.prepared_token = None
+
+    def use_session(self):
+        weights = {
+            self.read: 15,
+            self.read_through_error: 3,
+            self.read_through_copy: 3,
+            self.read_twice: 2,
+            self.write: 15,
+            self.write_in_transaction: 8,
+            self.write_pipeline: 4,
+            self.write_and_publish_position: 2,
+            lambda: self.write(cancel_delay=self.random.expovariate(500)): 3,
+            lambda: self.write_in_transaction(kind="rollback", statement="ROLLBACK"): 3,
+            lambda: self.write_in_transaction(keys=[]): 2,  # A commit without other WAL, unless it is tagged.
+            self.advance_prepared_transaction: 2,
+            self.fetch_sequence_value: 4,
+            self.query_outcome: 8,
+            lambda: self.session.execute("terminate", schema.TERMINATE_BACKEND): 0.3,
+            self.audit: 0.1,
+        }
+        self.repeat_actions(weights, 500)
+
+    def write_pipeline(self):
+        requests, statements = [], []
+        for _ in range(self.random.randint(2, 4)):
+            token, keys, read_keys = self.make_token(), self.choose_write_keys(), self.choose_read_keys()
+            requests.append(self.session.make_request("write", token=token, keys=keys, is_autocommit=True))
+            requests.append(self.session.make_request("read", keys=read_keys))
+            statements += [schema.format_write(token, keys), schema.format_read(read_keys, False)]
+        try:
+            self.session.execute_pipeline(requests, statements)
+        finally:
+            self.shared.interrupted_writes.extend((r.token, r.xid) for r in requests if r.token and r.error)
+
+    def write_and_publish_position(self):
+        if not (write := self.write()).error:
+            position = self.session.execute("get_lsn", schema.format_value_query("baton.get_session_lsn()"))
+            if not position.error:
+                self.shared.session_position = (write.token, position.value)
+
+    def advance_prepared_transaction(self):
+        """Prepares a transaction, or commits the previous one, which may be of an earlier term."""
+        if token := self.prepared_token:
+            if self.session.execute("commit_prepared", f"COMMIT PREPARED '{token}'", token=token).error != "57014":
+                self.prepared_token = None
+        elif write := self.write_in_transaction(self.choose_write_keys(0), "prepare", "PREPARE TRANSACTION '{}'"):
+            self.prepared_token = write.token
+
+    def fetch_sequence_value(self):
+        if self.random.random() < 0.5:
+            self.begin()  # The caller rolls back.
+        self.session.execute("nextval", schema.format_value_query("nextval('counter')"))
+
+    def query_outcome(self):
+        """Asks about an interrupted transaction or else any recent one, which may still be running."""
+        try:
+            token, xid = self.shared.interrupted_writes.popleft()
+        except IndexError:
+            token, xid = self.random.choice(self.shared.recent_writes or [("", None)])
+        if xid:
+            self.session.execute("xact_status", schema.format_value_query(f"pg_xact_status('{xid}')"), token=token)
+        if token.startswith("tagged-"):
+            if self.random.random() < 0.3:
+                self.begin()  # The verdict must survive the caller's rollback.
+            self.session.execute("get_outcome", schema.format_value_query(f"baton.get_outcome('{token}')"), token=token)
+
+
+class IdleClient(Client):
+    """Holds a connection, also inside a transaction, and uses it as soon as another client has seen a later term."""
+
+    settings = "-c lock_timeout=1s"
+
+    def use_session(self):
+        pause = self.wait_for_later_term
+        if self.random.random() < 0.35:
+            self.write_in_transaction(self.choose_write_keys(0), pause=pause)
+        elif self.random.random() < 0.2:
+            self.read_twice(pause)
+        else:
+            pause()
+            self.random.choice([self.read, self.read, self.read_through_error, self.read_through_copy, self.write])()
+
+    def wait_for_later_term(self):
+        for _ in range(self.random.randint(200, 1000)):
+            if self.shared.latest_term > self.session.term or self.shared.stop_event.wait(0.02):
+                return
+
+
+class ReplicaClient(Client):
+    is_replica = True
+    settings = ""
+
+    def use_session(self):
+        weights = {self.read: 20, self.read_twice: 1, self.read_at_position: 3, self.audit: 0.05}
+        self.read()
+        self.repeat_actions(weights, self.random.choice([1, 5, 20, 100]))
+
+    def read_at_position(self):
+        if position := self.shared.session_position:
+            self.session.execute("wait_for_lsn", f"SELECT FROM baton.wait_for_lsn('{position[1]}')", token=position[0])
+            self.read()

@@ -1,0 +1,56 @@
+"""Writes the files of a cluster whose nodes have given addresses, following docs/configuration/."""
+
+import json
+import secrets
+import subprocess
+
+RPC_PORTS = {"blob": 9010, "keeper": 9011, "pageserver": 9012, "agent": 9013, "proxy": 9014, "controller": 9015}
+PRIMARY_PORT, REPLICA_PORT, S3_PORT, ETCD_PORT, ETCD_PEER_PORT = 9000, 9001, 9002, 9003, 9004
+COMPUTE_PORTS = "9100-9499"
+
+
+def get_role(node_id):
+    return node_id.rpartition("-")[0]
+
+
+def write_settings(path, settings):
+    path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items()))
+
+
+def write_configuration(directory, hosts):
+    """Writes cluster.toml and nodes/ID.toml for hosts, which maps ROLE-N to an address. Paths are relative."""
+    (directory / "nodes").mkdir(parents=True)
+    (directory / "secret").touch(0o600)
+    (directory / "secret").write_text(secrets.token_hex(32))
+    certificate = "req -x509 -newkey rsa:2048 -nodes -subj /CN=proxy -keyout proxy.key -out proxy.crt"
+    subprocess.run(["openssl", *certificate.split()], cwd=directory, check=True, capture_output=True)
+    etcd_hosts = {node_id: host for node_id, host in hosts.items() if get_role(node_id) == "etcd"}
+    rpc_addresses = {i: f"{host}:{RPC_PORTS[get_role(i)]}" for i, host in hosts.items() if i not in etcd_hosts}
+    common_settings = {
+        "etcd": [f"http://{host}:{ETCD_PORT}" for host in etcd_hosts.values()],
+        "catalog_peers": list(rpc_addresses.values()),
+        "secret_file": "secret",
+    }
+    write_settings(directory / "cluster.toml", common_settings)
+    bucket = {"bucket": "baton", "access_key": secrets.token_hex(8), "secret_key": secrets.token_hex(16)}
+    for node_id, host in hosts.items():
+        settings = {"id": node_id, "data_dir": f"data/{node_id}"}
+        if node_id in etcd_hosts:
+            settings.update(listen=f"{host}:{ETCD_PORT}", peer_listen=f"{host}:{ETCD_PEER_PORT}")
+            settings.update(members=[f"{i}=http://{member}:{ETCD_PEER_PORT}" for i, member in etcd_hosts.items()])
+        else:
+            settings.update(common_settings, listen=rpc_addresses[node_id], zone=f"zone-{node_id.rpartition('-')[2]}")
+            settings.update(get_role_settings(get_role(node_id), host, hosts["blob-1"], bucket))
+        write_settings(directory / "nodes" / f"{node_id}.toml", settings)
+
+
+def get_role_settings(role, host, blob_host, bucket):
+    object_store = {"endpoint": f"http://{blob_host}:{S3_PORT}", **bucket}
+    if role in ("keeper", "pageserver"):
+        return {f"object_store.{key}": value for key, value in object_store.items()}
+    if role == "proxy":
+        listeners = {"primary_listen": f"{host}:{PRIMARY_PORT}", "replica_listen": f"{host}:{REPLICA_PORT}"}
+        return {**listeners, "tls_certificate_file": "proxy.crt", "tls_key_file": "proxy.key"}
+    if role == "blob":
+        return {"s3_listen": f"{host}:{S3_PORT}", **bucket}
+    return {"compute_ports": COMPUTE_PORTS} if role == "agent" else {}

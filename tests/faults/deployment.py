@@ -1,0 +1,90 @@
+"""A cluster on this machine whose nodes are child processes, each with an address of its own."""
+
+import shutil
+import subprocess
+import time
+
+from faults.configuration import get_role, write_configuration
+from faults.recorder import Target
+from support.cluster import BATON, Cluster
+from support.processes import kill_tree
+from support.waiting import wait_until
+
+QUOTA_TENANT = "quota"
+# Name: (arguments of `tenant create`, shared_buffers). The small caches make pages come from page servers.
+TENANTS = {
+    "small": (["--replicas=2"], "2MB"),
+    "large": (["--replicas=1"], "64MB"),
+    QUOTA_TENANT: (["--log-quota=64MB"], "4MB"),
+}
+REPAIR_TIMEOUT_SECONDS = 60
+
+
+class Deployment(Cluster):
+    def __init__(self, directory, network, node_counts):
+        super().__init__(directory)
+        self.network = network
+        node_ids = [f"{role}-{index + 1}" for role, count in node_counts.items() for index in range(count)]
+        self.hosts = {node_id: network.add_host(node_id) for node_id in node_ids}
+        self.processes = {}  # The nodes that should be running.
+
+    def start(self):
+        """Starts the nodes and creates the tenants. Returns their targets."""
+        write_configuration(self.directory, self.hosts)
+        (self.directory / "logs").mkdir()
+        for node_id in self.hosts:
+            self.start_node(node_id)
+        wait_until(lambda: self.run("status", check=False).returncode == 0, "the catalog")
+        self.wait_until_repaired()
+        targets = []
+        for name, (arguments, shared_buffers) in TENANTS.items():
+            settings = {"shared_buffers": shared_buffers, "max_prepared_transactions": 100}
+            self.create_tenant(name, *arguments, settings=settings)
+            has_replicas = any(argument.startswith("--replicas") for argument in arguments)
+            targets.append(Target(self.get_url(name), self.get_url(name, replica=True) if has_replicas else None))
+        return targets
+
+    def stop(self):
+        for node_id in list(self.processes):
+            self.kill_node(node_id)
+
+    def list_node_ids(self, *roles):
+        return [node_id for node_id in self.hosts if get_role(node_id) in roles]
+
+    def get_data_directory(self, node_id):
+        return self.directory / "data" / node_id
+
+    def start_node(self, node_id):
+        command = [BATON, "serve", get_role(node_id), "--config", f"nodes/{node_id}.toml"]
+        with open(self.directory / "logs" / f"{node_id}.log", "a") as log:
+            options = {"cwd": self.directory, "stdout": log, "stderr": log, "start_new_session": True}
+            self.processes[node_id] = subprocess.Popen([*self.network.get_command_prefix(node_id), *command], **options)
+
+    def kill_node(self, node_id, wipe=False):
+        process = self.processes.pop(node_id)
+        if process.poll() is None:
+            kill_tree(process.pid)
+        process.wait()
+        if wipe:
+            shutil.rmtree(self.get_data_directory(node_id))
+
+    def stop_node(self, node_id):
+        self.processes[node_id].terminate()
+        self.processes[node_id].wait(REPAIR_TIMEOUT_SECONDS)
+        del self.processes[node_id]
+
+    def list_problems(self):
+        status = self.get_status()
+        states = {node["id"]: node["state"] for node in status["nodes"]}
+        problems = [f"{node_id} is {states.get(node_id)}" for node_id in self.processes if states.get(node_id) != "up"]
+        return problems + [f"{tenant['name']} has no primary" for tenant in status["tenants"] if not tenant["primary"]]
+
+    def wait_until_repaired(self):
+        deadline = time.monotonic() + REPAIR_TIMEOUT_SECONDS
+        while True:
+            exits = {node_id: process.returncode for node_id, process in self.processes.items() if process.poll()}
+            assert not exits, f"nodes exited by themselves: exit_codes={exits}"
+            if not (problems := self.list_problems()):
+                return
+            assert time.monotonic() < deadline, f"after {REPAIR_TIMEOUT_SECONDS} s: {problems}"
+            time.sleep(0.2)

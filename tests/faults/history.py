@@ -1,0 +1,128 @@
+"""The files of a history: TENANT.*.requests.jsonl, TENANT.final.json and faults.jsonl.
+
+All times are CLOCK_MONOTONIC seconds of the one machine that runs the clients.
+"""
+
+import json
+import threading
+from dataclasses import dataclass, field
+
+CONNECTION_LOST = "lost"
+CLIENT_TIMEOUT = "timeout"
+UNKNOWN_OUTCOME_ERRORS = {"08007", CONNECTION_LOST, CLIENT_TIMEOUT}
+
+
+@dataclass(slots=True)
+class Request:
+    """One request and its result. The fields after `message` are set where they apply to `kind`."""
+
+    kind: str
+    session: str
+    start: float
+    end: float = 0.0
+    proxy: str = None
+    is_replica: bool = False
+    session_term: int = None  # The term of the connection's first reply.
+    error: str = None  # A SQLSTATE, CONNECTION_LOST or CLIENT_TIMEOUT.
+    message: str = None
+    token: str = None  # Names the transaction that the request belongs to or asks about.
+    keys: list = None
+    is_autocommit: bool = False
+    has_old_snapshot: bool = False  # A later statement of a REPEATABLE READ transaction.
+    term: int = None
+    postmaster: str = None  # pg_postmaster_start_time()
+    xid: int = None
+    rows: list = None  # [key, version, token, is_intact] of each register read or written.
+    value: object = None
+
+    def get_versions(self):
+        return {row[0]: row[1] for row in self.rows or ()}
+
+    def describe(self):
+        return json.dumps(get_set_fields(self))
+
+
+@dataclass(slots=True)
+class Fault:
+    """A fault. It was fully in force from `active_start` to `active_end`, and repaired at `end`."""
+
+    name: str
+    start: float
+    end: float = None
+    active_start: float = None
+    active_end: float = None
+    targets: list = field(default_factory=list)
+    evidence: str = None  # The observed effect. A fault without one fails the run.
+    fenced_tenants: list = field(default_factory=list)  # The clients must see a later term of each.
+    is_outage: bool = False  # The preconditions of P4 do not hold.
+    has_no_quorum: bool = False
+    has_no_pageserver: bool = False
+    stalled_proxies: list = field(default_factory=list)  # These cannot answer their clients.
+    stalls_replicas: bool = False
+    over_quota_tenants: list = field(default_factory=list)
+    failure: str = None  # A CLI command failed, a node exited or the cluster did not recover.
+
+
+@dataclass
+class History:
+    """One tenant's record. `final` is the database's content after the last repair:
+
+    entries: [key, version, token, term, sequence_value] of each committed register update
+    registers: [key, version, token, is_intact] of each updated register
+    xact_statuses: [xid, pg_xact_status(xid)] of each id that a client saw
+    """
+
+    tenant: str
+    requests: list
+    faults: list
+    final: dict
+
+
+@dataclass(frozen=True)
+class Violation:
+    rule: str
+    message: str
+
+
+def get_set_fields(record):
+    values = ((name, getattr(record, name)) for name in record.__slots__)
+    return {name: value for name, value in values if value is not None and value is not False}
+
+
+class RecordWriter:
+    """Appends records to a JSON Lines file from any thread."""
+
+    def __init__(self, path):
+        self.file = open(path, "a", buffering=1)
+        self.lock = threading.Lock()
+
+    def append(self, record):
+        line = json.dumps(get_set_fields(record), separators=(",", ":")) + "\n"
+        with self.lock:
+            self.file.write(line)
+
+
+def read_records(paths, record_type):
+    records = []
+    for path in paths:
+        with open(path) as file:
+            records.extend(record_type(**json.loads(line)) for line in file)
+    return sorted(records, key=lambda record: record.start)
+
+
+def read_requests(directory, tenant):
+    return read_records(directory.glob(f"{tenant}.*.requests.jsonl"), Request)
+
+
+def read_faults(directory):
+    return read_records(directory.glob("faults.jsonl"), Fault)
+
+
+def list_tenants(directory):
+    return sorted({path.name.split(".")[0] for path in directory.glob("*.requests.jsonl")})
+
+
+def read_history(directory, tenant):
+    final_path = directory / f"{tenant}.final.json"
+    final = json.loads(final_path.read_text()) if final_path.exists() else None
+    return History(tenant, read_requests(directory, tenant), read_faults(directory), final)

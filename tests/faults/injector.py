@@ -1,0 +1,138 @@
+"""The primitive faults. Each one registers its own repair, and notes the effect that it observed."""
+
+import contextlib
+import itertools
+import shutil
+import subprocess
+import time
+import urllib.error
+import urllib.request
+
+import psutil
+
+from faults.configuration import S3_PORT, get_role
+from faults.history import Fault
+from support.processes import freeze_tree, is_running, kill_tree, resume_processes
+from support.waiting import wait_until
+
+table_counter = itertools.count()
+
+
+class Injector:
+    """Applies one fault, which may consist of several primitives, and fills in its record."""
+
+    def __init__(self, name, deployment, generator, tenant):
+        self.deployment, self.random, self.tenant = deployment, generator, tenant
+        self.fault = Fault(name, time.monotonic())
+        self.repairs = contextlib.ExitStack()
+
+    def add_evidence(self, text):
+        self.fault.evidence = f"{self.fault.evidence}; {text}" if self.fault.evidence else text
+
+    def add_targets(self, node_ids, is_stalled=False):
+        self.fault.targets += node_ids
+        if is_stalled:
+            self.fault.stalled_proxies += [self.deployment.hosts[i] for i in node_ids if get_role(i) == "proxy"]
+            self.fault.stalls_replicas |= any(get_role(node_id) == "agent" for node_id in node_ids)
+
+    def choose_nodes(self, role, count=1):
+        """Chooses among the tenant's own keepers and page servers, and among all nodes of other roles."""
+        return self.random.sample(sorted(self.tenant.get(f"{role}s") or self.deployment.list_node_ids(role)), count)
+
+    def expect_swap(self):
+        """Returns the primary's entry of `baton status`."""
+        self.fault.fenced_tenants.append(self.tenant["name"])
+        return self.tenant["primary"]
+
+    def kill_nodes(self, node_ids, wipe=False):
+        self.add_targets(node_ids)
+        for node_id in node_ids:  # All stop at the same moment, as in a power failure.
+            freeze_tree(self.deployment.processes[node_id].pid)
+        for node_id in node_ids:
+            self.deployment.kill_node(node_id, wipe)
+            self.repairs.callback(self.deployment.start_node, node_id)
+        self.add_evidence(f"{node_ids} exited")
+
+    def stop_nodes(self, node_ids):
+        self.add_targets(node_ids)
+        for node_id in node_ids:
+            self.deployment.stop_node(node_id)
+            self.repairs.callback(self.deployment.start_node, node_id)
+        self.add_evidence(f"{node_ids} exited")
+
+    def kill_compute(self, compute):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if is_running(psutil.Process(compute["pid"])):
+                kill_tree(compute["pid"])
+                self.add_evidence(f"the compute on {compute['agent']} exited")
+
+    def freeze_process(self, pid):
+        """Returns the frozen processes."""
+        processes = freeze_tree(pid)
+        self.repairs.callback(resume_processes, processes)
+        if processes:
+            wait_until(lambda: is_stopped(processes[0]), f"process {pid} to stop", interval=0.005)
+            self.add_evidence(f"{len(processes)} processes stopped")
+        return processes
+
+    def freeze_nodes(self, node_ids):
+        self.add_targets(node_ids, is_stalled=True)
+        return [process for i in node_ids for process in self.freeze_process(self.deployment.processes[i].pid)]
+
+    def partition(self, side, other_side=None, direction="both"):
+        """Cuts side off from other_side, by default all other nodes. direction is `both`, `outbound` or `inbound`."""
+        other_side = other_side or [node_id for node_id in self.deployment.hosts if node_id not in side]
+        self.add_targets(side)
+        self.fault.stalls_replicas |= any(get_role(node_id) in ("agent", "proxy") for node_id in side)
+        directions = {"outbound": [(side, other_side)], "inbound": [(other_side, side)]}
+        table = f"partition{next(table_counter)}"
+        self.deployment.network.drop_packets(table, directions.get(direction, sum(directions.values(), [])))
+
+        def restore_packets():
+            if packet_count := self.deployment.network.restore_packets(table):
+                self.add_evidence(f"{packet_count} packets dropped, direction={direction}")
+
+        self.repairs.callback(restore_packets)
+
+    def copy_disk(self, node_id):
+        """Takes a crash-consistent copy of a running node's data directory."""
+        copy_directory = self.deployment.directory / "data" / f"{node_id}.copy"
+        processes = freeze_tree(self.deployment.processes[node_id].pid)
+        try:
+            subprocess.run(["cp", "-a", self.deployment.get_data_directory(node_id), copy_directory], check=True)
+        finally:
+            resume_processes(processes)
+        return copy_directory
+
+    def restore_disk(self, node_id, copy_directory):
+        """Overwrites the files in place, so that inode numbers do not reveal the restore, as with a block snapshot."""
+        flags = ["--archive", "--inplace", "--ignore-times", "--delete"]
+        subprocess.run(["rsync", *flags, f"{copy_directory}/", self.deployment.get_data_directory(node_id)], check=True)
+        shutil.rmtree(copy_directory)
+
+    def set_blob_fault(self, *arguments):
+        self.add_targets(["blob-1"])
+        self.deployment.run("blob", "fault", *arguments)
+        self.repairs.callback(self.deployment.run, "blob", "fault", "--clear")
+        for _ in range(50):
+            start = time.monotonic()
+            status = request_bucket(self.deployment.hosts["blob-1"])
+            if status >= 500 or time.monotonic() - start >= 0.1:
+                self.add_evidence(f"an S3 request got status={status} after {time.monotonic() - start:.2f} s")
+                return
+
+
+def is_stopped(process):
+    """A compute's agent may kill it as soon as it stops."""
+    try:
+        return process.status() in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE)
+    except psutil.NoSuchProcess:
+        return True
+
+
+def request_bucket(host):
+    try:
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        return opener.open(f"http://{host}:{S3_PORT}/baton/probe", timeout=10).status
+    except urllib.error.HTTPError as error:
+        return error.code

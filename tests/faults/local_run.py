@@ -1,0 +1,45 @@
+"""One run on this machine: starts a cluster, records its clients under faults, and saves the final content."""
+
+import random
+import time
+
+from faults.catalog import FAULT_TYPES
+from faults.deployment import Deployment
+from faults.network import LoopbackNetwork, NamespaceNetwork, find_missing_privilege
+from faults.recorder import record_clients, save_final_state
+from faults.schedule import FINAL_ROUND, SCENARIOS, FaultRunner, generate_rounds, get_node_counts, parse_rounds
+
+PAUSE_SECONDS = 1.5  # Undisturbed load before each round.
+
+
+def run_local_cluster(arguments, load):
+    if arguments.scenario and arguments.scenario not in SCENARIOS:
+        raise ValueError(f"unknown scenario={arguments.scenario}; expected one of {sorted(SCENARIOS)}")
+    rounds = parse_rounds(SCENARIOS.get(arguments.scenario) or arguments.faults or "")
+    if missing_privilege := find_missing_privilege():
+        if any(FAULT_TYPES[name].needs_partitions for names in rounds for name in names):
+            raise ValueError(missing_privilege)
+        print(f"Skipping partitions: {missing_privilege}")
+    directory = load[0]
+    network = LoopbackNetwork() if missing_privilege else NamespaceNetwork()
+    deployment = Deployment(directory / "cluster", network, get_node_counts(rounds))
+    try:
+        targets = deployment.start()
+        tenants = [target.get_tenant() for target in targets]
+        runner = FaultRunner(deployment, directory, random.Random(arguments.seed), tenants)
+        with record_clients(targets, *load):
+            time.sleep(PAUSE_SECONDS)
+            for names in rounds or generate_rounds(
+                random.Random(arguments.seed), arguments.seconds, not missing_privilege
+            ):
+                time.sleep(PAUSE_SECONDS)
+                if not runner.run_round(names):
+                    break
+            else:
+                time.sleep(PAUSE_SECONDS)
+                runner.run_round([FINAL_ROUND])
+                time.sleep(PAUSE_SECONDS)
+        for target in targets:
+            save_final_state(target, directory)
+    finally:
+        deployment.stop()

@@ -1,0 +1,126 @@
+"""Runs the client processes against given URLs, and saves each tenant's final content."""
+
+import concurrent.futures
+import contextlib
+import json
+import multiprocessing
+import threading
+import time
+from dataclasses import dataclass
+
+import psycopg
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
+
+from faults import schema
+from faults.clients import IdleClient, MixedClient, ProbeClient, ReplicaClient, SharedState
+from faults.history import RecordWriter, Request, read_requests
+
+FINAL_READ_TIMEOUT_SECONDS = 120
+CLIENT_TYPES = [ProbeClient, MixedClient, MixedClient, IdleClient, IdleClient, IdleClient]
+
+
+@dataclass
+class Target:
+    """A tenant under test. Its URLs may list several proxies."""
+
+    url: str
+    replica_url: str = None
+
+    def get_tenant(self):
+        return conninfo_to_dict(self.url)["dbname"]
+
+
+def split_url(url):
+    """Returns the host and the connection string of each proxy in url."""
+    parameters = conninfo_to_dict(url)
+    hosts, ports = parameters["host"].split(","), parameters.get("port", "5432").split(",")
+    ports = ports * len(hosts) if len(ports) == 1 else ports
+    return [(host, make_conninfo(url, host=host, port=port)) for host, port in zip(hosts, ports)]
+
+
+def run_clients(target, directory, process_index, seed, think_seconds, stop_connection):
+    stop_event = threading.Event()
+    writer = RecordWriter(directory / f"{target.get_tenant()}.{process_index}.requests.jsonl")
+    shared = SharedState(writer, stop_event, think_seconds)
+    placements = [(client_type, proxy) for client_type in CLIENT_TYPES for proxy in split_url(target.url)]
+    if target.replica_url:
+        placements += [(ReplicaClient, proxy) for proxy in split_url(target.replica_url)]
+    with concurrent.futures.ThreadPoolExecutor(len(placements)) as executor:
+        futures = [
+            executor.submit(client_type(f"{process_index}.{index}", shared, *proxy, seed).run)
+            for index, (client_type, proxy) in enumerate(placements)
+        ]
+        stop_connection.poll(None)  # Returns when the parent closes the pipe or dies.
+        stop_event.set()
+    for future in futures:
+        future.result()
+
+
+@contextlib.contextmanager
+def record_clients(targets, directory, seed, process_count, think_seconds):
+    """Creates the schema, and runs process_count client processes per tenant for the duration of the block."""
+    for target in targets:
+        with psycopg.connect(target.url, autocommit=True) as connection:
+            connection.execute(schema.CREATE_SCHEMA)
+    context = multiprocessing.get_context("spawn")
+    receiver, sender = context.Pipe(duplex=False)
+    processes = [
+        context.Process(target=run_clients, args=(target, directory, index, seed, think_seconds, receiver))
+        for target in targets
+        for index in range(process_count)
+    ]
+    for process in processes:
+        process.start()
+    try:
+        yield
+    finally:
+        sender.close()
+        for process in processes:
+            process.join()
+    if exit_codes := [process.exitcode for process in processes if process.exitcode]:
+        raise RuntimeError(f"client processes failed, so the history is incomplete: exit_codes={exit_codes}")
+
+
+def read_final_state(target, requests, writer):
+    xids = [request.xid for request in requests if request.xid]
+    # Every token with an error or an earlier verdict, and a sample of the others.
+    tokens = {
+        request.token
+        for index, request in enumerate(requests)
+        if (request.token or "").startswith("tagged-") and (request.error or request.value or index % 100 == 0)
+    }
+    with psycopg.connect(target.url, autocommit=True, options="-c search_path=history_check") as connection:
+        connection.execute("SET statement_timeout = '60s'")
+        backends = "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE application_name LIKE %s"
+        connection.execute(backends, ["history_check%"])
+        prepared = "SELECT gid FROM pg_prepared_xacts WHERE gid ~ '^(tagged|plain)-[0-9.-]+$' AND database = %s"
+        for (token,) in connection.execute(prepared, [target.get_tenant()]).fetchall():
+            connection.execute(f"COMMIT PREPARED '{token}'")
+        for token in sorted(tokens):
+            request = Request("get_outcome", "final", time.monotonic(), token=token)
+            request.value = connection.execute("SELECT baton.get_outcome(%s)", [token]).fetchone()[0]
+            request.end = time.monotonic()
+            writer.append(request)
+        statuses = "SELECT xid, pg_xact_status(xid::text::xid8) FROM unnest(%s::bigint[]) xid"
+        return {
+            "entries": connection.execute(schema.SELECT_ENTRIES).fetchall(),
+            "registers": [row[0] for row in connection.execute(schema.SELECT_REGISTERS)],
+            "xact_statuses": connection.execute(statuses, [xids]).fetchall(),
+        }
+
+
+def save_final_state(target, directory):
+    """Saves the tenant's content, or leaves no file if it cannot be read, which fails the check."""
+    tenant = target.get_tenant()
+    requests = read_requests(directory, tenant)
+    writer = RecordWriter(directory / f"{tenant}.final.requests.jsonl")
+    deadline = time.monotonic() + FINAL_READ_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        try:
+            (directory / f"{tenant}.final.json").write_text(json.dumps(read_final_state(target, requests, writer)))
+            return
+        except psycopg.Error as error:
+            print(f"cannot read the final state of tenant={tenant}: {error}", flush=True)
+            if not isinstance(error, psycopg.OperationalError):
+                return
+            time.sleep(1)

@@ -1,0 +1,123 @@
+"""Chooses rounds of faults and runs them. A round injects its faults in order, holds them, and repairs them."""
+
+import contextlib
+import subprocess
+import time
+
+from faults.catalog import EXCLUSIVE, FAULT_TYPES
+from faults.history import RecordWriter, Request
+from faults.injector import Injector
+
+DEFAULT_NODE_COUNTS = {"etcd": 1, "blob": 1, "keeper": 3, "pageserver": 2, "agent": 3, "proxy": 2, "controller": 1}
+SWAP_TIMEOUT_SECONDS = 15
+FINAL_ROUND = "wipe_all_but_keeper_majority"
+
+# Each word is a round; `+` combines faults.
+SCENARIOS = {
+    "computes": "kill_primary freeze_primary freeze_proxy_with_agent swap_primary kill_replicas kill_agent "
+    "freeze_agent stop_agent kill_proxy freeze_proxy_with_agent",
+    "keepers": "kill_keeper+kill_primary restore_keeper freeze_keeper+freeze_agent lose_quorum "
+    "restore_keeper_beside_lagging_keeper",
+    "partitions": "partition_proxy_with_agent partition_minority partition_keeper+partition_agent "
+    "partition_agent_from_proxies partition_pageserver+kill_primary",
+    "control_plane": "kill_control_plane+kill_primary freeze_control_plane+freeze_proxy_with_agent "
+    "kill_control_plane+kill_keeper+kill_agent kill_cluster kill_control_plane+kill_pageserver+kill_primary",
+    "pageservers": "stop_pageserver+kill_primary flush_tenant freeze_pageserver+kill_replicas "
+    "restore_pageserver+swap_primary kill_pageserver+freeze_primary",
+    "object_storage": "degrade_object_storage+kill_pageserver+kill_primary stop_object_storage+kill_keeper+kill_agent "
+    "exhaust_quota",
+    "rebuild": "flush_tenant wipe_keeper drain_keeper kill_keeper+kill_primary drain_pageserver drain_agent "
+    "degrade_object_storage+wipe_keeper",
+}
+SPARE_NODE_COUNTS = {"drain_keeper": {"keeper": 4}, "drain_pageserver": {"pageserver": 3}, "drain_agent": {"agent": 4}}
+# These need object storage or the controller, so a random round omits the groups that would block them.
+CONFLICTS = {"flush_tenant": {"blob", "control"}, "stop_object_storage": {"pageserver"}, "swap_primary": {"control"}}
+
+
+def parse_rounds(text):
+    rounds = [word.split("+") for word in text.split()]
+    if unknown_names := {name for names in rounds for name in names} - FAULT_TYPES.keys():
+        raise ValueError(f"unknown faults {sorted(unknown_names)}; expected any of {sorted(FAULT_TYPES)}")
+    return rounds
+
+
+def get_node_counts(rounds):
+    spare_counts = [SPARE_NODE_COUNTS.get(name, {}) for names in rounds for name in names]
+    return {**DEFAULT_NODE_COUNTS, **{role: count for counts in spare_counts for role, count in counts.items()}}
+
+
+def can_combine(name, other_name):
+    group, other_group = FAULT_TYPES[name].group, FAULT_TYPES[other_name].group
+    has_conflict = other_group in CONFLICTS.get(name, ()) or group in CONFLICTS.get(other_name, ())
+    return group != other_group and EXCLUSIVE not in (group, other_group) and not has_conflict
+
+
+def generate_rounds(generator, seconds, can_partition):
+    names = [n for n, t in FAULT_TYPES.items() if t.is_repeatable and (can_partition or not t.needs_partitions)]
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        chosen_names = []
+        for name in generator.choices(names, k=generator.randint(1, 5)):
+            if all(can_combine(name, other_name) for other_name in chosen_names):
+                chosen_names.append(name)
+        # The compute fault comes last, so that the swap has to work under the other faults.
+        yield sorted(chosen_names, key=lambda name: (name != "flush_tenant", FAULT_TYPES[name].group == "compute"))
+
+
+class FaultRunner:
+    def __init__(self, deployment, directory, generator, tenants):
+        self.deployment, self.random, self.tenants = deployment, generator, tenants
+        self.fault_writer = RecordWriter(directory / "faults.jsonl")
+        self.status_writers = {name: RecordWriter(directory / f"{name}.status.requests.jsonl") for name in tenants}
+
+    def get_tenant(self, name):
+        """Records the term too: `baton status` must report only terms whose predecessors are fenced."""
+        start = time.monotonic()
+        tenant = self.deployment.get_tenant(name)
+        self.status_writers[name].append(Request("status", "status", start, time.monotonic(), term=tenant["term"]))
+        return tenant
+
+    def wait_for_swap(self, tenant, timeout):
+        deadline = time.monotonic() + timeout
+        while time.monotonic() < deadline and (self.get_tenant(tenant["name"])["term"] or 0) <= tenant["term"]:
+            time.sleep(0.1)
+
+    def run_round(self, names):
+        """Returns whether the cluster was repaired."""
+        tenant_name, injectors, failure = self.random.choice(self.tenants), [], None
+        print(f"{time.strftime('%T')} time={time.monotonic():.3f} {'+'.join(names)} tenant={tenant_name}", flush=True)
+        try:
+            self.inject_and_repair(names, tenant_name, injectors)
+            self.deployment.wait_until_repaired()
+        except (AssertionError, subprocess.TimeoutExpired) as error:
+            failure = str(error)
+        for injector in injectors:
+            fault = injector.fault
+            fault.failure = failure
+            fault.end = fault.end or time.monotonic()
+            fault.active_start, fault.active_end = fault.active_start or fault.end, fault.active_end or fault.end
+            if fault.over_quota_tenants:  # Writes resume once the backlog is uploaded.
+                fault.end += 5
+            self.fault_writer.append(fault)
+        assert injectors, failure
+        return failure is None
+
+    def inject_and_repair(self, names, tenant_name, injectors):
+        with contextlib.ExitStack() as repairs:
+            for name in names:
+                tenant = self.deployment.wait_for_primary(tenant_name, timeout=SWAP_TIMEOUT_SECONDS)
+                injectors.append(injector := Injector(name, self.deployment, self.random, tenant))
+                repairs.callback(repair_fault, injector)
+                FAULT_TYPES[name].inject(injector)
+                injector.fault.active_start = time.monotonic()
+            repair_time = time.monotonic() + max(self.random.uniform(*FAULT_TYPES[n].hold_seconds) for n in names)
+            if injector.fault.fenced_tenants and not injector.fault.is_outage:
+                self.wait_for_swap(tenant, SWAP_TIMEOUT_SECONDS)
+                time.sleep(1)  # Clients write in the new term and send requests to the old compute.
+            time.sleep(max(repair_time - time.monotonic(), 0))
+
+
+def repair_fault(injector):
+    injector.fault.active_end = time.monotonic()
+    injector.repairs.close()
+    injector.fault.end = time.monotonic()
