@@ -181,8 +181,7 @@ Task<> Compute::run_to_start_gate(std::shared_ptr<Compute> self) {
   });
   asio::local::stream_protocol::socket child_socket(self->context_.node.executor);
   boost::system::error_code error;
-  asio::local::connect_pair(self->gate_, child_socket, error);
-  if (error) status.Update(make_errno_error(error.value(), "cannot create a socket pair"));
+  if (asio::local::connect_pair(self->gate_, child_socket, error)) status.Update(make_errno_error(error.value(), "cannot create a socket pair"));
   status.Update(self->end_cause_);
   if (status.ok()) status = self->write_changed_files();
   if (status.ok()) status = self->spawn_postmaster(child_socket.native_handle());

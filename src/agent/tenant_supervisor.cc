@@ -56,7 +56,10 @@ void TenantSupervisor::shut_down(const Status& cause) {
   if (!shutdown_cause_.ok()) return;
   shutdown_cause_ = cause;
   if (starting_) std::exchange(starting_, nullptr)->abandon(cause);
-  if (running_) std::exchange(running_, nullptr)->abandon(cause);
+  if (running_) {
+    running_->abandon(cause);
+    std::exchange(running_, nullptr)->take_spare().reset();
+  }
   for (const auto& replica : std::exchange(replicas_, {})) replica->stop();
   context_.watcher.unwatch(timeline_);
   changed_.notify_all();

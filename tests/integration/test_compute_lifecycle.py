@@ -200,6 +200,24 @@ def test_dead_rows_of_short_terms_add_up_to_an_autovacuum(shared_cluster):
     assert cluster.query(statement, name="churn") == [(True, 700)]
 
 
+def test_wraparound_protection_runs_although_every_term_is_short(shared_cluster):
+    cluster = shared_cluster
+    cluster.create_tenant("aging", settings={"autovacuum_freeze_max_age": "100000", "shared_buffers": "32MB"})
+    cluster.query(
+        """CREATE TABLE items (id int);
+           DO $$ BEGIN FOR i IN 1..110000 LOOP
+             BEGIN INSERT INTO items VALUES (i); RAISE no_data_found; EXCEPTION WHEN no_data_found THEN END;
+           END LOOP; END $$""",
+        name="aging",
+    )
+
+    def swap_until_frozen():
+        cluster.swap("aging")
+        return cluster.query("SELECT max(age(datfrozenxid)) < 100000 FROM pg_database", name="aging") == [(True,)]
+
+    wait_until(swap_until_frozen, "a vacuum of every database", interval=2)
+
+
 def test_table_counters_survive_a_crash(shared_cluster):
     cluster = shared_cluster
     cluster.create_tenant("counted", settings={"autovacuum": "off"})

@@ -52,7 +52,8 @@ def run_swap(cluster, load, cause_swap):
         resume_processes(frozen_processes)
     cluster.wait_for_primary(above_term=tenant["term"])
     send_times = sorted(send_time for send_time in list(load.acknowledged.values()) if send_time > start_time)
-    return tenant["primary"]["pid"], max(later - earlier for earlier, later in zip([start_time, *send_times], send_times))
+    outage = max(later - earlier for earlier, later in zip([start_time, *send_times], send_times))
+    return tenant["primary"]["pid"], outage
 
 
 def count_descriptors(cluster):
