@@ -6,6 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from support.computes import connect_to_compute
+from support.processes import freeze_tree, resume_processes
 from support.storage import (
     MINIMAL_CACHE_SETTINGS,
     check_verified_pages,
@@ -115,3 +117,26 @@ def test_reads_span_shards(cluster):
     check_verified_pages(cluster, "sharded", min_page_count=12000)
     cluster.swap("sharded")
     assert cluster.query(query, name="sharded") == expected
+
+
+def test_lagging_pageserver_gives_a_new_term_no_page_of_an_earlier_state(cluster):
+    cluster.query("CREATE TABLE versions AS SELECT 0 AS version")
+    cluster.run("tenant", "flush", "main")
+    pids = {node["id"]: node["pid"] for node in cluster.get_status()["nodes"]}
+    lagging = freeze_tree(pids["pageserver-2"])
+    for version in range(1, 20):
+        cluster.query("UPDATE versions SET version = %s", [version])
+    cluster.swap()
+    with connect_to_compute(cluster, cluster.wait_for_primary()["primary"]) as direct:
+        # Loads the catalogs, but not the table's page.
+        direct.execute("PREPARE read_version AS SELECT version FROM versions; EXPLAIN EXECUTE read_version")
+        direct.execute("SET statement_timeout = '2s'")
+        node_ids = ("pageserver-1", "keeper-1", "keeper-2", "keeper-3")
+        others = [process for node_id in node_ids for process in freeze_tree(pids[node_id])]
+        resume_processes(lagging)
+        try:
+            with pytest.raises(psycopg.errors.QueryCanceled):
+                direct.execute("EXECUTE read_version")
+        finally:
+            resume_processes(others)
+    assert cluster.query("SELECT version FROM versions") == [(19,)]

@@ -62,15 +62,18 @@ Message parse_reply(const PageServerClient::Reply& reply) {
   return message;
 }
 
+/// The compute has written nothing below this LSN.
+Lsn get_start_lsn() { return Lsn(get_spec().start_lsn()); }
+
 }  // namespace
 
 Lsn get_read_lsn() {
-  return std::max(storage.start_lsn,
+  return std::max(get_start_lsn(),
                   Lsn(storage.is_replica ? GetXLogReplayRecPtr(nullptr) : GetFlushRecPtr(nullptr)));
 }
 
 ReadPosition make_read_position(Lsn read_lsn, Lsn last_written_lsn) {
-  if (last_written_lsn <= read_lsn) return {read_lsn, std::max(last_written_lsn, storage.start_lsn)};
+  if (last_written_lsn <= read_lsn) return {read_lsn, std::max(last_written_lsn, get_start_lsn())};
   // Bulk writes and extensions precede their WAL flush. A replica's record in replay is committed.
   if (!storage.is_replica) XLogFlush(last_written_lsn.value);
   return {last_written_lsn, last_written_lsn};
@@ -147,7 +150,7 @@ StorageUsage fetch_storage_usage(uint32_t database, uint32_t tablespace) {
 }
 
 void fetch_page_version(const ForkId& fork, uint32_t block, Lsn lsn, char* page) {
-  const ReadPosition position = make_read_position(storage.start_lsn, lsn);
+  const ReadPosition position = make_read_position(get_start_lsn(), lsn);
   const auto& reply = execute_call(fork, [&](PageServerClient& client) {
     proto::GetPagesRequest request;
     fill_fork(*request.mutable_fork(), fork);

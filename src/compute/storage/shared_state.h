@@ -52,8 +52,6 @@ struct StorageContext {
   SharedStorageState* shared = nullptr;
   SizeCache* size_cache = nullptr;
   bool is_replica = false;
-  /// The compute has written nothing below this LSN.
-  Lsn start_lsn;
 };
 inline StorageContext storage;
 
