@@ -32,6 +32,7 @@ they change, which costs one small transaction per 2 s on an active tenant.
 
 Counters alone are not enough: a term can be shorter than `autovacuum_naptime`. Before it suspends a compute
 that changed any table, the agent sets that to 1 s for 2.5 s and waits for the workers. Wraparound protection needs
-nothing, because it depends on `relfrozenxid` and the launcher starts a worker as soon as it runs.
+nothing, because it depends on `relfrozenxid` and a launcher without statistics starts a worker at once; a test
+that swaps every 2 s sees every database frozen.
 
 A tenant whose every term ends in a swap within one `autovacuum_naptime` is vacuumed only against wraparound.

@@ -13,6 +13,9 @@ off from a second, the third vetoes every election although the writer can never
 slows its heartbeats to one per 2.5 s while no quorum answers. Having it exit instead would turn every outage of
 two keepers into a swap and a cold cache.
 
+Measured once each with nftables in a network namespace, until writes resumed: 1.9 s with the keepers' replies
+dropped, 1.6 s with the writer's packets dropped, and 4.8 s in the minority case above.
+
 ## Hangs behind a live proposer
 
 | Option | Outcome |

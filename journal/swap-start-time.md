@@ -50,16 +50,20 @@ A spare for every tenant would cost 100 MB and a process each, for tenants whose
 A silent writer's successor elects first and prestarts afterwards: in the opposite order, the next rank would
 start a postmaster too while the first one is still initializing.
 
+The gate has a cost: the spec is final only after it. The storage manager's copy of `start_lsn` had to move, a later
+merge dropped the moved line, and new terms then accepted stale pages from a lagging page server. The history checker
+found it; the copy is gone and `test_page_reads.py` covers the case.
+
 ## Results
 
 The longest time between two acknowledged writes of a client behind the proxy:
 
-| Cause | Light load, 125 swaps each (median, maximum) | 10 to 23 MB/s of WAL, 64 clients |
+| Cause | Light load, 3 swaps each (median, maximum) | 10 to 23 MB/s of WAL, 64 clients |
 | --- | --- | --- |
-| `tenant swap` | @SWAP@ | 0.13, 0.20 s |
-| SIGKILL | @KILL@ (no spare) | 0.12, 0.21 s |
-| Frozen compute | @FREEZE@ | |
-| Frozen machine | @MACHINE@ | 1.45 s |
+| `tenant swap` | 0.09, 0.09 s | 0.13, 0.20 s |
+| SIGKILL | 0.33, 0.36 s (no spare) | 0.12, 0.21 s |
+| Frozen compute | 1.23, 1.25 s | |
+| Frozen machine | 1.48, 1.51 s | 1.45 s |
 
 The machine was too busy to reach 40 MB/s. A freeze costs the keepers' silence timeout of 1 s.
 Killing an agent with 100 idle primaries: all accepted writes on the one survivor after 1.2 to 1.85 s.
