@@ -18,14 +18,16 @@ class RandomSchedule : public ClusterFixture {
       check_commits();
     }
     repair_cluster();
-    SimulatedWriter& writer = elect_writer();
+    // As an agent does, so that no keeper is left in the higher term of a failed election.
+    const Term known_term(std::max({get_state(0).term(), get_state(1).term(), get_state(2).term()}));
+    SimulatedWriter& writer = elect_writer(kTimeline, known_term);
     ASSERT_TRUE(commit_frames(writer, 1));
     check_commits();
     cluster.run_for(3s);
     for (size_t index = 0; index < 3; ++index) {
       EXPECT_OK(hosts[index].fatal_error);
       EXPECT_FALSE(hosts[index].get_keeper().is_recovering()) << "keeper " << index;
-      EXPECT_TRUE(has_committed_wal(index, writer));
+      EXPECT_TRUE(has_committed_wal(index, writer)) << get_state(index).ShortDebugString();
     }
   }
 

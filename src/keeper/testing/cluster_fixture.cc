@@ -68,13 +68,13 @@ void ClusterFixture::change_options(const std::function<void(Options&)>& change)
   cluster.run_for(100ms);
 }
 
-SimulatedWriter& ClusterFixture::start_election(TimelineId timeline) {
-  return writers.emplace_back(cluster, timeline, cluster.catalog.at(timeline).keepers());
+SimulatedWriter& ClusterFixture::start_election(TimelineId timeline, Term known_term) {
+  return writers.emplace_back(cluster, timeline, cluster.catalog.at(timeline).keepers(), known_term);
 }
 
-SimulatedWriter& ClusterFixture::elect_writer(TimelineId timeline) {
+SimulatedWriter& ClusterFixture::elect_writer(TimelineId timeline, Term known_term) {
   for (int attempt = 0; attempt < 10; ++attempt) {
-    SimulatedWriter& writer = start_election(timeline);
+    SimulatedWriter& writer = start_election(timeline, known_term);
     if (cluster.run_until([&] { return writer.is_committed(); }, 1s)) return writer;
     writer.stop();
   }

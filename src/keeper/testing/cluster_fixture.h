@@ -26,9 +26,9 @@ class ClusterFixture {
   /// Applies `change` to the options of every keeper and restarts it.
   void change_options(const std::function<void(Options&)>& change);
 
-  SimulatedWriter& start_election(TimelineId timeline = kTimeline);
+  SimulatedWriter& start_election(TimelineId timeline = kTimeline, Term known_term = {});
   /// Returns a writer whose term's start is committed. Aborts if none is within 10 s.
-  SimulatedWriter& elect_writer(TimelineId timeline = kTimeline);
+  SimulatedWriter& elect_writer(TimelineId timeline = kTimeline, Term known_term = {});
   /// Writes frames one after the other and returns whether each was committed within `timeout`.
   [[nodiscard]] bool commit_frames(SimulatedWriter& writer, size_t frame_count, uint64_t frame_bytes = 1000,
                                    Duration timeout = 10s);

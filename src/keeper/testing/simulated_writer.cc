@@ -24,12 +24,12 @@ std::string make_wal(const consensus::TermHistory& history, LsnRange range) {
 }
 
 SimulatedWriter::SimulatedWriter(SimulatedCluster& cluster, TimelineId timeline,
-                                 const proto::Configuration& configuration)
+                                 const proto::Configuration& configuration, Term known_term)
     : cluster_(cluster),
       election_({.timeline = timeline,
                  .configuration = configuration,
                  .nonce = cluster.random() | 1,
-                 .replaces_term = Term(UINT64_MAX)}) {
+                 .known_term = known_term}) {
   cluster_.schedule({}, [this] { run_timer(); });
 }
 
@@ -67,7 +67,8 @@ void SimulatedWriter::send_votes() {
     proposer_.emplace(std::move(attach), start_lsn, Lsn());
     return send_appends();
   }
-  for (const consensus::Election::Request& request : election_.take_requests(cluster_.get_time())) {
+  for (consensus::Election::Request& request : election_.take_requests(cluster_.get_time())) {
+    request.message.set_replaces_term(UINT64_MAX);
     SimulatedHost& host = cluster_.find_host(request.keeper.id());
     if (!host.is_reachable() || unreachable_keeper_ids.contains(host.get_id())) {
       election_.handle_error(request, cluster_.get_time());

@@ -18,7 +18,8 @@ std::string make_wal(const consensus::TermHistory& history, LsnRange range);
 class SimulatedWriter {
  public:
   /// Starts an election that may depose any writer.
-  SimulatedWriter(SimulatedCluster& cluster, TimelineId timeline, const proto::Configuration& configuration);
+  SimulatedWriter(SimulatedCluster& cluster, TimelineId timeline, const proto::Configuration& configuration,
+                  Term known_term = {});
 
   /// Appends one frame. Requires is_elected.
   void write(uint64_t size_bytes);
