@@ -34,6 +34,8 @@ void init_compute() {
   init_id_durability();
   init_commit_visibility();
   register_proposer_worker();
+  // Only a primary defines every parameter. The controller relies on this to refuse a misspelled name.
+  MarkGUCPrefixReserved("baton");
 }
 
 }  // namespace

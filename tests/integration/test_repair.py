@@ -25,6 +25,8 @@ def wait_for_log_line(cluster, node_id, text):
 
 def test_all_keepers_are_replaced_in_sequence_without_write_outage(new_cluster):
     new_cluster.start("--keepers=6", node_options={**SHORT_TIMEOUTS, "controller.balance": "false"})
+    new_cluster.run("tenant", "set", "main", "--replicas=1")
+    replica = new_cluster.connect(replica=True)
     tenant = new_cluster.wait_for_primary()
 
     with WriteLoad(new_cluster.get_url()) as load:
@@ -35,6 +37,9 @@ def test_all_keepers_are_replaced_in_sequence_without_write_outage(new_cluster):
 
     assert not load.errors
     assert new_cluster.get_tenant()["term"] == tenant["term"]
+    with replica:
+        expected = (len(load.acknowledged),)
+        wait_until(lambda: replica.execute("SELECT count(*) FROM write_load").fetchone() == expected, "the replica")
     for node in new_cluster.list_nodes("pageserver"):
         new_cluster.kill_node(node["id"], wipe=True)
         new_cluster.start_node(node["id"])
