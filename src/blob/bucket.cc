@@ -50,9 +50,12 @@ Status check_condition(const WriteCondition& condition, const std::optional<prot
 Upload::~Upload() { unlink(path_.c_str()); }
 
 Status Upload::append_content(std::string_view content) {
+  // Direct I/O saves the copy into the page cache, and a burst of writeback at the final sync.
+  const bool is_aligned =
+      (reinterpret_cast<uintptr_t>(content.data()) | content.size() | metadata_.size_bytes()) % kBlockBytes ==
+      0;
+  fcntl(file_.get(), F_SETFL, is_aligned ? O_DIRECT : 0);
   RETURN_IF_ERROR(write_at(file_.get(), content, metadata_.size_bytes()));
-  // Starting the writeback now spares other users of the disk one large burst at the final sync.
-  sync_file_range(file_.get(), metadata_.size_bytes(), content.size(), SYNC_FILE_RANGE_WRITE);
   metadata_.set_size_bytes(metadata_.size_bytes() + content.size());
   metadata_.set_crc32c(compute_crc32c(content, metadata_.crc32c()));
   return OkStatus();
@@ -62,6 +65,7 @@ Status Upload::write_trailer_and_sync() {
   // Some clients compare an ETag of 32 hexadecimal digits with the content's MD5.
   metadata_.set_etag(fmt::format("\"{}\"", encode_hex(generate_random_bytes(12))));
   metadata_.set_modified_at_us(get_unix_time_us());
+  fcntl(file_.get(), F_SETFL, 0);
   std::string trailer = encode_stored_message(metadata_);
   append_value(trailer, static_cast<uint8_t>(trailer.size()));
   RETURN_IF_ERROR(write_at(file_.get(), trailer, metadata_.size_bytes()));

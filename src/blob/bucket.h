@@ -17,6 +17,9 @@ namespace baton::blob {
 /// The content of an object that is not yet visible. Its file is removed unless it is committed.
 class Upload {
  public:
+  /// Content whose address and size are multiples of this bypasses the page cache.
+  static constexpr size_t kBlockBytes = 4096;
+
   Upload(std::filesystem::path path, FileDescriptor file) : path_(std::move(path)), file_(std::move(file)) {}
   Upload(const Upload&) = delete;
   ~Upload();

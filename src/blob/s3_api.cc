@@ -20,8 +20,7 @@ namespace {
 using http::get_field;
 using object_store::ByteRange;
 
-/// Small enough to stay in the CPU cache between the socket read, the checksum and the file write.
-constexpr uint64_t kUploadChunkBytes = 512 * kKiB;
+constexpr uint64_t kUploadChunkBytes = kMiB;
 constexpr uint64_t kMaxDeleteBodyBytes = 2 * kMiB;
 constexpr Duration kStragglerDelay = 1s;
 
@@ -151,10 +150,12 @@ class S3Operation {
 
   Status receive_content(Upload& upload) {
     PayloadVerifier verifier(request_.headers);
-    std::string chunk;
-    for (uint64_t offset = 0; offset < request_.content_length; offset += chunk.size()) {
-      chunk.resize(std::min(kUploadChunkBytes, request_.content_length - offset));
-      RETURN_IF_ERROR(exchange_.read_body(chunk));
+    struct alignas(Upload::kBlockBytes) Buffer : std::array<char, kUploadChunkBytes> {};
+    const auto buffer = std::make_unique_for_overwrite<Buffer>();
+    for (uint64_t offset = 0; offset < request_.content_length; offset += buffer->size()) {
+      const std::string_view chunk(buffer->data(),
+                                   std::min(kUploadChunkBytes, request_.content_length - offset));
+      RETURN_IF_ERROR(exchange_.read_body({buffer->data(), chunk.size()}));
       verifier.add_content(chunk);
       RETURN_IF_ERROR(upload.append_content(chunk));
     }

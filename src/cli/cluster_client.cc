@@ -72,7 +72,13 @@ StatusOr<proto::TenantRecord> ClusterClient::find_tenant(const std::string& name
 }
 
 StatusOr<std::vector<proto::NodeRecord>> ClusterClient::list_nodes(const std::string& role) {
-  ASSIGN_OR_RETURN(const auto* catalog, get_catalog());
+  // With thousands of tenants, reading their records would dominate a command that needs only nodes.
+  StatusOr<proto::CatalogSnapshot> node_records = absl::UnavailableError("not read");
+  if (!catalog_) {
+    const auto range = catalog::EtcdClient(etcd_endpoints_, 300ms).get_prefix(catalog::kNodePrefix);
+    if (range.ok()) node_records = catalog::decode_catalog(*range);
+  }
+  ASSIGN_OR_RETURN(const auto* catalog, node_records.ok() ? &*node_records : get_catalog());
   std::vector<proto::NodeRecord> nodes;
   for (const auto& record : catalog->nodes()) {
     if (record.role() == role) nodes.push_back(record);
