@@ -12,6 +12,8 @@ namespace {
 constexpr uint32_t kMaxReadBytes = 4 * kMiB;
 /// Added to a read's own wait. A frozen keeper delays page reads by this much.
 constexpr Duration kReplyTimeout = 700ms;
+/// How long the rotation after empty reads skips the keeper that last timed out.
+constexpr Duration kUnresponsiveKeeperDelay = 30s;
 
 struct StateQuery {
   consensus::QuorumView view;
@@ -112,6 +114,11 @@ void LogReader::set_configuration(const proto::Configuration& configuration) {
   std::ranges::stable_partition(keepers_, [&](const auto& keeper) { return keeper.zone() == zone_; });
 }
 
+void LogReader::select_next_keeper() {
+  const std::string& address = keepers_[++keeper_index_ % keepers_.size()].address();
+  if (address == unresponsive_address_ && Clock::now() < unresponsive_until_) ++keeper_index_;
+}
+
 Task<StatusOr<LogReader::Chunk>> LogReader::read(Lsn lsn, Duration wait) {
   proto::ReadWalRequest request;
   request.set_timeline(timeline_.value);
@@ -128,10 +135,14 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read(Lsn lsn, Duration wait) {
     if (response.ok()) {
       reply_timeout_ = std::max<Duration>(kReplyTimeout, reply_timeout_ * 15 / 16);
       commit_lsn_ = std::max(commit_lsn_, Lsn(response->message.commit_lsn()));
-      if (response->payload.empty()) ++keeper_index_;
+      if (response->payload.empty()) select_next_keeper();
       co_return Chunk{std::move(response->payload), commit_lsn_};
     }
     error = response.status();
+    if (absl::IsDeadlineExceeded(error)) {
+      unresponsive_address_ = address;
+      unresponsive_until_ = Clock::now() + kUnresponsiveKeeperDelay;
+    }
   }
   // On a slow network every keeper can exceed the timeout.
   if (absl::IsDeadlineExceeded(error))

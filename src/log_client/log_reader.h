@@ -49,6 +49,8 @@ class LogReader {
   void report_progress(const proto::ReaderProgress& progress);
 
  private:
+  void select_next_keeper();
+
   rpc::Client* client_;
   std::optional<WalArchive> archive_;
   Executor blocking_executor_;
@@ -56,6 +58,8 @@ class LogReader {
   std::string zone_;
   std::vector<proto::NodeAddress> keepers_;
   size_t keeper_index_ = 0;
+  std::string unresponsive_address_;
+  TimePoint unresponsive_until_;
   Duration reply_timeout_;
   Lsn commit_lsn_;
 };

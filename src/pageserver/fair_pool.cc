@@ -49,10 +49,4 @@ void FairPool::run_next_job() {
   job();
 }
 
-size_t FairPool::get_queue_length(TimelineId timeline) {
-  const std::lock_guard lock(mutex_);
-  const auto queue = queues_.find(timeline);
-  return queue == queues_.end() ? 0 : queue->second.size();
-}
-
 }  // namespace baton::pageserver

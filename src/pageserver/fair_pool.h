@@ -12,7 +12,8 @@
 namespace baton::pageserver {
 
 /// Threads for blocking work that take jobs from the timelines in rotation, so that a timeline with
-/// many queued jobs delays another by at most one job per thread. Thread-safe.
+/// many queued jobs delays another by at most one job per thread. Callers bound the queues.
+/// Thread-safe.
 class FairPool {
  public:
   /// `niceness` lowers the threads' scheduling priority.
@@ -26,9 +27,6 @@ class FairPool {
     co_await run_job(timeline, [&] { result.emplace(function()); });
     co_return *std::move(result);
   }
-
-  /// Callers that submit on behalf of clients bound the queue with this.
-  [[nodiscard]] size_t get_queue_length(TimelineId timeline);
 
   [[nodiscard]] Executor get_executor() { return threads_.get_executor(); }
 

@@ -78,6 +78,10 @@ class LifecycleHandlers {
     const TimelineId timeline(request.timeline());
     BranchPoint point{Lsn(request.source_lsn())};
     if (request.has_source_time_us()) point.time_us = request.source_time_us();
+    if (source && point.time_us && *point.time_us < source->created_at_us()) {
+      co_return make_error(StatusCode::kOutOfRange, "the time is before the creation of tenant {}",
+                           source->name());
+    }
     CO_ASSIGN_OR_RETURN(const Lsn start_lsn,
                         co_await create_shard({timeline, {0, shard_count}}, source, point));
     std::vector<Task<StatusOr<Lsn>>> creations;

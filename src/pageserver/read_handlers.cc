@@ -1,10 +1,10 @@
 #include "pageserver/read_handlers.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
 
 #include <bit>
 
+#include "pageserver/admission_control.h"
 #include "runtime/metrics.h"
 
 namespace baton::pageserver {
@@ -13,12 +13,8 @@ namespace {
 constexpr int kMaxBlockCount = 128;
 constexpr uint32_t kMaxShardCount = 4096;
 constexpr int kMaxReadAttemptCount = 3;
-/// Load shedding: jobs that one timeline may have queued in a pool, and reply bytes that a connection
-/// may leave unread. Prefetches are refused at half of each.
-constexpr size_t kMaxQueueLength = 1024;
+/// Reply bytes that a connection may leave unread.
 constexpr size_t kMaxPendingOutputBytes = 64 * kMiB;
-/// Pages of all requests that wait for WAL or I/O; each may need a reply buffer.
-constexpr int64_t kMaxDeferredPageCount = 256 * 1024;
 
 using KeyList = absl::InlinedVector<PageKey, 16>;
 
@@ -100,8 +96,8 @@ class ReadHandlers {
   Status handle_pages(const rpc::Responder& responder, const proto::GetPagesRequest& request) {
     ASSIGN_OR_RETURN(const ReadTarget target, ReadTarget::parse(request));
     ASSIGN_OR_RETURN(KeyList keys, parse_keys(request, target.key.shard));
-    const size_t limit_divisor = request.is_prefetch() ? 2 : 1;
-    if (responder.get_connection()->get_pending_output_bytes() > kMaxPendingOutputBytes / limit_divisor) {
+    const size_t output_limit_bytes = kMaxPendingOutputBytes / (request.is_prefetch() ? 2 : 1);
+    if (responder.get_connection()->get_pending_output_bytes() > output_limit_bytes) {
       return shed_request("the client is not reading its replies");
     }
     thread_local const auto pages = std::make_unique_for_overwrite<char[]>(kMaxBlockCount * kPageSize);
@@ -110,13 +106,9 @@ class ReadHandlers {
       send_pages(responder, {pages.get(), keys.size() * kPageSize});
       return OkStatus();
     }
-    const TimelineId timeline = target.key.timeline;
-    if (std::max(context_.read_pool.get_queue_length(timeline),
-                 context_.download_pool.get_queue_length(timeline)) > kMaxQueueLength / limit_divisor ||
-        deferred_page_count_ > kMaxDeferredPageCount / static_cast<int64_t>(limit_divisor)) {
+    if (!deferred_reads_.try_admit(target.key.timeline, keys.size(), request.is_prefetch())) {
       return shed_request("too many reads are waiting");
     }
-    deferred_page_count_ += std::ssize(keys);
     spawn(responder.get_connection()->get_executor(),
           serve_deferred_pages(responder, target, std::move(keys)));
     return OkStatus();
@@ -128,9 +120,11 @@ class ReadHandlers {
     proto::RelationSize size;
     if (try_read(target, [&](ViewReader& reader, Lsn lsn) { return read_size(reader, fork, lsn, size); })) {
       responder.reply(size);
-    } else {
-      spawn(responder.get_connection()->get_executor(), serve_deferred_size(responder, target, fork));
+      return OkStatus();
     }
+    if (!deferred_reads_.try_admit(target.key.timeline, 1, false))
+      return shed_request("too many reads are waiting");
+    spawn(responder.get_connection()->get_executor(), serve_deferred_size(responder, target, fork));
     return OkStatus();
   }
 
@@ -174,7 +168,7 @@ class ReadHandlers {
           return reader.read_pages(keys, std::min(target.request_lsn, ingested_lsn), pages.get());
         });
     status.ok() ? send_pages(responder, {pages.get(), keys.size() * kPageSize}) : responder.fail(status);
-    deferred_page_count_ -= std::ssize(keys);
+    deferred_reads_.release(target.key.timeline, keys.size());
     get_metrics().deferred_latency.Observe(to_seconds(Clock::now() - start_time));
   }
 
@@ -186,11 +180,12 @@ class ReadHandlers {
           return read_size(reader, fork, std::min(target.request_lsn, ingested_lsn), size);
         });
     status.ok() ? responder.reply(size) : responder.fail(status);
+    deferred_reads_.release(target.key.timeline, 1);
   }
 
   Context& context_;
   Registry& registry_;
-  std::atomic<int64_t> deferred_page_count_ = 0;
+  AdmissionControl deferred_reads_;
 };
 
 }  // namespace

@@ -63,6 +63,15 @@ def test_branches_at_positions_and_times(cluster):
             assert get_digest(cluster, f"{kind}{index}") == expected, f"branch at {point}"
 
 
+def test_branch_before_the_sources_creation_is_refused(cluster):
+    time_before_creation = record_position(cluster)[2]
+    cluster.create_tenant("later", "--no-start")
+
+    result = cluster.run("tenant", "branch", "later", "copy", "--at", time_before_creation, check=False)
+
+    assert result.returncode == 1 and "before the creation" in result.stderr
+
+
 def test_transaction_open_at_the_branch_point_is_aborted_there(cluster):
     expected = get_digest(cluster, SOURCE)
     with cluster.connect(SOURCE, autocommit=False) as connection:

@@ -76,6 +76,11 @@ def test_space_levels_off_with_short_retention(new_cluster):
     wait_until(lambda: len(list_objects(cluster, f"{timeline}/shard-")) < 32, "few layer objects")
     for node_id in PAGESERVERS:
         wait_until(lambda: get_disk_bytes(list_cached_layers(cluster, node_id)) < 72 * MIB, f"less on {node_id}")
+    # An empty keeper must not need the deleted WAL.
+    cluster.kill_node("keeper-1", wipe=True)
+    cluster.start_node("keeper-1")
+    cluster.wait_until_up("keeper-1")
+    cluster.kill_node("keeper-2")
     wipe_compute_and_pageservers(cluster, TENANT)
     assert get_digest(cluster, TENANT) == expected
 

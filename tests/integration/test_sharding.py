@@ -1,5 +1,7 @@
 """Tenants whose pages are striped over several shards."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from support.page_store import (
@@ -52,3 +54,24 @@ def test_swap_restores_a_thousand_indexed_unlogged_tables(cluster):
 
     cluster.query("INSERT INTO scratch999 VALUES (1), (2)", name=TENANT)
     assert cluster.query("SELECT id FROM scratch999 ORDER BY id", name=TENANT) == [(1,), (2,)]
+
+
+def test_split_releases_a_waiting_flush(cluster):
+    create_items(cluster, TENANT, 20_000)
+    expected = get_digest(cluster, TENANT)
+    cluster.run("blob", "fault", "--latency-ms", "200")
+
+    def flush_repeatedly():
+        while not split.done():
+            cluster.query("UPDATE item SET version = version WHERE id % 1000 = 0", name=TENANT)
+            cluster.run("tenant", "flush", TENANT, timeout=40)
+
+    with ThreadPoolExecutor() as executor:
+        split = executor.submit(cluster.run, "tenant", "split", TENANT)
+        flush_repeatedly()
+        split.result()
+
+    cluster.run("blob", "fault", "--clear")
+    assert list_objects(cluster, f"{get_timeline(cluster, TENANT)}/shard-7-8/manifest")
+    wipe_compute_and_pageservers(cluster, TENANT)
+    assert get_digest(cluster, TENANT) == expected

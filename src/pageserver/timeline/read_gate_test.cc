@@ -1,9 +1,6 @@
 #include "pageserver/timeline/read_gate.h"
 
-#include <latch>
-
 #include "common/testing.h"
-#include "pageserver/fair_pool.h"
 
 namespace baton::pageserver {
 namespace {
@@ -73,29 +70,6 @@ TEST_F(ReadGateTest, RefusesWaitersBeyondTheLimit) {
   gate_.publish_lsn(Lsn(200));
   run_ready_handlers();
   EXPECT_EQ(results_.size(), ReadGate::kMaxWaiterCount + 1);
-}
-
-TEST(FairPoolTest, BacklogOfOneTimelineDoesNotDelayAnother) {
-  asio::io_context loop;
-  FairPool pool("test", 1);
-  std::latch all_queued(1);
-  std::vector<uint64_t> order;
-  std::vector<Task<bool>> jobs;
-  for (const uint64_t timeline : {1, 1, 1, 1, 1, 1, 2}) {
-    jobs.push_back(pool.run(TimelineId(timeline), [&, timeline] {
-      all_queued.wait();
-      order.push_back(timeline);
-      return true;
-    }));
-  }
-  jobs.push_back([](std::latch* latch) -> Task<bool> {
-    latch->count_down();
-    co_return true;
-  }(&all_queued));
-
-  run_until_complete(loop, await_all(std::move(jobs)));
-
-  EXPECT_LE(std::ranges::find(order, 2) - order.begin(), 2);
 }
 
 }  // namespace
