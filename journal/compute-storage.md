@@ -18,6 +18,10 @@ A fixed array of atomics, indexed by hash, bounds each page's last change.
 - On a replica a collision is not harmless: it can make one page of a B-tree split readable before redo has
   reached the others. Readers therefore check an LSN beyond the replay position against the few pages that were
   really written during that record. No test provokes this window.
+- An untouched slot must mean the term's start LSN. A refactoring dropped the assignment of a cached copy of it, so
+  lagging servers answered a new term with old pages. Every storage test and both suites still passed, because
+  their page servers never lagged across a swap; the history checker found it. The copy is gone, and
+  `test_page_reads.py` now holds a page server behind by freezing the keepers.
 
 ## Failover
 
