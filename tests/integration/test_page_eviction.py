@@ -16,7 +16,7 @@ SETTINGS = {"shared_buffers": "4MB", "baton.file_cache_size": "0", "autovacuum":
 @pytest.fixture(scope="module")
 def tenant_cluster(shared_cluster):
     shared_cluster.create_tenant(TENANT, settings=SETTINGS)
-    for extension in ("pg_buffercache", "pg_visibility", "pageinspect"):
+    for extension in ("pg_buffercache", "pg_visibility"):
         shared_cluster.query(f"CREATE EXTENSION {extension}", name=TENANT, admin=True)
     return shared_cluster
 
@@ -25,8 +25,8 @@ def tenant_cluster(shared_cluster):
 def connect(tenant_cluster):
     connections = []
 
-    def open_connection():
-        connections.append(tenant_cluster.connect(TENANT, admin=True, prepare_threshold=None))
+    def open_connection(name=TENANT):
+        connections.append(tenant_cluster.connect(name, admin=True, prepare_threshold=None))
         return connections[-1]
 
     yield open_connection
@@ -102,8 +102,11 @@ def test_speculative_insertion_aborts_after_eviction(connect):
 
 
 def test_all_visible_flag_survives_eviction_while_pageservers_lag(tenant_cluster, connect):
-    connection, observer = connect(), connect()
-    connection.execute("CREATE TABLE visible (id int PRIMARY KEY); INSERT INTO visible SELECT generate_series(1, 100)")
+    # VACUUM runs without page servers here, so shared buffers must be large enough to keep its pages.
+    connection, observer = connect("main"), connect("main")
+    connection.execute("CREATE EXTENSION pg_buffercache; CREATE EXTENSION pg_visibility; CREATE EXTENSION pageinspect")
+    connection.execute("CREATE TABLE visible (id int PRIMARY KEY) WITH (autovacuum_enabled = off)")
+    connection.execute("INSERT INTO visible SELECT generate_series(1, 100)")
     # The first pass caches the catalogs, so that the second needs no page server until it deletes.
     lsn_query = "SELECT lsn FROM page_header(get_raw_page('visible', %s, 0))"
     for row_id in (1, 2):
