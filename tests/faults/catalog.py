@@ -164,8 +164,8 @@ def restore_keeper_beside_lagging_keeper(injector):
     time.sleep(3)
     injector.kill_nodes([current])
     restarted_nodes = [restored, *deployment.list_node_ids("agent", "pageserver")]
-    for node_id in restarted_nodes:
-        deployment.kill_node(node_id, wipe=node_id != restored)
+    deployment.kill_nodes(restarted_nodes[1:], wipe=True)
+    deployment.kill_node(restored)
     injector.restore_disk(restored, copy_directory)
     for node_id in [lagging, *restarted_nodes]:
         deployment.start_node(node_id)

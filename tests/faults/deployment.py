@@ -7,7 +7,7 @@ import time
 from faults.configuration import get_role, write_configuration
 from faults.recorder import Target
 from support.cluster import BATON, Cluster
-from support.processes import kill_tree
+from support.processes import kill_trees
 from support.waiting import wait_until
 
 QUOTA_TENANT = "quota"
@@ -45,8 +45,7 @@ class Deployment(Cluster):
         return targets
 
     def stop(self):
-        for node_id in list(self.processes):
-            self.kill_node(node_id)
+        self.kill_nodes(list(self.processes))
 
     def list_node_ids(self, *roles):
         return [node_id for node_id in self.hosts if get_role(node_id) in roles]
@@ -60,13 +59,17 @@ class Deployment(Cluster):
             options = {"cwd": self.directory, "stdout": log, "stderr": log, "start_new_session": True}
             self.processes[node_id] = subprocess.Popen([*self.network.get_command_prefix(node_id), *command], **options)
 
+    def kill_nodes(self, node_ids, wipe=False):
+        """Kills the nodes and their descendants at one moment, as a power failure does."""
+        processes = [self.processes.pop(node_id) for node_id in node_ids]
+        kill_trees([process.pid for process in processes if process.poll() is None])
+        for node_id, process in zip(node_ids, processes):
+            process.wait()
+            if wipe:
+                shutil.rmtree(self.get_data_directory(node_id))
+
     def kill_node(self, node_id, wipe=False):
-        process = self.processes.pop(node_id)
-        if process.poll() is None:
-            kill_tree(process.pid)
-        process.wait()
-        if wipe:
-            shutil.rmtree(self.get_data_directory(node_id))
+        self.kill_nodes([node_id], wipe)
 
     def stop_node(self, node_id):
         self.processes[node_id].terminate()

@@ -5,13 +5,13 @@ import itertools
 import shutil
 import subprocess
 import time
-import urllib.error
-import urllib.request
 
+import botocore.exceptions
 import psutil
 
-from faults.configuration import S3_PORT, get_role
+from faults.configuration import get_role
 from faults.history import Fault
+from support.control_plane import make_s3_client
 from support.processes import freeze_tree, is_running, kill_tree, resume_processes
 from support.waiting import wait_until
 
@@ -46,10 +46,8 @@ class Injector:
 
     def kill_nodes(self, node_ids, wipe=False):
         self.add_targets(node_ids)
-        for node_id in node_ids:  # All stop at the same moment, as in a power failure.
-            freeze_tree(self.deployment.processes[node_id].pid)
+        self.deployment.kill_nodes(node_ids, wipe)
         for node_id in node_ids:
-            self.deployment.kill_node(node_id, wipe)
             self.repairs.callback(self.deployment.start_node, node_id)
         self.add_evidence(f"{node_ids} exited")
 
@@ -114,11 +112,10 @@ class Injector:
         self.add_targets(["blob-1"])
         self.deployment.run("blob", "fault", *arguments)
         self.repairs.callback(self.deployment.run, "blob", "fault", "--clear")
+        client = make_s3_client(self.deployment)
         for _ in range(50):
-            start = time.monotonic()
-            status = request_bucket(self.deployment.hosts["blob-1"])
-            if status >= 500 or time.monotonic() - start >= 0.1:
-                self.add_evidence(f"an S3 request got status={status} after {time.monotonic() - start:.2f} s")
+            if (status := request_object(client)) >= 500:
+                self.add_evidence(f"an S3 request got status={status}")
                 return
 
 
@@ -130,9 +127,9 @@ def is_stopped(process):
         return True
 
 
-def request_bucket(host):
+def request_object(client):
+    """Returns the HTTP status of a request for an object that does not exist."""
     try:
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        return opener.open(f"http://{host}:{S3_PORT}/baton/probe", timeout=10).status
-    except urllib.error.HTTPError as error:
-        return error.code
+        return client.head_object(Bucket="baton", Key="probe")["ResponseMetadata"]["HTTPStatusCode"]
+    except botocore.exceptions.ClientError as error:
+        return error.response["ResponseMetadata"]["HTTPStatusCode"]

@@ -1,0 +1,314 @@
+"""The checker accepts a correct synthetic history, and reports each kind of violation planted in it."""
+
+import pytest
+
+from faults.check_liveness import check_faults
+from faults.checker import check_directory, find_violations
+from faults.history import Fault, History, RecordWriter, Request, read_requests
+
+
+class HistoryBuilder:
+    """A correct history: the transactions a and b write the keys 0 and 1, in term 1, while a probe uses key 9."""
+
+    def __init__(self):
+        self.requests, self.faults, self.entries, self.xact_statuses = [], [], [], {}
+        self.first_write = self.write(1, "a", {0: 1, 1: 1})
+        self.second_write = self.write(2, "b", {0: 2, 1: 2})
+        self.probe(0, 0.9)
+
+    def add(self, kind, start, session=None, duration=0.01, term=1, **fields):
+        if not fields.get("is_replica") and kind not in ("connect", "status"):
+            fields["session_term"] = term
+        fields["term"] = None if fields.get("error") or fields.get("is_replica") else term
+        request = Request(kind, session or str(len(self.requests)), start, start + duration, "proxy", **fields)
+        self.requests.append(request)
+        return request
+
+    def write(self, start, token, versions, is_applied=True, is_autocommit=True, **fields):
+        request = self.add("write", start, token=token, keys=sorted(versions), is_autocommit=is_autocommit, **fields)
+        if not request.error:
+            request.rows = [[key, version, token, True] for key, version in versions.items()]
+            request.xid = 100 + len(self.requests)
+            self.xact_statuses[request.xid] = "committed" if is_applied else "aborted"
+        for key, version in versions.items() if is_applied else ():
+            self.entries.append([key, version, token, request.session_term, len(self.entries) + 1])
+        return request
+
+    def read(self, start, rows, **fields):
+        """rows maps a key to its version and token."""
+        rows = [[key, *value, True] for key, value in rows.items()]
+        return self.add("read", start, keys=[row[0] for row in rows], rows=rows, **fields)
+
+    def probe(self, start, end, **fields):
+        for step in range(round((end - start) * 10)):
+            version = 1 + sum(entry[0] == 9 for entry in self.entries)
+            self.write(start + step / 10, f"probe-{version}", {9: version}, **fields)
+            self.read(start + step / 10 + 0.05, {9: (version, f"probe-{version}")}, **fields)
+
+    def connect_replica(self, start, session):
+        self.add("connect", start, session, is_replica=True)
+        for step in range(100):
+            self.read(start + 0.02, {8: (0, "")}, session=session, is_replica=True, duration=step / 1e4)
+
+    def add_fault(self, start, end, **fields):
+        self.faults.append(Fault("fault", start, end, start, end, evidence="observed", **fields))
+
+    def get_rules(self):
+        registers = {key: [key, version, token, True] for key, version, token, _, _ in sorted(self.entries)}
+        final = {"entries": self.entries, "registers": registers.values(), "xact_statuses": self.xact_statuses.items()}
+        requests = sorted(self.requests, key=lambda request: request.start)
+        return {violation.rule for violation in find_violations(History("main", requests, self.faults, final))}
+
+
+@pytest.fixture
+def history():
+    return HistoryBuilder()
+
+
+def test_correct_history_passes(history):
+    history.read(3, {0: (2, "b"), 1: (2, "b")})
+    history.add("get_outcome", 3, token="b", value="committed")
+    assert history.get_rules() == set()
+
+
+@pytest.mark.parametrize("row", [(1, "a"), (2, "b")])
+def test_read_concurrent_with_write_may_see_either_version(history, row):
+    history.read(2.005, {0: row})
+    assert history.get_rules() == set()
+
+
+def test_reports_lost_commit(history):
+    history.write(3, "c", {0: 3}, is_applied=False)
+    assert history.get_rules() == {"P1.lost_commit"}
+
+
+def test_reports_lost_commit_without_rows(history):
+    history.write(3, "c", {}, is_applied=False)
+    assert history.get_rules() == {"P1.lost_commit"}
+
+
+def test_reports_lost_prepared_transaction(history):
+    history.write(3, "c", {0: 3}, is_applied=False, is_autocommit=False)
+    history.add("prepare", 3.1, token="c")
+    assert history.get_rules() == {"P1.lost_commit"}
+
+
+@pytest.mark.parametrize("entry", [[0, 2, "a", 1, 90], [0, 4, "a", 1, 90], [5, 1, "unknown", 1, 90]])
+def test_reports_duplicate_missing_and_unknown_entries(history, entry):
+    history.entries.append(entry)
+    assert "P1.content" in history.get_rules()
+
+
+def test_reports_partly_applied_transaction(history):
+    history.write(3, "c", {0: 3}, error="08007").keys = [0, 1]
+    assert history.get_rules() == {"P1.content"}
+
+
+@pytest.mark.parametrize("error", ["08007", "lost"])
+@pytest.mark.parametrize("is_applied", [False, True])
+def test_unknown_outcome_may_go_either_way(history, error, is_applied):
+    history.write(3, "c", {0: 3}, is_applied, error=error)
+    assert history.get_rules() == set()
+
+
+@pytest.mark.parametrize("error", ["57P01", "53100", "57014"])
+def test_reports_applied_write_after_definite_error(history, error):
+    history.add_fault(2.5, 3.5, over_quota_tenants=["main"])
+    history.write(3, "c", {0: 3}, error=error)
+    assert history.get_rules() == {"P5.failed_write_applied"}
+
+
+def test_reports_applied_write_without_commit(history):
+    history.write(3, "c", {0: 3}, is_autocommit=False)
+    assert history.get_rules() == {"P5.failed_write_applied"}
+
+
+def test_reports_stale_read(history):
+    history.read(3, {0: (1, "a")})
+    assert history.get_rules() == {"P3.stale_read"}
+
+
+def test_reports_read_that_is_older_than_an_earlier_read(history):
+    history.write(3, "c", {0: 3}, error="08007")
+    history.read(4, {0: (3, "c")})
+    history.read(4.1, {0: (2, "b")})
+    assert history.get_rules() == {"P3.stale_read"}
+
+
+def test_reports_invisible_write_after_committed_verdict(history):
+    history.write(3, "c", {0: 3}, error="08007")
+    history.add("get_outcome", 4, token="c", value="committed")
+    history.read(4.1, {0: (2, "b")})
+    assert history.get_rules() == {"P3.stale_read"}
+
+
+def test_reports_write_ordered_before_an_earlier_write(history):
+    history.write(3, "c", {5: 2})
+    history.write(4, "d", {5: 1})
+    assert history.get_rules() == {"P3.stale_read"}
+
+
+def test_reports_read_of_aborted_write(history):
+    history.write(3, "c", {0: 3}, is_applied=False, error="08007")
+    history.read(4, {0: (3, "c")})
+    assert history.get_rules() == {"P3.uncommitted_read"}
+
+
+def test_reports_read_before_commit(history):
+    history.write(3, "c", {0: 3}, is_autocommit=False)
+    history.read(3.5, {0: (3, "c")})
+    history.add("commit", 4, token="c")
+    assert history.get_rules() == {"P3.uncommitted_read"}
+
+
+def test_reports_read_of_half_a_transaction(history):
+    history.read(2.005, {0: (2, "b"), 1: (1, "a")})
+    assert history.get_rules() == {"P3.partial_transaction"}
+
+
+def test_reports_inconsistent_audit(history):
+    history.add("audit", 3, value=[4, 5])
+    assert history.get_rules() == {"P3.partial_transaction"}
+
+
+def test_reports_corrupt_and_missing_rows(history):
+    read = history.read(3, {0: (2, "b")})
+    read.rows[0][3] = False
+    assert history.get_rules() == {"P3.corrupt_row"}
+    read.rows = None
+    assert history.get_rules() == {"P3.corrupt_row"}
+
+
+def test_reports_changed_snapshot(history):
+    history.read(1.5, {0: (1, "a")}, session="s")
+    read = history.read(3, {0: (1, "a")}, session="s", has_old_snapshot=True)
+    assert history.get_rules() == set()
+    read.rows = [[0, 2, "b", True]]
+    assert history.get_rules() == {"P3.snapshot_changed"}
+
+
+def test_replica_session_may_lag_but_not_go_backward(history):
+    history.connect_replica(1.5, "s")
+    history.read(3, {0: (1, "a")}, session="s", is_replica=True)
+    history.read(3.1, {0: (2, "b")}, session="s", is_replica=True)
+    assert history.get_rules() == set()
+    history.read(3.2, {0: (1, "a")}, session="s", is_replica=True)
+    assert history.get_rules() == {"P3.session_backward"}
+
+
+def test_reports_replica_behind_wait_for_lsn(history):
+    history.connect_replica(1.5, "s")
+    history.add("wait_for_lsn", 3, "s", is_replica=True, token="b")
+    history.read(3.1, {0: (1, "a")}, session="s", is_replica=True)
+    assert history.get_rules() == {"P3.session_backward"}
+
+
+def test_reports_new_replica_connection_behind_an_earlier_one(history):
+    history.write(3, "c", {0: 3}, error="08007")
+    history.connect_replica(3.1, "first")
+    history.read(3.5, {0: (3, "c")}, session="first", is_replica=True)
+    history.connect_replica(4, "second")
+    history.read(4.1, {0: (2, "b")}, session="second", is_replica=True)
+    assert history.get_rules() == {"P3.reconnect_backward"}
+
+
+def test_reports_reply_from_fenced_compute(history):
+    history.add("status", 3, term=2)
+    history.read(4, {0: (2, "b")}, term=1)
+    assert history.get_rules() == {"P2.stale_term"}
+
+
+def test_reports_unacknowledged_write_of_fenced_compute(history):
+    history.add("status", 3, term=2)
+    history.write(4, "c", {0: 3}, term=1, error="08007")
+    assert history.get_rules() == {"P2.fenced_write"}
+
+
+def test_reports_two_computes_in_one_term(history):
+    history.add("identify", 3, postmaster="first")
+    history.add("identify", 4, postmaster="second")
+    assert history.get_rules() == {"P2.two_computes"}
+
+
+@pytest.mark.parametrize("kind", ["get_outcome", "xact_status"])
+@pytest.mark.parametrize("is_applied, verdict", [(True, "aborted"), (False, "committed"), (False, None)])
+def test_reports_wrong_verdict(history, kind, is_applied, verdict):
+    history.write(3, "c", {0: 3}, is_applied, error="08007")
+    history.add(kind, 4, token="c", value=verdict)
+    assert history.get_rules() == {"P5.wrong_outcome"}
+
+
+def test_reports_transaction_in_progress_after_its_term(history):
+    history.write(3, "c", {0: 3}, is_applied=False, is_autocommit=False)
+    history.add("xact_status", 3.5, token="c", value="in progress")
+    assert history.get_rules() == set()
+    history.add("xact_status", 4, token="c", value="in progress", term=2)
+    assert history.get_rules() == {"P5.wrong_outcome"}
+
+
+def test_reports_wrong_final_xact_status(history):
+    history.xact_statuses[history.first_write.xid] = "aborted"
+    assert history.get_rules() == {"P5.wrong_outcome"}
+
+
+def test_reports_reused_xid(history):
+    history.second_write.xid = history.first_write.xid
+    assert history.get_rules() == {"P5.reused_xid"}
+
+
+def test_reports_reused_sequence_value(history):
+    history.add("nextval", 3, value=history.entries[0][4])
+    assert history.get_rules() == {"sequence.reused_value"}
+
+
+@pytest.mark.parametrize("error", ["XX000", "42P01", "53100", "58030", "40001"])
+def test_reports_error_without_its_cause(history, error):
+    history.add("read", 3, error=error)
+    assert history.get_rules() == {"errors.undocumented"}
+
+
+def test_reports_hang_unless_the_proxy_is_stalled(history):
+    history.add("read", 3, duration=13, error="08007")
+    assert history.get_rules() == {"P4.hang"}
+    history.add_fault(4, 10, stalled_proxies=["proxy"])
+    assert history.get_rules() == set()
+
+
+def test_reports_slow_recovery_unless_there_is_an_outage(history):
+    history.add_fault(2.5, 8)
+    history.probe(13, 20)
+    assert history.get_rules() == {"P4.unavailable"}
+    history.faults[0].is_outage = True
+    assert history.get_rules() == set()
+
+
+def test_reports_success_without_quorum(history):
+    history.add_fault(1.5, 3, is_outage=True, has_no_quorum=True)
+    assert history.get_rules() == {"P4.no_quorum"}
+
+
+def test_reports_too_few_operations(history):
+    history.add("read", 9, error="57P01")
+    assert history.get_rules() == {"run.too_few_operations"}
+
+
+def test_reports_fault_that_replaced_no_primary(history):
+    history.add_fault(2.5, 3.5, fenced_tenants=["main"])
+    assert history.get_rules() == {"run.no_effect"}
+    history.probe(3, 4, term=2)
+    assert history.get_rules() == set()
+
+
+@pytest.mark.parametrize(
+    "faults, rule",
+    [([], "run.no_effect"), ([Fault("a", 1)], "run.no_effect"), ([Fault("a", 1, failure="down")], "P4.not_repaired")],
+)
+def test_reports_missing_ineffective_and_unrepaired_faults(faults, rule):
+    assert [violation.rule for violation in check_faults(faults)] == [rule]
+
+
+def test_directory_without_final_content_fails(history, tmp_path):
+    RecordWriter(tmp_path / "main.0.requests.jsonl").append(history.first_write)
+    RecordWriter(tmp_path / "faults.jsonl").append(Fault("a", 1, 2, evidence="observed"))
+    assert read_requests(tmp_path, "main") == [history.first_write]
+    assert check_directory(tmp_path) == 1
