@@ -3,6 +3,7 @@
 import contextlib
 import re
 import signal
+from pathlib import Path
 
 import psutil
 
@@ -12,10 +13,16 @@ from support.waiting import wait_until
 def list_process_tree(pid):
     """Returns the process and its descendants, or nothing if it has exited."""
     try:
-        root = psutil.Process(pid)
-        return [root, *root.children(recursive=True)]
+        processes = [psutil.Process(pid)]
     except psutil.NoSuchProcess:
         return []
+    # psutil's children() reads every process of the machine, which takes seconds under load.
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        for thread_directory in list(Path(f"/proc/{pid}/task").iterdir()):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                for child_pid in (thread_directory / "children").read_text().split():
+                    processes += list_process_tree(int(child_pid))
+    return processes
 
 
 def find_processes(pid, title):
@@ -54,8 +61,12 @@ def resume_processes(processes):
     send_signal(processes, signal.SIGCONT)
 
 
-def kill_tree(pid):
-    """Kills the process and its descendants, and waits until they have exited."""
-    processes = freeze_tree(pid)
+def kill_trees(pids):
+    """Kills the processes and their descendants, and waits until they have exited."""
+    processes = [process for pid in pids for process in freeze_tree(pid)]
     send_signal(processes, signal.SIGKILL)
-    wait_until(lambda: not any(map(is_running, processes)), f"the exit of process {pid}", interval=0.005)
+    wait_until(lambda: not any(map(is_running, processes)), f"the exit of processes {pids}", interval=0.005)
+
+
+def kill_tree(pid):
+    kill_trees([pid])
