@@ -59,6 +59,14 @@ def kill_replicas(injector):
             injector.kill_compute(replica)
 
 
+@register_fault("compute", (3, 14))
+def freeze_replicas(injector):
+    injector.fault.stalls_replicas = True
+    for tenant in injector.deployment.get_status()["tenants"]:
+        for replica in tenant["replicas"]:
+            injector.freeze_process(replica["pid"])
+
+
 @register_fault("compute")
 def kill_agent(injector):
     injector.kill_nodes([injector.expect_swap()["agent"]], wipe=injector.random.random() < 0.5)
@@ -215,7 +223,7 @@ def freeze_control_plane(injector):
 
 @register_fault("blob", (4, 8))
 def degrade_object_storage(injector):
-    injector.set_blob_fault("--latency-ms=100", "--error-rate=0.2", "--lost-response-rate=0.1")
+    injector.set_blob_fault("--latency-ms=100", "--error-rate=0.2", "--lost-response-rate=0.1", "--late-write-ms=500")
 
 
 @register_fault("blob", (8, 14))
@@ -249,6 +257,37 @@ def wipe_all_but_keeper_majority(injector):
     injector.fault.is_outage = True
     node_ids = injector.choose_nodes("keeper") + injector.deployment.list_node_ids("agent", "pageserver", "proxy")
     injector.kill_nodes(node_ids, wipe=True)
+
+
+@register_fault(EXCLUSIVE, (0, 0), needs_partitions=True)
+def flap_partitions(injector):
+    """Cuts random one-way links for less than an election or slightly longer, 15 times."""
+    injector.fault.is_outage = injector.fault.has_no_pageserver = injector.fault.stalls_replicas = True
+    node_ids = injector.deployment.list_node_ids("keeper", "agent", "proxy", "pageserver")
+    for _ in range(15):
+        for node_id in node_ids:
+            injector.partition([node_id], injector.random.sample(node_ids, injector.random.randint(1, 5)), "outbound")
+        time.sleep(injector.random.uniform(0.05, 2))
+        injector.repairs.close()
+
+
+@register_fault(EXCLUSIVE, (0, 0))
+def restart_nodes_rapidly(injector):
+    """Kills or freezes nodes faster than they recover, so that faults hit elections and catch-up. Disks stay intact."""
+    injector.fault.is_outage = injector.fault.has_no_pageserver = True
+    node_ids = injector.deployment.list_node_ids("keeper", "agent", "pageserver")
+    for _ in range(25):
+        for node_id in injector.random.sample(node_ids, injector.random.randint(1, 3)):
+            injector.random.choice([injector.kill_nodes, injector.kill_nodes, injector.freeze_nodes])([node_id])
+        time.sleep(injector.random.expovariate(3))
+        injector.repairs.close()
+        time.sleep(injector.random.expovariate(4))
+
+
+@register_fault(EXCLUSIVE, (0, 1), is_repeatable=False)
+def split_tenant(injector):
+    injector.deployment.run("tenant", "split", injector.tenant["name"], timeout=120)
+    injector.add_evidence("tenant split returned")
 
 
 def drain_node(injector, node_id):

@@ -17,8 +17,8 @@ def write_settings(path, settings):
     path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items()))
 
 
-def write_configuration(directory, hosts):
-    """Writes cluster.toml and nodes/ID.toml for hosts, which maps ROLE-N to an address. Paths are relative."""
+def write_configuration(directory, hosts, node_options):
+    """Writes cluster.toml and nodes/ID.toml. hosts maps ROLE-N to an IP address, node_options ROLE.KEY to a value."""
     (directory / "nodes").mkdir(parents=True)
     (directory / "secret").touch(0o600)
     (directory / "secret").write_text(secrets.token_hex(32))
@@ -41,6 +41,8 @@ def write_configuration(directory, hosts):
         else:
             settings.update(common_settings, listen=rpc_addresses[node_id], zone=f"zone-{node_id.rpartition('-')[2]}")
             settings.update(get_role_settings(get_role(node_id), host, hosts["blob-1"], bucket))
+        prefix = f"{get_role(node_id)}."
+        settings.update({key.removeprefix(prefix): v for key, v in node_options.items() if key.startswith(prefix)})
         write_settings(directory / "nodes" / f"{node_id}.toml", settings)
 
 

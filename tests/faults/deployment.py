@@ -13,10 +13,12 @@ from support.waiting import wait_until
 QUOTA_TENANT = "quota"
 # Name: (arguments of `tenant create`, shared_buffers). The small caches make pages come from page servers.
 TENANTS = {
-    "small": (["--replicas=2"], "2MB"),
-    "large": (["--replicas=1"], "64MB"),
+    "small": (["--replicas=2", "--retention=10s"], "2MB"),
+    "large": (["--replicas=1", "--shards=2"], "64MB"),
     QUOTA_TENANT: (["--log-quota=64MB"], "4MB"),
 }
+# These make a short run seal, compact, upload and delete layers, and trim the keepers' logs.
+NODE_OPTIONS = {"pageserver.memtable_size": "2MB", "pageserver.deletion_delay": "5s", "keeper.reader_retention": "8MB"}
 REPAIR_TIMEOUT_SECONDS = 60
 
 
@@ -28,9 +30,9 @@ class Deployment(Cluster):
         self.hosts = {node_id: network.add_host(node_id) for node_id in node_ids}
         self.processes = {}  # The nodes that should be running.
 
-    def start(self):
+    def start(self, node_options):
         """Starts the nodes and creates the tenants. Returns their targets."""
-        write_configuration(self.directory, self.hosts)
+        write_configuration(self.directory, self.hosts, {**NODE_OPTIONS, **node_options})
         (self.directory / "logs").mkdir()
         for node_id in self.hosts:
             self.start_node(node_id)

@@ -24,7 +24,7 @@ def run_local_cluster(arguments, load):
     network = LoopbackNetwork() if missing_privilege else NamespaceNetwork()
     deployment = Deployment(directory / "cluster", network, get_node_counts(rounds))
     try:
-        targets = deployment.start()
+        targets = deployment.start(dict(option.split("=", 1) for option in arguments.node_option))
         tenants = [target.get_tenant() for target in targets]
         runner = FaultRunner(deployment, directory, random.Random(arguments.seed), tenants)
         with record_clients(targets, *load):

@@ -26,6 +26,11 @@ class Target:
     url: str
     replica_url: str = None
 
+    def __post_init__(self):
+        for url in [self.url] if self.replica_url is None else [self.url, self.replica_url]:
+            if missing_names := {"host", "dbname"} - conninfo_to_dict(url).keys():
+                raise ValueError(f"a URL lacks {sorted(missing_names)}; use the output of `baton tenant url`")
+
     def get_tenant(self):
         return conninfo_to_dict(self.url)["dbname"]
 

@@ -20,6 +20,7 @@ SCENARIOS = {
     "restore_keeper_beside_lagging_keeper",
     "partitions": "partition_proxy_with_agent partition_minority partition_keeper+partition_agent "
     "partition_agent_from_proxies partition_pageserver+kill_primary",
+    "races": "restart_nodes_rapidly flap_partitions restart_nodes_rapidly",
     "control_plane": "kill_control_plane+kill_primary freeze_control_plane+freeze_proxy_with_agent "
     "kill_control_plane+kill_keeper+kill_agent kill_cluster kill_control_plane+kill_pageserver+kill_primary",
     "pageservers": "stop_pageserver+kill_primary flush_tenant freeze_pageserver+kill_replicas "
@@ -27,7 +28,7 @@ SCENARIOS = {
     "object_storage": "degrade_object_storage+kill_pageserver+kill_primary stop_object_storage+kill_keeper+kill_agent "
     "exhaust_quota",
     "rebuild": "flush_tenant wipe_keeper drain_keeper kill_keeper+kill_primary drain_pageserver drain_agent "
-    "degrade_object_storage+wipe_keeper",
+    "split_tenant degrade_object_storage+wipe_keeper",
 }
 SPARE_NODE_COUNTS = {"drain_keeper": {"keeper": 4}, "drain_pageserver": {"pageserver": 3}, "drain_agent": {"agent": 4}}
 # These need object storage or the controller, so a random round omits the groups that would block them.

@@ -22,7 +22,9 @@ def test_promises_hold_in_scenario(scenario):
     output_directory = Path(tempfile.mkdtemp(prefix="baton-faults-"))  # Kept if the run fails.
 
     arguments = ["--scenario", scenario, "--seed", 1, "--output", output_directory]
-    result = run_program(sys.executable, "-m", "faults", *arguments, env={**os.environ, "PYTHONPATH": REPOSITORY / "tests"})
+    result = run_program(
+        sys.executable, "-m", "faults", *arguments, env={**os.environ, "PYTHONPATH": REPOSITORY / "tests"}
+    )
 
     assert "PASSED" in result.stdout
     shutil.rmtree(output_directory)
