@@ -12,8 +12,8 @@ namespace baton::proxy {
 namespace {
 
 constexpr size_t kMaxMessageBytes = 64 * kKiB;
-/// Detects a vanished compute machine within 10 s.
-constexpr int kComputeKeepaliveIdleSeconds = 4;
+/// Detects a vanished compute machine within 5 s.
+constexpr int kComputeKeepaliveIdleSeconds = 2;
 constexpr auto kAsTuple = asio::as_tuple(asio::use_awaitable);
 
 void cancel_wait(const std::shared_ptr<asio::posix::stream_descriptor>& descriptor) {

@@ -22,6 +22,9 @@ class ComputeConnector {
   /// tenant is suspended.
   Task<StatusOr<SessionSetup>> connect_to_compute(AsyncSocket* client, StartupPacket packet, bool is_replica);
 
+  /// Tries to reach the tenant's primary until it responds or is replaced, which may request a swap.
+  Task<> probe_primary(std::string tenant_name) { return primaries_.probe_primary(std::move(tenant_name)); }
+
   void forget_timeline(TimelineId timeline);
 
  private:

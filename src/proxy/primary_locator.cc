@@ -10,6 +10,7 @@ namespace {
 /// A frozen agent delays a resume by this much. A slow one continues, and the next agent then yields to it.
 constexpr Duration kStartRequestTimeout = 2s;
 constexpr Duration kStartRetryDelay = 100ms;
+constexpr Duration kProbeTimeout = 500ms;
 /// Longer than the keepers' silence timeout, so that the agents handle crashes and freezes themselves.
 constexpr Duration kUnreachableTimeout = 4s;
 /// Keeps proxies that reach different agents from swapping a tenant back and forth.
@@ -119,6 +120,25 @@ void PrimaryLocator::report_failure(const catalog::TenantPtr& tenant, const prot
   std::vector<std::string> agent_ids(tenant->agents().begin(), tenant->agents().end());
   std::ranges::stable_partition(agent_ids, [&](const std::string& id) { return id != writer.agent_id(); });
   spawn(node_.executor, send_start_request(state, std::move(agent_ids), request));
+}
+
+Task<> PrimaryLocator::probe_primary(std::string tenant_name) {
+  const catalog::TenantPtr tenant = node_.catalog->find_tenant(tenant_name);
+  if (tenant == nullptr) co_return;
+  const TimelineId timeline(tenant->timeline());
+  const auto state = get_state(timeline);
+  const Location location = locate_primary(*tenant);
+  if (!location.obstacle.empty() || std::exchange(state->is_probe_running, true)) co_return;
+  while (!is_replaced(timeline, Term(location.writer.term())) && !locate_primary(*tenant).is_stopped) {
+    const TimePoint start_time = Clock::now();
+    if ((co_await rpc::connect_socket(location.writer.address(), kProbeTimeout)).ok()) {
+      report_response(timeline);
+      break;
+    }
+    report_failure(tenant, location.writer, start_time);
+    co_await sleep_for(kStartRetryDelay);
+  }
+  state->is_probe_running = false;
 }
 
 Task<> PrimaryLocator::send_start_request(std::shared_ptr<TenantState> state,

@@ -40,6 +40,8 @@ class PrimaryLocator {
   /// Records that the compute did not respond to an attempt that began at `start_time`. Requests a swap
   /// once attempts have failed for some seconds and none has succeeded.
   void report_failure(const catalog::TenantPtr& tenant, const proto::Writer& writer, TimePoint start_time);
+  /// Connects to the tenant's primary, reporting each failure, until that succeeds or it is replaced.
+  Task<> probe_primary(std::string tenant_name);
 
  private:
   struct TenantState {
@@ -47,6 +49,7 @@ class PrimaryLocator {
 
     AsyncCondition changed;
     bool is_request_running = false;
+    bool is_probe_running = false;
     /// The last refusal of an agent, for error messages.
     Status request_error;
     TimePoint last_response_time;

@@ -12,6 +12,8 @@ constexpr Duration kMaxTickTime = 500ms;
 /// How long a terminated session waits for its client to read the last bytes, and then to close.
 constexpr Duration kFlushTimeout = 60s;
 constexpr Duration kCloseTimeout = 1s;
+/// Packets to a compute that go unanswered for this long make the proxy probe it.
+constexpr Duration kSuspicionTime = 700ms;
 /// Each further active session lengthens the interval between rounds of pings by this much.
 constexpr Duration kPingIntervalPerSession = 10us;
 constexpr uint32_t kSocketEvents = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET;
@@ -54,11 +56,14 @@ struct RelayLoop::Entry {
   uint64_t ticket_at_last_tick = 0;
   Duration authentication_time{};
   Duration termination_time{};
+  Duration unresponsive_time{};
 };
 
-RelayLoop::RelayLoop(Options options, rpc::Credential credential, SessionRegistry& registry)
+RelayLoop::RelayLoop(Options options, rpc::Credential credential, SessionRegistry& registry,
+                     SuspicionHandler suspect_primary)
     : options_(std::move(options)),
       registry_(registry),
+      suspect_primary_(std::move(suspect_primary)),
       keepers_(poller_, now_, std::move(credential),
                [this](const auto& primary) { handle_progress(primary); }),
       scratch_(kScratchBytes) {}
@@ -190,8 +195,10 @@ void RelayLoop::run_tick() {
     const uint64_t ticket = entry->session.get_last_ticket();
     if (std::exchange(entry->ticket_at_last_tick, ticket) != ticket) {
       ++active_count;
+      entry->unresponsive_time = Duration::zero();
     } else {
       entry->session.shrink_buffers();
+      check_compute_link(*entry, elapsed);
     }
     enforce_timeouts(*entry, elapsed);
     if (drain_phase_ != DrainPhase::kNone) schedule_entry(*entry);
@@ -209,6 +216,20 @@ void RelayLoop::probe_group(Group& group, Duration elapsed) {
   if (!is_writer_silent(*group.primary)) {
     group.outage_time = Duration::zero();
   }
+}
+
+/// The keepers cannot report a compute that only this proxy fails to reach, and TCP retries for minutes.
+void RelayLoop::check_compute_link(Entry& entry, Duration elapsed) {
+  Session& session = entry.session;
+  const bool is_unresponsive = !session.is_terminating() && session.get_tracker().has_outstanding_request() &&
+                               session.get_compute()->is_peer_unresponsive();
+  entry.unresponsive_time = is_unresponsive ? entry.unresponsive_time + elapsed : Duration::zero();
+  if (entry.unresponsive_time < kSuspicionTime) return;
+  if (entry.group != nullptr) suspect_primary_(session.get_tenant_name());
+  if (entry.unresponsive_time < options_.wait_limit / 2) return;
+  session.terminate(
+      fmt::format("the proxy cannot reach the compute of tenant \"{}\"", session.get_tenant_name()));
+  schedule_entry(entry);
 }
 
 void RelayLoop::enforce_timeouts(Entry& entry, Duration elapsed) {

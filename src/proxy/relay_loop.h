@@ -5,6 +5,7 @@
 #include <absl/synchronization/mutex.h>
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -24,7 +25,11 @@ class RelayLoop {
     kAllSessions,
   };
 
-  RelayLoop(Options options, rpc::Credential credential, SessionRegistry& registry);
+  /// Runs on the relay thread, repeatedly, while packets to a session's primary go unanswered.
+  using SuspicionHandler = std::function<void(const std::string& tenant_name)>;
+
+  RelayLoop(Options options, rpc::Credential credential, SessionRegistry& registry,
+            SuspicionHandler suspect_primary);
   ~RelayLoop();
 
   [[noreturn]] void run();
@@ -57,11 +62,13 @@ class RelayLoop {
 
   void run_tick();
   void probe_group(Group& group, Duration elapsed);
+  void check_compute_link(Entry& entry, Duration elapsed);
   void enforce_timeouts(Entry& entry, Duration elapsed);
   std::string describe_outage(const Group& group);
 
   const Options options_;
   SessionRegistry& registry_;
+  SuspicionHandler suspect_primary_;
   Poller poller_;
   TimePoint now_;
   TimePoint last_tick_time_;

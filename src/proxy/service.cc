@@ -42,9 +42,12 @@ class ProxyService final : public node::Service {
           asio::post(executor,
                      [this, previous] { connector_->forget_timeline(TimelineId(previous->timeline())); });
         });
+    const auto suspect_primary = [this, executor = node.executor](const std::string& tenant_name) {
+      spawn(executor, connector_->probe_primary(tenant_name));
+    };
     for (size_t index = 0; index < options_.relay_thread_count; ++index) {
-      relay_loops_.push_back(
-          std::make_unique<RelayLoop>(options_, node.secret.get_cluster_credential(), registry_));
+      relay_loops_.push_back(std::make_unique<RelayLoop>(options_, node.secret.get_cluster_credential(),
+                                                         registry_, suspect_primary));
       std::thread([loop = relay_loops_.back().get()] {
         pthread_setname_np(pthread_self(), "relay");
         loop->run();

@@ -148,6 +148,13 @@ bool Transport::check_tls_retry(int result) {
   return false;
 }
 
+bool Transport::is_peer_unresponsive() const {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_retransmits > 0 || info.tcpi_probes > 0;
+}
+
 void Transport::shutdown_output() {
   if (tls_ != nullptr && !has_failed_ && SSL_shutdown(tls_.get()) < 0) ERR_clear_error();
   shutdown(socket_.get(), SHUT_WR);

@@ -39,6 +39,8 @@ class Transport {
   /// Whether a write failed or the connection was reset. Input that arrived earlier can still be read.
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   void shutdown_output();
+  /// Whether the peer's kernel has left a retransmission or a probe unanswered. Costs a system call.
+  [[nodiscard]] bool is_peer_unresponsive() const;
 
   /// Makes this the server side of a TLS connection, whose handshake accept_tls then advances.
   void start_tls(const TlsContext& context);
