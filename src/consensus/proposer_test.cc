@@ -145,6 +145,21 @@ TEST_F(ProposerTest, IgnoresASupersededIncarnation) {
   EXPECT_EQ(proposer_.get_commit_lsn(), Lsn(kTermStart));
 }
 
+TEST_F(ProposerTest, ForgetsAnIncarnationThatAPowerLossUndid) {
+  for (const uint64_t incarnation : {3, 2}) {
+    for (const size_t index : {0, 1}) {
+      attach_keeper(index);
+      proto::LogState state = make_attached_state(index);
+      (*state.mutable_incarnations())["a"] = incarnation;
+      proposer_.handle_state_notification(index, state);
+    }
+  }
+  proposer_.extend_log(Lsn(1050));
+  acknowledge(0, 1050);
+  acknowledge(1, 1050);
+  EXPECT_EQ(proposer_.get_commit_lsn(), Lsn(1050));
+}
+
 TEST_F(ProposerTest, PrefersANotificationToADelayedAttachReply) {
   attach_keeper(0);
   proposer_.handle_connect(1);

@@ -66,11 +66,22 @@ bool has_quorum(const proto::Configuration& configuration,
 
 void QuorumView::update_state(const proto::LogState& state) {
   update_configuration(state.configuration());
-  for (const auto& [keeper_id, incarnation] : state.incarnations()) {
-    uint64_t& known_incarnation = incarnations_[keeper_id];
-    known_incarnation = std::max(known_incarnation, incarnation);
-  }
   states_[state.keeper_id()] = state;
+  collect_incarnations();
+}
+
+void QuorumView::clear_state(const std::string& keeper_id) {
+  if (states_.erase(keeper_id) > 0) collect_incarnations();
+}
+
+void QuorumView::collect_incarnations() {
+  incarnations_.clear();
+  for (const auto& [sender_id, state] : states_) {
+    for (const auto& [keeper_id, incarnation] : state.incarnations()) {
+      uint64_t& known_incarnation = incarnations_[keeper_id];
+      known_incarnation = std::max(known_incarnation, incarnation);
+    }
+  }
 }
 
 bool QuorumView::update_configuration(const proto::Configuration& configuration) {

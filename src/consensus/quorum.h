@@ -34,17 +34,17 @@ class QuorumView {
  public:
   explicit QuorumView(proto::Configuration configuration) : configuration_(std::move(configuration)) {}
 
-  /// Records `state`, and adopts its configuration and incarnations where they are newer.
+  /// Records `state`, and adopts its configuration if that is newer.
   void update_state(const proto::LogState& state);
-  /// Forgets a keeper's state, as when its connection closes. Incarnations are kept.
-  void clear_state(const std::string& keeper_id) { states_.erase(keeper_id); }
+  /// Forgets a keeper's state, as when its connection closes.
+  void clear_state(const std::string& keeper_id);
   /// Returns whether `configuration` was newer and has been adopted.
   bool update_configuration(const proto::Configuration& configuration);
 
   /// Returns the keeper's latest state, or null.
   [[nodiscard]] const proto::LogState* find_state(const std::string& keeper_id) const;
   /// Returns the keeper's latest state if it counts: ACTIVE, in the current generation, and not from
-  /// an incarnation that another keeper reported as superseded. Otherwise null.
+  /// an incarnation that another keeper's latest state supersedes. Otherwise null.
   [[nodiscard]] const proto::LogState* find_counting_state(const std::string& keeper_id) const;
   /// Returns whether the counting keepers whose state satisfies `predicate` form a quorum.
   [[nodiscard]] bool has_quorum(absl::FunctionRef<bool(const proto::LogState&)> predicate) const;
@@ -53,8 +53,12 @@ class QuorumView {
   [[nodiscard]] const absl::btree_map<std::string, proto::LogState>& get_states() const { return states_; }
 
  private:
+  void collect_incarnations();
+
   proto::Configuration configuration_;
   absl::btree_map<std::string, proto::LogState> states_;
+  /// The greatest entries in states_, and of no earlier state: keepers report an incarnation before it is
+  /// durable, so after a power loss a lower one can follow it. Safety needs only the states of one quorum.
   absl::btree_map<std::string, uint64_t> incarnations_;
 };
 
