@@ -98,6 +98,20 @@ TEST_F(ProtocolTest, LaggingKeeperWithHighestPromiseIsNoDonor) {
   EXPECT_TRUE(has_committed_wal(2, writer));
 }
 
+TEST_F(ProtocolTest, CopiesUncommittedTailThatExceedsPreparedSegments) {
+  SimulatedWriter& first_writer = elect_writer();
+  first_writer.unreachable_keeper_ids = {"keeper-1", "keeper-2"};
+  for (int index = 0; index < 32; ++index) {
+    first_writer.write(64 * kKiB);
+    cluster.run_for(10ms);
+  }
+  first_writer.stop();
+  hosts[2].kill();
+  SimulatedWriter& writer = elect_writer();
+  EXPECT_EQ(writer.get_proposer().get_commit_lsn(), kStartLsn + 2 * kMiB);
+  EXPECT_TRUE(has_committed_wal(1, writer));
+}
+
 TEST_F(ProtocolTest, VoteReportsBufferedAppendAndRejectsLaterOnes) {
   const ConnectionId connection = connect();
   ASSERT_OK(attach(0, connection, make_attach({{1, 0}})));

@@ -276,7 +276,9 @@ void Synchronizer::start_fetch(Sync& sync, const Fetch& fetch) {
   proto::FetchWalRequest request;
   request.set_timeline(log.timeline.value);
   request.set_start_lsn(fetch.range.start_lsn.value);
-  request.set_max_bytes(is_urgent ? kUrgentFetchBytes : kFetchBytes);
+  // A reply that exceeds the prepared segments could never be stored.
+  request.set_max_bytes(
+      std::min<uint64_t>(is_urgent ? kUrgentFetchBytes : kFetchBytes, options_.segment_bytes / 4));
   const auto keepers = consensus::list_keepers(log.acceptor.get_configuration());
   const auto peer = std::ranges::find(keepers, fetch.peer_id, &proto::NodeAddress::id);
   if (peer == keepers.end()) {
