@@ -2,19 +2,20 @@
 
 namespace baton::keeper {
 
-SimulatedHost::SimulatedHost(SimulatedCluster& cluster, std::string keeper_id)
-    : options{.keeper_id = std::move(keeper_id),
+SimulatedHost::SimulatedHost(SimulatedCluster& cluster, size_t machine_index)
+    : SimulatedProcess(cluster, machine_index),
+      options{.keeper_id = fmt::format("keeper-{}", machine_index),
               .segment_bytes = 256 * kKiB,
               .unsummarized_segment_count = 1,
               .disk_headroom_bytes = 0,
               .cache_bytes = 512 * kKiB,
               .upload_bytes = 256 * kKiB,
-              .max_blocking_lag_bytes = kMiB},
-      cluster_(cluster) {}
+              .max_blocking_lag_bytes = kMiB} {}
 
 void SimulatedHost::start() {
   kill();
   fatal_error = OkStatus();
+  storage.should_fail_next_sync = false;
   keeper_ = std::make_unique<Keeper>(options, *this);
   const Status status = keeper_->start();
   BATON_CHECK(status.ok(), "{}", status);
@@ -22,11 +23,11 @@ void SimulatedHost::start() {
 }
 
 void SimulatedHost::kill() {
-  ++process_number_;
+  end_process();
   keeper_.reset();
   running_write_ = nullptr;
-  paused_actions_.reset();
   connections_.clear();
+  for (const auto& [connection, stream] : std::exchange(streams_, {})) stream.handle_process_end();
 }
 
 void SimulatedHost::cut_power() {
@@ -55,16 +56,6 @@ void SimulatedHost::set_isolated(bool is_isolated) {
   while (is_isolated && !connections_.empty()) disconnect(connections_.begin()->first);
 }
 
-void SimulatedHost::pause(Duration duration) {
-  if (paused_actions_) return;
-  paused_actions_.emplace();
-  cluster_.schedule(duration, [this, process_number = process_number_] {
-    if (process_number != process_number_) return;
-    const auto actions = *std::exchange(paused_actions_, std::nullopt);
-    for (const auto& action : actions) action();
-  });
-}
-
 ConnectionId SimulatedHost::connect(MessageHandler handle_message) {
   ++last_connection_id_;
   if (is_reachable()) connections_.emplace(last_connection_id_, std::move(handle_message));
@@ -73,16 +64,25 @@ ConnectionId SimulatedHost::connect(MessageHandler handle_message) {
 
 void SimulatedHost::disconnect(ConnectionId connection) {
   if (connections_.erase(connection) == 0) return;
-  schedule(SimulatedCluster::kNetworkLatency, [this, connection] { keeper_->handle_disconnect(connection); });
+  schedule(SimulatedNetwork::kLatency, [this, connection] { keeper_->handle_disconnect(connection); });
 }
 
 void SimulatedHost::deliver(std::function<void(Keeper&)> action) {
   if (!is_reachable()) return;
-  schedule(SimulatedCluster::kNetworkLatency, [this, action = std::move(action)] { action(*keeper_); });
+  schedule(SimulatedNetwork::kLatency, [this, action = std::move(action)] { action(*keeper_); });
 }
 
 void SimulatedHost::send(std::function<void()> action) {
-  if (is_reachable()) cluster_.schedule(SimulatedCluster::kNetworkLatency, std::move(action));
+  if (is_reachable()) cluster_.schedule(SimulatedNetwork::kLatency, std::move(action));
+}
+
+ConnectionId SimulatedHost::accept_stream(StreamHandlers handlers) {
+  streams_.emplace(++last_connection_id_, std::move(handlers));
+  return last_connection_id_;
+}
+
+void SimulatedHost::close_stream(ConnectionId connection) {
+  if (streams_.erase(connection) > 0) keeper_->handle_disconnect(connection);
 }
 
 TimePoint SimulatedHost::get_time() { return cluster_.get_time(); }
@@ -106,6 +106,8 @@ void SimulatedHost::start_work(WorkKind kind, std::function<void()> work, std::f
 }
 
 void SimulatedHost::send_notification(ConnectionId connection, const google::protobuf::Message& message) {
+  if (const auto stream = streams_.find(connection); stream != streams_.end())
+    return stream->second.send_message(message);
   const std::shared_ptr<google::protobuf::Message> copy(message.New());
   copy->CopyFrom(message);
   send([this, connection, copy] {
@@ -116,36 +118,11 @@ void SimulatedHost::send_notification(ConnectionId connection, const google::pro
   });
 }
 
-template <class Reply>
-void SimulatedHost::call_peer(const proto::NodeAddress& peer, Duration timeout,
-                              PayloadReplyHandler<Reply> handler,
-                              std::function<void(Keeper&, PayloadReplyHandler<Reply>)> handle_request) {
-  ++sent_message_count;
-  auto pending_handler = std::make_shared<PayloadReplyHandler<Reply>>(std::move(handler));
-  const auto finish = [this, pending_handler, process_number = process_number_](
-                          Duration delay, const StatusOr<Reply>& reply, const std::string& payload) {
-    if (process_number != process_number_) return;
-    schedule(delay, [=] {
-      if (*pending_handler) std::exchange(*pending_handler, nullptr)(reply, payload);
-    });
-  };
-  SimulatedHost& host = cluster_.find_host(peer.id());
-  const bool is_refused = !host.is_running() && !is_isolated_;
-  finish(is_refused ? Duration(1ms) : timeout,
-         make_error(StatusCode::kUnavailable, "{} did not answer", peer.id()), {});
-  if (is_isolated_) return;
-  host.deliver([=, this, &host](Keeper& keeper) {
-    handle_request(keeper, [=, this, &host](const StatusOr<Reply>& reply, std::string_view payload) {
-      if (host.is_reachable() && !is_isolated_)
-        finish(SimulatedCluster::kNetworkLatency, reply, std::string(payload));
-    });
-  });
-}
-
 void SimulatedHost::poll_peer(const proto::NodeAddress& peer, proto::PollPeerRequest request,
                               Duration timeout, ReplyHandler<proto::PollPeerReply> handler) {
-  call_peer<proto::PollPeerReply>(
-      peer, timeout, [handler](const auto& reply, std::string_view) { handler(reply); },
+  ++sent_message_count;
+  cluster_.find_host(peer.id()).call_from<proto::PollPeerReply>(
+      *this, timeout, [handler](const auto& reply, std::string_view) { handler(reply); },
       [request](Keeper& keeper, const auto& send_reply) {
         keeper.handle_poll_peer(request, [send_reply](const auto& reply) { send_reply(reply, {}); });
       });
@@ -153,16 +130,22 @@ void SimulatedHost::poll_peer(const proto::NodeAddress& peer, proto::PollPeerReq
 
 void SimulatedHost::fetch_wal(const proto::NodeAddress& peer, proto::FetchWalRequest request,
                               Duration timeout, PayloadReplyHandler<proto::FetchWalReply> handler) {
-  call_peer<proto::FetchWalReply>(
-      peer, timeout, std::move(handler),
+  ++sent_message_count;
+  cluster_.find_host(peer.id()).call_from<proto::FetchWalReply>(
+      *this, timeout, std::move(handler),
       [request](Keeper& keeper, const auto& send_reply) { keeper.handle_fetch_wal(request, send_reply); });
 }
 
 void SimulatedHost::send_upload_progress(const proto::NodeAddress& peer, proto::UploadProgress progress) {
   ++sent_message_count;
-  if (is_isolated_) return;
-  cluster_.find_host(peer.id()).deliver(
-      [progress](Keeper& keeper) { keeper.handle_upload_progress(progress); });
+  SimulatedHost& host = cluster_.find_host(peer.id());
+  if (host.is_running())
+    transmit(*this, host, [&host, progress] { host.keeper_->handle_upload_progress(progress); });
+}
+
+void SimulatedHost::report_fatal_error(const Status& error) {
+  fatal_error = error;
+  if (handle_fatal_error) schedule({}, handle_fatal_error);
 }
 
 StatusOr<std::optional<proto::DiskMarker>> SimulatedHost::read_marker() {
@@ -184,11 +167,15 @@ StatusOr<std::vector<proto::TenantRecord>> SimulatedHost::list_tenants() {
   return tenants;
 }
 
-void SimulatedHost::schedule(Duration delay, std::function<void()> action) {
-  cluster_.schedule(delay, [this, process_number = process_number_, action = std::move(action)] {
-    if (process_number != process_number_) return;
-    paused_actions_ ? paused_actions_->push_back(action) : action();
-  });
+void SimulatedHost::transmit(const SimulatedProcess& source, SimulatedProcess& destination,
+                             const std::function<void()>& action) {
+  SimulatedNetwork& network = cluster_.network;
+  if (source.is_isolated() || destination.is_isolated() || network.sample_loss()) return;
+  for (int count = network.sample_duplication() ? 2 : 1; count > 0; --count) {
+    destination.schedule(
+        network.sample_delay(source.get_machine_index(), destination.get_machine_index(), get_time()),
+        action);
+  }
 }
 
 void SimulatedHost::run_tick() {
@@ -198,13 +185,12 @@ void SimulatedHost::run_tick() {
 
 Status SimulatedHost::begin_control_plane_request() {
   ++sent_message_count;
-  if (!cluster_.has_control_plane_outage && !is_isolated_) return OkStatus();
+  if (!cluster_.has_control_plane_outage && !has_witness_outage && !is_isolated_) return OkStatus();
   return make_error(StatusCode::kUnavailable, "injected control plane outage");
 }
 
 SimulatedCluster::SimulatedCluster(size_t host_count, uint64_t seed) : random(seed) {
-  for (size_t index = 0; index < host_count; ++index)
-    hosts.emplace_back(*this, fmt::format("keeper-{}", index));
+  for (size_t index = 0; index < host_count; ++index) hosts.emplace_back(*this, index);
 }
 
 void SimulatedCluster::schedule(Duration delay, std::function<void()> action) {

@@ -6,18 +6,24 @@
 
 #include "keeper/keeper.h"
 #include "keeper/testing/memory_storage.h"
+#include "keeper/testing/simulated_network.h"
+#include "keeper/testing/simulated_process.h"
 #include "object_store/memory_store.h"
 
 namespace baton::keeper {
 
-class SimulatedCluster;
-
 /// The machine of one keeper: its disk, its marker in the witness, and its process while that runs.
-class SimulatedHost : public Environment, public ControlPlane {
+class SimulatedHost : public SimulatedProcess, public Environment, public ControlPlane {
  public:
   using MessageHandler = std::function<void(const google::protobuf::Message&)>;
 
-  SimulatedHost(SimulatedCluster& cluster, std::string keeper_id);
+  /// The keeper's end of a connection whose transport the client models. Both run in the keeper's process.
+  struct StreamHandlers {
+    MessageHandler send_message;
+    std::function<void()> handle_process_end;
+  };
+
+  SimulatedHost(SimulatedCluster& cluster, size_t machine_index);
 
   void start();
   /// Ends the process at once; writes that were not synced remain.
@@ -28,8 +34,6 @@ class SimulatedHost : public Environment, public ControlPlane {
   void wipe();
   /// Messages to and from an isolated host are lost, and its connections break.
   void set_isolated(bool is_isolated);
-  /// Runs nothing in the process for `duration`, like SIGSTOP.
-  void pause(Duration duration);
 
   [[nodiscard]] bool is_running() const { return keeper_ != nullptr; }
   [[nodiscard]] bool is_writing() const { return running_write_ != nullptr; }
@@ -46,6 +50,15 @@ class SimulatedHost : public Environment, public ControlPlane {
   /// Runs `action` after one network latency, unless this host is unreachable now.
   void send(std::function<void()> action);
 
+  /// Requires is_running.
+  ConnectionId accept_stream(StreamHandlers handlers);
+  [[nodiscard]] bool has_stream(ConnectionId connection) const { return streams_.contains(connection); }
+  void close_stream(ConnectionId connection);
+  /// Sends this keeper a request of `client` over the network. `handler` runs once, in `client`.
+  template <class Reply>
+  void call_from(SimulatedProcess& client, Duration timeout, PayloadReplyHandler<Reply> handler,
+                 std::function<void(Keeper&, PayloadReplyHandler<Reply>)> handle_request);
+
   TimePoint get_time() override;
   uint64_t get_unix_time_us() override { return 0; }
   uint64_t generate_random_id() override;
@@ -60,7 +73,7 @@ class SimulatedHost : public Environment, public ControlPlane {
   void fetch_wal(const proto::NodeAddress& peer, proto::FetchWalRequest request, Duration timeout,
                  PayloadReplyHandler<proto::FetchWalReply> handler) override;
   void send_upload_progress(const proto::NodeAddress& peer, proto::UploadProgress progress) override;
-  void report_fatal_error(const Status& error) override { fatal_error = error; }
+  void report_fatal_error(const Status& error) override;
 
   StatusOr<std::optional<proto::DiskMarker>> read_marker() override;
   Status write_marker(const proto::DiskMarker& marker) override;
@@ -70,36 +83,51 @@ class SimulatedHost : public Environment, public ControlPlane {
   MemoryStorage storage;
   Duration sync_latency = 200us;
   std::optional<proto::DiskMarker> witness_marker;
+  bool has_witness_outage = false;
   Status fatal_error;
+  /// Runs after report_fatal_error, if set.
+  std::function<void()> handle_fatal_error;
   /// Requests and notifications to peers, and requests to the control plane.
   uint64_t sent_message_count = 0;
 
  private:
-  /// Runs `action` in this process, unless it has ended by then.
-  void schedule(Duration delay, std::function<void()> action);
+  /// Runs `action` in `destination` as often as the network delivers the message.
+  void transmit(const SimulatedProcess& source, SimulatedProcess& destination,
+                const std::function<void()>& action);
   void run_tick();
   Status begin_control_plane_request();
-  template <class Reply>
-  void call_peer(const proto::NodeAddress& peer, Duration timeout, PayloadReplyHandler<Reply> handler,
-                 std::function<void(Keeper&, PayloadReplyHandler<Reply>)> handle_request);
 
-  SimulatedCluster& cluster_;
   std::unique_ptr<Keeper> keeper_;
-  uint64_t process_number_ = 0;
-  bool is_isolated_ = false;
-  /// What is due while the process is paused.
-  std::optional<std::vector<std::function<void()>>> paused_actions_;
   std::function<void()> running_write_;
   std::map<ConnectionId, MessageHandler> connections_;
+  std::map<ConnectionId, StreamHandlers> streams_;
   ConnectionId last_connection_id_ = 0;
 };
+
+template <class Reply>
+void SimulatedHost::call_from(SimulatedProcess& client, Duration timeout, PayloadReplyHandler<Reply> handler,
+                              std::function<void(Keeper&, PayloadReplyHandler<Reply>)> handle_request) {
+  auto pending_handler = std::make_shared<PayloadReplyHandler<Reply>>(std::move(handler));
+  const auto finish = [pending_handler](const StatusOr<Reply>& reply, std::string_view payload) {
+    if (*pending_handler) std::exchange(*pending_handler, nullptr)(reply, payload);
+  };
+  const bool is_refused = !is_running() && !client.is_isolated();
+  client.schedule(is_refused ? Duration(1ms) : timeout, [this, finish, pending_handler] {
+    if (*pending_handler) finish(make_error(StatusCode::kUnavailable, "{} did not answer", get_id()), {});
+  });
+  if (!is_running()) return;
+  const auto send_reply = [this, &client, finish, process_number = client.get_process_number()](
+                              const StatusOr<Reply>& reply, std::string_view payload) {
+    if (process_number != client.get_process_number()) return;
+    transmit(*this, client, [finish, reply, payload = std::string(payload)] { finish(reply, payload); });
+  };
+  transmit(client, *this, [this, handle_request, send_reply] { handle_request(*keeper_, send_reply); });
+}
 
 /// Production keepers on simulated machines, with a witness, a catalog and object storage, driven by one
 /// event queue. The same seed gives the same run.
 class SimulatedCluster {
  public:
-  static constexpr Duration kNetworkLatency = 100us;
-
   /// Hosts are named keeper-0, keeper-1 and so on, have small segments, and are not yet started.
   explicit SimulatedCluster(size_t host_count, uint64_t seed = 1);
 
@@ -124,6 +152,7 @@ class SimulatedCluster {
 
   std::deque<SimulatedHost> hosts;
   std::mt19937_64 random;
+  SimulatedNetwork network{random};
   std::shared_ptr<object_store::MemoryStore> object_store = std::make_shared<object_store::MemoryStore>();
   std::map<TimelineId, proto::TenantRecord> catalog;
   bool has_control_plane_outage = false;

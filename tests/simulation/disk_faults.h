@@ -1,0 +1,44 @@
+#pragma once
+
+#include <set>
+
+#include "simulation/world.h"
+
+namespace baton::simulation {
+
+/// Damages keeper disks, and holds the simulation's two assumptions about them (README.md).
+class DiskFaults {
+ public:
+  /// Unless `may_lose_majority` is set, a fault is skipped while another keeper is lost. If it is set,
+  /// disks are only wiped, which is the one loss that is evident without a witness.
+  DiskFaults(World& world, bool may_lose_majority) : world_(world), may_lose_majority_(may_lose_majority) {}
+
+  void take_snapshot(SimulatedHost& host) {
+    snapshots_.insert_or_assign(host.get_machine_index(), host.storage);
+  }
+  /// These two leave the keeper stopped if they have an effect.
+  void wipe_disk(SimulatedHost& host);
+  void restore_snapshot(SimulatedHost& host);
+  /// Flips one bit of the journal. A running keeper is not told.
+  void corrupt_journal(SimulatedHost& host);
+
+  [[nodiscard]] bool is_corrupt(const SimulatedHost& host) const { return corrupt_hosts_.contains(&host); }
+  /// Whether two keepers were lost at the same time, after which the log may refuse writes forever.
+  [[nodiscard]] bool has_lost_majority() const { return has_lost_majority_; }
+
+ private:
+  /// Returns whether `host` may be damaged, and then counts it as lost.
+  bool begin_loss(SimulatedHost& host);
+  bool has_recovered(SimulatedHost& host);
+  void require_strict_recovery(SimulatedHost& host);
+
+  World& world_;
+  bool may_lose_majority_;
+  bool has_lost_majority_ = false;
+  SimulatedHost* lost_host_ = nullptr;
+  /// Corruption can stay latent, so these keepers count as lost until their disk is wiped.
+  std::set<const SimulatedHost*> corrupt_hosts_;
+  std::map<size_t, keeper::MemoryStorage> snapshots_;
+};
+
+}  // namespace baton::simulation

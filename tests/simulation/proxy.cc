@@ -1,0 +1,96 @@
+#include "simulation/proxy.h"
+
+namespace baton::simulation {
+namespace {
+
+constexpr Duration kDiscoveryInterval = 500ms;
+
+}  // namespace
+
+Proxy::Proxy(World& world, size_t machine_index, const std::vector<Agent*>& agents,
+             proto::Configuration configuration)
+    : Process(world, machine_index),
+      KeeperStreams(static_cast<Process&>(*this)),
+      agents_(agents),
+      configuration_(std::move(configuration)),
+      term_check_(static_cast<Output&>(*this)),
+      timer_(*this, [this] { poll_term_check(); }) {
+  schedule({}, [this] {
+    run_reads();
+    run_discovery();
+  });
+}
+
+bool Proxy::is_keeper_needed(const std::string& keeper_id) {
+  return term_check_.get_watch_table().find_keeper(keeper_id) != nullptr;
+}
+
+void Proxy::handle_connect(const std::string& keeper_id) { term_check_.handle_connect(keeper_id); }
+
+void Proxy::handle_message(const std::string& keeper_id, const Message& message) {
+  if (const auto* pong = dynamic_cast<const proto::Pong*>(&message)) {
+    term_check_.handle_pong(keeper_id, pong->id(), world_.get_time());
+  } else {
+    term_check_.handle_state(keeper_id, dynamic_cast<const proto::LogState&>(message));
+  }
+  poll_term_check();
+}
+
+void Proxy::handle_disconnect(const std::string& keeper_id) {
+  term_check_.handle_disconnect(keeper_id);
+  poll_term_check();
+}
+
+void Proxy::send_watch(const std::string& keeper_id, const proto::WatchLogsRequest& request) {
+  if (Stream* stream = request_stream(keeper_id)) stream->send_watch(request);
+}
+
+void Proxy::send_ping(const std::string& keeper_id, uint64_t ping_id) {
+  request_stream(keeper_id)->send_ping(ping_id);
+}
+
+void Proxy::report_progress(const consensus::TermCheck::Primary& primary) {
+  std::deque<Read>& reads = sessions_.at(primary.get_term()).held_reads;
+  for (; !reads.empty() && primary.is_confirmed(reads.front().ticket); reads.pop_front()) {
+    world_.record_event("released_read", primary.get_term().value, get_machine_index());
+    world_.checker.check_read(primary.get_term(), reads.front().start_term);
+    released_read_time_ = std::max(released_read_time_, reads.front().start_time);
+  }
+}
+
+void Proxy::run_reads() {
+  update_sessions();
+  const Term latest_term = world_.checker.get_latest_term();
+  for (auto& [term, session] : sessions_) {
+    if (term < latest_term) world_.record_event("stale_read_attempt", term.value, get_machine_index());
+    session.held_reads.push_back(
+        {term_check_.request_ticket(*session.primary), latest_term, world_.get_time()});
+  }
+  poll_term_check();
+  schedule(world_.pick_duration(2ms, 400ms), [this] { run_reads(); });
+}
+
+void Proxy::run_discovery() {
+  probe_streams();
+  const consensus::QuorumView* view = term_check_.get_watch_table().find_view(kTimeline);
+  if (view == nullptr || consensus::find_ready_writer(*view) == nullptr) {
+    agents_[world_.pick_index(agents_.size())]->request_primary(Term());
+  }
+  schedule(kDiscoveryInterval, [this] { run_discovery(); });
+}
+
+void Proxy::update_sessions() {
+  std::erase_if(sessions_, [&](const auto& entry) {
+    if (!entry.second.primary->is_fenced()) return false;
+    term_check_.remove_primary(*entry.second.primary);
+    return true;
+  });
+  for (Agent* agent : agents_) {
+    const Compute* compute = agent->find_primary();
+    if (compute == nullptr) continue;
+    const Term term = compute->get_proposer().get_term();
+    sessions_[term].primary = &term_check_.add_primary(kTimeline, term, configuration_);
+  }
+}
+
+}  // namespace baton::simulation
