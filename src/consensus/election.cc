@@ -39,7 +39,14 @@ void Election::handle_reply(const Request& request, const proto::VoteReply& repl
   view_.update_state(state);
   const bool is_term_taken = phase_ == Phase::kPreVote && state.term() >= request_.term();
   if (is_term_taken) request_.set_term(state.term() + 1);
-  if (is_term_taken || get_configuration().generation() != request_.configuration().generation()) {
+  const bool is_new_generation = get_configuration().generation() != request_.configuration().generation();
+  if (is_new_generation && phase_ == Phase::kVote) {
+    // Another candidate may have won this term among the old members, while new members hold it for this
+    // nonce. A membership change carries over only the term, so those votes must not be used again.
+    request_.set_replaces_term(std::max(request_.replaces_term(), request_.term()));
+    request_.set_term(request_.term() + 1);
+  }
+  if (is_term_taken || is_new_generation) {
     start_round();
     return;
   }

@@ -23,7 +23,8 @@ struct ElectionParameters {
 };
 
 /// One attempt to win a term. A pre-vote comes first, so that an attempt that cannot succeed changes no
-/// keeper and disturbs no writer. The vote then asks for exactly one term. The owner enforces a deadline.
+/// keeper and disturbs no writer. The vote then asks for one term per configuration. The owner enforces a
+/// deadline.
 class Election {
  public:
   enum class Phase { kPreVote, kVote, kWon, kLost };

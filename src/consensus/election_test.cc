@@ -97,7 +97,7 @@ TEST_F(ElectionTest, DiscardsTheVoteOfASupersededIncarnation) {
   EXPECT_EQ(election_.get_phase(), Election::Phase::kWon);
 }
 
-TEST_F(ElectionTest, CollectsVotesAgainInANewerConfiguration) {
+TEST_F(ElectionTest, CollectsVotesForTheNextTermInANewerConfiguration) {
   voters_.pass_pre_vote();
   voters_.grant(make_state("a", 5));
   const auto make_joint_state = [](const char* keeper_id) {
@@ -106,6 +106,8 @@ TEST_F(ElectionTest, CollectsVotesAgainInANewerConfiguration) {
     return state;
   };
   voters_.refuse(make_joint_state("b"));
+  EXPECT_EQ(voters_.get_request("a").message.term(), 6);
+  EXPECT_EQ(voters_.get_request("a").message.replaces_term(), 5);
   voters_.grant(make_joint_state("b"));
   voters_.grant(make_joint_state("d"));
   EXPECT_EQ(election_.get_phase(), Election::Phase::kVote);
