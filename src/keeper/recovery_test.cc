@@ -55,6 +55,24 @@ TEST_F(RecoveryTest, CleanlyStoppedKeeperCountsWithoutPeers) {
   EXPECT_TRUE(wait_until_active(0, 100ms));
 }
 
+TEST_F(RecoveryTest, ReportsActiveOnlyOnceRecoveryIsDurable) {
+  ASSERT_TRUE(commit_frames(writer_, 5));
+  hosts[0].wipe();
+  hosts[0].sync_latency = 20ms;
+  hosts[0].start();
+  bool is_reported_active = false;
+  const ConnectionId connection = hosts[0].connect([&](const auto& message) {
+    is_reported_active |= dynamic_cast<const proto::LogState&>(message).status() == proto::LogState::ACTIVE;
+  });
+  proto::WatchLogsRequest request;
+  request.add_add(kTimeline.value);
+  hosts[0].get_keeper().handle_watch_logs(connection, request);
+  ASSERT_TRUE(cluster.run_until([&] { return is_reported_active; }));
+  for (size_t index = 0; index < 3; ++index) hosts[index].kill();
+  hosts[0].start();
+  EXPECT_TRUE(wait_until_active(0));
+}
+
 TEST_F(RecoveryTest, KilledKeeperCountsAtOnceWithBothPeers) {
   cluster.has_control_plane_outage = true;
   ASSERT_TRUE(commit_frames(writer_, 5));

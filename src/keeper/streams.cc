@@ -11,7 +11,9 @@ constexpr Duration kPressureInterval = 50ms;
 
 proto::LogState::Status get_status(const Log& log) {
   if (log.is_removed()) return proto::LogState::REMOVED;
-  return log.is_active() ? proto::LogState::ACTIVE : proto::LogState::RECOVERING;
+  // A crash would undo a recovery that is not yet durable, after a membership change has relied on it.
+  return log.is_active() && !log.durable_metadata.is_stale() ? proto::LogState::ACTIVE
+                                                             : proto::LogState::RECOVERING;
 }
 
 bool can_acknowledge(const Log& log) {
