@@ -50,6 +50,9 @@ struct ReadTarget {
       return make_error(StatusCode::kInvalidArgument, "not_modified_since={} exceeds request_lsn={}",
                         target.not_modified_since, target.request_lsn);
     }
+    // Any lagging server would satisfy 0, so an unset field would silently get stale pages.
+    if (target.not_modified_since == Lsn())
+      return make_error(StatusCode::kInvalidArgument, "not_modified_since is 0");
     return target;
   }
 

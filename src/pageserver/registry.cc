@@ -12,7 +12,6 @@ constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kAttachRetryDelay = 2s;
 /// Shards attached per interval for maintenance alone, which spreads the work after a restart.
 constexpr size_t kMaxMaintenanceAttachCount = 10;
-constexpr uint64_t kMaxCaughtUpLagBytes = 64 * kMiB;
 
 struct LogActivity {
   bool is_writer_active = false;

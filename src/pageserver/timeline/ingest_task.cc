@@ -105,7 +105,7 @@ class IngestTask {
     is_caught_up_ = false;
     CO_ASSIGN_OR_RETURN(const auto chunk, co_await reader_.read(lsn, is_failing_ ? 0ms : kPollWait));
     is_caught_up_ = chunk.wal.empty() && chunk.commit_lsn <= lsn;
-    timeline_.lag_bytes = chunk.commit_lsn - std::min(chunk.commit_lsn, lsn + chunk.wal.size());
+    record_lag(lsn + chunk.wal.size(), chunk.commit_lsn);
     if (chunk.wal.empty()) co_return OkStatus();
     if (timeline_.get_role() != Role::kGuest) timeline_.last_activity_time = Clock::now();
     next_read_time_ = Clock::now() + (chunk.wal.size() < kBatchBytes ? kBatchDelay : 0ms);
@@ -116,6 +116,16 @@ class IngestTask {
       if (offset < chunk.wal.size()) co_await asio::post(timeline_.executor, asio::use_awaitable);
     }
     co_return OkStatus();
+  }
+
+  void record_lag(Lsn lsn, Lsn commit_lsn) {
+    timeline_.lag_bytes = commit_lsn - std::min(commit_lsn, lsn);
+    if (!catch_up_start_ && timeline_.lag_bytes > kMaxCaughtUpLagBytes)
+      catch_up_start_.emplace(lsn, Clock::now());
+    if (!catch_up_start_ || timeline_.lag_bytes > kBatchBytes) return;
+    const auto [start_lsn, start_time] = *std::exchange(catch_up_start_, std::nullopt);
+    spdlog::info("{} caught up on {} MiB in {:.2f} s", to_string(timeline_.key),
+                 (lsn - std::min(lsn, start_lsn)) / kMiB, to_seconds(Clock::now() - start_time));
   }
 
   Status ingest_slice(std::string_view wal) {
@@ -186,6 +196,7 @@ class IngestTask {
   ErrorLog log_;
   bool is_failing_ = false;
   bool is_caught_up_ = false;
+  std::optional<std::pair<Lsn, TimePoint>> catch_up_start_;
   TimePoint next_read_time_;
   TimePoint replay_retry_time_;
   TimePoint memtable_start_time_ = Clock::now();

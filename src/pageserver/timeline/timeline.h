@@ -14,6 +14,9 @@
 
 namespace baton::pageserver {
 
+/// A shard that is further behind its log counts as recovering.
+inline constexpr uint64_t kMaxCaughtUpLagBytes = 64 * kMiB;
+
 enum class Role {
   /// Uploads, compacts and deletes.
   kOwner,

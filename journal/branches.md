@@ -1,0 +1,48 @@
+# Branches and shared files
+
+## Problem
+
+A branch must take under a second at any size, start at any LSN or time, and survive the deletion of its
+source. It needs two things from the source: pages, and the ingester's state (relation sizes, transaction
+counters) at exactly the branch point.
+
+## Pages
+
+| Option | Verdict |
+| --- | --- |
+| `(ancestor, LSN)`, with reads that recurse into the ancestor | The ancestor must be attached, caught up and kept after its deletion; several of Neon's bugs are here |
+| The child's manifest lists the inherited files | Chosen. Reads, compaction and attach know nothing of branches, and a shard split is the same operation. |
+
+## Keeping shared files
+
+The plan was a pin in each ancestor's manifest. That needs either the ancestor's owner, which may be down, or a
+second writer of a fenced manifest; and grandchildren need pins in deleted timelines. Instead, whoever unlinks
+a file checks the manifests of the family (`docs/formats/manifest.md`). This costs one GET per member for each
+batch of deletions, and nothing on any other path.
+
+One listing of the members is not enough: after it, a new member can copy a reference from one that then drops
+its own before being read. The check lists again until it finds no new member.
+
+A timeline's layers may outlive its manifest, so a repeated deletion that finds no manifest must not delete by
+prefix.
+
+## State at the branch point
+
+Every sealed memtable ends with a snapshot. Listing snapshots in the manifest would take 378,000 entries for
+seven days at 40 MB/s, so they are versions of an ordinary key, and so is the greatest commit time. A time
+becomes a position by binary search with ordinary reads.
+
+The branch inherits runs up to the last snapshot before its point, and replays the WAL from there into one run
+of its own. That needs no flush and none of the source's page servers. It is why memtables have 32 MiB rather
+than 64. While the source's uploads lag, a branch of the newest position takes time in proportion to the lag.
+
+Measured with 374 MB of WAL on a loaded machine: 0.11 to 0.12 s, 0.45 s including the first compute, and 0.8 to
+0.9 s at 100 ms of object latency.
+
+## Expiry and replicas
+
+Expiry stays below the oldest replica position that the keepers report, so page servers keep no leases to lose,
+and below the last checkpoint, where a new replica would start. An integration test showed the flaw in the
+second rule: a suspended tenant's last base run is always after its last checkpoint, so a dropped table was
+never freed. The rule no longer applies to a suspended tenant without replicas. A tenant that stays running
+and writes nothing still waits for its next checkpoint.
