@@ -33,7 +33,9 @@ class AdmissionControl {
     const size_t cost = get_cost(page_count);
     const std::lock_guard lock(mutex_);
     total_page_count_ -= cost;
-    if ((page_counts_[timeline] -= cost) == 0) page_counts_.erase(timeline);
+    size_t& held_count = page_counts_[timeline];
+    held_count -= cost;
+    if (held_count == 0) page_counts_.erase(timeline);
   }
 
  private:

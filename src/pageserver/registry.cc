@@ -110,7 +110,7 @@ Status Registry::load_local_states() {
 }
 
 TimelinePtr Registry::find_timeline(const ShardKey& key) {
-  const absl::ReaderMutexLock lock(&mutex_);
+  const std::shared_lock lock(mutex_);
   const auto entry = attached_timelines_.find(key);
   return entry == attached_timelines_.end() ? nullptr : entry->second;
 }
@@ -156,13 +156,13 @@ void Registry::attach(const ShardKey& key, Slot& slot, catalog::TenantPtr tenant
       });
   slot.timeline->is_writer_active = slot.is_writer_active;
   spawn(client.get_executor(), run_timeline(slot.timeline));
-  const absl::MutexLock lock(&mutex_);
+  const std::lock_guard lock(mutex_);
   attached_timelines_[key] = slot.timeline;
 }
 
 void Registry::handle_stop(const ShardKey& key, IdleState idle) {
   {
-    const absl::MutexLock lock(&mutex_);
+    const std::lock_guard lock(mutex_);
     attached_timelines_.erase(key);
   }
   Slot& slot = slots_[key];

@@ -2,9 +2,10 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/synchronization/mutex.h>
 
 #include <memory>
+#include <mutex>
+#include <shared_mutex>
 #include <vector>
 
 #include "log_client/log_watcher.h"
@@ -62,7 +63,7 @@ class Registry {
   size_t next_client_index_ = 0;
   absl::btree_map<ShardKey, Slot> slots_;
 
-  absl::Mutex mutex_;
+  std::shared_mutex mutex_;
   absl::flat_hash_map<ShardKey, TimelinePtr> attached_timelines_;
 };
 

@@ -22,13 +22,13 @@ uint64_t get_low_watermark(uint64_t capacity_bytes) { return capacity_bytes - ca
 }  // namespace
 
 void CachedFile::set_use(uint64_t user, FileUse use) {
-  const absl::MutexLock lock(&mutex_);
+  const std::lock_guard lock(mutex_);
   uses_[user] = use;
   update_flags();
 }
 
 void CachedFile::release(uint64_t user) {
-  const absl::MutexLock lock(&mutex_);
+  const std::lock_guard lock(mutex_);
   uses_.erase(user);
   update_flags();
 }
@@ -56,7 +56,7 @@ Status FileCache::load(const absl::flat_hash_set<uint64_t>& referenced_ids) {
 }
 
 FilePtr FileCache::get_file(uint64_t layer_id) {
-  const absl::MutexLock lock(&mutex_);
+  const std::lock_guard lock(mutex_);
   FilePtr& file = files_[layer_id];
   if (!file) file = std::make_shared<CachedFile>(layer_id);
   return file;
@@ -75,18 +75,18 @@ void FileCache::record_use(CachedFile& file) {
 
 DescriptorPtr FileCache::find_descriptor(CachedFile& file) {
   record_use(file);
-  const absl::ReaderMutexLock lock(&file.mutex_);
+  const std::shared_lock lock(file.mutex_);
   return file.descriptor_;
 }
 
 IndexPtr FileCache::find_index(CachedFile& file) {
   record_use(file);
-  const absl::ReaderMutexLock lock(&file.mutex_);
+  const std::shared_lock lock(file.mutex_);
   return file.index_;
 }
 
 void FileCache::set_index(CachedFile& file, IndexPtr index) {
-  const absl::MutexLock lock(&file.mutex_);
+  const std::lock_guard lock(file.mutex_);
   file.index_ = std::move(index);
 }
 
@@ -94,7 +94,7 @@ StatusOr<DescriptorPtr> FileCache::open_descriptor(CachedFile& file) { return op
 
 StatusOr<DescriptorPtr> FileCache::open_with_flags(CachedFile& file, int flags) {
   if (DescriptorPtr descriptor = find_descriptor(file)) return descriptor;
-  const absl::MutexLock lock(&file.mutex_);
+  const std::lock_guard lock(file.mutex_);
   if (!file.descriptor_) {
     ASSIGN_OR_RETURN(FileDescriptor descriptor, open_file(get_path(file), flags | O_NOATIME));
     file.descriptor_ = std::make_shared<FileDescriptor>(std::move(descriptor));
@@ -115,7 +115,7 @@ Status FileCache::write(CachedFile& file, std::string_view bytes, uint64_t offse
 Status FileCache::try_write(CachedFile& file, std::string_view bytes, uint64_t offset) {
   ASSIGN_OR_RETURN(const DescriptorPtr descriptor, open_with_flags(file, O_RDWR | O_CREAT));
   Status status = write_at(descriptor->get(), bytes, offset);
-  const absl::MutexLock lock(&file.mutex_);
+  const std::lock_guard lock(file.mutex_);
   struct stat attributes{};
   // No links remain if the file was evicted during the write.
   if (::fstat(descriptor->get(), &attributes) == 0 && attributes.st_nlink > 0) {
@@ -129,7 +129,7 @@ void FileCache::evict(CachedFile& file) {
   if (file.is_pinned || file.disk_bytes_ == 0) return;
   // The last close frees the blocks. This descriptor moves that work out of the lock that readers take.
   const auto last_descriptor = open_file(get_path(file), O_RDONLY);
-  const absl::MutexLock lock(&file.mutex_);
+  const std::lock_guard lock(file.mutex_);
   ::unlink(get_path(file).c_str());
   file.descriptor_.reset();
   disk_bytes_ -= file.disk_bytes_.exchange(0);
@@ -142,7 +142,7 @@ bool FileCache::has_room(uint64_t size_bytes) const {
 std::vector<FilePtr> FileCache::list_least_recent_first() {
   std::vector<std::pair<uint64_t, FilePtr>> ranked_files;
   {
-    const absl::MutexLock lock(&mutex_);
+    const std::lock_guard lock(mutex_);
     for (const auto& [id, file] : files_) {
       ranked_files.emplace_back(file->is_obsolete_ || file->is_history_ ? 0 : file->last_use_tick_ + 1, file);
     }
@@ -157,7 +157,7 @@ std::vector<FilePtr> FileCache::list_least_recent_first() {
 void FileCache::shrink_to(uint64_t target_bytes) {
   static auto& evictions =
       metrics::get_counter("baton_pageserver_evicted_bytes_total", "Bytes evicted from the disk cache");
-  const absl::MutexLock lock(&eviction_mutex_);
+  const std::lock_guard lock(eviction_mutex_);
   if (disk_bytes_ <= target_bytes) return;
   for (const FilePtr& file : list_least_recent_first()) {
     if (disk_bytes_ <= target_bytes) break;
@@ -170,7 +170,7 @@ void FileCache::release_unreferenced_files() {
   std::vector<FilePtr> removed_files;
   std::vector<FilePtr> unreferenced_files;
   {
-    const absl::MutexLock lock(&mutex_);
+    const std::lock_guard lock(mutex_);
     absl::erase_if(files_, [&](const auto& entry) {
       const FilePtr& file = entry.second;
       if (file.use_count() > 1) return false;
@@ -184,7 +184,7 @@ void FileCache::release_unreferenced_files() {
     disk_bytes_ -= file->disk_bytes_;
   }
   for (const FilePtr& file : unreferenced_files) {
-    const absl::MutexLock lock(&file->mutex_);
+    const std::lock_guard lock(file->mutex_);
     file->descriptor_.reset();
     file->index_.reset();
   }
@@ -196,7 +196,7 @@ void FileCache::close_excess_files() {
   const std::vector<FilePtr> files = list_least_recent_first();
   for (const FilePtr& file : std::views::reverse(files)) {
     if (++file->unused_sweep_count_ > kHistoryExpirySweepCount && file->is_history_) evict(*file);
-    const absl::MutexLock lock(&file->mutex_);
+    const std::lock_guard lock(file->mutex_);
     if (file->descriptor_ && ++open_file_count > limits_.open_file_count) file->descriptor_.reset();
     if (file->index_) index_bytes += file->index_->get_memory_bytes();
     if (index_bytes > limits_.index_bytes) file->index_.reset();

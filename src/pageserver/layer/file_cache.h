@@ -2,11 +2,12 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
-#include <absl/synchronization/mutex.h>
 
 #include <atomic>
 #include <filesystem>
 #include <memory>
+#include <mutex>
+#include <shared_mutex>
 
 #include "common/file.h"
 #include "pageserver/layer/format.h"
@@ -46,7 +47,7 @@ class CachedFile {
 
   void update_flags();
 
-  absl::Mutex mutex_;
+  std::shared_mutex mutex_;
   absl::flat_hash_map<uint64_t, FileUse> uses_;
   std::atomic<bool> is_obsolete_ = false;
   std::atomic<bool> is_history_ = false;
@@ -118,8 +119,8 @@ class FileCache {
   /// The size limit, lowered while the file system is nearly full.
   std::atomic<uint64_t> capacity_bytes_ = limits_.disk_bytes;
   std::atomic<uint64_t> tick_ = 1;
-  absl::Mutex eviction_mutex_;
-  absl::Mutex mutex_;
+  std::mutex eviction_mutex_;
+  std::mutex mutex_;
   absl::flat_hash_map<uint64_t, FilePtr> files_;
 };
 

@@ -83,13 +83,13 @@ std::invoke_result_t<Decode, std::string_view> LayerStore::read_range(const Laye
       std::min((offset + size_bytes + kChunkBytes - 1) / kChunkBytes * kChunkBytes, layer.info.size_bytes());
   const std::pair download{layer.info.id(), begin};
   {
-    const auto is_first = [&] { return !running_downloads_.contains(download); };
-    const absl::MutexLock lock(&mutex_, absl::Condition(&is_first));
-    running_downloads_.insert(download);
+    std::unique_lock lock(mutex_);
+    download_finished_.wait(lock, [&] { return running_downloads_.insert(download).second; });
   }
   const absl::Cleanup finish_download = [&] {
-    const absl::MutexLock lock(&mutex_);
+    const std::lock_guard lock(mutex_);
     running_downloads_.erase(download);
+    download_finished_.notify_all();
   };
   if (result = read_cached(); result.ok()) return result;
   ASSIGN_OR_RETURN(const std::string chunks, read_remote(layer, begin, end - begin));

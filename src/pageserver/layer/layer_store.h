@@ -1,6 +1,8 @@
 #pragma once
 
+#include <condition_variable>
 #include <memory>
+#include <mutex>
 #include <string>
 
 #include "object_store/object_store.h"
@@ -69,7 +71,8 @@ class LayerStore {
 
   FileCache& cache_;
   std::shared_ptr<object_store::ObjectStore> objects_;
-  absl::Mutex mutex_;
+  std::mutex mutex_;
+  std::condition_variable download_finished_;
   /// Layer ids and chunk offsets.
   absl::flat_hash_set<std::pair<uint64_t, uint64_t>> running_downloads_;
 };

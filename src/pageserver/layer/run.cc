@@ -60,10 +60,9 @@ RunList decode_runs(const google::protobuf::RepeatedPtrField<proto::RunInfo>& ru
 }
 
 std::span<const RunPtr> get_current_runs(const RunList& runs) {
-  size_t index = runs.size();
-  while (index > 0 && !runs[--index]->is_base) {
-  }
-  return std::span(runs).subspan(index);
+  const auto base = std::find_if(runs.rbegin(), runs.rend(), [](const RunPtr& run) { return run->is_base; });
+  BATON_CHECK(base != runs.rend(), "none of {} runs is a base run", runs.size());
+  return {std::prev(base.base()), runs.end()};
 }
 
 }  // namespace baton::pageserver

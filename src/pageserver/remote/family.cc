@@ -44,6 +44,7 @@ StatusOr<std::optional<proto::Manifest>> read_member_manifest(ObjectStore& objec
 StatusOr<std::vector<std::string>> list_layers(ObjectStore& objects, const ShardKey& member) {
   ASSIGN_OR_RETURN(const auto listing, objects.list(to_string(member) + "/layer-"));
   std::vector<std::string> keys;
+  keys.reserve(listing.size());
   for (const auto& object : listing) keys.push_back(object.key);
   return keys;
 }
@@ -55,7 +56,7 @@ StatusOr<proto::Manifest> write_tombstone(ObjectStore& objects, const ShardKey& 
     if (stored.manifest.state() == proto::Manifest::DELETED) return std::move(stored.manifest);
     stored.manifest.set_state(proto::Manifest::DELETED);
     unlink_runs(stored.manifest, 0, stored.manifest.runs_size(), get_unix_time_us());
-    const Status status = write_manifest(objects, to_string(member), stored.manifest, stored.etag).status();
+    Status status = write_manifest(objects, to_string(member), stored.manifest, stored.etag).status();
     if (status.ok()) return std::move(stored.manifest);
     if (!absl::IsFailedPrecondition(status)) return status;
   }

@@ -17,7 +17,7 @@ constexpr size_t kBytesPerKey = 88;
 class ChunkPool {
  public:
   std::unique_ptr<char[]> take_chunk() {
-    const absl::MutexLock lock(&mutex_);
+    const std::lock_guard lock(mutex_);
     if (chunks_.empty()) return std::make_unique_for_overwrite<char[]>(kChunkBytes);
     auto chunk = std::move(chunks_.back());
     chunks_.pop_back();
@@ -25,12 +25,12 @@ class ChunkPool {
   }
 
   void return_chunk(std::unique_ptr<char[]> chunk) {
-    const absl::MutexLock lock(&mutex_);
+    const std::lock_guard lock(mutex_);
     if (chunks_.size() < kMaxPooledChunkCount) chunks_.push_back(std::move(chunk));
   }
 
  private:
-  absl::Mutex mutex_;
+  std::mutex mutex_;
   std::vector<std::unique_ptr<char[]>> chunks_;
 };
 
@@ -82,7 +82,7 @@ void Memtable::add_version(const PageKey& key, const Version& version) {
 }
 
 void Memtable::publish() {
-  const absl::MutexLock lock(&mutex_);
+  const std::lock_guard lock(mutex_);
   for (const auto& [key, entry] : unpublished_) {
     KeyState& state = keys_[key];
     if (state.entry_count++ == 0) {
@@ -104,7 +104,7 @@ void Memtable::freeze(const IngestState& state) {
 }
 
 const Memtable::Entry* Memtable::find(const PageKey& key) const {
-  const absl::ReaderMutexLock lock(&mutex_);
+  const std::lock_guard lock(mutex_);
   const auto state = keys_.find(key);
   return state == keys_.end() ? nullptr : state->second.newest_entry;
 }

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/synchronization/mutex.h>
 
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "pageserver/layer/format.h"
@@ -100,7 +100,7 @@ class Memtable final : public wal::VersionSink {
   struct KeyHash {
     size_t operator()(const PageKey& key) const { return hash_key(key); }
   };
-  mutable absl::Mutex mutex_;
+  mutable std::mutex mutex_;
   absl::flat_hash_map<PageKey, KeyState, KeyHash> keys_;
 };
 
