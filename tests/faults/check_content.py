@@ -63,10 +63,12 @@ def check_read_results(history, transactions):
 def check_outcomes(history, transactions):
     """P5: every verdict equals the final content, which also makes it final."""
     for request in history.requests:
-        if request.kind not in ("get_outcome", "xact_status") or request.error:
+        if request.kind not in ("get_outcome", "xact_status", "commit_prepared") or request.error:
             continue
         transaction = transactions[request.token]
-        if request.kind == "xact_status" and request.value == "in progress":
+        if request.kind == "commit_prepared":
+            is_correct = transaction.is_committed
+        elif request.kind == "xact_status" and request.value == "in progress":
             is_prepared = transaction.commit is not None and transaction.commit.kind == "prepare"
             is_correct = is_prepared or request.term == transaction.write.term
         else:

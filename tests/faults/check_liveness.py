@@ -33,8 +33,8 @@ def is_expected_error(request, history, transactions):
         return request.is_replica
     if request.error == "55000":  # A write that arrives after get_outcome has resolved its token.
         return request.kind == "write" and not transactions[request.token].is_committed
-    if request.error == "42704" and request.kind == "commit_prepared":  # An earlier attempt committed it.
-        return transactions[request.token].is_committed
+    if request.error == "42704" and request.kind == "commit_prepared":  # Already committed, or never prepared.
+        return transactions[request.token].is_committed or not transactions[request.token].is_acknowledged()
     return request.error in EXPECTED_ERRORS
 
 

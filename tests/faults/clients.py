@@ -29,7 +29,7 @@ class Client:
 
     def __init__(self, name, shared, proxy, conninfo, seed):
         self.name, self.shared, self.proxy, self.conninfo = name, shared, proxy, conninfo
-        self.random = random.Random(f"{seed}-{name}")
+        self.random = random.Random(f"{seed}-{name.partition('.')[2]}")
         self.counter = itertools.count()
         self.session = None
 
@@ -103,13 +103,12 @@ class Client:
         self.shared.recent_writes.append((token, request.xid))
         return request
 
-    def write_in_transaction(self, keys=None, kind="commit", statement="COMMIT", pause=lambda: None):
-        """Returns the write request if the transaction's last statement succeeded."""
+    def write_in_transaction(self, keys=None, ending="commit", pause=lambda: None):
         if not self.begin() or self.read().error or (write := self.write(keys, is_autocommit=False)).error:
-            return None
+            return
         pause()
         try:
-            return None if self.session.execute(kind, statement.format(write.token), token=write.token).error else write
+            self.session.execute(ending, ending.upper(), token=write.token)
         except SessionClosed:
             self.shared.interrupted_writes.append((write.token, write.xid))
             raise
@@ -138,7 +137,7 @@ class MixedClient(Client):
             self.write_pipeline: 4,
             self.write_and_publish_position: 2,
             lambda: self.write(cancel_delay=self.random.expovariate(500)): 3,
-            lambda: self.write_in_transaction(kind="rollback", statement="ROLLBACK"): 3,
+            lambda: self.write_in_transaction(ending="rollback"): 3,
             lambda: self.write_in_transaction(keys=[]): 2,  # A commit without other WAL, unless it is tagged.
             self.advance_prepared_transaction: 2,
             self.fetch_sequence_value: 4,
@@ -167,12 +166,14 @@ class MixedClient(Client):
                 self.shared.session_position = (write.token, position.value)
 
     def advance_prepared_transaction(self):
-        """Prepares a transaction, or commits the previous one, which may be of an earlier term."""
+        """Prepares a transaction, or commits the previous one, which may be of an earlier term or never prepared."""
         if token := self.prepared_token:
-            if self.session.execute("commit_prepared", f"COMMIT PREPARED '{token}'", token=token).error != "57014":
+            commit = self.session.execute("commit_prepared", f"COMMIT PREPARED '{token}'", token=token)
+            if commit.error in (None, "42704"):
                 self.prepared_token = None
-        elif write := self.write_in_transaction(self.choose_write_keys(0), "prepare", "PREPARE TRANSACTION '{}'"):
+        elif self.begin() and not (write := self.write(self.choose_write_keys(0), is_autocommit=False)).error:
             self.prepared_token = write.token
+            self.session.execute("prepare", f"PREPARE TRANSACTION '{write.token}'", token=write.token)
 
     def fetch_sequence_value(self):
         if self.random.random() < 0.5:

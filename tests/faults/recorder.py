@@ -45,6 +45,7 @@ def split_url(url):
 
 def run_clients(target, directory, process_index, seed, think_seconds, stop_connection):
     stop_event = threading.Event()
+    run_id = int(time.time())  # A tenant keeps the tokens of earlier runs.
     writer = RecordWriter(directory / f"{target.get_tenant()}.{process_index}.requests.jsonl")
     shared = SharedState(writer, stop_event, think_seconds)
     placements = [(client_type, proxy) for client_type in CLIENT_TYPES for proxy in split_url(target.url)]
@@ -52,7 +53,7 @@ def run_clients(target, directory, process_index, seed, think_seconds, stop_conn
         placements += [(ReplicaClient, proxy) for proxy in split_url(target.replica_url)]
     with concurrent.futures.ThreadPoolExecutor(len(placements)) as executor:
         futures = [
-            executor.submit(client_type(f"{process_index}.{index}", shared, *proxy, seed).run)
+            executor.submit(client_type(f"{run_id}.{process_index}.{index}", shared, *proxy, seed).run)
             for index, (client_type, proxy) in enumerate(placements)
         ]
         stop_connection.poll(None)  # Returns when the parent closes the pipe or dies.

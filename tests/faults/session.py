@@ -16,6 +16,8 @@ from faults import schema
 from faults.history import CLIENT_TIMEOUT, CONNECTION_LOST, Request
 
 CLIENT_TIMEOUT_SECONDS = 60
+# A proxy's machine that loses power closes no connection, so only keepalive probes end an outstanding request.
+KEEPALIVE_OPTIONS = "keepalives_idle=1 keepalives_interval=1 keepalives_count=5"
 DATA_ERROR = "22P02"  # A read through an error: the message of a failed cast contains the registers.
 
 
@@ -45,7 +47,9 @@ class Session:
 
     def connect(self, conninfo):
         request = self.make_request("connect")
-        self.pgconn = PGconn.connect(f"{conninfo} connect_timeout={CLIENT_TIMEOUT_SECONDS}".encode())
+        self.pgconn = PGconn.connect(
+            f"{conninfo} {KEEPALIVE_OPTIONS} connect_timeout={CLIENT_TIMEOUT_SECONDS}".encode()
+        )
         if self.pgconn.status != ConnStatus.OK:
             request.error, request.message = CONNECTION_LOST, self.pgconn.error_message.decode(errors="replace")
         self.record(request)
