@@ -149,6 +149,12 @@ def restore_keeper(injector):
     restore_node(injector, "keeper")
 
 
+@register_fault("keeper", (0, 2))
+def corrupt_keeper(injector):
+    injector.kill_nodes(node_ids := injector.choose_nodes("keeper"))
+    injector.corrupt_disk(*node_ids)
+
+
 @register_fault("keeper", needs_partitions=True)
 def partition_keeper(injector):
     injector.partition(injector.choose_nodes("keeper"), direction=injector.random.choice(DIRECTIONS))
@@ -197,6 +203,15 @@ def freeze_pageserver(injector):
 @register_fault("pageserver", (0, 2))
 def restore_pageserver(injector):
     restore_node(injector, "pageserver")
+
+
+@register_fault(EXCLUSIVE, (0, 1))
+def corrupt_pageservers(injector):
+    """A corrupt local file must be a cache miss."""
+    injector.fault.is_outage = injector.fault.has_no_pageserver = True
+    injector.kill_nodes(node_ids := injector.deployment.list_node_ids("pageserver"))
+    for node_id in node_ids:
+        injector.corrupt_disk(node_id)
 
 
 @register_fault("pageserver", needs_partitions=True)

@@ -75,9 +75,12 @@ def get_load_interval(history):
 
 def find_longest_gap(history, is_success, outages):
     """Returns the duration and start of the longest time outside outages without a success or a new fault."""
+    outages = outages + [request for request in history.requests if request.kind == "pause"]
     start, end = get_load_interval(history)
     times = [request.end for request in history.requests if is_success(request)]
-    times += [fault.start for fault in history.faults] + [fault.end for fault in outages]
+    times += [fault.start for fault in history.faults] + [
+        time for outage in outages for time in (outage.start, outage.end)
+    ]
     times = sorted([start, end, *(time for time in times if start < time < end)])
     gaps = sorted(((later - earlier, earlier) for earlier, later in zip(times, times[1:])), reverse=True)
     return next((gap for gap in gaps if not any(f.start <= gap[1] < f.end for f in outages)), (0, start))

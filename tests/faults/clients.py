@@ -15,11 +15,17 @@ class SharedState:
 
     def __init__(self, writer, stop_event, think_seconds):
         self.writer, self.stop_event, self.think_seconds = writer, stop_event, think_seconds
+        self.is_paused = False  # The clients disconnect, so that the tenant is suspended.
+        self.has_written = False
         self.latest_term = 0
         self.recent_keys = collections.deque([schema.HOT_KEY_COUNT], maxlen=2000)
         self.recent_writes = collections.deque(maxlen=200)
         self.interrupted_writes = collections.deque(maxlen=200)
         self.session_position = None  # (token, LSN)
+
+    def sleep(self, seconds):
+        """Returns whether the caller's session should end."""
+        return self.stop_event.wait(seconds) or self.is_paused
 
 
 class Client:
@@ -35,6 +41,9 @@ class Client:
 
     def run(self):
         while not self.shared.stop_event.is_set():
+            if self.shared.is_paused:
+                self.shared.sleep(0.02)
+                continue
             self.session = Session(f"{self.name}-{next(self.counter)}", self.shared.writer, self.proxy, self.is_replica)
             synchronous_commit = self.random.choice(["on", "off"])
             options = f"-c search_path=history_check -c synchronous_commit={synchronous_commit} {self.settings}"
@@ -50,7 +59,7 @@ class Client:
 
     def repeat_actions(self, weights, count):
         for action in self.random.choices(list(weights), list(weights.values()), k=count):
-            if self.shared.stop_event.wait(self.random.expovariate(1 / self.shared.think_seconds)):
+            if self.shared.sleep(self.random.expovariate(1 / self.shared.think_seconds)):
                 return
             action()
             if self.session.is_in_transaction() and self.session.execute("rollback", "ROLLBACK").error:
@@ -101,6 +110,7 @@ class Client:
             self.shared.interrupted_writes.append((token, None))
             raise
         self.shared.recent_writes.append((token, request.xid))
+        self.shared.has_written |= is_autocommit and not request.error
         return request
 
     def write_in_transaction(self, keys=None, ending="commit", pause=lambda: None):
@@ -211,7 +221,7 @@ class IdleClient(Client):
 
     def wait_for_later_term(self):
         for _ in range(self.random.randint(200, 1000)):
-            if self.shared.latest_term > self.session.term or self.shared.stop_event.wait(0.02):
+            if self.shared.latest_term > self.session.term or self.shared.sleep(0.02):
                 return
 
 

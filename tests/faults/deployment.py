@@ -11,11 +11,13 @@ from support.processes import kill_trees
 from support.waiting import wait_until
 
 QUOTA_TENANT = "quota"
+INTERMITTENT_TENANT = "intermittent"  # Has no primary while it is suspended.
 # Name: (arguments of `tenant create`, shared_buffers). The small caches make pages come from page servers.
 TENANTS = {
     "small": (["--replicas=2", "--retention=10s"], "2MB"),
     "large": (["--replicas=1", "--shards=2"], "64MB"),
     QUOTA_TENANT: (["--log-quota=64MB"], "4MB"),
+    INTERMITTENT_TENANT: (["--suspend-after=1s"], "4MB"),
 }
 # These make a short run seal, compact, upload and delete layers, and trim the keepers' logs.
 NODE_OPTIONS = {"pageserver.memtable_size": "2MB", "pageserver.deletion_delay": "5s", "keeper.reader_retention": "8MB"}
@@ -43,7 +45,8 @@ class Deployment(Cluster):
             settings = {"shared_buffers": shared_buffers, "max_prepared_transactions": 100}
             self.create_tenant(name, *arguments, settings=settings)
             has_replicas = any(argument.startswith("--replicas") for argument in arguments)
-            targets.append(Target(self.get_url(name), self.get_url(name, replica=True) if has_replicas else None))
+            replica_url = self.get_url(name, replica=True) if has_replicas else None
+            targets.append(Target(self.get_url(name), replica_url, is_intermittent=name == INTERMITTENT_TENANT))
         return targets
 
     def stop(self):
@@ -82,7 +85,8 @@ class Deployment(Cluster):
         status = self.get_status()
         states = {node["id"]: node["state"] for node in status["nodes"]}
         problems = [f"{node_id} is {states.get(node_id)}" for node_id in self.processes if states.get(node_id) != "up"]
-        return problems + [f"{tenant['name']} has no primary" for tenant in status["tenants"] if not tenant["primary"]]
+        names = {tenant["name"] for tenant in status["tenants"] if not tenant["primary"]} - {INTERMITTENT_TENANT}
+        return problems + [f"{name} has no primary" for name in names]
 
     def wait_until_repaired(self):
         deadline = time.monotonic() + REPAIR_TIMEOUT_SECONDS

@@ -108,6 +108,19 @@ class Injector:
         subprocess.run(["rsync", *flags, f"{copy_directory}/", self.deployment.get_data_directory(node_id)], check=True)
         shutil.rmtree(copy_directory)
 
+    def corrupt_disk(self, node_id):
+        """Inverts one byte of a used 4 KiB block in each of up to five of a stopped node's large files."""
+        paths = self.deployment.get_data_directory(node_id).rglob("*")
+        self.fault.evidence = None
+        paths = sorted(path for path in paths if path.is_file() and path.stat().st_size > 65536)
+        for path in self.random.sample(paths, min(len(paths), 5)):
+            content = path.read_bytes()
+            if offsets := [i for i in range(100, len(content), 4096) if any(content[i : i + 16])]:
+                with open(path, "r+b") as file:
+                    file.seek(offset := self.random.choice(offsets))
+                    file.write(bytes([content[offset] ^ 0xFF]))
+                self.add_evidence(f"changed offset={offset} of {path.name}")
+
     def set_blob_fault(self, *arguments):
         self.add_targets(["blob-1"])
         self.deployment.run("blob", "fault", *arguments)

@@ -25,7 +25,7 @@ def run_local_cluster(arguments, load):
     deployment = Deployment(directory / "cluster", network, get_node_counts(rounds))
     try:
         targets = deployment.start(dict(option.split("=", 1) for option in arguments.node_option))
-        tenants = [target.get_tenant() for target in targets]
+        tenants = [target.get_tenant() for target in targets if not target.is_intermittent]
         runner = FaultRunner(deployment, directory, random.Random(arguments.seed), tenants)
         with record_clients(targets, *load):
             time.sleep(PAUSE_SECONDS)

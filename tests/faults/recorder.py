@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import json
 import multiprocessing
+import random
 import threading
 import time
 from dataclasses import dataclass
@@ -16,6 +17,7 @@ from faults.clients import IdleClient, MixedClient, ProbeClient, ReplicaClient, 
 from faults.history import RecordWriter, Request, read_requests
 
 FINAL_READ_TIMEOUT_SECONDS = 120
+PAUSE_RANGE_SECONDS = (3, 6)  # Around the moment of suspension, so that some reconnects race with it.
 CLIENT_TYPES = [ProbeClient, MixedClient, MixedClient, IdleClient, IdleClient, IdleClient]
 
 
@@ -25,6 +27,7 @@ class Target:
 
     url: str
     replica_url: str = None
+    is_intermittent: bool = False
 
     def __post_init__(self):
         for url in [self.url] if self.replica_url is None else [self.url, self.replica_url]:
@@ -43,6 +46,13 @@ def split_url(url):
     return [(host, make_conninfo(url, host=host, port=port)) for host, port in zip(hosts, ports)]
 
 
+def pause_clients(shared, seconds):
+    start, shared.is_paused = time.monotonic(), True
+    time.sleep(seconds)
+    shared.is_paused = shared.has_written = False
+    shared.writer.append(Request("pause", "pause", start, time.monotonic()))
+
+
 def run_clients(target, directory, process_index, seed, think_seconds, stop_connection):
     stop_event = threading.Event()
     run_id = int(time.time())  # A tenant keeps the tokens of earlier runs.
@@ -56,7 +66,10 @@ def run_clients(target, directory, process_index, seed, think_seconds, stop_conn
             executor.submit(client_type(f"{run_id}.{process_index}.{index}", shared, *proxy, seed).run)
             for index, (client_type, proxy) in enumerate(placements)
         ]
-        stop_connection.poll(None)  # Returns when the parent closes the pipe or dies.
+        generator = random.Random(seed)
+        while not stop_connection.poll(2):  # True once the parent has closed the pipe or died.
+            if target.is_intermittent and shared.has_written:
+                pause_clients(shared, generator.uniform(*PAUSE_RANGE_SECONDS))
         stop_event.set()
     for future in futures:
         future.result()
@@ -73,7 +86,7 @@ def record_clients(targets, directory, seed, process_count, think_seconds):
     processes = [
         context.Process(target=run_clients, args=(target, directory, index, seed, think_seconds, receiver))
         for target in targets
-        for index in range(process_count)
+        for index in range(1 if target.is_intermittent else process_count)
     ]
     for process in processes:
         process.start()

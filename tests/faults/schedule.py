@@ -16,7 +16,7 @@ FINAL_ROUND = "wipe_all_but_keeper_majority"
 SCENARIOS = {
     "computes": "kill_primary freeze_primary freeze_proxy_with_agent swap_primary kill_replicas kill_agent "
     "freeze_agent stop_agent kill_proxy freeze_proxy_with_agent",
-    "keepers": "kill_keeper+kill_primary restore_keeper freeze_keeper+freeze_agent lose_quorum "
+    "keepers": "kill_keeper+kill_primary restore_keeper freeze_keeper+freeze_agent lose_quorum corrupt_keeper "
     "restore_keeper_beside_lagging_keeper",
     "partitions": "partition_proxy_with_agent partition_minority partition_keeper+partition_agent "
     "partition_agent_from_proxies partition_pageserver+kill_primary",
@@ -24,7 +24,7 @@ SCENARIOS = {
     "control_plane": "kill_control_plane+kill_primary freeze_control_plane+freeze_proxy_with_agent "
     "kill_control_plane+kill_keeper+kill_agent kill_cluster kill_control_plane+kill_pageserver+kill_primary",
     "pageservers": "stop_pageserver+kill_primary flush_tenant freeze_pageserver+kill_replicas "
-    "restore_pageserver+swap_primary kill_pageserver+freeze_primary",
+    "restore_pageserver+swap_primary corrupt_pageservers kill_pageserver+freeze_primary",
     "object_storage": "degrade_object_storage+kill_pageserver+kill_primary stop_object_storage+kill_keeper+kill_agent "
     "exhaust_quota",
     "rebuild": "flush_tenant wipe_keeper drain_keeper kill_keeper+kill_primary drain_pageserver drain_agent "
