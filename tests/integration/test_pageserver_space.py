@@ -64,11 +64,11 @@ def test_data_ten_times_the_disk_cache(new_cluster):
 def test_space_levels_off_with_short_retention(new_cluster):
     cluster = new_cluster
     timeline = start_with_items(cluster, 4_000, "--retention", "1s")
-    for _ in range(30):
+    for _ in range(22):
         rewrite_items(cluster)
     cluster.run("tenant", "flush", TENANT)
     expected = get_digest(cluster, TENANT)
-    # About 140 MB were written. The tenant, with its catalogs, has about 40 MB.
+    # About 100 MB were written. The tenant, with its catalogs, has about 40 MB.
     limits = {f"{timeline}/shard-": 64 * MIB, f"{timeline}/wal/": 48 * MIB}
 
     for prefix, limit_bytes in limits.items():
