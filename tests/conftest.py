@@ -37,23 +37,45 @@ def cluster(new_cluster):
     return new_cluster
 
 
-@pytest.fixture(scope="module")
-def shared_cluster():
-    """A running default cluster for the tests of a module, which leave its nodes alone."""
+def share_cluster(node_options=None):
     manager = manage_cluster()
     cluster = next(manager)
     try:
-        cluster.start()
+        cluster.start(node_options=node_options)
         yield cluster
     finally:
         next(manager, None)
 
 
-@pytest.fixture
-def suite_directory():
-    """Unlike tmp_path, it has no private parent directory, so a compute can be given access."""
+@pytest.fixture(scope="module")
+def shared_cluster():
+    """A running default cluster for the tests of a module, which leave its nodes alone."""
+    yield from share_cluster()
+
+
+@pytest.fixture(scope="module")
+def suite_parent_directory():
     with tempfile.TemporaryDirectory(prefix="baton-suite-") as directory:
+        os.chmod(directory, 0o755)
+        yield directory
+
+
+@pytest.fixture
+def suite_directory(suite_parent_directory):
+    """A directory that the computes of suite_cluster and shared_suite_cluster can be given access to."""
+    with tempfile.TemporaryDirectory(dir=suite_parent_directory) as directory:
         yield Path(directory)
+
+
+@pytest.fixture
+def suite_cluster(new_cluster, suite_parent_directory):
+    new_cluster.start(node_options={"agent.compute_shared_directories": suite_parent_directory})
+    return new_cluster
+
+
+@pytest.fixture(scope="module")
+def shared_suite_cluster(suite_parent_directory):
+    yield from share_cluster({"agent.compute_shared_directories": suite_parent_directory})
 
 
 @pytest.hookimpl(hookwrapper=True)

@@ -21,6 +21,7 @@ namespace fs = std::filesystem;
 constexpr Duration kReadinessPollInterval = 1ms;
 constexpr Duration kSlowReadinessPollInterval = 10ms;
 constexpr int kFastReadinessPollCount = 500;
+constexpr const char* kAuthorityFile = "authority.crt";
 constexpr int kPidFileStatusLine = 8;
 constexpr Duration kRemovalDelay = 200ms;
 constexpr int kRemovalAttemptCount = 10;
@@ -60,6 +61,8 @@ Compute::Compute(Context& context, catalog::TenantPtr tenant, ReservationPtr res
   spec_.set_compute_id(fmt::format("{}/{}", context.node.get_id(), name));
   spec_.set_timeline_token(context.node.secret.get_timeline_credential(timeline).token);
   spec_.set_log_start_lsn(tenant_->start_lsn());
+  spec_.set_is_unconfined(!context.confinement.is_enabled);
+  for (const std::string& path : context.confinement.shared_directories) spec_.add_shared_directories(path);
 }
 
 Compute::~Compute() {
@@ -159,7 +162,8 @@ void Compute::set_autovacuum_expedited(bool is_expedited) {
 SqlConnection::Target Compute::get_sql_target() const {
   const bool is_wildcard = local_.listen_host == "0.0.0.0" || local_.listen_host == "::";
   const std::string loopback_host = local_.listen_host == "::" ? "::1" : "127.0.0.1";
-  return {is_wildcard ? loopback_host : local_.listen_host, local_.port, spec_.proxy_token()};
+  const std::string host = is_wildcard ? loopback_host : local_.listen_host;
+  return {host, local_.port, spec_.proxy_token(), is_loopback_host(host) ? "" : directory_ / kAuthorityFile};
 }
 
 proto::ComputeInfo Compute::get_info() const {
@@ -181,7 +185,8 @@ Task<> Compute::run_to_start_gate(std::shared_ptr<Compute> self) {
   });
   asio::local::stream_protocol::socket child_socket(self->context_.node.executor);
   boost::system::error_code error;
-  if (asio::local::connect_pair(self->gate_, child_socket, error)) status.Update(make_errno_error(error.value(), "cannot create a socket pair"));
+  if (asio::local::connect_pair(self->gate_, child_socket, error))
+    status.Update(make_errno_error(error.value(), "cannot create a socket pair"));
   status.Update(self->end_cause_);
   if (status.ok()) status = self->write_changed_files();
   if (status.ok()) status = self->spawn_postmaster(child_socket.native_handle());
@@ -201,6 +206,16 @@ Status Compute::create_directory() const {
   RETURN_IF_ERROR(context_.runtime.create_private_directory(directory_));
   RETURN_IF_ERROR(
       write_file_atomically(directory_ / "pg_hba.conf", make_hba_configuration(), Durability::kUnsynced));
+  if (!is_loopback_host(local_.listen_host)) {
+    ASSIGN_OR_RETURN(const TlsIdentity identity,
+                     context_.node.secret.get_compute_identity(TimelineId(spec_.timeline())));
+    RETURN_IF_ERROR(
+        write_file_atomically(directory_ / "server.crt", identity.certificate, Durability::kUnsynced));
+    RETURN_IF_ERROR(
+        write_file_atomically(directory_ / "server.key", identity.private_key, Durability::kUnsynced));
+    RETURN_IF_ERROR(write_file_atomically(directory_ / kAuthorityFile, identity.authority_certificate,
+                                          Durability::kUnsynced));
+  }
   // PostgreSQL logs the absence of these.
   RETURN_IF_ERROR(write_file_atomically(directory_ / "pg_ident.conf", "", Durability::kUnsynced));
   return write_file_atomically(directory_ / "postgresql.auto.conf", "", Durability::kUnsynced);

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "common/address.h"
 #include "common/ids.h"
 #include "common/page_key.h"
 #include "common/units.h"
@@ -26,6 +27,7 @@ catalog::Parameters make_compute_parameters(const proto::TenantRecord& tenant, c
   parameters["listen_addresses"] = local.listen_host;
   parameters["port"] = std::to_string(local.port);
   parameters["unix_socket_directories"] = "";
+  if (!is_loopback_host(local.listen_host)) parameters["ssl"] = "on";
   if (!tenant.settings().contains("shared_buffers")) {
     parameters["shared_buffers"] = format_size(local.shared_buffers_bytes);
   }
@@ -47,7 +49,10 @@ catalog::Parameters make_compute_parameters(const proto::TenantRecord& tenant, c
 }
 
 std::string make_hba_configuration() {
-  return fmt::format("host all {} all trust\nhost all all all scram-sha-256\n", kAgentRole);
+  const auto admit = [](std::string_view addresses) {
+    return fmt::format("host all {0} {1} trust\nhost all all {1} scram-sha-256\n", kAgentRole, addresses);
+  };
+  return admit("127.0.0.0/8") + admit("::1/128") + "hostnossl all all all reject\n" + admit("all");
 }
 
 }  // namespace baton::agent

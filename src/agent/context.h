@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "agent/admission.h"
+#include "agent/confinement.h"
 #include "agent/process_reaper.h"
 #include "common/postgres_runtime.h"
 #include "consensus/swap_policy.h"
@@ -21,6 +22,7 @@ struct Context {
   Duration hang_timeout;
   /// A primary that writes this much WAL per second keeps a spare compute; 0 keeps none.
   uint64_t spare_wal_bytes_per_second = 0;
+  Confinement confinement;
   ProcessReaper reaper;
   ResourcePool resources;
   StartQueue start_queue;

@@ -31,6 +31,7 @@ struct Options {
   Duration hang_timeout;
   uint64_t spare_wal_bytes_per_second = 0;
   consensus::SwapPolicyOptions policy;
+  Confinement confinement;
 };
 
 Duration read_timeout(Settings& settings, const std::string& key, Duration default_value) {
@@ -52,6 +53,7 @@ Options read_options(Settings& settings) {
   options.hang_timeout = read_timeout(settings, "hang_timeout", 5s);
   options.spare_wal_bytes_per_second = settings.get_size("spare_wal_rate", 4 * kMiB);
   options.policy.start_timeout = read_timeout(settings, "start_timeout", options.policy.start_timeout);
+  options.confinement = read_confinement(settings);
   return options;
 }
 
@@ -89,6 +91,7 @@ class AgentService : public node::Service {
 };
 
 Status AgentService::start(node::Node& node) {
+  ASSIGN_OR_RETURN(auto confinement, adapt_to_kernel(options_.confinement, node.listen_host));
   ASSIGN_OR_RETURN(auto runtime, PostgresRuntime::open(options_.compute_user));
   const auto computes_directory = std::filesystem::weakly_canonical(node.data_directory / "computes");
   RETURN_IF_ERROR(remove_stale_computes(computes_directory));
@@ -104,6 +107,7 @@ Status AgentService::start(node::Node& node) {
       .policy_options = options_.policy,
       .hang_timeout = options_.hang_timeout,
       .spare_wal_bytes_per_second = options_.spare_wal_bytes_per_second,
+      .confinement = std::move(confinement),
       .reaper = ProcessReaper(node.executor),
       .resources = ResourcePool(node.listen_host, options_.compute_ports, options_.compute_memory_bytes,
                                 options_.max_compute_count),

@@ -72,13 +72,23 @@ Task<Status> SqlConnection::connect() {
   const std::string port = std::to_string(target_.port);
   const std::string user(kAgentRole);
   const std::string options = fmt::format("{} -c baton.proxy_token={}", kSessionOptions, target_.proxy_token);
-  const std::array<const char*, 10> keys = {
-      "host",    "port",       "user",     "dbname",           "options",
-      "sslmode", "gssencmode", "password", "application_name", nullptr};
+  const char* tls_mode = target_.authority_file.empty() ? "disable" : "verify-ca";
+  const std::array<const char*, 11> keys = {"host",        "port",     "user",
+                                            "dbname",      "options",  "sslmode",
+                                            "gssencmode",  "password", "application_name",
+                                            "sslrootcert", nullptr};
   // A password, which the server never asks for, keeps libpq from reading a password file.
-  const std::array<const char*, 10> values = {target_.host.c_str(), port.c_str(), user.c_str(), "postgres",
-                                              options.c_str(),      "disable",    "disable",    "unused",
-                                              "baton agent",        nullptr};
+  const std::array<const char*, 11> values = {target_.host.c_str(),
+                                              port.c_str(),
+                                              user.c_str(),
+                                              "postgres",
+                                              options.c_str(),
+                                              tls_mode,
+                                              "disable",
+                                              "unused",
+                                              "baton agent",
+                                              target_.authority_file.c_str(),
+                                              nullptr};
   connection_ = PQconnectStartParams(keys.data(), values.data(), 0);
   if (PQstatus(connection_) == CONNECTION_BAD) co_return close_with_error();
   PQsetErrorVerbosity(connection_, PQERRORS_VERBOSE);

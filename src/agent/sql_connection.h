@@ -31,6 +31,8 @@ class SqlConnection {
     std::string host;
     uint16_t port = 0;
     std::string proxy_token;
+    /// The root that verifies the compute's certificate. Without one, the connection is unencrypted.
+    std::string authority_file;
   };
 
   SqlConnection(const Executor& executor, Target target, StallHandler handle_stall);

@@ -154,9 +154,9 @@ struct EtcdClient::Implementation {
   }
 };
 
-EtcdClient::EtcdClient(std::vector<std::string> endpoints, Duration timeout, http::TlsFiles tls_files)
-    : implementation_(new Implementation{std::move(endpoints), timeout, http::Client(std::move(tls_files))}) {
-}
+EtcdClient::EtcdClient(std::vector<std::string> endpoints, Duration timeout, http::TlsOptions tls_options)
+    : implementation_(
+          new Implementation{std::move(endpoints), timeout, http::Client(std::move(tls_options))}) {}
 
 EtcdClient::~EtcdClient() = default;
 

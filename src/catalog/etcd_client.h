@@ -37,9 +37,9 @@ struct WatchEvent {
 /// `timeout`; then they return Unavailable, after which a write may or may not have happened.
 class EtcdClient {
  public:
-  /// `endpoints` are URLs such as http://127.0.0.1:2379. Performs no request.
+  /// `endpoints` are URLs such as https://127.0.0.1:2379. Performs no request.
   explicit EtcdClient(std::vector<std::string> endpoints, Duration timeout = 2s,
-                      http::TlsFiles tls_files = {});
+                      http::TlsOptions tls_options = {});
   ~EtcdClient();
 
   /// Reads are linearizable.

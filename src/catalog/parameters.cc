@@ -42,6 +42,7 @@ constexpr std::array kRefusals = {
     Refusal{"ssl*", "proxies terminate TLS"},
     Refusal{"baton.tenant", kSetByProxy},
     Refusal{"baton.proxy_token", kSetByProxy},
+    Refusal{"baton.channel_binding", kSetByProxy},
     Refusal{"baton.min_replay_lsn", kSetByProxy},
     Refusal{"baton.wait_timeout_ms", kSetByProxy},
     Refusal{"archive_*", kReplicatedByKeepers},

@@ -2,6 +2,7 @@
 
 #include "catalog/catalog_cache.h"
 #include "node/catalog_peers.h"
+#include "node/node_options.h"
 
 namespace baton::cli {
 
@@ -14,7 +15,7 @@ StatusOr<std::unique_ptr<ClusterClient>> ClusterClient::open(const std::filesyst
   }
   RETURN_IF_ERROR(settings.status());
   const std::filesystem::path secret_file = directory / settings->get_required_string("secret_file");
-  auto etcd_endpoints = settings->get_list("etcd");
+  auto etcd_endpoints = node::read_etcd_endpoints(*settings);
   auto catalog_peers = settings->get_list("catalog_peers");
   std::optional<LocalLayout> layout;
   if (!settings->get_string("local.base_port", "").empty()) layout = LocalLayout::read(*settings);
@@ -24,6 +25,7 @@ StatusOr<std::unique_ptr<ClusterClient>> ClusterClient::open(const std::filesyst
   std::unique_ptr<ClusterClient> cluster(new ClusterClient(secret.get_cluster_credential()));
   cluster->directory_ = std::filesystem::canonical(directory);
   cluster->etcd_endpoints_ = std::move(etcd_endpoints);
+  ASSIGN_OR_RETURN(cluster->etcd_tls_.identity, secret.get_etcd_identity());
   cluster->catalog_peers_ = std::move(catalog_peers);
   cluster->local_layout_ = std::move(layout);
   return cluster;
@@ -38,7 +40,7 @@ std::vector<NodeProcess> ClusterClient::list_local_nodes() const {
 
 StatusOr<proto::CatalogSnapshot> ClusterClient::load_catalog() {
   const std::filesystem::path copy_path = directory_ / "catalog.cache";
-  catalog::EtcdClient etcd(etcd_endpoints_, 900ms);
+  catalog::EtcdClient etcd = make_etcd_client(900ms);
   auto snapshot = catalog::read_catalog(etcd);
   if (snapshot.ok()) {
     write_message_file(copy_path, *snapshot, Durability::kUnsynced).IgnoreError();
@@ -75,7 +77,7 @@ StatusOr<std::vector<proto::NodeRecord>> ClusterClient::list_nodes(const std::st
   // With thousands of tenants, reading their records would dominate a command that needs only nodes.
   StatusOr<proto::CatalogSnapshot> node_records = absl::UnavailableError("not read");
   if (!catalog_) {
-    const auto range = catalog::EtcdClient(etcd_endpoints_, 300ms).get_prefix(catalog::kNodePrefix);
+    const auto range = make_etcd_client(300ms).get_prefix(catalog::kNodePrefix);
     if (range.ok()) node_records = catalog::decode_catalog(*range);
   }
   ASSIGN_OR_RETURN(const auto* catalog, node_records.ok() ? &*node_records : get_catalog());

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/etcd_client.h"
 #include "cli/node_process.h"
 #include "protocol/catalog.pb.h"
 #include "rpc/client.h"
@@ -26,6 +27,11 @@ class ClusterClient {
   [[nodiscard]] std::vector<NodeProcess> list_local_nodes() const;
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
   [[nodiscard]] const std::vector<std::string>& get_etcd_endpoints() const { return etcd_endpoints_; }
+
+  [[nodiscard]] const http::TlsOptions& get_etcd_tls() const { return etcd_tls_; }
+  [[nodiscard]] catalog::EtcdClient make_etcd_client(Duration timeout) const {
+    return catalog::EtcdClient(etcd_endpoints_, timeout, etcd_tls_);
+  }
 
   /// Reads the catalog from etcd, else from the nodes' caches, else from this directory's last copy,
   /// within 1.5 s. Later calls return the same snapshot until `invalidate_catalog`.
@@ -63,6 +69,7 @@ class ClusterClient {
   rpc::Client client_;
   std::filesystem::path directory_;
   std::vector<std::string> etcd_endpoints_;
+  http::TlsOptions etcd_tls_;
   std::vector<std::string> catalog_peers_;
   std::optional<LocalLayout> local_layout_;
   std::optional<proto::CatalogSnapshot> catalog_;

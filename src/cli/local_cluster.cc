@@ -3,9 +3,8 @@
 #include <thread>
 
 #include "catalog/etcd_client.h"
-#include "cli/certificates.h"
 #include "cli/roles.h"
-#include "common/crypto.h"
+#include "common/certificates.h"
 
 namespace baton::cli {
 namespace {
@@ -88,8 +87,7 @@ StatusOr<std::optional<std::string>> prepare_node(const NodeProcess& process, co
 }
 
 Status probe_node(ClusterClient& cluster, const LocalNode& node) {
-  if (node.role == "etcd")
-    return catalog::EtcdClient({"http://" + node.address}, 200ms).get("probe").status();
+  if (node.role == "etcd") return cluster.make_etcd_client(1s).get("probe").status();
   return cluster
       .run(cluster.get_client().call<proto::NodeStatus>(node.address, proto::GetNodeStatusRequest(), 1s))
       .status();
@@ -113,7 +111,7 @@ Status configure_local_cluster(const fs::path& directory, const UpOptions& optio
   ASSIGN_OR_RETURN(const LocalLayout layout, load_layout(directory, options));
   ASSIGN_OR_RETURN(auto flags, assign_node_options(layout, options.node_options));
   const bool is_new = !fs::exists(directory / ClusterClient::kClusterFile);
-  const std::string new_secret = encode_hex(generate_random_bytes(32));
+  const std::string new_secret = rpc::ClusterSecret::generate_text();
   ASSIGN_OR_RETURN(const auto secret,
                    is_new ? rpc::ClusterSecret(new_secret) : rpc::ClusterSecret::load(directory / "secret"));
 

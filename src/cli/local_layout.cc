@@ -79,7 +79,7 @@ std::string LocalLayout::format_catalog_peers() const {
 }
 
 std::string LocalLayout::format_cluster_file() const {
-  std::map<std::string, std::string> settings = {{"etcd", "http://" + get_address(kEtcdOffset)},
+  std::map<std::string, std::string> settings = {{"etcd", "https://" + get_address(kEtcdOffset)},
                                                  {"secret_file", "secret"},
                                                  {"catalog_peers", format_catalog_peers()},
                                                  {"local.host", host},
@@ -92,11 +92,10 @@ std::string LocalLayout::format_cluster_file() const {
 std::map<std::string, std::string> LocalLayout::make_node_settings(const LocalNode& node,
                                                                    const rpc::ClusterSecret& secret) const {
   std::map<std::string, std::string> settings = node.listeners;
-  settings.insert({{"id", node.id}, {"data_dir", "data/" + node.id}});
+  settings.insert({{"id", node.id}, {"data_dir", "data/" + node.id}, {"secret_file", "secret"}});
   if (node.role == "etcd") return settings;
   settings.insert({{"zone", fmt::format("zone-{}", node.index % kZoneCount + 1)},
-                   {"secret_file", "secret"},
-                   {"etcd", "http://" + get_address(kEtcdOffset)},
+                   {"etcd", "https://" + get_address(kEtcdOffset)},
                    {"catalog_peers", format_catalog_peers()}});
   const auto add_bucket = [&](const std::string& prefix) {
     settings.insert({{prefix + "bucket", "baton"},

@@ -26,6 +26,7 @@ int run_command(int argument_count, char** arguments) {
   add_import_command(tenant, command_line);
   add_node_commands(app, command_line);
   add_blob_commands(app, command_line);
+  add_credentials_command(app, command_line);
   add_serve_command(app, command_line);
   try {
     app.parse(argument_count, arguments);

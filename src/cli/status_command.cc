@@ -39,9 +39,9 @@ Task<Status> survey_node(rpc::Client* client, proto::NodeRecord record, Survey* 
 }
 
 Task<Status> survey_etcd(Executor blocking_executor, proto::NodeAddress member, std::string endpoint,
-                         Survey* survey) {
+                         http::TlsOptions tls, Survey* survey) {
   CO_RETURN_IF_ERROR(co_await run_blocking(blocking_executor, [&] {
-    return catalog::EtcdClient({endpoint}, kNodeTimeout).get("probe").status();
+    return catalog::EtcdClient({endpoint}, kNodeTimeout, tls).get("probe").status();
   }));
   survey->node_statuses[member.id()];
   co_return OkStatus();
@@ -77,7 +77,8 @@ Survey survey_nodes(ClusterClient& cluster, const std::vector<proto::NodeRecord>
   tasks.reserve(nodes.size());
   for (const auto& record : nodes) {
     tasks.push_back(record.role() == "etcd"
-                        ? survey_etcd(pool.get_executor(), record.node(), record.node().address(), &survey)
+                        ? survey_etcd(pool.get_executor(), record.node(), record.node().address(),
+                                      cluster.get_etcd_tls(), &survey)
                         : survey_node(&cluster.get_client(), record, &survey));
   }
   cluster.run(await_all(std::move(tasks)));

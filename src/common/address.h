@@ -17,4 +17,8 @@ struct HostPort {
 StatusOr<HostPort> parse_address(std::string_view text);
 std::string to_string(const HostPort& address);
 
+bool is_ip_address(const std::string& host);
+/// True for "localhost" and for literal loopback addresses. Resolves no name.
+bool is_loopback_host(const std::string& host);
+
 }  // namespace baton

@@ -12,6 +12,7 @@
 extern "C" {
 #include "libpq/auth.h"
 #include "nodes/pg_list.h"
+#include "utils/builtins.h"
 #include "utils/pg_lsn.h"
 }
 
@@ -60,8 +61,19 @@ void check_proxy_token(Port* port) {
           errhint("Connect to the URL that \"baton tenant url\" prints."));
 }
 
+/// SCRAM binds to the client's TLS connection, which ends at the proxy, and never to this one.
+void adopt_channel_binding(Port* port) {
+  const char* hash_text = take_parameter(port, "baton.channel_binding");
+  if (hash_text == nullptr) return;
+  const size_t text_bytes = strlen(hash_text);
+  char* hash = static_cast<char*>(palloc(text_bytes));
+  scram_certificate_hash_length = hex_decode(hash_text, text_bytes, hash);
+  scram_certificate_hash = hash;
+}
+
 void admit_client(Port* port) {
   check_proxy_token(port);
+  adopt_channel_binding(port);
   const char* lsn_text = take_parameter(port, "baton.min_replay_lsn");
   const char* timeout_text = take_parameter(port, kTimeoutParameter);
   if (lsn_text == nullptr || !get_spec().is_replica()) return;
@@ -86,6 +98,7 @@ void init_client_admission() {
   DefineCustomIntVariable(kTimeoutParameter, "Milliseconds for which baton.wait_for_lsn waits on a replica.",
                           "0 disables the timeout.", &wait_timeout_ms, kDefaultWaitTimeoutMs, 0, INT_MAX,
                           PGC_USERSET, 0, nullptr, nullptr, nullptr);
+  scram_is_relayed = true;
   client_admission_hook = admit_client;
 }
 

@@ -5,6 +5,7 @@
 #include "compute/log/quorum_flush.h"
 #include "compute/replica/replay_progress.h"
 #include "compute/replica/wal_receiver.h"
+#include "compute/sandbox.h"
 #include "compute/spec.h"
 #include "compute/sql/commit_visibility.h"
 #include "compute/sql/unsupported.h"
@@ -18,6 +19,7 @@ namespace {
 
 void init_compute() {
   load_spec();
+  enter_sandbox();
   init_start_gate();
   // One term has one set of processes: after a crash there is no local WAL to recover from.
   SetConfigOption("restart_after_crash", "off", PGC_POSTMASTER, PGC_S_OVERRIDE);

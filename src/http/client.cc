@@ -20,9 +20,9 @@ constexpr Duration kPollInterval = 100ms;
 /// One attempt at a request, attached to `multi` for its lifetime.
 class Transfer {
  public:
-  Transfer(CURLM* multi, const ClientRequest& request, const TlsFiles& tls_files)
+  Transfer(CURLM* multi, const ClientRequest& request, const TlsOptions& tls_options)
       : multi_(multi), request_(request) {
-    configure_connection(tls_files);
+    configure_connection(tls_options);
     configure_request();
     curl_multi_add_handle(multi_, handle_);
   }
@@ -55,7 +55,7 @@ class Transfer {
   }
 
  private:
-  void configure_connection(const TlsFiles& tls_files) {
+  void configure_connection(const TlsOptions& tls_options) {
     curl_easy_setopt(handle_, CURLOPT_PROXY, "");
     curl_easy_setopt(handle_, CURLOPT_PROTOCOLS_STR, "http,https");
     curl_easy_setopt(handle_, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
@@ -67,11 +67,19 @@ class Transfer {
     curl_easy_setopt(handle_, CURLOPT_BUFFERSIZE, kBufferBytes);
     curl_easy_setopt(handle_, CURLOPT_UPLOAD_BUFFERSIZE, kBufferBytes);
     curl_easy_setopt(handle_, CURLOPT_ERRORBUFFER, error_text_.data());
-    if (!tls_files.ca_file.empty()) curl_easy_setopt(handle_, CURLOPT_CAINFO, tls_files.ca_file.c_str());
-    if (!tls_files.certificate_file.empty()) {
-      curl_easy_setopt(handle_, CURLOPT_SSLCERT, tls_files.certificate_file.c_str());
-      curl_easy_setopt(handle_, CURLOPT_SSLKEY, tls_files.key_file.c_str());
-    }
+    if (!tls_options.ca_file.empty()) curl_easy_setopt(handle_, CURLOPT_CAINFO, tls_options.ca_file.c_str());
+    if (!tls_options.identity) return;
+    set_blob(CURLOPT_SSLCERT_BLOB, tls_options.identity->certificate);
+    set_blob(CURLOPT_SSLKEY_BLOB, tls_options.identity->private_key);
+    set_blob(CURLOPT_CAINFO_BLOB, tls_options.identity->authority_certificate);
+    curl_easy_setopt(handle_, CURLOPT_CAINFO, nullptr);
+    curl_easy_setopt(handle_, CURLOPT_CAPATH, nullptr);
+    curl_easy_setopt(handle_, CURLOPT_SSL_VERIFYHOST, 0L);
+  }
+
+  void set_blob(CURLoption option, const std::string& bytes) {
+    curl_blob blob = {.data = const_cast<char*>(bytes.data()), .len = bytes.size(), .flags = CURL_BLOB_COPY};
+    curl_easy_setopt(handle_, option, &blob);
   }
 
   void configure_request() {
@@ -132,9 +140,9 @@ class Client::Session {
   Session(const Session&) = delete;
   ~Session() { curl_multi_cleanup(multi_); }
 
-  StatusOr<Response> send(const ClientRequest& request, const TlsFiles& tls_files) {
+  StatusOr<Response> send(const ClientRequest& request, const TlsOptions& tls_options) {
     std::list<Transfer> transfers;
-    transfers.emplace_back(multi_, request, tls_files);
+    transfers.emplace_back(multi_, request, tls_options);
     const TimePoint start_time = Clock::now();
     TimePoint progress_time = start_time;
     int64_t progress_bytes = 0;
@@ -154,7 +162,7 @@ class Client::Session {
       }
       if (now - start_time >= hedge_delay) {
         hedge_delay = Duration::max();
-        if (!transfers.front().has_response_begun()) transfers.emplace_back(multi_, request, tls_files);
+        if (!transfers.front().has_response_begun()) transfers.emplace_back(multi_, request, tls_options);
       }
       const Duration wait = std::min(
           {kPollInterval, request.idle_timeout - (now - progress_time), hedge_delay - (now - start_time)});
@@ -181,7 +189,7 @@ class Client::Session {
   CURLM* multi_ = curl_multi_init();
 };
 
-Client::Client(TlsFiles tls_files) : tls_files_(std::move(tls_files)) {
+Client::Client(TlsOptions tls_options) : tls_options_(std::move(tls_options)) {
   static const CURLcode initialization_result = curl_global_init(CURL_GLOBAL_DEFAULT);
   BATON_CHECK(initialization_result == CURLE_OK);
 }
@@ -190,7 +198,7 @@ Client::~Client() = default;
 
 StatusOr<Response> Client::send(const ClientRequest& request) {
   std::unique_ptr<Session> session = acquire_session();
-  StatusOr<Response> response = session->send(request, tls_files_);
+  StatusOr<Response> response = session->send(request, tls_options_);
   if (response.ok()) release_session(std::move(session));
   return response;
 }

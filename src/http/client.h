@@ -3,21 +3,25 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "common/certificates.h"
 #include "common/status.h"
 #include "common/units.h"
 #include "http/message.h"
 
 namespace baton::http {
 
-/// Paths of PEM files for https:// URLs. Empty values select the system's CAs and no client certificate.
-struct TlsFiles {
+/// For https:// URLs. The default trusts the system's authorities and presents no certificate.
+struct TlsOptions {
+  /// A PEM file with the authorities to trust.
   std::string ca_file;
-  std::string certificate_file;
-  std::string key_file;
+  /// The client's certificate. Its authority is then the only trusted one and, as it issues certificates only
+  /// to the cluster's nodes, the server's name is not checked.
+  std::optional<TlsIdentity> identity;
 };
 
 struct ClientRequest {
@@ -40,7 +44,7 @@ struct ClientRequest {
 /// A blocking, thread-safe HTTP/1.1 client that reuses connections and ignores proxy variables.
 class Client {
  public:
-  explicit Client(TlsFiles tls_files = {});
+  explicit Client(TlsOptions tls_options = {});
   ~Client();
 
   /// Returns the response, whatever its status, or Unavailable. A request is resent only if a reused
@@ -53,7 +57,7 @@ class Client {
   std::unique_ptr<Session> acquire_session();
   void release_session(std::unique_ptr<Session> session);
 
-  TlsFiles tls_files_;
+  TlsOptions tls_options_;
   std::mutex mutex_;
   std::vector<std::unique_ptr<Session>> idle_sessions_;
 };

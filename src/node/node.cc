@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <boost/asio/executor_work_guard.hpp>
@@ -26,6 +27,7 @@ void configure_process(const NodeOptions& options) {
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %n %l: %v", spdlog::pattern_time_type::utc);
   spdlog::set_level(spdlog::level::from_str(options.log_level));
   std::signal(SIGPIPE, SIG_IGN);
+  umask(S_IRWXG | S_IRWXO);
   if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
     limit.rlim_cur = limit.rlim_max;
     setrlimit(RLIMIT_NOFILE, &limit);
@@ -147,15 +149,18 @@ Status run_node(const std::string& role, ServiceFactory make_service, Settings s
       to_string(HostPort{options.advertised_host, listener.local_endpoint().port()}));
   ASSIGN_OR_RETURN(const auto lock, claim_data_directory(*node));
   node->client = std::make_unique<rpc::Client>(node->executor, node->secret.get_cluster_credential());
-  node->etcd = std::make_shared<catalog::EtcdClient>(options.etcd_endpoints);
+  ASSIGN_OR_RETURN(auto etcd_identity, node->secret.get_etcd_identity());
+  node->etcd = std::make_shared<catalog::EtcdClient>(options.etcd_endpoints, 2s,
+                                                     http::TlsOptions{.identity = std::move(etcd_identity)});
   node->catalog = std::make_shared<catalog::CatalogCache>(node->etcd, node->data_directory / "catalog.cache");
   if (options.object_store) node->object_store = object_store::make_s3_store(*options.object_store);
 
   auto signals = std::make_shared<asio::signal_set>(*context, SIGTERM, SIGINT);
   add_common_handlers(*node, *service);
   RETURN_IF_ERROR(service->start(*node));
-  spawn(node->executor, rpc::serve(std::make_shared<asio::ip::tcp::acceptor>(std::move(listener)),
-                                   node->connection_executors, node->secret, node->router));
+  spawn(node->executor,
+        rpc::serve(std::make_shared<asio::ip::tcp::acceptor>(std::move(listener)), node->connection_executors,
+                   node->secret, node->router, options.max_rpc_connection_count));
   spawn(node->executor, register_in_catalog(node));
   spawn(node->executor, load_catalog_from_peers(node, options.catalog_peers));
   spawn(node->executor, stop_on_signal(signals, service));

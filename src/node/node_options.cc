@@ -7,12 +7,32 @@
 namespace baton::node {
 namespace {
 
+bool is_encrypted_or_local(const std::string& url) {
+  constexpr std::string_view kPlainScheme = "http://";
+  if (!url.starts_with(kPlainScheme)) return url.starts_with("https://");
+  const std::string authority =
+      url.substr(kPlainScheme.size(), url.find('/', kPlainScheme.size()) - kPlainScheme.size());
+  return is_loopback_host(parse_address(authority).value_or(HostPort{authority}).host);
+}
+
 object_store::S3Options read_object_store_options(Settings& settings) {
-  return {.endpoint = settings.get_required_string("object_store.endpoint"),
-          .bucket = settings.get_required_string("object_store.bucket"),
-          .region = settings.get_string("object_store.region", "us-east-1"),
-          .access_key = settings.get_required_string("object_store.access_key"),
-          .secret_key = settings.get_required_string("object_store.secret_key")};
+  object_store::S3Options options = {.endpoint = settings.get_required_string("object_store.endpoint"),
+                                     .bucket = settings.get_required_string("object_store.bucket"),
+                                     .region = settings.get_string("object_store.region", "us-east-1"),
+                                     .access_key = settings.get_required_string("object_store.access_key"),
+                                     .secret_key = settings.get_required_string("object_store.secret_key")};
+  options.ca_file = settings.get_string("object_store.ca_file", "");
+  // Off by default, since tenants' data would cross the network in the clear. It lets a test fleet use the
+  // blob role, which has no TLS; see journal/internal-encryption.md.
+  if (!settings.get_boolean("object_store.allow_unencrypted", false) &&
+      !is_encrypted_or_local(options.endpoint)) {
+    settings.reject(
+        "object_store.endpoint",
+        fmt::format(
+            "{:?} is neither an https:// URL nor on loopback; object_store.allow_unencrypted=true accepts it",
+            options.endpoint));
+  }
+  return options;
 }
 
 }  // namespace
@@ -21,6 +41,16 @@ HostPort read_address(Settings& settings, const std::string& key) {
   const auto address = parse_address(settings.get_required_string(key));
   if (!address.ok()) settings.reject(key, std::string(address.status().message()));
   return address.value_or(HostPort());
+}
+
+std::vector<std::string> read_etcd_endpoints(Settings& settings) {
+  std::vector<std::string> endpoints = settings.get_list("etcd");
+  if (endpoints.empty()) settings.reject("etcd", "list the endpoints, such as https://127.0.0.1:2379");
+  for (const std::string& endpoint : endpoints) {
+    if (!is_encrypted_or_local(endpoint))
+      settings.reject("etcd", fmt::format("{:?} is not an https:// URL", endpoint));
+  }
+  return endpoints;
 }
 
 NodeOptions read_node_options(const std::string& role, Settings& settings) {
@@ -40,9 +70,8 @@ NodeOptions read_node_options(const std::string& role, Settings& settings) {
   }
   options.data_directory = settings.get_required_string("data_dir");
   options.secret_file = settings.get_required_string("secret_file");
-  options.etcd_endpoints = settings.get_list("etcd");
-  if (options.etcd_endpoints.empty())
-    settings.reject("etcd", "list the endpoints, such as http://127.0.0.1:2379");
+  options.etcd_endpoints = read_etcd_endpoints(settings);
+  options.max_rpc_connection_count = settings.get_integer("max_rpc_connections", 100'000, 1, 1'000'000);
   options.catalog_peers = settings.get_list("catalog_peers");
   if (role == "keeper" || role == "pageserver") options.object_store = read_object_store_options(settings);
   options.log_level = settings.get_string("log_level", "info");

@@ -23,10 +23,14 @@ struct NodeOptions {
   std::vector<std::string> catalog_peers;
   std::optional<object_store::S3Options> object_store;
   std::string log_level;
+  size_t max_rpc_connection_count = 0;
 };
 
 /// Records invalid values in `settings`.
 NodeOptions read_node_options(const std::string& role, Settings& settings);
+
+/// Returns the required key "etcd". Only a loopback endpoint may be unencrypted.
+std::vector<std::string> read_etcd_endpoints(Settings& settings);
 
 /// Returns the required "host:port" value of `key`.
 HostPort read_address(Settings& settings, const std::string& key);

@@ -7,6 +7,7 @@
 #include <boost/asio/ip/tcp.hpp>
 
 #include "common/address.h"
+#include "rpc/tls_session.h"
 
 namespace baton::proxy {
 namespace {
@@ -55,18 +56,27 @@ std::unique_ptr<Transport> AsyncSocket::release_transport() {
   return std::move(transport_);
 }
 
-Task<StatusOr<AsyncSocket>> AsyncSocket::connect(std::string address) {
+Task<StatusOr<AsyncSocket>> AsyncSocket::connect(std::string address, TimelineId timeline,
+                                                 const rpc::ClusterSecret* secret, Deadline deadline) {
   CO_ASSIGN_OR_RETURN(const auto endpoint, co_await resolve_address(address));
   FileDescriptor descriptor(
       socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (descriptor.is_open() &&
-      (::connect(descriptor.get(), endpoint.data(), endpoint.size()) == 0 || errno == EINPROGRESS)) {
-    co_return AsyncSocket(co_await asio::this_coro::executor, std::move(descriptor),
-                          kComputeKeepaliveIdleSeconds);
+  if (!descriptor.is_open() ||
+      (::connect(descriptor.get(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS)) {
+    const bool is_local_limit = !descriptor.is_open() || errno == EADDRNOTAVAIL;
+    co_return make_error(is_local_limit ? StatusCode::kResourceExhausted : StatusCode::kUnavailable,
+                         "cannot connect to {}: {}", address, strerrordesc_np(errno));
   }
-  const bool is_local_limit = !descriptor.is_open() || errno == EADDRNOTAVAIL;
-  co_return make_error(is_local_limit ? StatusCode::kResourceExhausted : StatusCode::kUnavailable,
-                       "cannot connect to {}: {}", address, strerrordesc_np(errno));
+  AsyncSocket compute(co_await asio::this_coro::executor, std::move(descriptor),
+                      kComputeKeepaliveIdleSeconds);
+  if (!rpc::requires_encryption(endpoint.data())) co_return compute;
+  compute.transport_->start_tls(get_compute_tls_context(), /*is_server=*/false);
+  CO_RETURN_IF_ERROR(co_await compute.complete_handshake(deadline));
+  if (compute.transport_->get_peer_public_key() != secret->get_compute_public_key(timeline)) {
+    co_return make_error(StatusCode::kUnavailable, "the server at {} is not a compute of timeline {}",
+                         address, timeline);
+  }
+  co_return compute;
 }
 
 Task<Status> AsyncSocket::wait_for_socket(Descriptor::wait_type wait_type, Deadline deadline) {
@@ -125,9 +135,13 @@ Task<Status> AsyncSocket::write_bytes(std::string data, Deadline deadline) {
 }
 
 Task<Status> AsyncSocket::accept_tls(TlsContext context, Deadline deadline) {
-  transport_->start_tls(context);
+  transport_->start_tls(context, /*is_server=*/true);
+  co_return co_await complete_handshake(deadline);
+}
+
+Task<Status> AsyncSocket::complete_handshake(Deadline deadline) {
   while (true) {
-    const Transport::TlsProgress progress = transport_->accept_tls();
+    const Transport::TlsProgress progress = transport_->advance_handshake();
     if (progress == Transport::TlsProgress::kComplete) co_return OkStatus();
     if (progress == Transport::TlsProgress::kFailed)
       co_return absl::UnavailableError("the TLS handshake failed");

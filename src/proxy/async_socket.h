@@ -6,6 +6,7 @@
 
 #include "proxy/pg_protocol.h"
 #include "proxy/transport.h"
+#include "rpc/credential.h"
 #include "runtime/async.h"
 
 namespace baton::proxy {
@@ -37,9 +38,11 @@ class AsyncSocket {
   AsyncSocket(AsyncSocket&&) = default;
   ~AsyncSocket();
 
-  /// Starts connecting; the first write waits for the result. Returns ResourceExhausted if a limit of
-  /// this machine prevents it.
-  static Task<StatusOr<AsyncSocket>> connect(std::string address);
+  /// Connects to a compute of `timeline`. Off loopback the connection is encrypted, and the compute has
+  /// proved its timeline; on loopback the first write waits for the result. Returns ResourceExhausted if a
+  /// limit of this machine prevents it.
+  static Task<StatusOr<AsyncSocket>> connect(std::string address, TimelineId timeline,
+                                             const rpc::ClusterSecret* secret, Deadline deadline);
 
   /// Returns the next byte of an unencrypted connection without consuming it.
   Task<StatusOr<char>> peek_byte(Deadline deadline);
@@ -52,12 +55,14 @@ class AsyncSocket {
   Task<> close_gracefully(Deadline deadline);
 
   [[nodiscard]] bool is_encrypted() const { return transport_->is_encrypted(); }
+  [[nodiscard]] std::string get_channel_binding() const { return transport_->get_channel_binding(); }
   /// Makes this object unusable.
   std::unique_ptr<Transport> release_transport();
 
  private:
   using Descriptor = asio::posix::stream_descriptor;
 
+  Task<Status> complete_handshake(Deadline deadline);
   /// May return before the socket is ready.
   Task<Status> wait_for_socket(Descriptor::wait_type wait_type, Deadline deadline);
 

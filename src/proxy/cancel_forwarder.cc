@@ -18,7 +18,7 @@ CancelForwarder::CancelForwarder(node::Node& node, const SessionRegistry& regist
 }
 
 Task<> CancelForwarder::cancel_query(uint64_t cancel_key) {
-  if (registry_.find_compute_address(cancel_key)) {
+  if (registry_.find_compute(cancel_key)) {
     (co_await cancel_local_query(cancel_key)).IgnoreError();
     co_return;
   }
@@ -33,10 +33,12 @@ Task<> CancelForwarder::cancel_query(uint64_t cancel_key) {
 }
 
 Task<StatusOr<proto::Empty>> CancelForwarder::cancel_local_query(uint64_t cancel_key) {
-  const std::optional<std::string> address = registry_.find_compute_address(cancel_key);
-  if (!address) co_return proto::Empty();
+  const std::optional<ComputeLocation> location = registry_.find_compute(cancel_key);
+  if (!location) co_return proto::Empty();
   const Deadline deadline{Clock::now() + kCancelTimeout};
-  CO_ASSIGN_OR_RETURN(AsyncSocket compute, co_await AsyncSocket::connect(*address));
+  CO_ASSIGN_OR_RETURN(
+      AsyncSocket compute,
+      co_await AsyncSocket::connect(location->address, location->timeline, &node_.secret, deadline));
   CO_RETURN_IF_ERROR(co_await compute.write_bytes(encode_cancel_request(cancel_key), deadline));
   // The compute closes after it has signalled the backend. Clients rely on that order to keep a late
   // signal from cancelling their next query.

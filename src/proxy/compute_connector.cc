@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include "common/crypto.h"
 #include "log_client/log_reader.h"
 #include "proxy/scram.h"
 
@@ -212,7 +213,10 @@ Task<StatusOr<SessionSetup>> ComputeConnector::open_compute(Request* request, st
                                                             Parameters parameters, Deadline deadline) {
   const TimelineId timeline(request->tenant->timeline());
   parameters.emplace_back(kProxyTokenParameter, node_.secret.get_proxy_token(timeline, term));
-  CO_ASSIGN_OR_RETURN(AsyncSocket compute, co_await AsyncSocket::connect(address));
+  if (const std::string hash = request->client->get_channel_binding(); !hash.empty())
+    parameters.emplace_back(kChannelBindingParameter, encode_hex(hash));
+  CO_ASSIGN_OR_RETURN(AsyncSocket compute,
+                      co_await AsyncSocket::connect(address, timeline, &node_.secret, deadline));
   CO_RETURN_IF_ERROR(
       co_await compute.write_bytes(encode_startup_packet(request->packet.parameters, parameters), deadline));
   CO_ASSIGN_OR_RETURN(Message reply, co_await compute.read_message(deadline));

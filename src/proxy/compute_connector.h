@@ -18,8 +18,8 @@ class ComputeConnector {
  public:
   ComputeConnector(node::Node& node, Options options);
 
-  /// Returns everything but the client's transport. `client` is used only to authenticate it when the
-  /// tenant is suspended.
+  /// Returns everything but the client's transport. It performs I/O on `client` only to authenticate it when
+  /// the tenant is suspended.
   Task<StatusOr<SessionSetup>> connect_to_compute(AsyncSocket* client, StartupPacket packet, bool is_replica);
 
   /// Tries to reach the tenant's primary until it responds or is replaced, which may request a swap.

@@ -11,6 +11,7 @@ namespace baton::proxy {
 namespace {
 
 constexpr std::string_view kMechanism = "SCRAM-SHA-256";
+constexpr std::string_view kBoundMechanism = "SCRAM-SHA-256-PLUS";
 constexpr uint32_t kAuthenticationSasl = 10;
 constexpr uint32_t kAuthenticationSaslContinue = 11;
 constexpr uint32_t kAuthenticationSaslFinal = 12;
@@ -85,16 +86,23 @@ ScramVerifier make_mock_verifier(std::string_view seed) {
 
 Task<StatusOr<std::string>> authenticate_client(AsyncSocket* client, std::string user, ScramVerifier verifier,
                                                 Deadline deadline) {
-  const std::string mechanisms = std::string(kMechanism).append(2, '\0');
-  CO_ASSIGN_OR_RETURN(const std::string initial_response,
-                      co_await exchange_with_client(client, kAuthenticationSasl, mechanisms, deadline));
+  const std::string binding = client->get_channel_binding();
+  std::string mechanisms;
+  if (!binding.empty()) append_string(mechanisms, kBoundMechanism);
+  append_string(mechanisms, kMechanism);
+  CO_ASSIGN_OR_RETURN(
+      const std::string initial_response,
+      co_await exchange_with_client(client, kAuthenticationSasl, mechanisms + '\0', deadline));
   std::string_view client_first = initial_response;
-  if (consume_string(client_first) != kMechanism || client_first.size() < kLengthBytes)
+  const auto mechanism = consume_string(client_first);
+  const bool is_bound = !binding.empty() && mechanism == kBoundMechanism;
+  if ((!is_bound && mechanism != kMechanism) || client_first.size() < kLengthBytes)
     co_return make_malformed_error();
   client_first.remove_prefix(kLengthBytes);
-  // "y" is a client that supports channel binding and was not offered it.
-  const std::string_view header = client_first.substr(0, 3);
-  if (header != "n,," && header != "y,,") co_return make_malformed_error();
+  // "y" is a client that saw no offer of channel binding, so after an offer it reveals a downgrade.
+  std::string header = binding.empty() && client_first.starts_with('y') ? "y,," : "n,,";
+  if (is_bound) header = "p=tls-server-end-point,,";
+  if (!client_first.starts_with(header)) co_return make_malformed_error();
   const std::string client_first_bare(client_first.substr(header.size()));
 
   const std::string nonce =
@@ -106,7 +114,7 @@ Task<StatusOr<std::string>> authenticate_client(AsyncSocket* client, std::string
       co_await exchange_with_client(client, kAuthenticationSaslContinue, server_first, deadline));
   const std::string proof = decode_base64(find_attribute(client_final, 'p'));
   if (proof.size() != kKeyBytes || find_attribute(client_final, 'r') != nonce ||
-      find_attribute(client_final, 'c') != encode_base64(header)) {
+      find_attribute(client_final, 'c') != encode_base64(is_bound ? header + binding : header)) {
     co_return make_malformed_error();
   }
 

@@ -98,7 +98,7 @@ void Session::release_replies() {
       tracker_.scan_replies({replies_.data() + released_end_, confirmed_end_ - released_end_});
   released_end_ += result.forwarded_bytes;
   if (!is_cancel_key_registered_ && tracker_.get_cancel_key()) {
-    registry_.add_cancel_key(*tracker_.get_cancel_key(), setup_.compute_address);
+    registry_.add_cancel_key(*tracker_.get_cancel_key(), {setup_.compute_address, setup_.timeline});
     is_cancel_key_registered_ = true;
   }
   if (result.is_final) terminate(fmt::format("the compute of tenant \"{}\" stopped", setup_.tenant_name));

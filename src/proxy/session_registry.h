@@ -8,9 +8,15 @@
 #include <optional>
 #include <string>
 
+#include "common/ids.h"
 #include "runtime/metrics.h"
 
 namespace baton::proxy {
+
+struct ComputeLocation {
+  std::string address;
+  TimelineId timeline;
+};
 
 /// What all event loops share about the relayed sessions. Thread-safe.
 class SessionRegistry {
@@ -25,18 +31,18 @@ class SessionRegistry {
   }
   [[nodiscard]] size_t get_session_count() const { return session_count_; }
 
-  void add_cancel_key(uint64_t cancel_key, const std::string& compute_address) {
+  void add_cancel_key(uint64_t cancel_key, ComputeLocation compute) {
     const absl::MutexLock lock(&mutex_);
-    compute_addresses_[cancel_key] = compute_address;
+    computes_[cancel_key] = std::move(compute);
   }
   void remove_cancel_key(uint64_t cancel_key) {
     const absl::MutexLock lock(&mutex_);
-    compute_addresses_.erase(cancel_key);
+    computes_.erase(cancel_key);
   }
-  [[nodiscard]] std::optional<std::string> find_compute_address(uint64_t cancel_key) const {
+  [[nodiscard]] std::optional<ComputeLocation> find_compute(uint64_t cancel_key) const {
     const absl::MutexLock lock(&mutex_);
-    const auto entry = compute_addresses_.find(cancel_key);
-    return entry == compute_addresses_.end() ? std::nullopt : std::optional(entry->second);
+    const auto entry = computes_.find(cancel_key);
+    return entry == computes_.end() ? std::nullopt : std::optional(entry->second);
   }
 
  private:
@@ -44,7 +50,7 @@ class SessionRegistry {
   prometheus::Gauge& session_gauge_ =
       metrics::get_gauge("baton_proxy_sessions", "Connections relayed to computes.");
   mutable absl::Mutex mutex_;
-  absl::flat_hash_map<uint64_t, std::string> compute_addresses_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<uint64_t, ComputeLocation> computes_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace baton::proxy

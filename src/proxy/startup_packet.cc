@@ -27,7 +27,7 @@ bool consume_proxy_setting(std::string name, std::string_view value, StartupPack
   std::ranges::replace(name, '-', '_');
   if (name == kTenantParameter) packet.tenant = value;
   return name == kTenantParameter || name == kProxyTokenParameter || name == kMinReplayLsnParameter ||
-         name == kWaitTimeoutParameter;
+         name == kWaitTimeoutParameter || name == kChannelBindingParameter;
 }
 
 /// Splits at white space that no backslash precedes. The words keep their backslashes.

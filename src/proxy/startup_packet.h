@@ -38,6 +38,7 @@ std::string encode_startup_packet(const Parameters& client_parameters, const Par
 std::string encode_cancel_request(uint64_t cancel_key);
 
 inline constexpr std::string_view kProxyTokenParameter = "baton.proxy_token";
+inline constexpr std::string_view kChannelBindingParameter = "baton.channel_binding";
 inline constexpr std::string_view kMinReplayLsnParameter = "baton.min_replay_lsn";
 inline constexpr std::string_view kWaitTimeoutParameter = "baton.wait_timeout_ms";
 

@@ -24,32 +24,19 @@ Status make_tls_error(std::string_view operation, const std::filesystem::path& p
                     cause.data());
 }
 
-/// libpq requires this protocol name for sslnegotiation=direct.
+/// PostgreSQL and libpq require this protocol name for TLS without a preceding request.
+constexpr unsigned char kProtocols[] = "\x0Apostgresql";
+
 int select_application_protocol(SSL*, const unsigned char** output, unsigned char* output_size,
                                 const unsigned char* offered, unsigned offered_size, void*) {
-  static constexpr unsigned char kProtocols[] = "\x0Apostgresql";
   const int result = SSL_select_next_proto(const_cast<unsigned char**>(output), output_size, kProtocols,
                                            sizeof(kProtocols) - 1, offered, offered_size);
   return result == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
 }
 
-void set_option(int socket, int level, int name, int value) {
-  setsockopt(socket, level, name, &value, sizeof(value));
-}
-
-}  // namespace
-
-StatusOr<TlsContext> load_tls_context(const std::filesystem::path& certificate_file,
-                                      const std::filesystem::path& key_file) {
-  TlsContext context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
+TlsContext make_tls_context() {
+  TlsContext context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   BATON_CHECK(context != nullptr);
-  if (SSL_CTX_use_certificate_chain_file(context.get(), certificate_file.c_str()) != 1) {
-    return make_tls_error("tls_certificate_file", certificate_file);
-  }
-  if (SSL_CTX_use_PrivateKey_file(context.get(), key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
-      SSL_CTX_check_private_key(context.get()) != 1) {
-    return make_tls_error("tls_key_file", key_file);
-  }
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
   SSL_CTX_set_options(context.get(),
                       SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET | SSL_OP_IGNORE_UNEXPECTED_EOF);
@@ -60,7 +47,39 @@ StatusOr<TlsContext> load_tls_context(const std::filesystem::path& certificate_f
   SSL_CTX_set_num_tickets(context.get(), 0);
   // Reads a record's header and body with one system call.
   SSL_CTX_set_read_ahead(context.get(), 1);
+  return context;
+}
+
+void set_option(int socket, int level, int name, int value) {
+  setsockopt(socket, level, name, &value, sizeof(value));
+}
+
+}  // namespace
+
+StatusOr<TlsContext> load_tls_context(const std::filesystem::path& certificate_file,
+                                      const std::filesystem::path& key_file) {
+  TlsContext context = make_tls_context();
+  if (SSL_CTX_use_certificate_chain_file(context.get(), certificate_file.c_str()) != 1) {
+    return make_tls_error("tls_certificate_file", certificate_file);
+  }
+  if (SSL_CTX_use_PrivateKey_file(context.get(), key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context.get()) != 1) {
+    return make_tls_error("tls_key_file", key_file);
+  }
   SSL_CTX_set_alpn_select_cb(context.get(), select_application_protocol, nullptr);
+  return context;
+}
+
+const TlsContext& get_compute_tls_context() {
+  static const TlsContext context = [] {
+    TlsContext created = make_tls_context();
+    // A key share of another group than PostgreSQL's ssl_ecdh_curve would cost a round trip.
+    BATON_CHECK(SSL_CTX_set_min_proto_version(created.get(), TLS1_3_VERSION) == 1 &&
+                SSL_CTX_set_ciphersuites(created.get(), "TLS_AES_128_GCM_SHA256") == 1 &&
+                SSL_CTX_set1_groups_list(created.get(), "P-256") == 1 &&
+                SSL_CTX_set_alpn_protos(created.get(), kProtocols, sizeof(kProtocols) - 1) == 0);
+    return created;
+  }();
   return context;
 }
 
@@ -184,23 +203,45 @@ const BIO_METHOD* Transport::get_bio_method() {
   return method;
 }
 
-void Transport::start_tls(const TlsContext& context) {
+void Transport::start_tls(const TlsContext& context, bool is_server) {
   tls_.reset(SSL_new(context.get()));
   BIO* bio = BIO_new(get_bio_method());
   BATON_CHECK(tls_ != nullptr && bio != nullptr);
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(tls_.get(), bio, bio);
+  is_server ? SSL_set_accept_state(tls_.get()) : SSL_set_connect_state(tls_.get());
 }
 
-Transport::TlsProgress Transport::accept_tls() {
-  const int result = SSL_accept(tls_.get());
+Transport::TlsProgress Transport::advance_handshake() {
+  const int result = SSL_do_handshake(tls_.get());
   if (result == 1) {
     has_buffered_input_ = SSL_has_pending(tls_.get()) == 1;
     return TlsProgress::kComplete;
   }
   if (!check_tls_retry(result)) return TlsProgress::kFailed;
   return SSL_want_read(tls_.get()) ? TlsProgress::kNeedsInput : TlsProgress::kNeedsOutput;
+}
+
+std::string Transport::get_peer_public_key() const {
+  const X509* certificate = SSL_get0_peer_certificate(tls_.get());
+  const ASN1_BIT_STRING* key = certificate == nullptr ? nullptr : X509_get0_pubkey_bitstr(certificate);
+  if (key == nullptr || EVP_PKEY_get_id(X509_get0_pubkey(certificate)) != EVP_PKEY_ED25519) return {};
+  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(key)),
+          static_cast<size_t>(ASN1_STRING_length(key))};
+}
+
+std::string Transport::get_channel_binding() const {
+  if (tls_ == nullptr) return {};
+  X509* certificate = SSL_get_certificate(tls_.get());
+  int algorithm = NID_undef;
+  X509_get_signature_info(certificate, &algorithm, nullptr, nullptr, nullptr);
+  const EVP_MD* digest =
+      algorithm == NID_md5 || algorithm == NID_sha1 ? EVP_sha256() : EVP_get_digestbynid(algorithm);
+  std::array<unsigned char, EVP_MAX_MD_SIZE> hash{};
+  unsigned size_bytes = 0;
+  if (digest == nullptr || X509_digest(certificate, digest, hash.data(), &size_bytes) != 1) return {};
+  return {hash.begin(), hash.begin() + size_bytes};
 }
 
 }  // namespace baton::proxy

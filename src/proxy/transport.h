@@ -17,6 +17,9 @@ using TlsContext = std::shared_ptr<SSL_CTX>;
 StatusOr<TlsContext> load_tls_context(const std::filesystem::path& certificate_file,
                                       const std::filesystem::path& key_file);
 
+/// Returns the client context for computes. It accepts any certificate: the caller checks the public key.
+const TlsContext& get_compute_tls_context();
+
 /// A non-blocking TCP socket, with or without TLS, for edge-triggered readiness events. A short transfer
 /// proves that the socket is drained or full, so no system call follows until the next event.
 class Transport {
@@ -42,11 +45,16 @@ class Transport {
   /// Whether the peer's kernel has left a retransmission or a probe unanswered. Costs a system call.
   [[nodiscard]] bool is_peer_unresponsive() const;
 
-  /// Makes this the server side of a TLS connection, whose handshake accept_tls then advances.
-  void start_tls(const TlsContext& context);
+  /// Starts a TLS connection, whose handshake advance_handshake then performs.
+  void start_tls(const TlsContext& context, bool is_server);
   enum class TlsProgress { kComplete, kNeedsInput, kNeedsOutput, kFailed };
-  TlsProgress accept_tls();
+  TlsProgress advance_handshake();
   [[nodiscard]] bool is_encrypted() const { return tls_ != nullptr; }
+  /// Returns the raw key that the peer has proved to own, or an empty string.
+  [[nodiscard]] std::string get_peer_public_key() const;
+  /// Returns the hash of this end's certificate to which SCRAM binds (tls-server-end-point of RFC 5929). It
+  /// is empty without TLS, and for a signature algorithm that defines no hash.
+  [[nodiscard]] std::string get_channel_binding() const;
 
  private:
   static const BIO_METHOD* get_bio_method();

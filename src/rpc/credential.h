@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <string>
 
+#include "common/certificates.h"
 #include "common/ids.h"
 #include "common/status.h"
 
@@ -22,7 +23,9 @@ void append_handshake(std::string& output, const Credential& credential);
 class ClusterSecret {
  public:
   explicit ClusterSecret(std::string secret) : secret_(std::move(secret)) {}
-  /// Ignores surrounding white space; the rest must have at least 32 characters.
+  static std::string generate_text();
+  /// Ignores a byte-order mark and surrounding white space; the rest must have at least 32 characters.
+  /// Refuses a file that all users can access.
   static StatusOr<ClusterSecret> load(const std::filesystem::path& path);
 
   [[nodiscard]] Credential get_cluster_credential() const { return get_timeline_credential(TimelineId()); }
@@ -32,6 +35,13 @@ class ClusterSecret {
   /// Returns the value of baton.proxy_token for the primary of `term`, or for replicas with term 0.
   /// A compute that accepts it thereby proves its timeline and term to the proxy.
   [[nodiscard]] std::string get_proxy_token(TimelineId timeline, Term term) const;
+
+  /// Returns the identity with which etcd's members at `hosts` and their clients authenticate each other.
+  [[nodiscard]] StatusOr<TlsIdentity> get_etcd_identity(const std::vector<std::string>& hosts = {
+                                                            "localhost"}) const;
+  /// Returns the identity with which the computes of `timeline` serve TLS, and its raw public key.
+  [[nodiscard]] StatusOr<TlsIdentity> get_compute_identity(TimelineId timeline) const;
+  [[nodiscard]] std::string get_compute_public_key(TimelineId timeline) const;
 
   /// Returns a hexadecimal secret that is independent for each `purpose`.
   [[nodiscard]] std::string derive_secret(std::string_view purpose) const;

@@ -2,9 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <boost/asio/redirect_error.hpp>
 
 #include "common/address.h"
+#include "runtime/metrics.h"
 
 namespace baton::rpc {
 
@@ -40,11 +42,23 @@ Task<> accept_sockets(std::shared_ptr<tcp::acceptor> listener, std::vector<Execu
 }
 
 Task<> serve(std::shared_ptr<tcp::acceptor> listener, std::vector<Executor> executors, ClusterSecret secret,
-             std::shared_ptr<const Router> router) {
-  return accept_sockets(std::move(listener), std::move(executors),
-                        [secret = std::move(secret), router = std::move(router)](tcp::socket socket) {
-                          Connection::accept(std::move(socket), secret, router);
-                        });
+             std::shared_ptr<const Router> router, size_t max_connection_count) {
+  const auto count = std::make_shared<std::atomic<size_t>>();
+  return accept_sockets(
+      std::move(listener), std::move(executors),
+      [secret = std::move(secret), router = std::move(router), count,
+       max_connection_count](tcp::socket socket) {
+        const ConnectionPtr connection = Connection::accept(std::move(socket), secret, router);
+        connection->add_close_handler([count](const Status&) { --*count; });
+        if (++*count <= max_connection_count) return;
+        const Status refusal = make_error(
+            StatusCode::kUnavailable, "the node has reached max_rpc_connections={}", max_connection_count);
+        metrics::get_counter("baton_rpc_refused_connections_total", "Connections beyond max_rpc_connections.")
+            .Increment();
+        connection->queue_error(0, refusal);
+        connection->flush();
+        connection->close(refusal);
+      });
 }
 
 }  // namespace baton::rpc

@@ -19,7 +19,9 @@ Task<> accept_sockets(std::shared_ptr<asio::ip::tcp::acceptor> listener, std::ve
                       std::function<void(asio::ip::tcp::socket)> handle_socket);
 
 /// Serves `router` to the peers that connect to `listener` with a credential derived from `secret`.
+/// A connection beyond `max_connection_count` is closed at once.
 Task<> serve(std::shared_ptr<asio::ip::tcp::acceptor> listener, std::vector<Executor> executors,
-             ClusterSecret secret, std::shared_ptr<const Router> router);
+             ClusterSecret secret, std::shared_ptr<const Router> router,
+             size_t max_connection_count = SIZE_MAX);
 
 }  // namespace baton::rpc

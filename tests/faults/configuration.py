@@ -2,7 +2,8 @@
 
 import json
 import secrets
-import subprocess
+
+from support.cluster import BATON, run_program
 
 RPC_PORTS = {"blob": 9010, "keeper": 9011, "pageserver": 9012, "agent": 9013, "proxy": 9014, "controller": 9015}
 PRIMARY_PORT, REPLICA_PORT, S3_PORT, ETCD_PORT, ETCD_PEER_PORT = 9000, 9001, 9002, 9003, 9004
@@ -20,24 +21,23 @@ def write_settings(path, settings):
 def write_configuration(directory, hosts, node_options):
     """Writes cluster.toml and nodes/ID.toml. hosts maps ROLE-N to an IP address, node_options ROLE.KEY to a value."""
     (directory / "nodes").mkdir(parents=True)
-    (directory / "secret").touch(0o600)
-    (directory / "secret").write_text(secrets.token_hex(32))
-    certificate = "req -x509 -newkey rsa:2048 -nodes -subj /CN=proxy -keyout proxy.key -out proxy.crt"
-    subprocess.run(["openssl", *certificate.split()], cwd=directory, check=True, capture_output=True)
     etcd_hosts = {node_id: host for node_id, host in hosts.items() if get_role(node_id) == "etcd"}
     rpc_addresses = {i: f"{host}:{RPC_PORTS[get_role(i)]}" for i, host in hosts.items() if i not in etcd_hosts}
     common_settings = {
-        "etcd": [f"http://{host}:{ETCD_PORT}" for host in etcd_hosts.values()],
+        "etcd": [f"https://{host}:{ETCD_PORT}" for host in etcd_hosts.values()],
         "catalog_peers": list(rpc_addresses.values()),
         "secret_file": "secret",
     }
+    proxy_hosts = ",".join(host for node_id, host in hosts.items() if get_role(node_id) == "proxy")
+    etcd_urls = ",".join(common_settings["etcd"])
+    run_program(BATON, "--dir", directory, "credentials", "--etcd", etcd_urls, "--proxy-host", proxy_hosts)
     write_settings(directory / "cluster.toml", common_settings)
     bucket = {"bucket": "baton", "access_key": secrets.token_hex(8), "secret_key": secrets.token_hex(16)}
     for node_id, host in hosts.items():
-        settings = {"id": node_id, "data_dir": f"data/{node_id}"}
+        settings = {"id": node_id, "data_dir": f"data/{node_id}", "secret_file": "secret"}
         if node_id in etcd_hosts:
             settings.update(listen=f"{host}:{ETCD_PORT}", peer_listen=f"{host}:{ETCD_PEER_PORT}")
-            settings.update(members=[f"{i}=http://{member}:{ETCD_PEER_PORT}" for i, member in etcd_hosts.items()])
+            settings.update(members=[f"{i}=https://{member}:{ETCD_PEER_PORT}" for i, member in etcd_hosts.items()])
         else:
             settings.update(common_settings, listen=rpc_addresses[node_id], zone=f"zone-{node_id.rpartition('-')[2]}")
             settings.update(get_role_settings(get_role(node_id), host, hosts["blob-1"], bucket))
@@ -47,7 +47,7 @@ def write_configuration(directory, hosts, node_options):
 
 
 def get_role_settings(role, host, blob_host, bucket):
-    object_store = {"endpoint": f"http://{blob_host}:{S3_PORT}", **bucket}
+    object_store = {"endpoint": f"http://{blob_host}:{S3_PORT}", "allow_unencrypted": True, **bucket}
     if role in ("keeper", "pageserver"):
         return {f"object_store.{key}": value for key, value in object_store.items()}
     if role == "proxy":

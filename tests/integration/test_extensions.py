@@ -20,10 +20,10 @@ Datum add_one(PG_FUNCTION_ARGS) { PG_RETURN_INT32(PG_GETARG_INT32(0) + 1); }
 
 
 @pytest.fixture(scope="module")
-def contrib_cluster(shared_cluster):
+def contrib_cluster(shared_suite_cluster):
     settings = {"shared_preload_libraries": "pg_stat_statements", "autovacuum": "off", "baton.verify_pages": "on"}
-    shared_cluster.create_tenant("contrib", settings=settings)
-    return shared_cluster
+    shared_suite_cluster.create_tenant("contrib", settings=settings)
+    return shared_suite_cluster
 
 
 @pytest.mark.parametrize("module", MODULES)
@@ -33,8 +33,8 @@ def test_contrib_suite(contrib_cluster, suite_directory, module):
     check_verified_pages(contrib_cluster, "contrib", min_page_count=500)
 
 
-def test_extension_builds_with_pgxs(shared_cluster, suite_directory):
-    pg_config = shared_cluster.run("pg-bindir").stdout.strip() + "/pg_config"
+def test_extension_builds_with_pgxs(shared_suite_cluster, suite_directory):
+    pg_config = shared_suite_cluster.run("pg-bindir").stdout.strip() + "/pg_config"
     (suite_directory / "add_one.c").write_text(EXTENSION_SOURCE)
     (suite_directory / "Makefile").write_text(
         "MODULES = add_one\nPGXS := $(shell $(PG_CONFIG) --pgxs)\ninclude $(PGXS)\n"
@@ -43,5 +43,5 @@ def test_extension_builds_with_pgxs(shared_cluster, suite_directory):
     run_program("chmod", "-R", "a+rX", suite_directory)
 
     definition = f"CREATE FUNCTION add_one(int) RETURNS int LANGUAGE C STRICT AS '{suite_directory}/add_one'"
-    shared_cluster.query(definition, admin=True)
-    assert shared_cluster.query("SELECT add_one(41)") == [(42,)]
+    shared_suite_cluster.query(definition, admin=True)
+    assert shared_suite_cluster.query("SELECT add_one(41)") == [(42,)]

@@ -31,33 +31,33 @@ def check_dump(conninfo, expected):
         pytest.fail("\n".join(list(difflib.unified_diff(expected, actual, lineterm=""))[:100]))
 
 
-def test_regression_suite(cluster, suite_directory):
-    failures = run_regression_suite(cluster, "main", suite_directory)
+def test_regression_suite(suite_cluster, suite_directory):
+    failures = run_regression_suite(suite_cluster, "main", suite_directory)
     assert not failures, format_failures(failures)
 
 
-def test_isolation_suite(cluster, suite_directory):
-    failures = run_isolation_suite(cluster, "main", suite_directory)
+def test_isolation_suite(suite_cluster, suite_directory):
+    failures = run_isolation_suite(suite_cluster, "main", suite_directory)
     assert not failures, format_failures(failures)
 
 
-def test_regression_suite_with_minimal_caches_then_rebuild(cluster, suite_directory):
+def test_regression_suite_with_minimal_caches_then_rebuild(suite_cluster, suite_directory):
     # The suite expects VACUUM to remove every dead row, which a replica's feedback would prevent.
     settings = {**MINIMAL_CACHE_SETTINGS, "hot_standby_feedback": "off", "max_standby_streaming_delay": "-1"}
-    cluster.create_tenant("small", "--replicas", 1, settings=settings)
-    failures = run_regression_suite(cluster, "small", suite_directory, ignore_plans=True)
+    suite_cluster.create_tenant("small", "--replicas", 1, settings=settings)
+    failures = run_regression_suite(suite_cluster, "small", suite_directory, ignore_plans=True)
     assert not failures, format_failures(failures)
-    check_verified_pages(cluster, "small", min_page_count=20000)
+    check_verified_pages(suite_cluster, "small", min_page_count=20000)
 
-    primary = get_conninfo(cluster, "small", "regression")
-    replica = get_conninfo(cluster, "small", "regression", replica=True)
+    primary = get_conninfo(suite_cluster, "small", "regression")
+    replica = get_conninfo(suite_cluster, "small", "regression", replica=True)
     expected = dump_database(primary)
     assert len(expected) > 100000
     check_dump(replica, expected)
-    with cluster.connect("small", replica=True) as connection:
-        assert get_storage_statistics(connection)["page_mismatches"] == 0, list_page_mismatches(cluster)
+    with suite_cluster.connect("small", replica=True) as connection:
+        assert get_storage_statistics(connection)["page_mismatches"] == 0, list_page_mismatches(suite_cluster)
 
-    wipe_compute_and_pageservers(cluster, "small")
+    wipe_compute_and_pageservers(suite_cluster, "small")
     check_dump(primary, expected)
     check_dump(replica, expected)
     run_amcheck(primary)
@@ -65,8 +65,8 @@ def test_regression_suite_with_minimal_caches_then_rebuild(cluster, suite_direct
         assert connection.execute("SELECT count(*) FROM tenk1").fetchone() == (10000,)
 
 
-def test_isolation_suite_with_minimal_caches(cluster, suite_directory):
-    cluster.create_tenant("small", settings=MINIMAL_CACHE_SETTINGS)
-    failures = run_isolation_suite(cluster, "small", suite_directory)
+def test_isolation_suite_with_minimal_caches(suite_cluster, suite_directory):
+    suite_cluster.create_tenant("small", settings=MINIMAL_CACHE_SETTINGS)
+    failures = run_isolation_suite(suite_cluster, "small", suite_directory)
     assert not failures, format_failures(failures)
-    check_verified_pages(cluster, "small", min_page_count=1000)
+    check_verified_pages(suite_cluster, "small", min_page_count=1000)

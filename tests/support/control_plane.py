@@ -4,7 +4,9 @@ import base64
 import contextlib
 import http.client
 import json
+import select
 import socket
+import ssl
 import threading
 import tomllib
 
@@ -20,8 +22,17 @@ def encode_base64(text):
     return base64.b64encode(text.encode()).decode()
 
 
+def make_etcd_context(cluster):
+    """Returns a TLS context with the identity that etcd-1 has derived from the cluster secret."""
+    directory = cluster.directory / "data/etcd-1/tls"
+    context = ssl.create_default_context(cafile=directory / "authority.crt")
+    context.load_cert_chain(directory / "member.crt", directory / "member.key")
+    return context
+
+
 def call_etcd(cluster, path, request):
-    with contextlib.closing(http.client.HTTPConnection(cluster.host, cluster.base_port + ETCD_PORT_OFFSET)) as client:
+    address = (cluster.host, cluster.base_port + ETCD_PORT_OFFSET)
+    with contextlib.closing(http.client.HTTPSConnection(*address, context=make_etcd_context(cluster))) as client:
         client.request("POST", f"/v3/{path}", json.dumps(request))
         return json.load(client.getresponse())
 
@@ -54,6 +65,17 @@ def list_stored_timelines(cluster):
     page = make_s3_client(cluster).list_objects_v2(Bucket="baton", Delimiter="/")
     names = {entry["Prefix"].rstrip("/") for entry in page.get("CommonPrefixes", [])}
     return {name for name in names if not name.startswith("template")}
+
+
+def receive_available_bytes(tls_socket):
+    """Returns None if the socket was readable only because of a session ticket or a partial record."""
+    tls_socket.setblocking(False)
+    try:
+        return tls_socket.recv(1 << 20)
+    except ssl.SSLWantReadError:
+        return None
+    finally:
+        tls_socket.setblocking(True)
 
 
 class ControllerCrasher:
@@ -90,29 +112,31 @@ class ControllerCrasher:
     def _accept_connections(self):
         while True:
             controller, _ = self._listener.accept()
-            with contextlib.suppress(OSError):
-                etcd = socket.create_connection((self._cluster.host, self._cluster.base_port + ETCD_PORT_OFFSET))
-                is_write = threading.Event()
-                threading.Thread(target=self._relay_requests, args=(controller, etcd, is_write), daemon=True).start()
-                threading.Thread(target=self._relay_replies, args=(controller, etcd, is_write), daemon=True).start()
-                continue
-            controller.close()
+            threading.Thread(target=self._serve_connection, args=(controller,), daemon=True).start()
 
-    def _relay_requests(self, controller, etcd, is_write):
-        with contextlib.suppress(OSError), etcd:
-            while request := controller.recv(1 << 20):
+    def _serve_connection(self, controller):
+        address = (self._cluster.host, self._cluster.base_port + ETCD_PORT_OFFSET)
+        with contextlib.suppress(OSError), controller:
+            context = make_etcd_context(self._cluster)
+            with context.wrap_socket(socket.create_connection(address), server_hostname=address[0]) as etcd:
+                self._relay_traffic(controller, etcd)
+
+    def _relay_traffic(self, controller, etcd):
+        is_write = False
+        while True:
+            if controller in select.select([controller, etcd], [], [])[0]:
+                if not (request := controller.recv(1 << 20)):
+                    return
                 if b'"success"' in request and any(prefix in request for prefix in self.KEY_PREFIXES):
                     self._is_armed.wait()
-                    is_write.set()
+                    is_write = True
                 etcd.sendall(request)
-
-    def _relay_replies(self, controller, etcd, is_write):
-        with contextlib.suppress(OSError), controller:
-            while reply := etcd.recv(1 << 20):
-                if is_write.is_set():
-                    is_write.clear()
-                    self._remaining_write_count -= 1
-                    if self._remaining_write_count == 0:
-                        kill_tree(self._pid)
-                        self.has_crashed.set()
+            elif (reply := receive_available_bytes(etcd)) == b"":
+                return
+            elif reply:
+                self._remaining_write_count -= is_write
+                if is_write and self._remaining_write_count == 0:
+                    kill_tree(self._pid)
+                    self.has_crashed.set()
+                is_write = False
                 controller.sendall(reply)
