@@ -105,6 +105,15 @@ Task<Status> Compute::install_archive(std::string archive, proto::AttachRequest 
   co_return OkStatus();
 }
 
+std::optional<int> Compute::find_excess_prepared_transactions() const {
+  std::error_code error;
+  const auto count =
+      static_cast<int>(std::distance(fs::directory_iterator(directory_ / "pg_twophase", error), {}));
+  if (count == 0) return std::nullopt;
+  const std::string limit = make_compute_parameters(*tenant_, local_)["max_prepared_transactions"];
+  return count > std::strtol(limit.c_str(), nullptr, 0) ? std::optional(count) : std::nullopt;
+}
+
 Task<Status> Compute::start(TimePoint deadline) {
   CO_RETURN_IF_ERROR(end_cause_);
   CO_RETURN_IF_ERROR(write_changed_files());

@@ -40,6 +40,8 @@ class Compute : public std::enable_shared_from_this<Compute> {
 
   /// Fills the data directory. `attach` is empty for a replica.
   Task<Status> install_archive(std::string archive, proto::AttachRequest attach, Lsn start_lsn);
+  /// Returns the number of the archive's prepared transactions if it exceeds max_prepared_transactions.
+  [[nodiscard]] std::optional<int> find_excess_prepared_transactions() const;
   /// Returns once the postmaster accepts connections, or with an error once it has ended.
   Task<Status> start(TimePoint deadline = TimePoint::max());
   /// Kills all processes and returns the reservation. Does nothing once get_end_cause is an error.
@@ -48,7 +50,7 @@ class Compute : public std::enable_shared_from_this<Compute> {
 
   /// Rewrites the configuration and the spec from the catalog, and has the postmaster reload what changed.
   void update_tenant(catalog::TenantPtr tenant);
-  /// A replica's parameters are at least `limits`.
+  /// The parameters are at least `limits`.
   void set_minimums(PrimaryLimits limits);
   void set_autovacuum_expedited(bool is_expedited);
 

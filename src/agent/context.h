@@ -23,6 +23,8 @@ struct Context {
   /// A primary that writes this much WAL per second keeps a spare compute; 0 keeps none.
   uint64_t spare_wal_bytes_per_second = 0;
   Confinement confinement;
+  /// Per compute; 0 disables prewarming.
+  int prewarm_worker_count = 0;
   ProcessReaper reaper;
   ResourcePool resources;
   StartQueue start_queue;

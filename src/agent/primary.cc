@@ -92,20 +92,29 @@ Task<Status> Primary::admit_compute() {
   StartQueue::Permit permit = co_await context_.start_queue.acquire(parameters_.priority);
   if (end_cause_) co_return *end_cause_;
   start_permit_ = std::move(permit);
-  compute_ = std::exchange(parameters_.spare, nullptr);
-  if (compute_ && compute_->can_serve(*tenant_)) {
-    compute_->update_tenant(tenant_);
-  } else {
-    compute_.reset();
-    CO_ASSIGN_OR_RETURN(auto reservation, context_.resources.reserve(find_shared_buffers_bytes(*tenant_),
-                                                                     parameters_.replaced_buffers_bytes));
-    compute_ = std::make_shared<Compute>(context_, tenant_, std::move(reservation), false);
+  std::shared_ptr<Compute> spare = std::exchange(parameters_.spare, nullptr);
+  if (spare && spare->can_serve(*tenant_)) {
+    spare->update_tenant(tenant_);
+    adopt_compute(std::move(spare));
+    co_return OkStatus();
   }
+  spare.reset();
+  co_return create_compute();
+}
+
+Status Primary::create_compute() {
+  ASSIGN_OR_RETURN(auto reservation, context_.resources.reserve(find_shared_buffers_bytes(*tenant_),
+                                                                parameters_.replaced_buffers_bytes));
+  adopt_compute(std::make_shared<Compute>(context_, tenant_, std::move(reservation), false));
+  return OkStatus();
+}
+
+void Primary::adopt_compute(std::shared_ptr<Compute> compute) {
+  compute_ = std::move(compute);
   compute_->set_end_handler([weak_self = weak_from_this()](const Status& cause) {
     const auto self = weak_self.lock();
     if (self && !absl::IsCancelled(cause)) self->abandon(cause);
   });
-  co_return OkStatus();
 }
 
 void Primary::start_election() {
@@ -144,8 +153,7 @@ Task<Status> Primary::start_compute() {
                          startup.message.term_start_wal().size(), sequence.get_term_start_lsn());
   }
   driver_->append_term_start(std::move(*startup.message.mutable_term_start_wal()));
-  CO_RETURN_IF_ERROR(co_await compute_->install_archive(std::move(startup.payload),
-                                                        sequence.get_attach_request(), start_lsn));
+  CO_RETURN_IF_ERROR(co_await install_archive(std::move(startup.payload), start_lsn));
   CO_RETURN_IF_ERROR(co_await driver_->wait_for_phase(Phase::kStartingCompute));
   record_step("data_directory");
   CO_RETURN_IF_ERROR(co_await compute_->start());
@@ -153,13 +161,28 @@ Task<Status> Primary::start_compute() {
   co_return OkStatus();
 }
 
+Task<Status> Primary::install_archive(std::string archive, Lsn start_lsn) {
+  const proto::AttachRequest attach = driver_->get_sequence().get_attach_request();
+  CO_RETURN_IF_ERROR(co_await compute_->install_archive(archive, attach, start_lsn));
+  const std::optional<int> prepared_count = compute_->find_excess_prepared_transactions();
+  if (!prepared_count || end_cause_) co_return OkStatus();
+  // Otherwise the tenant could never start to finish them.
+  spdlog::warn("{}: raising max_prepared_transactions to {}, the number of prepared transactions",
+               tenant_->name(), *prepared_count);
+  compute_->kill(absl::CancelledError("max_prepared_transactions is too low"));
+  CO_RETURN_IF_ERROR(create_compute());
+  compute_->set_minimums({{"max_prepared_transactions", *prepared_count}});
+  compute_->prestart();
+  co_return co_await compute_->install_archive(std::move(archive), attach, start_lsn);
+}
+
 Task<Status> Primary::provision_compute() {
   probe_.emplace(context_, compute_, [this](const std::string& reason) {
     if (was_ready_) handlers_.request_replacement(*get_term(), reason);
   });
   SqlConnection* connection = &probe_->get_connection();
-  statistics_.emplace(connection);
-  idle_monitor_.emplace(context_.reaper, compute_, connection, &*statistics_);
+  saved_state_.emplace(connection, context_.prewarm_worker_count);
+  idle_monitor_.emplace(context_.reaper, compute_, connection, &*saved_state_);
   const catalog::TenantPtr tenant = tenant_;
   if (applied_credentials_version_ >= tenant->credentials_version()) co_return OkStatus();
   const Status status = co_await connection->connect();
@@ -177,6 +200,8 @@ Task<Status> Primary::provision_compute() {
 }
 
 Task<> Primary::supervise_compute() {
+  // Prewarming starts now. maintain_compute retries after an error, and reports it.
+  (co_await saved_state_->synchronize()).IgnoreError();
   Status last_error;
   while (is_serving()) {
     if (!co_await probe_->run_once() || !is_serving()) continue;
@@ -198,7 +223,7 @@ Task<Status> Primary::maintain_compute() {
         add_context(co_await provision_tenant(&probe_->get_connection(), tenant), "cannot change passwords"));
     applied_credentials_version_ = tenant->credentials_version();
   }
-  CO_RETURN_IF_ERROR(add_context(co_await statistics_->synchronize_if_due(), "cannot keep table statistics"));
+  CO_RETURN_IF_ERROR(add_context(co_await saved_state_->synchronize(), "cannot save or restore its state"));
   CO_ASSIGN_OR_RETURN(auto final_state, co_await idle_monitor_->try_stop_compute());
   if (!final_state) co_return OkStatus();
 

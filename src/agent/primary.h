@@ -63,8 +63,11 @@ class Primary : public std::enable_shared_from_this<Primary> {
   static Task<> run(std::shared_ptr<Primary> self);
   Task<Status> start_term();
   Task<Status> admit_compute();
+  Status create_compute();
+  void adopt_compute(std::shared_ptr<Compute> compute);
   void start_election();
   Task<Status> start_compute();
+  Task<Status> install_archive(std::string archive, Lsn start_lsn);
   Task<Status> provision_compute();
   Task<> supervise_compute();
   Task<Status> maintain_compute();
@@ -81,7 +84,7 @@ class Primary : public std::enable_shared_from_this<Primary> {
   std::shared_ptr<Compute> compute_;
   SpareCompute spare_;
   std::optional<HealthProbe> probe_;
-  std::optional<TableStatistics> statistics_;
+  std::optional<SavedState> saved_state_;
   std::optional<IdleMonitor> idle_monitor_;
   std::optional<uint64_t> applied_credentials_version_;
   StartQueue::Permit start_permit_;

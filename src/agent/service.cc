@@ -30,6 +30,7 @@ struct Options {
   size_t max_concurrent_start_count = 0;
   Duration hang_timeout;
   uint64_t spare_wal_bytes_per_second = 0;
+  int prewarm_worker_count = 0;
   consensus::SwapPolicyOptions policy;
   Confinement confinement;
 };
@@ -52,6 +53,8 @@ Options read_options(Settings& settings) {
       "max_concurrent_starts", std::max(4U, std::thread::hardware_concurrency()), 1, 65535);
   options.hang_timeout = read_timeout(settings, "hang_timeout", 5s);
   options.spare_wal_bytes_per_second = settings.get_size("spare_wal_rate", 4 * kMiB);
+  options.prewarm_worker_count = static_cast<int>(settings.get_integer(
+      "prewarm_workers", std::clamp(std::thread::hardware_concurrency() / 8, 1U, 4U), 0, 64));
   options.policy.start_timeout = read_timeout(settings, "start_timeout", options.policy.start_timeout);
   options.confinement = read_confinement(settings);
   return options;
@@ -108,6 +111,7 @@ Status AgentService::start(node::Node& node) {
       .hang_timeout = options_.hang_timeout,
       .spare_wal_bytes_per_second = options_.spare_wal_bytes_per_second,
       .confinement = std::move(confinement),
+      .prewarm_worker_count = options_.prewarm_worker_count,
       .reaper = ProcessReaper(node.executor),
       .resources = ResourcePool(node.listen_host, options_.compute_ports, options_.compute_memory_bytes,
                                 options_.max_compute_count),

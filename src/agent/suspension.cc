@@ -45,7 +45,7 @@ Task<StatusOr<std::optional<IdleMonitor::FinalState>>> IdleMonitor::try_stop_com
     co_return std::nullopt;
   }
   // Losing the counters, for example to an exhausted log quota, must not keep the tenant running.
-  (co_await statistics_->synchronize()).IgnoreError();
+  (co_await saved_state_->save_counters()).IgnoreError();
   if (!run_autovacuum_round()) co_return std::nullopt;
 
   // A stopped postmaster accepts no connection and starts no worker.
@@ -73,7 +73,7 @@ Task<StatusOr<bool>> IdleMonitor::is_idle_timeout_reached() {
 }
 
 bool IdleMonitor::run_autovacuum_round() {
-  if (statistics_->get_save_count() == 0) return true;
+  if (!saved_state_->have_counters_changed()) return true;
   // A term can be shorter than autovacuum_naptime. read_final_state waits for running workers.
   if (!autovacuum_start_) autovacuum_start_ = Clock::now();
   const bool is_done = Clock::now() >= *autovacuum_start_ + kAutovacuumRoundDuration;

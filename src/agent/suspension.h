@@ -6,7 +6,7 @@
 #include <string>
 
 #include "agent/compute.h"
-#include "agent/table_statistics.h"
+#include "agent/saved_state.h"
 
 namespace baton::agent {
 
@@ -20,8 +20,8 @@ class IdleMonitor {
   };
 
   IdleMonitor(const ProcessReaper& reaper, std::shared_ptr<Compute> compute, SqlConnection* connection,
-              TableStatistics* statistics)
-      : reaper_(reaper), compute_(std::move(compute)), connection_(connection), statistics_(statistics) {}
+              SavedState* saved_state)
+      : reaper_(reaper), compute_(std::move(compute)), connection_(connection), saved_state_(saved_state) {}
 
   /// Call it after each probe. With a result, the postmaster is stopped by SIGSTOP, has no client and no
   /// unlogged data, and has committed its whole log: the caller kills it.
@@ -36,7 +36,7 @@ class IdleMonitor {
   const ProcessReaper& reaper_;
   std::shared_ptr<Compute> compute_;
   SqlConnection* connection_;
-  TableStatistics* statistics_;
+  SavedState* saved_state_;
   TimePoint sample_time_ = TimePoint::min();
   std::optional<TimePoint> idle_start_;
   std::string session_count_;

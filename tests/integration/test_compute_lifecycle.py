@@ -223,13 +223,63 @@ def test_table_counters_survive_a_crash(shared_cluster):
     cluster.create_tenant("counted", settings={"autovacuum": "off"})
     cluster.query("CREATE TABLE items AS SELECT generate_series(1, 54321) AS id", name="counted")
     # The counters are 64-bit little-endian integers, and 54321 is 0xd431.
-    saved = "SELECT 1 FROM baton_agent.table_statistics WHERE position('\\x31d4000000000000' IN counters) > 0"
+    saved = "SELECT 1 FROM baton_agent.saved_state WHERE position('\\x31d4000000000000' IN value) > 0"
     options = {"name": "counted", "admin": True, "dbname": "postgres", "options": "-c baton.tenant=counted"}
     wait_until(lambda: cluster.query("SELECT to_regnamespace('baton_agent')", **options) != [(None,)], "the schema")
     wait_until(lambda: cluster.query(saved, **options), "the agent to save the counters")
     cluster.kill_primary("counted")
     statement = "SELECT n_mod_since_analyze FROM pg_stat_user_tables WHERE relname = 'items'"
     wait_until(lambda: try_query(cluster, statement, name="counted") == [(54321,)], "the restored counter")
+
+
+def test_busy_tenants_hot_pages_are_loaded_after_a_swap(shared_cluster):
+    cluster = shared_cluster
+    cluster.create_tenant("warm", settings={"autovacuum": "off", "shared_buffers": "256MB"})
+    cluster.query("CREATE EXTENSION pg_buffercache", name="warm", admin=True)
+    for table in ("hot", "dropped", "truncated", "cold"):
+        cluster.query(
+            f"CREATE TABLE {table} WITH (fillfactor = 10) AS SELECT generate_series(1, 60000) id", name="warm"
+        )
+    cluster.swap("warm")
+    options = {"name": "warm", "admin": True, "dbname": "postgres", "options": "-c baton.tenant=warm"}
+
+    def read_until_saved():
+        cluster.query(
+            "; ".join(f"SELECT count(*) FROM {table}" for table in ("hot", "dropped", "truncated")), name="warm"
+        )
+        return cluster.query(
+            "SELECT 1 FROM baton_agent.saved_state WHERE name = 'hot_pages' AND value <> ''", **options
+        )
+
+    wait_until(read_until_saved, "the list of hot pages", interval=0)
+    cluster.query("DROP TABLE dropped; DELETE FROM truncated WHERE id > 100", name="warm")
+    cluster.query("VACUUM truncated", name="warm")
+    cluster.swap("warm")
+
+    def count_pages(table):
+        """Returns the number of pages that are not in shared buffers, and of those that are."""
+        statement = """SELECT pg_relation_size(%(table)s) / 8192 - count(*), count(*) FROM pg_buffercache
+                       WHERE relfilenode = pg_relation_filenode(%(table)s) AND relforknumber = 0"""
+        return cluster.query(statement, {"table": table}, name="warm", admin=True)[0]
+
+    wait_until(lambda: count_pages("hot")[0] == count_pages("truncated")[0] == 0, "the hot pages")
+    assert count_pages("cold")[1] == 0
+    assert cluster.query("SELECT (SELECT count(*) FROM hot), count(*) FROM truncated", name="warm") == [(60000, 100)]
+
+
+def test_tenant_starts_with_more_prepared_transactions_than_its_limit(shared_cluster):
+    cluster = shared_cluster
+    cluster.create_tenant("prepared")
+    for index in range(3):
+        cluster.query(f"BEGIN; CREATE TABLE t{index} (); PREPARE TRANSACTION 'p{index}'", name="prepared")
+    cluster.run("tenant", "set", "prepared", "max_prepared_transactions=0")
+    wait_for_parameter(cluster, "prepared", "max_prepared_transactions", "3")
+    for index in range(3):
+        cluster.query(f"COMMIT PREPARED 'p{index}'", name="prepared")
+    cluster.swap("prepared")
+    assert cluster.query("SELECT current_setting('max_prepared_transactions'), 't2'::regclass", name="prepared") == [
+        ("0", "t2")
+    ]
 
 
 def test_stopping_agent_hands_its_primary_over(cluster):

@@ -1,5 +1,5 @@
 // Exports and imports the cumulative statistics on which autovacuum bases its decisions. They live in a
-// compute's shared memory, so the agent carries them from term to term (see table_statistics.h).
+// compute's shared memory, so the agent carries them from term to term (see saved_state.h).
 // ereport may unwind every frame in this file: none has an object with a destructor.
 
 #include <cstdint>

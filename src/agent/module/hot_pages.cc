@@ -1,0 +1,234 @@
+// Lists the hot pages of shared buffers, and loads such a list into a new compute in large batches. The
+// list is only a hint: pages are read through the buffer manager, under their relation's lock.
+// ereport may unwind every frame in this file: none has an object with a destructor.
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+#include <cstring>
+#include <span>
+#include <tuple>
+
+#pragma clang diagnostic ignored "-Wdeprecated-volatile"
+extern "C" {
+#include <postgres.h>
+// These need the declarations above.
+#include <access/relation.h>
+#include <access/xact.h>
+#include <fmgr.h>
+#include <miscadmin.h>
+#include <postmaster/bgworker.h>
+#include <storage/buf_internals.h>
+#include <storage/dsm.h>
+#include <storage/lmgr.h>
+#include <storage/read_stream.h>
+#include <tcop/tcopprot.h>
+#include <utils/rel.h>
+#include <utils/relfilenumbermap.h>
+#include <utils/timestamp.h>
+#include <varatt.h>
+
+PG_FUNCTION_INFO_V1(export_hot_pages);
+PG_FUNCTION_INFO_V1(import_hot_pages);
+PGDLLEXPORT void run_prewarm_worker(Datum segment_handle);
+}
+
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kExtentBlockCount = 64;
+/// Demand reads restore a smaller cache about as fast as workers start.
+constexpr size_t kMinPageCount = 2048;
+constexpr size_t kMaxExtentCount = 65536;
+/// A page that was loaded but never used has a count of 1.
+constexpr uint32_t kMinUsageCount = 2;
+/// One transaction and one lock cover this many extents.
+constexpr size_t kBatchExtentCount = 16;
+/// The smallest relations come first. Later ones are worth less per page, and yield the CPU to clients.
+constexpr int kFullSpeedDurationMs = 1500;
+constexpr int kThrottledSleepFactor = 8;
+
+/// The stored value is kFormatVersion followed by these, in loading order.
+struct Extent {
+  RelFileLocator locator;
+  uint32_t fork;
+  BlockNumber first_block;
+  /// How many pages of this fork the list has.
+  uint32_t fork_page_count;
+  /// Bit i stands for first_block + i.
+  uint64_t block_mask;
+
+  [[nodiscard]] auto get_fork_key() const {
+    return std::tuple(locator.dbOid, locator.spcOid, locator.relNumber, fork);
+  }
+};
+
+/// Precedes the extents in the segment that the workers share.
+struct PrewarmState {
+  size_t extent_count;
+  TimestampTz start_time;
+  pg_atomic_uint64 next_index;
+
+  std::span<Extent> get_extents() { return {reinterpret_cast<Extent*>(this + 1), extent_count}; }
+};
+
+/// Returns one extent per hot page. A tag that changes during the unlocked read is a harmless wrong hint.
+std::span<Extent> list_hot_pages() {
+  auto* pages = static_cast<Extent*>(palloc_extended(NBuffers * sizeof(Extent), MCXT_ALLOC_HUGE));
+  size_t page_count = 0;
+  for (int index = 0; index < NBuffers; ++index) {
+    BufferDesc* buffer = GetBufferDescriptor(index);
+    const uint32_t state = pg_atomic_read_u32(&buffer->state);
+    if ((state & BM_PERMANENT) == 0 || BUF_STATE_GET_USAGECOUNT(state) < kMinUsageCount) continue;
+    const BufferTag tag = buffer->tag;
+    if (tag.dbOid == InvalidOid) continue;
+    const uint32_t offset = tag.blockNum % kExtentBlockCount;
+    pages[page_count++] = {BufTagGetRelFileLocator(&tag), static_cast<uint32_t>(tag.forkNum),
+                           tag.blockNum - offset, 0, uint64_t{1} << offset};
+  }
+  return {pages, page_count};
+}
+
+/// Merges in place, and puts the forks with the fewest pages first.
+std::span<Extent> merge_extents(std::span<Extent> pages) {
+  const auto get_key = [](const Extent& extent) {
+    return std::tuple(extent.fork_page_count, extent.get_fork_key(), extent.first_block);
+  };
+  std::ranges::sort(pages, {}, get_key);
+  size_t extent_count = 0;
+  for (size_t first = 0, end = 0; first < pages.size(); first = end) {
+    while (end < pages.size() && pages[end].get_fork_key() == pages[first].get_fork_key()) ++end;
+    for (Extent page : pages.subspan(first, end - first)) {
+      page.fork_page_count = end - first;
+      if (extent_count > 0 && get_key(pages[extent_count - 1]) == get_key(page)) {
+        pages[extent_count - 1].block_mask |= page.block_mask;
+      } else {
+        pages[extent_count++] = page;
+      }
+    }
+  }
+  std::ranges::sort(pages.first(extent_count), {}, get_key);
+  return pages.first(std::min(extent_count, kMaxExtentCount));
+}
+
+/// Feeds a read stream with the blocks of `extents`, which all belong to one fork.
+struct BlockCursor {
+  std::span<Extent> extents;
+  BlockNumber block_count;
+};
+
+BlockNumber take_next_block(ReadStream*, void* argument, void*) {
+  auto& [extents, block_count] = *static_cast<BlockCursor*>(argument);
+  while (!extents.empty() && extents.front().block_mask == 0) extents = extents.subspan(1);
+  if (extents.empty()) return InvalidBlockNumber;
+  uint64_t& mask = extents.front().block_mask;
+  const BlockNumber block = extents.front().first_block + std::countr_zero(mask);
+  mask &= mask - 1;
+  return block < block_count ? block : InvalidBlockNumber;
+}
+
+void load_fork_extents(std::span<Extent> extents) {
+  const RelFileLocator locator = extents.front().locator;
+  if (locator.dbOid != MyDatabaseId || extents.front().fork > MAX_FORKNUM) return;
+  const auto fork = static_cast<ForkNumber>(extents.front().fork);
+  const Oid relation_oid = RelidByRelfilenumber(locator.spcOid, locator.relNumber);
+  if (relation_oid == InvalidOid || !ConditionalLockRelationOid(relation_oid, AccessShareLock)) return;
+  Relation relation = try_relation_open(relation_oid, NoLock);
+  if (relation == nullptr) return;
+  if (RelationIsPermanent(relation) && smgrexists(RelationGetSmgr(relation), fork)) {
+    BlockCursor cursor{extents, RelationGetNumberOfBlocksInFork(relation, fork)};
+    ReadStream* stream = read_stream_begin_relation(READ_STREAM_MAINTENANCE | READ_STREAM_FULL, nullptr,
+                                                    relation, fork, take_next_block, &cursor, 0);
+    for (Buffer buffer = 0; (buffer = read_stream_next_buffer(stream, nullptr)) != InvalidBuffer;) {
+      ReleaseBuffer(buffer);
+      CHECK_FOR_INTERRUPTS();
+    }
+    read_stream_end(stream);
+  }
+  relation_close(relation, NoLock);
+}
+
+void load_batch(std::span<Extent> extents) {
+  StartTransactionCommand();
+  while (!extents.empty()) {
+    const auto end = std::ranges::find_if(extents, [&](const Extent& extent) {
+      return extent.get_fork_key() != extents.front().get_fork_key();
+    });
+    load_fork_extents({extents.begin(), end});
+    extents = {end, extents.end()};
+  }
+  CommitTransactionCommand();
+}
+
+/// Returns the database that has the fork with the most hot pages; only that one is prewarmed.
+Oid get_busiest_database(std::span<const Extent> extents) { return extents.back().locator.dbOid; }
+
+void start_workers(dsm_handle segment_handle, int worker_count) {
+  BackgroundWorker worker{.bgw_name = "baton prewarm",
+                          .bgw_type = "baton prewarm",
+                          .bgw_flags = BGWORKER_SHMEM_ACCESS | BGWORKER_BACKEND_DATABASE_CONNECTION,
+                          .bgw_start_time = BgWorkerStart_RecoveryFinished,
+                          .bgw_restart_time = BGW_NEVER_RESTART,
+                          .bgw_library_name = "baton_saved_state",
+                          .bgw_function_name = "run_prewarm_worker",
+                          .bgw_main_arg = UInt32GetDatum(segment_handle)};
+  for (int index = 0; index < worker_count && RegisterDynamicBackgroundWorker(&worker, nullptr); ++index) {
+  }
+}
+
+}  // namespace
+
+/// export_hot_pages() returns bytea; empty if there are too few.
+Datum export_hot_pages(PG_FUNCTION_ARGS) {
+  (void)fcinfo;
+  const std::span<Extent> pages = list_hot_pages();
+  const std::span<Extent> extents = merge_extents(pages.size() < kMinPageCount ? pages.first(0) : pages);
+  const size_t size_bytes = extents.empty() ? 0 : sizeof(kFormatVersion) + extents.size_bytes();
+  auto* output = static_cast<bytea*>(palloc(VARHDRSZ + sizeof(kFormatVersion) + extents.size_bytes()));
+  std::memcpy(VARDATA(output), &kFormatVersion, sizeof(kFormatVersion));
+  std::memcpy(VARDATA(output) + sizeof(kFormatVersion), extents.data(), extents.size_bytes());
+  SET_VARSIZE(output, VARHDRSZ + size_bytes);
+  PG_RETURN_BYTEA_P(output);
+}
+
+/// import_hot_pages(pages bytea, worker_count int) returns void, at once. Ignores another format.
+Datum import_hot_pages(PG_FUNCTION_ARGS) {
+  const bytea* input = PG_GETARG_BYTEA_PP(0);
+  const size_t size_bytes = VARSIZE_ANY_EXHDR(input);
+  if (size_bytes < sizeof(kFormatVersion) + sizeof(Extent) ||
+      std::memcmp(VARDATA_ANY(input), &kFormatVersion, sizeof(kFormatVersion)) != 0) {
+    PG_RETURN_VOID();
+  }
+  // The segment, at most 2 MB, lasts as long as the compute.
+  dsm_segment* segment = dsm_create(sizeof(PrewarmState) + size_bytes, 0);
+  dsm_pin_segment(segment);
+  auto* state = static_cast<PrewarmState*>(dsm_segment_address(segment));
+  state->extent_count = (size_bytes - sizeof(kFormatVersion)) / sizeof(Extent);
+  state->start_time = GetCurrentTimestamp();
+  pg_atomic_init_u64(&state->next_index, 0);
+  std::memcpy(state->get_extents().data(), VARDATA_ANY(input) + sizeof(kFormatVersion),
+              state->get_extents().size_bytes());
+  start_workers(dsm_segment_handle(segment), PG_GETARG_INT32(1));
+  dsm_detach(segment);
+  PG_RETURN_VOID();
+}
+
+void run_prewarm_worker(Datum segment_handle) {
+  pqsignal(SIGTERM, die);
+  BackgroundWorkerUnblockSignals();
+  auto* state = static_cast<PrewarmState*>(dsm_segment_address(dsm_attach(DatumGetUInt32(segment_handle))));
+  const std::span<Extent> extents = state->get_extents();
+  BackgroundWorkerInitializeConnectionByOid(get_busiest_database(extents), InvalidOid, 0);
+  // Prewarming never evicts a page.
+  while (have_free_buffer()) {
+    const size_t index = pg_atomic_fetch_add_u64(&state->next_index, kBatchExtentCount);
+    if (index >= extents.size()) break;
+    const TimestampTz batch_time = GetCurrentTimestamp();
+    load_batch(extents.subspan(index, std::min(kBatchExtentCount, extents.size() - index)));
+    if (TimestampDifferenceExceeds(state->start_time, batch_time, kFullSpeedDurationMs)) {
+      pg_usleep(
+          std::min<int64_t>(kThrottledSleepFactor * (GetCurrentTimestamp() - batch_time), USECS_PER_SEC));
+    }
+    CHECK_FOR_INTERRUPTS();
+  }
+}

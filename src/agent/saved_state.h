@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "agent/sql_connection.h"
+
+namespace baton::agent {
+
+/// Carries two things from a primary's shared memory to the next term, through the schema baton_agent of
+/// the database `postgres`: the per-table counters, without which a tenant that is swapped often would never
+/// reach an autovacuum threshold, and a busy tenant's list of hot pages. A crash loses what changed since
+/// the last save. The SQL functions are in module/.
+class SavedState {
+ public:
+  SavedState(SqlConnection* connection, int prewarm_worker_count)
+      : connection_(connection), prewarm_worker_count_(prewarm_worker_count) {}
+
+  /// Restores the state on the first call. Later calls save it, at intervals that grow with its size.
+  Task<Status> synchronize();
+  /// Does nothing until the state has been restored.
+  Task<Status> save_counters();
+
+  [[nodiscard]] bool have_counters_changed() const { return have_counters_changed_; }
+
+ private:
+  Task<Status> restore_state();
+  Task<Status> save_hot_pages();
+  /// Stores the result of `expression` in row `name` if it differs, and returns the bytes written.
+  Task<StatusOr<uint64_t>> save_value(std::string name, std::string expression);
+
+  SqlConnection* connection_;
+  int prewarm_worker_count_;
+  bool is_restored_ = false;
+  bool is_table_vacuumed_ = false;
+  bool have_counters_changed_ = false;
+  TimePoint counters_due_time_ = TimePoint::min();
+  TimePoint pages_due_time_ = TimePoint::max();
+  TimePoint access_sample_time_ = Clock::now();
+  uint64_t page_access_count_ = 0;
+};
+
+}  // namespace baton::agent
