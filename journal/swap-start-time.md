@@ -58,13 +58,14 @@ found it; the copy is gone and `test_page_reads.py` covers the case.
 
 The longest time between two acknowledged writes of a client behind the proxy:
 
-| Cause | Light load, 3 swaps each (median, maximum) | 10 to 23 MB/s of WAL, 64 clients |
+| Cause | Light load, 125 swaps each (median, maximum) | 10 to 23 MB/s of WAL, 64 clients |
 | --- | --- | --- |
-| `tenant swap` | 0.09, 0.09 s | 0.13, 0.20 s |
-| SIGKILL | 0.33, 0.36 s (no spare) | 0.12, 0.21 s |
-| Frozen compute | 1.23, 1.25 s | |
-| Frozen machine | 1.48, 1.51 s | 1.45 s |
+| `tenant swap` | 0.09, 0.23 s | 0.13, 0.20 s |
+| SIGKILL | 0.29, 0.61 s (no spare) | 0.12, 0.21 s |
+| Frozen compute | 1.15, 1.28 s | |
+| Frozen machine | 1.44, 1.64 s | 1.45 s |
 
+The 500 swaps of the first column were consecutive; they lost no write and leaked nothing.
 The machine was too busy to reach 40 MB/s. A freeze costs the keepers' silence timeout of 1 s.
 Killing an agent with 100 idle primaries: all accepted writes on the one survivor after 1.2 to 1.85 s.
 An idle compute costs 44 MB and 3.5 ms of CPU per second, the agent's share included.
