@@ -21,7 +21,8 @@ namespace {
 struct Summary {
   uint64_t schedule_count = 0;
   uint64_t failure_count = 0;
-  Duration max_recovery_time{};
+  /// The longest recovery, and its seed.
+  std::pair<Duration, uint64_t> max_recovery;
   Counters counters;
 };
 
@@ -36,7 +37,7 @@ Summary run_schedules() {
       const ScheduleResult result = run_schedule(seed, fault_duration);
       const std::scoped_lock lock(mutex);
       ++summary.schedule_count;
-      summary.max_recovery_time = std::max(summary.max_recovery_time, result.recovery_time);
+      summary.max_recovery = std::max(summary.max_recovery, {result.recovery_time, seed});
       for (const auto& [name, count] : result.counters) summary.counters[name] += count;
       if (!result.violation.empty()) {
         ++summary.failure_count;
@@ -61,7 +62,8 @@ int main(int argument_count, char** arguments) {
   spdlog::set_level(absl::GetFlag(FLAGS_count) == 1 ? spdlog::level::debug : spdlog::level::off);
   const auto summary = baton::simulation::run_schedules();
   for (const auto& [name, count] : summary.counters) fmt::print("{:>12} {}\n", count, name);
-  fmt::print("{} schedules, {} failed, longest recovery {:.2f} s\n", summary.schedule_count,
-             summary.failure_count, baton::to_seconds(summary.max_recovery_time));
+  fmt::print("{} schedules, {} failed, longest recovery {:.2f} s (seed {})\n", summary.schedule_count,
+             summary.failure_count, baton::to_seconds(summary.max_recovery.first),
+             summary.max_recovery.second);
   return summary.failure_count == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
 }
