@@ -65,6 +65,7 @@ std::optional<SwapPolicy::Decision> SwapPolicy::evaluate(const QuorumView& view,
 void SwapPolicy::handle_start_success(Term term) {
   is_attempt_running_ = false;
   running_term_ = term;
+  retry_jitter_ = {};
   failed_term_.reset();
   failure_count_ = unelected_count_ = 0;
   if (request_ && request_->replaces_term < term) request_.reset();
@@ -72,8 +73,10 @@ void SwapPolicy::handle_start_success(Term term) {
 
 void SwapPolicy::handle_start_failure(std::optional<Term> elected_term, const Status& cause, TimePoint now) {
   is_attempt_running_ = false;
-  // The random part separates candidates that split the vote.
-  retry_time_ = now + std::chrono::milliseconds(kMinRetryDelayMs + random_() % (2 * kMinRetryDelayMs));
+  // The random part separates candidates that split the vote. Their next attempt waits for the keepers
+  // to report silence, which they all see at once, so it also applies from then.
+  retry_jitter_ = std::chrono::milliseconds(random_() % (2 * kMinRetryDelayMs));
+  retry_time_ = now + std::chrono::milliseconds(kMinRetryDelayMs) + retry_jitter_;
   if (absl::IsAborted(cause)) return;
   if (!elected_term) {
     retry_time_ += options_.rank_delay * std::min(++unelected_count_, kMaxRetryDelayFactor);
@@ -107,6 +110,7 @@ void SwapPolicy::observe_keepers(const QuorumView& view, TimePoint now) {
     failed_term_.reset();
     failure_count_ = unelected_count_ = 0;
     retry_time_ = TimePoint::min();
+    retry_jitter_ = {};
   }
 }
 
@@ -118,7 +122,7 @@ std::optional<SwapPolicy::Plan> SwapPolicy::make_plan(const QuorumView& view) co
   }
   // Every candidate sees the silence, so even a request waits for this agent's rank.
   if (const auto rank = silence_start_ ? get_rank(view) : std::nullopt) {
-    return Plan{*silence_start_ + options_.rank_delay * *rank,
+    return Plan{*silence_start_ + options_.rank_delay * *rank + retry_jitter_,
                 request_.value_or(
                     Demand{Term(), fmt::format("the holder of term {} is silent", get_highest_term(view))})};
   }

@@ -93,6 +93,7 @@ class SwapPolicy {
   uint32_t failure_count_ = 0;
   uint32_t unelected_count_ = 0;
   TimePoint retry_time_ = TimePoint::min();
+  Duration retry_jitter_{};
   TimePoint next_deadline_ = TimePoint::max();
 };
 

@@ -1,5 +1,7 @@
 #include "consensus/swap_policy.h"
 
+#include <set>
+
 #include "consensus/writer_testing.h"
 
 namespace baton::consensus {
@@ -48,6 +50,20 @@ TEST_F(SwapPolicyTest, WaitsForBetterCandidatesExceptTheSilentWritersAgent) {
   EXPECT_EQ(policy_.get_next_deadline(), now_ + 200ms);
   EXPECT_EQ(evaluate_after(200ms).value().replaces_term, Term());
   EXPECT_FALSE(evaluate_after(1s)) << "an attempt is running";
+}
+
+TEST_F(SwapPolicyTest, SeparatesCandidatesOfEqualRankAfterASplitVote) {
+  set_writer(3, "first");
+  report_silence({"a", "b"});
+  std::set<TimePoint> deadlines;
+  for (const uint32_t seed : {1, 2, 3}) {
+    SwapPolicy policy("self", seed);
+    policy.set_candidates({"second", "self"});
+    policy.handle_start_failure(std::nullopt, absl::AbortedError("split vote"), now_);
+    EXPECT_FALSE(policy.evaluate(view_, now_ + 2s));
+    deadlines.insert(policy.get_next_deadline());
+  }
+  EXPECT_EQ(deadlines.size(), 3);
 }
 
 TEST_F(SwapPolicyTest, YieldsToACandidateThatElectedFirst) {
