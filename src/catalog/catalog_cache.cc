@@ -17,6 +17,7 @@ namespace {
 using google::protobuf::util::MessageDifferencer;
 
 constexpr Duration kReconnectDelay = 100ms;
+constexpr Duration kWatchTimeout = 50ms;
 /// After saving the cache file, the next save waits this many times as long as that one took.
 constexpr int kSaveDelayFactor = 10;
 
@@ -138,8 +139,19 @@ struct CatalogCache::Implementation {
     return OkStatus();
   }
 
+  /// Returns whether the watch delivers the catalog's last change in time. It costs etcd one key, whereas
+  /// even a filtered range makes etcd read every record.
+  StatusOr<bool> wait_for_last_change() {
+    ASSIGN_OR_RETURN(const std::optional<KeyValue> last_change, etcd->get(kLastChangeKey));
+    std::unique_lock lock(background_mutex);
+    return last_change &&
+           background_event.wait_for(lock, kWatchTimeout, [&] { return revision >= last_change->revision; });
+  }
+
   /// Transfers only the modified records. Returns false if the key count reveals a deletion.
   StatusOr<bool> load_modified_records() {
+    if (const StatusOr<bool> is_current = wait_for_last_change(); is_current.value_or(true))
+      return is_current;
     const int64_t known_revision = revision;
     ASSIGN_OR_RETURN(const KeyRange range, etcd->get_prefix(kCatalogPrefix, known_revision + 1));
     ASSIGN_OR_RETURN(const proto::CatalogSnapshot records, decode_catalog(range));
@@ -149,7 +161,6 @@ struct CatalogCache::Implementation {
     for (const auto& tenant : records.tenants()) key_count += tenants_by_name.contains(tenant.name()) ? 0 : 1;
     for (const auto& node : records.nodes()) key_count += nodes.contains(node.node().id()) ? 0 : 1;
     if (key_count != range.key_count || records.catalog_id() != 0) return false;
-    if (range.entries.empty()) return true;
     store_records(records);
     finish_update(range.revision);
     return true;

@@ -5,6 +5,8 @@
 #include <atomic>
 #include <nlohmann/json.hpp>
 
+#include "catalog/records.h"
+
 namespace baton::catalog {
 namespace {
 
@@ -134,6 +136,8 @@ struct EtcdClient::Implementation {
     if (value) operation["value"] = absl::Base64Escape(*value);
     Json transaction;
     transaction["success"][0][value ? "request_put" : "request_delete_range"] = operation;
+    if (key.starts_with(kCatalogPrefix))
+      transaction["success"][1]["request_put"] = select_key(kLastChangeKey);
     if (expected_revision) {
       Json comparison = select_key(key);
       comparison.update({{"target", "MOD"}, {"result", "EQUAL"}, {"mod_revision", *expected_revision}});

@@ -13,6 +13,8 @@ namespace baton::catalog {
 
 /// Every node watches this prefix. Frequently written keys belong elsewhere under /baton/v1/.
 inline constexpr const char* kCatalogPrefix = "/baton/v1/catalog/";
+/// EtcdClient writes this key together with any key under kCatalogPrefix, so its revision is the catalog's.
+inline constexpr const char* kLastChangeKey = "/baton/v1/last_catalog_change";
 inline constexpr const char* kIdentityKey = "/baton/v1/catalog/identity";
 inline constexpr const char* kNodePrefix = "/baton/v1/catalog/nodes/";
 inline constexpr const char* kTenantPrefix = "/baton/v1/catalog/tenants/";

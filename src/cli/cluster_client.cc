@@ -65,24 +65,27 @@ StatusOr<const proto::CatalogSnapshot*> ClusterClient::get_catalog() {
   return &*catalog_;
 }
 
-StatusOr<proto::TenantRecord> ClusterClient::find_tenant(const std::string& name) {
+StatusOr<proto::CatalogSnapshot> ClusterClient::read_records(const std::string& prefix) {
+  if (!catalog_) {
+    const auto range = make_etcd_client(300ms).get_prefix(prefix);
+    if (range.ok()) return catalog::decode_catalog(*range);
+  }
   ASSIGN_OR_RETURN(const auto* catalog, get_catalog());
-  for (const auto& tenant : catalog->tenants()) {
+  return *catalog;
+}
+
+StatusOr<proto::TenantRecord> ClusterClient::find_tenant(const std::string& name) {
+  ASSIGN_OR_RETURN(const auto records, read_records(catalog::get_tenant_key(name)));
+  for (const auto& tenant : records.tenants()) {
     if (tenant.name() == name && tenant.state() == proto::TenantRecord::ACTIVE) return tenant;
   }
   return make_error(StatusCode::kNotFound, "tenant {:?} does not exist", name);
 }
 
 StatusOr<std::vector<proto::NodeRecord>> ClusterClient::list_nodes(const std::string& role) {
-  // With thousands of tenants, reading their records would dominate a command that needs only nodes.
-  StatusOr<proto::CatalogSnapshot> node_records = absl::UnavailableError("not read");
-  if (!catalog_) {
-    const auto range = make_etcd_client(300ms).get_prefix(catalog::kNodePrefix);
-    if (range.ok()) node_records = catalog::decode_catalog(*range);
-  }
-  ASSIGN_OR_RETURN(const auto* catalog, node_records.ok() ? &*node_records : get_catalog());
+  ASSIGN_OR_RETURN(const auto records, read_records(catalog::kNodePrefix));
   std::vector<proto::NodeRecord> nodes;
-  for (const auto& record : catalog->nodes()) {
+  for (const auto& record : records.nodes()) {
     if (record.role() == role) nodes.push_back(record);
   }
   return nodes;

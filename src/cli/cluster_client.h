@@ -64,6 +64,8 @@ class ClusterClient {
   explicit ClusterClient(const rpc::Credential& credential) : client_(context_.get_executor(), credential) {}
 
   StatusOr<proto::CatalogSnapshot> load_catalog();
+  /// Returns at least the records whose keys have `prefix`. Reading thousands would dominate a command.
+  StatusOr<proto::CatalogSnapshot> read_records(const std::string& prefix);
 
   asio::io_context context_{1};
   rpc::Client client_;
