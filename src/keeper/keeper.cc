@@ -24,7 +24,11 @@ Keeper::Keeper(Options options, Environment& environment)
       environment_(environment),
       store_(options_, environment,
              {.handle_metadata_change = [this](Log& log) { handle_log_change(log); },
-              .handle_flush = [this](Log& log) { streams_.send_acks(log); },
+              .handle_flush =
+                  [this](Log& log) {
+                    streams_.send_acks(log);
+                    scheduler_.handle_flush(log);
+                  },
               .handle_commit = [this](Log& log) { handle_commit(log); },
               .handle_incarnation_change =
                   [this](const std::string& keeper_id) {
@@ -33,6 +37,7 @@ Keeper::Keeper(Options options, Environment& environment)
                   }}),
       reader_(environment, store_, [this](Log& log) { synchronizer_.handle_damage(log); }),
       streams_(options_, environment, store_, readers_, [this](Log& log) { return get_pressure(log); }),
+      scheduler_(options_, environment, std::bind_front(&Keeper::apply_append, this)),
       silence_detector_(options_, [this](Log& log) { handle_silence_change(log); }),
       read_server_(environment, store_, reader_),
       uploader_(options_, environment, reader_, [this](Log& log) { space_manager_.add_changed_log(log); }),
@@ -70,6 +75,7 @@ Status Keeper::start() {
 
 void Keeper::tick() {
   silence_detector_.tick(environment_.get_time());
+  scheduler_.release_appends();
   read_server_.tick();
   uploader_.tick();
   space_manager_.tick();
@@ -243,26 +249,39 @@ void Keeper::handle_attach(ConnectionId connection, bool is_cluster_node, const 
 
 void Keeper::handle_append(ConnectionId connection, const proto::Append& append, std::string_view wal) {
   const TimelineId timeline(append.timeline());
-  const Term term(append.term());
   Log* log = store_.find_log(timeline);
-  if (log == nullptr || !log->acceptor.is_attached(term) || !streams_.is_writer(connection, timeline, term) ||
-      append.start_lsn() > kMaxValidLsn) {
+  if (log == nullptr || !is_from_writer(connection, *log, append)) {
     if (wal.empty()) environment_.send_notification(connection, streams_.make_state(timeline, false));
     return;
   }
   silence_detector_.record_message(*log, environment_.get_time());
-  const Lsn previous_end_lsn = log->acceptor.get_end_lsn();
+  if (wal.empty()) return apply_append(connection, *log, append, wal);
+  dropped_append_count_ += scheduler_.submit(connection, *log, append, wal) ? 0 : 1;
+}
+
+bool Keeper::is_from_writer(ConnectionId connection, const Log& log, const proto::Append& append) const {
+  const Term term(append.term());
+  return log.acceptor.is_attached(term) && streams_.is_writer(connection, log.timeline, term) &&
+         append.start_lsn() <= kMaxValidLsn;
+}
+
+void Keeper::apply_append(ConnectionId connection, Log& log, const proto::Append& append,
+                          std::string_view wal) {
+  // A deferred append may have been overtaken by a vote.
+  if (!is_from_writer(connection, log, append)) return;
+  const Lsn previous_end_lsn = log.acceptor.get_end_lsn();
   using enum LogStore::AppendResult;
-  const auto result = wal.empty() ? kAccepted : store_.append_wal(*log, Lsn(append.start_lsn()), wal);
-  appended_bytes_ += log->acceptor.get_end_lsn() - previous_end_lsn;
+  const auto result = wal.empty() ? kAccepted : store_.append_wal(log, Lsn(append.start_lsn()), wal);
+  appended_bytes_ += log.acceptor.get_end_lsn() - previous_end_lsn;
   dropped_append_count_ += result == kNoSpace ? 1 : 0;
-  store_.advance_commit_lsn(*log, Lsn(append.commit_lsn()));
-  if (Lsn(append.retained_lsn()) > log->acceptor.get_end_lsn()) synchronizer_.request_sync(*log);
+  store_.advance_commit_lsn(log, Lsn(append.commit_lsn()));
+  if (Lsn(append.retained_lsn()) > log.acceptor.get_end_lsn()) synchronizer_.request_sync(log);
   // Without space, a request to resend would only produce more appends to drop.
-  if (log->acceptor.get_end_lsn() == previous_end_lsn) {
-    const bool has_gap =
-        Lsn(append.start_lsn()) > previous_end_lsn && store_.get_journal().has_space(wal.size());
-    streams_.send_ack_with_pressure(connection, *log, has_gap);
+  if (log.acceptor.get_end_lsn() == previous_end_lsn) {
+    const bool is_ahead_of_queue = wal.empty() && scheduler_.has_deferred_appends(log);
+    const bool has_gap = Lsn(append.start_lsn()) > previous_end_lsn && !is_ahead_of_queue &&
+                         store_.get_journal().has_space(wal.size());
+    streams_.send_ack_with_pressure(connection, log, has_gap);
   }
 }
 

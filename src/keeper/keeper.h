@@ -3,6 +3,7 @@
 #include <functional>
 #include <string_view>
 
+#include "keeper/append_scheduler.h"
 #include "keeper/read_server.h"
 #include "keeper/silence_detector.h"
 #include "keeper/space_manager.h"
@@ -81,6 +82,9 @@ class Keeper {
  private:
   /// Returns NotFound for a deleted log, and Unavailable for another that this keeper does not have.
   StatusOr<Log*> get_hosted_log(uint64_t timeline) const;
+  [[nodiscard]] bool is_from_writer(ConnectionId connection, const Log& log,
+                                    const proto::Append& append) const;
+  void apply_append(ConnectionId connection, Log& log, const proto::Append& append, std::string_view wal);
   void reply_when_durable(TimelineId timeline, ReplyHandler<proto::LogState> handler);
   void handle_log_change(Log& log);
   void handle_commit(Log& log);
@@ -93,6 +97,7 @@ class Keeper {
   WalReader reader_;
   ReaderTracker readers_;
   Streams streams_;
+  AppendScheduler scheduler_;
   SilenceDetector silence_detector_;
   ReadServer read_server_;
   Uploader uploader_;

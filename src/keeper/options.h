@@ -24,6 +24,8 @@ struct Options {
   /// The most uploaded WAL that one log keeps for its readers.
   uint64_t reader_retention_bytes = 512 * kMiB;
   uint64_t cache_bytes = 128 * kMiB;
+  /// The unsynced WAL of one log at which its next append waits, while other logs write; 0 is no limit.
+  uint64_t max_batch_share_bytes = 256 * kKiB;
 
   uint64_t upload_bytes = 16 * kMiB;
   Duration upload_age = 5s;
