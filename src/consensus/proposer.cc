@@ -183,6 +183,12 @@ bool Proposer::is_commit_lsn_sent_to_quorum() const {
   });
 }
 
+bool Proposer::is_flushed_on_all_keepers() const {
+  return commit_lsn_ == end_lsn_ && std::all_of(keepers_.begin(), keepers_.end(), [&](const Keeper& keeper) {
+           return !keeper.is_in_configuration || keeper.stream.flush_lsn == end_lsn_;
+         });
+}
+
 proto::LogPressure Proposer::get_pressure() const {
   proto::LogPressure result;
   for (const Keeper& keeper : keepers_) {

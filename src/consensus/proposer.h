@@ -22,7 +22,7 @@ struct ProposerOptions {
   /// that still hear it then report it as silent, so that a candidate with a quorum can replace it.
   Duration isolation_timeout = 2500ms;
   /// A backlog is split at declared boundaries about this far apart.
-  uint64_t frame_size_bytes = 512 * kKiB;
+  uint64_t frame_size_bytes = 128 * kKiB;
   /// Limit on sent but unacknowledged WAL, per keeper.
   uint64_t window_size_bytes = 16 * kMiB;
 };
@@ -95,6 +95,8 @@ class Proposer {
   /// Whether a quorum has stored the writer's current phase and has answered at or after `since`.
   [[nodiscard]] bool is_attached_to_quorum(TimePoint since = TimePoint::min()) const;
   [[nodiscard]] bool is_commit_lsn_sent_to_quorum() const;
+  /// Whether the whole log is committed and flushed on every keeper, so that none of it will be resent.
+  [[nodiscard]] bool is_flushed_on_all_keepers() const;
   /// Combines the keepers' reports: the greatest ingested_lsn, the oldest replica_xmin, and the
   /// quota_usage of the least loaded quorum.
   [[nodiscard]] proto::LogPressure get_pressure() const;

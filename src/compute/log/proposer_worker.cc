@@ -135,6 +135,7 @@ class ProposerWorker final : KeeperConnections::Listener {
       BATON_CHECK(server_start_lsn == start_lsn_, "the server starts at {}, but the spec has start_lsn={}",
                   server_start_lsn, start_lsn_);
     }
+    if (proposer_.is_flushed_on_all_keepers()) ring_.clear();
     publish_batch(limit);
     for (Lsn lsn = ring_.get_end_lsn(); lsn < limit; lsn = ring_.get_end_lsn()) {
       const size_t size_bytes = std::min<size_t>(limit - lsn, XLOG_BLCKSZ - lsn.value % XLOG_BLCKSZ);

@@ -25,6 +25,9 @@ class WalRing {
     return Lsn(end_lsn_.value - std::min(end_lsn_ - origin_lsn_, capacity_bytes_));
   }
 
+  /// Discards the content. Later appends reuse the memory that has already been touched.
+  void clear() { origin_lsn_ = end_lsn_; }
+
   /// Overwrites the oldest bytes when the ring is full.
   void append(std::string_view wal) {
     while (!wal.empty()) {
