@@ -6,6 +6,7 @@
 #include <charconv>
 #include <fstream>
 
+#include "agent/memory_limit.h"
 #include "common/address.h"
 #include "rpc/server.h"
 
@@ -18,15 +19,6 @@ constexpr uint64_t kMaxDefaultBuffersBytes = 4 * kGiB;
 constexpr uint64_t kDefaultBuffersDivisor = 4;
 /// What a compute touches before it serves a query.
 constexpr uint64_t kMinAvailableMemoryBytes = 128 * kMiB;
-
-uint64_t read_available_memory_bytes() {
-  std::ifstream file("/proc/meminfo");
-  std::string word;
-  while (file >> word && word != "MemAvailable:") {
-  }
-  uint64_t available_kib = 0;
-  return file >> available_kib ? available_kib * kKiB : UINT64_MAX;
-}
 
 bool parse_port(std::string_view text, uint16_t& port) {
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), port);
@@ -68,7 +60,7 @@ Status ResourcePool::check_capacity() const {
     return make_error(StatusCode::kResourceExhausted, "the agent runs max_computes={} computes",
                       max_compute_count_);
   }
-  if (const uint64_t available_bytes = read_available_memory_bytes();
+  if (const uint64_t available_bytes = read_proc_size_bytes("/proc/meminfo", "MemAvailable:", UINT64_MAX);
       available_bytes < kMinAvailableMemoryBytes) {
     return make_error(StatusCode::kResourceExhausted,
                       "the agent's machine has only {} MiB of available memory", available_bytes / kMiB);

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "agent/handover.h"
+#include "agent/memory_limit.h"
 #include "agent/pageserver_client.h"
 #include "agent/tenant_supervisor.h"
 #include "runtime/metrics.h"
@@ -15,6 +16,7 @@ namespace {
 
 constexpr Duration kStartPermitDuration = 2s;
 constexpr Duration kHousekeepingInterval = 1s;
+constexpr Duration kMemoryCheckInterval = 500ms;
 constexpr Duration kCatalogRefreshTimeout = 1s;
 constexpr Duration kPageserverCheckTimeout = 1500ms;
 constexpr Duration kHandoverTimeout = 10s;
@@ -26,6 +28,7 @@ struct Options {
   PortRange compute_ports;
   std::string compute_user;
   uint64_t compute_memory_bytes = 0;
+  uint64_t private_memory_limit_bytes = 0;
   size_t max_compute_count = 0;
   size_t max_concurrent_start_count = 0;
   Duration hang_timeout;
@@ -48,6 +51,9 @@ Options read_options(Settings& settings) {
   options.compute_ports = ports.value_or(PortRange{});
   options.compute_user = settings.get_string("compute_user", "nobody");
   options.compute_memory_bytes = settings.get_size("compute_memory", get_memory_size_bytes() / 2);
+  options.private_memory_limit_bytes = settings.get_size("max_private_memory", get_memory_size_bytes() / 4);
+  if (options.private_memory_limit_bytes < 128 * kMiB)
+    settings.reject("max_private_memory", "the minimum is 128MB");
   options.max_compute_count = settings.get_integer("max_computes", 1000, 1, 65535);
   options.max_concurrent_start_count = settings.get_integer(
       "max_concurrent_starts", std::max(4U, std::thread::hardware_concurrency()), 1, 65535);
@@ -84,6 +90,7 @@ class AgentService : public node::Service {
   Task<> refresh_catalog();
   [[nodiscard]] proto::ComputeList list_computes(TimelineId timeline) const;
   Task<> run_housekeeping();
+  Task<> run_memory_checks();
 
   Options options_;
   std::unique_ptr<Context> context_;
@@ -123,6 +130,7 @@ Status AgentService::start(node::Node& node) {
   refresh_pool_.emplace(2);
   add_handlers(node);
   spawn(node.executor, run_housekeeping());
+  spawn(node.executor, run_memory_checks());
   return OkStatus();
 }
 
@@ -264,6 +272,22 @@ Task<> AgentService::run_housekeeping() {
     get_gauge("replica").Set(static_cast<double>(replica_count));
     get_gauge("primary").Set(static_cast<double>(list.computes_size() - replica_count));
     co_await sleep_for(kHousekeepingInterval);
+  }
+}
+
+Task<> AgentService::run_memory_checks() {
+  const uint64_t limit_bytes = options_.private_memory_limit_bytes;
+  for (; !context_->is_stopping; co_await sleep_for(kMemoryCheckInterval)) {
+    if (!is_memory_limit_reachable(limit_bytes)) continue;
+    const proto::ComputeList list = list_computes(TimelineId());
+    co_await run_blocking(context_->node.blocking_executor, [&] {
+      for (const proto::ComputeInfo& compute : list.computes()) {
+        const size_t count = enforce_memory_limit(static_cast<pid_t>(compute.pid()), limit_bytes);
+        if (count == 0) continue;
+        spdlog::warn("terminated {} backends of timeline {}, which exceeds max_private_memory={}", count,
+                     TimelineId(compute.timeline()), limit_bytes);
+      }
+    });
   }
 }
 
