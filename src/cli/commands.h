@@ -42,6 +42,7 @@ inline CLI::App& add_group(CLI::App& app, const std::string& name, const std::st
 void add_cluster_commands(CLI::App& app, CommandLine& command_line);
 void add_credentials_command(CLI::App& app, CommandLine& command_line);
 void add_serve_command(CLI::App& app, CommandLine& command_line);
+void add_configure_command(CLI::App& app, CommandLine& command_line);
 void add_status_command(CLI::App& app, CommandLine& command_line);
 void add_node_commands(CLI::App& app, CommandLine& command_line);
 void add_tenant_commands(CLI::App& tenant, CommandLine& command_line);
