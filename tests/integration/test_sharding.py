@@ -1,9 +1,10 @@
 """Tenants whose pages are striped over several shards."""
 
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
+from support.load import WriteLoad
 from support.page_store import (
     MIB,
     SMALL_CACHE_SETTINGS,
@@ -15,6 +16,7 @@ from support.page_store import (
     update_items,
 )
 from support.storage import run_amcheck, wipe_compute_and_pageservers
+from support.waiting import wait_until
 
 TENANT = "wide"
 
@@ -75,3 +77,25 @@ def test_split_releases_a_waiting_flush(cluster):
     assert list_objects(cluster, f"{get_timeline(cluster, TENANT)}/shard-7-8/manifest")
     wipe_compute_and_pageservers(cluster, TENANT)
     assert get_digest(cluster, TENANT) == expected
+
+
+def test_reads_are_correct_during_a_split_and_after_the_old_shards_are_deleted(cluster):
+    create_items(cluster, TENANT, 20_000)
+    expected = get_digest(cluster, TENANT)
+    timeline, term = get_timeline(cluster, TENANT), cluster.get_tenant(TENANT)["term"]
+
+    def split_and_wait_for_retirement():
+        cluster.run("tenant", "split", TENANT)
+        wait_until(lambda: not list_objects(cluster, f"{timeline}/shard-0-4/manifest"), "retirement", 120, interval=1)
+
+    with WriteLoad(cluster.get_url(TENANT), client_count=1, pause=0.02) as load, ThreadPoolExecutor() as executor:
+        split = executor.submit(split_and_wait_for_retirement)
+        while not wait([split], timeout=0.2).done:
+            assert get_digest(cluster, TENANT) == expected
+        split.result()
+
+    assert not load.errors and cluster.get_tenant(TENANT)["term"] == term
+    assert get_digest(cluster, TENANT) == expected
+    wipe_compute_and_pageservers(cluster, TENANT)
+    assert get_digest(cluster, TENANT) == expected
+    load.check_durability()

@@ -28,22 +28,25 @@ def run_protoc(option, data):
     return subprocess.run(arguments, input=data, stdout=subprocess.PIPE, check=True).stdout
 
 
-def make_frame(kind, name, text):
+def make_frame(kind, name, text, payload=b""):
     message = run_protoc(f"--encode=baton.proto.{name}", text.encode())
     message_type = compute_crc32c(f"baton.proto.{name}".encode())
-    body = HEADER.pack(0x7442, 1, kind, message_type, len(message), 0, int(kind == REQUEST)) + message
+    body = HEADER.pack(0x7442, 1, kind, message_type, len(message), len(payload), int(kind == REQUEST)) + message
+    body += payload
     return struct.pack("<I", compute_crc32c(body)) + body
 
 
-def call_node(cluster, node_id, request_name, request_text, reply_name):
-    """Sends a request in protobuf text format and returns the reply in that format."""
+def call_node(cluster, node_id, request_name, request_text, reply_name, later_frames=b""):
+    """Sends a request in protobuf text format, then later_frames, and returns the reply in that format."""
     secret = (cluster.directory / "secret").read_bytes().strip()
     token = hmac.new(secret, b"rpc " + b"0" * 16, hashlib.sha256).hexdigest()
     frames = make_frame(NOTIFICATION, "Hello", f'token: "{token}"') + make_frame(REQUEST, request_name, request_text)
     host, port = cluster.get_node(node_id)["address"].rsplit(":", 1)
     with socket.create_connection((host, int(port)), timeout=30) as connection, connection.makefile("rb") as stream:
-        connection.sendall(frames)
-        _, _, kind, _, message_bytes, _, _ = HEADER.unpack(stream.read(4 + HEADER.size)[4:])
-        message = stream.read(message_bytes)
+        connection.sendall(frames + later_frames)
+        kind = NOTIFICATION
+        while kind == NOTIFICATION:
+            _, _, kind, _, message_bytes, _, _ = HEADER.unpack(stream.read(4 + HEADER.size)[4:])
+            message = stream.read(message_bytes)
     assert kind == REPLY, message
     return run_protoc(f"--decode=baton.proto.{reply_name}", message).decode()

@@ -1,0 +1,96 @@
+"""The commands of bench/fleet at a small size, and a deployment from `baton configure`."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+
+from support.cluster import BATON, REPOSITORY, Cluster, run_program
+from support.processes import freeze_tree, kill_trees, resume_processes
+from support.waiting import wait_until
+
+SITE = """
+[object_store]
+endpoint = "http://{host}:31004"
+bucket = "baton"
+access_key = "access"
+secret_key = "secret"
+[blob]
+access_key = "access"
+secret_key = "secret"
+"""
+STORAGE_ROLES = ["etcd", "keeper", "pageserver", "agent", "proxy", "controller"]
+
+
+def make_command(name, cluster, *arguments):
+    script = REPOSITORY / "bench/fleet" / name
+    return list(map(str, [sys.executable, script, "--dir", cluster.directory, "--bin-dir", BATON.parent, *arguments]))
+
+
+@pytest.fixture
+def machines(suite_directory):
+    """Three machines in three zones, each a loopback address. Yields the CLI and each zone's node processes."""
+    cli = Cluster(suite_directory / "site")
+    hosts = [Cluster(suite_directory).host for _ in range(3)]
+    etcd_urls = ",".join(f"https://{host}:31002" for host in hosts)
+    cli.run("credentials", "--etcd", etcd_urls, "--proxy-host", ",".join(hosts))
+    (cli.directory / "site.toml").write_text(SITE.format(host=hosts[0]))
+    processes = {}
+    try:
+        for zone, host in zip("abc", hosts):
+            machine = Cluster(suite_directory / zone)
+            run_program("cp", "-a", cli.directory, machine.directory)
+            roles = STORAGE_ROLES + ["blob"] * (zone == "a")
+            addresses = ("--host", host, "--listen-host", host, "--base-port", 31000)
+            machine.run("configure", *roles, *addresses, "--zone", zone, "--data-dir", machine.directory / "data")
+            commands = [[BATON, "serve", role, "--config", machine.directory / f"{role}.toml"] for role in roles]
+            processes[zone] = list(map(subprocess.Popen, commands))
+
+        def count_live_nodes():
+            return cli.run("status", "--json", check=False).stdout.count('"up"')
+
+        wait_until(lambda: count_live_nodes() == 3 * len(STORAGE_ROLES) + 1, "all nodes to be up")
+        yield cli, processes
+    finally:
+        kill_trees([process.pid for zone_processes in processes.values() for process in zone_processes])
+
+
+def test_configured_fleet_replaces_exactly_the_computes_of_a_lost_zone(machines):
+    cli, processes = machines
+    url_path = cli.directory / "urls"
+    url_path.write_text(run_program(*make_command("create_tenants.py", cli, "--count=12", "--concurrency=1")).stdout)
+
+    command = make_command("zone_loss.py", cli, url_path, "--zone=c", "--seconds=15", "--zipf-rate=100")
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as benchmark:
+        assert benchmark.stdout.readline() == "loaded\n"
+        frozen_processes = [child for process in processes["c"] for child in freeze_tree(process.pid)]
+        report = json.loads(benchmark.stdout.read())
+    resume_processes(frozen_processes)
+
+    assert report["is_correct"]
+    assert report["lost_compute_count"] == 4
+    assert report["lost_outage_s"]["max"] < 10
+    assert report["other_swapped_count"] == 0
+
+
+def test_configure_writes_nothing_if_a_setting_is_invalid(new_cluster):
+    new_cluster.run("credentials", "--etcd", "https://127.0.0.1:31002", "--proxy-host", "localhost")
+    (new_cluster.directory / "site.toml").write_text("[agent]\nmax_computers = 5\n")
+    result = new_cluster.run("configure", "proxy", "agent", "--host", "localhost", check=False)
+    assert result.returncode == 1 and "max_computers" in result.stderr
+    assert not (new_cluster.directory / "proxy.toml").exists()
+
+
+def test_suspended_tenants_hold_no_descriptor_or_thread(new_cluster):
+    tenant_count = 45
+    new_cluster.start(node_options={"pageserver.idle_timeout": "1s"})
+    sizes = (f"--tenants={tenant_count}", "--active=15", "--zipf-rate=100", "--seconds=10", "--settle-seconds=5")
+    output = run_program(*make_command("density.py", new_cluster, *sizes)).stdout
+    steps = {name: result for line in output.splitlines() for name, result in json.loads(line).items()}
+
+    assert steps["write_error_count"] == 0
+    assert steps["load"]["is_correct"] and steps["load"]["error_count"] == 0
+    for role in ("keeper", "pageserver", "agent", "proxy"):
+        for resource in ("descriptors", "threads"):
+            assert steps["suspended_cluster"][role][resource] - steps["empty_cluster"][role][resource] < tenant_count
