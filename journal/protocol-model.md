@@ -20,3 +20,9 @@ keeper at the start. The counterexample needs two inherited entries and four ter
 even with writers forced to run one after another. Reversing the transition order helped two of four slow cases.
 What worked for all is `PARTITIONED`, in which odd and even writers reach different majorities. It is used only
 for runs that must fail, since it removes behaviors.
+
+**A bug that the model missed.** The first version let a keeper grant each term once. The real keeper repeats a grant to
+the same candidate, and I argued that a repeated grant equals a delayed first one. It does not: the first grant also
+satisfies a membership change's sync point, after which the candidate could win, in the final configuration, a term that
+another had won in the old one. The simulation found that in the production code. A candidate now takes a new term in
+each configuration, and `WITHOUT_VOTE_GENERATION` reproduces the bug.

@@ -35,6 +35,9 @@ typedef Replies {
 
 typedef Keeper {
   byte term;
+#ifdef WITHOUT_VOTE_GENERATION
+  byte candidate;
+#endif
   byte history;  /* The writer whose term history is installed; 0 is the empty history. */
   byte length;
   byte log[LOG_SIZE]; /* The writer of each entry. */

@@ -54,6 +54,10 @@ proctype run_writer(byte writer) {
 #endif
   :: d_step { W.phase == WRITING && has_committed -> W.phase = SERVING; W.generation = 0; clear_replies(W.replies); check_commits_are_inherited() }
   :: d_step { W.generation < stored_generation && W.phase != SERVING && W.replies.senders == 0 -> W.generation++ }
+#ifdef WITHOUT_VOTE_GENERATION
+  /* A candidate that has asked for votes keeps its term in a new configuration, and keepers grant it again. */
+  :: d_step { W.generation < stored_generation && W.phase == ELECTING && W.start == 0 -> W.generation++; clear_replies(W.replies) }
+#endif
   od
 }
 
@@ -72,6 +76,9 @@ inline install_history() {
 }
 
 inline record_vote() {
+#ifdef WITHOUT_VOTE_GENERATION
+  K.candidate = writer;
+#endif
   if
   :: W.replies.senders == 0 || get_donor_rank(K.history, K.length) > get_donor_rank(W.donor_history, W.start) ->
     W.donor_history = K.history;
@@ -84,6 +91,8 @@ inline record_vote() {
 
 #ifdef WITHOUT_SINGLE_VOTE
 #define can_vote (W.term >= K.term)
+#elif defined(WITHOUT_VOTE_GENERATION)
+#define can_vote (W.term > K.term || W.term == K.term && K.candidate == writer)
 #else
 #define can_vote (W.term > K.term)
 #endif

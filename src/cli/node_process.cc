@@ -17,13 +17,14 @@ namespace {
 
 constexpr Duration kStopTimeout = 20s;
 
-/// Returns a text that no other process has had: its id, its start time and the boot id.
-std::string get_process_identity(pid_t pid) {
+/// Returns a text that no other process has had: its id, its start time and the boot id. `directory`
+/// makes the pid files in a copy of a running cluster's directory invalid.
+std::string get_process_identity(pid_t pid, const std::filesystem::path& directory) {
   constexpr size_t kStartTimeIndex = 20;
   const std::string attributes = read_file(fmt::format("/proc/{}/stat", pid)).value_or(")");
   const std::vector<std::string> fields = absl::StrSplit(attributes.substr(attributes.rfind(')')), ' ');
   if (fields.size() <= kStartTimeIndex) return {};
-  return fmt::format("{} {} {}", pid, fields[kStartTimeIndex],
+  return fmt::format("{} {} {} {}", pid, fields[kStartTimeIndex], directory.string(),
                      read_file("/proc/sys/kernel/random/boot_id").value_or(""));
 }
 
@@ -37,14 +38,8 @@ std::optional<Process> NodeProcess::find_process(Duration exit_wait) const {
   Process process;
   if (!absl::SimpleAtoi(identity.substr(0, identity.find(' ')), &process.pid)) return std::nullopt;
   process.exit_descriptor = FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, process.pid, 0)));
-  if (!process.exit_descriptor.is_open() || get_process_identity(process.pid) != identity)
+  if (!process.exit_descriptor.is_open() || get_process_identity(process.pid, directory_) != identity)
     return std::nullopt;
-  // A copy of a running cluster's directory has the original's pid files.
-  std::error_code error;
-  if (!std::filesystem::equivalent(fmt::format("/proc/{}/cwd", process.pid), directory_, error) && !error &&
-      std::filesystem::exists(fmt::format("/proc/{}/cwd", process.pid), error)) {
-    return std::nullopt;
-  }
   pollfd request = {.fd = process.exit_descriptor.get(), .events = POLLIN};
   if (poll(&request, 1, static_cast<int>(to_milliseconds(exit_wait))) > 0) return std::nullopt;
   return process;
@@ -68,8 +63,8 @@ Status NodeProcess::start() const {
                                   .working_directory = directory_,
                                   .output_descriptor = log.get(),
                                   .error_descriptor = log.get()}));
-  Status status =
-      write_file_atomically(get_pid_path(), get_process_identity(process.pid), Durability::kUnsynced);
+  Status status = write_file_atomically(get_pid_path(), get_process_identity(process.pid, directory_),
+                                        Durability::kUnsynced);
   if (!status.ok()) kill(process.pid, SIGKILL);
   return status;
 }
