@@ -305,6 +305,23 @@ def split_tenant(injector):
     injector.add_evidence("tenant split returned")
 
 
+@register_fault(EXCLUSIVE, (0, 0), is_repeatable=False)
+def roll_back_cluster(injector):
+    """Restores every disk from an older copy. No system survives that, so it tests that the checker reports losses."""
+    injector.fault.is_outage = True
+    deployment = injector.deployment
+    node_ids = list(deployment.processes)
+    injector.kill_nodes(node_ids)
+    copy_directories = {i: injector.copy_disk(i) for i in deployment.list_node_ids("etcd", "keeper", "blob")}
+    injector.repairs.close()
+    deployment.wait_until_repaired()
+    time.sleep(3)
+    injector.kill_nodes([node_id for node_id in node_ids if node_id not in copy_directories], wipe=True)
+    injector.kill_nodes(list(copy_directories))
+    for node_id, copy_directory in copy_directories.items():
+        injector.restore_disk(node_id, copy_directory)
+
+
 def drain_node(injector, node_id):
     """Drains a node, then destroys it."""
     injector.add_targets([node_id])

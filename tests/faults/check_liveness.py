@@ -1,5 +1,7 @@
 """Rules about time limits and errors, and about whether the run tested anything."""
 
+import dataclasses
+
 from faults.history import CLIENT_TIMEOUT, UNKNOWN_OUTCOME_ERRORS, Violation
 
 RECOVERY_LIMIT_SECONDS = 10
@@ -47,7 +49,11 @@ def check_errors(history, transactions):
 
 def check_request_durations(history, transactions):
     """No request outlasts the wait limit, not counting the time in which its own proxy or replica is stalled."""
+    reply_times = {}
     for request in history.requests:
+        if (previous_reply_time := reply_times.get(request.session, 0)) > request.start:
+            request = dataclasses.replace(request, start=previous_reply_time)  # It was queued in a pipeline until then.
+        reply_times[request.session] = request.end
         limit = WAIT_LIMIT_SECONDS + REQUEST_ALLOWANCE_SECONDS
         if request.end - request.start <= limit or request.session == "final":
             continue

@@ -93,9 +93,10 @@ class Injector:
         self.repairs.callback(restore_packets)
 
     def copy_disk(self, node_id):
-        """Takes a crash-consistent copy of a running node's data directory."""
+        """Takes a crash-consistent copy of a node's data directory."""
         copy_directory = self.deployment.directory / "data" / f"{node_id}.copy"
-        processes = freeze_tree(self.deployment.processes[node_id].pid)
+        process = self.deployment.processes.get(node_id)
+        processes = freeze_tree(process.pid) if process else []
         try:
             subprocess.run(["cp", "-a", self.deployment.get_data_directory(node_id), copy_directory], check=True)
         finally:

@@ -274,6 +274,14 @@ def test_reports_hang_unless_the_proxy_is_stalled(history):
     assert history.get_rules() == set()
 
 
+def test_pipelined_request_is_timed_from_the_previous_reply(history):
+    history.add("begin", 3, "s", duration=7)
+    second_request = history.add("begin", 3.001, "s", duration=14)
+    assert history.get_rules() == set()
+    second_request.end += 6
+    assert history.get_rules() == {"P4.hang"}
+
+
 def test_reports_slow_recovery_unless_there_is_an_outage(history):
     history.add_fault(2.5, 8)
     history.probe(13, 20)

@@ -14,17 +14,29 @@ from faults.schedule import SCENARIOS, parse_rounds
 from support.cluster import REPOSITORY, run_program
 
 
+def run_checker(*arguments, check=True):
+    """Returns the completed process and the output directory, which the caller deletes if the test passes."""
+    output_directory = Path(tempfile.mkdtemp(prefix="baton-faults-"))
+    command = [sys.executable, "-m", "faults", *arguments, "--seed", 1, "--output", output_directory]
+    return run_program(*command, check=check, env={**os.environ, "PYTHONPATH": REPOSITORY / "tests"}), output_directory
+
+
 @pytest.mark.parametrize("scenario", SCENARIOS)
 def test_promises_hold_in_scenario(scenario):
     names = [name for names in parse_rounds(SCENARIOS[scenario]) for name in names]
     if any(FAULT_TYPES[name].needs_partitions for name in names) and (reason := find_missing_privilege()):
         pytest.skip(reason)
-    output_directory = Path(tempfile.mkdtemp(prefix="baton-faults-"))  # Kept if the run fails.
 
-    arguments = ["--scenario", scenario, "--seed", 1, "--output", output_directory]
-    result = run_program(
-        sys.executable, "-m", "faults", *arguments, env={**os.environ, "PYTHONPATH": REPOSITORY / "tests"}
-    )
+    result, output_directory = run_checker("--scenario", scenario)
 
     assert "PASSED" in result.stdout
+    shutil.rmtree(output_directory)
+
+
+def test_checker_reports_a_rollback_of_every_disk():
+    result, output_directory = run_checker("--faults", "roll_back_cluster", check=False)
+
+    assert result.returncode == 1
+    for rule in ("P1.lost_commit", "P2.two_computes", "P3.stale_read", "P3.reconnect_backward", "P5.wrong_outcome"):
+        assert f"VIOLATION {rule}" in result.stdout
     shutil.rmtree(output_directory)

@@ -1,0 +1,73 @@
+# The history checker
+
+## Problem
+
+The promises had only their authors' tests. The checker was written from the design, the interface and `docs/`, without
+reading `src/` or the PostgreSQL patches.
+
+## Choices
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Deciding linearizability | Versioned registers and a log of unique tokens. The final content gives each key's order, so a check is a comparison with a running maximum | A search over orders: exponential in the writes with unknown outcomes, of which each swap makes about ten |
+| Partitions | A network namespace per node, routed through one with nftables. Packets vanish silently, one way or both, and off-loopback TLS gets used | User-space relays: they acknowledge bytes, which would have hidden finding 2 |
+| Client | libpq directly | psycopg's `execute()` drops the SQLSTATE of a fatal error, so `57P01` could not be checked |
+| Restoring a disk | Overwriting files in place | A new directory has new inode numbers, which may give the restore away |
+
+`test_checker.py` plants each kind of violation in a synthetic history. `roll_back_cluster` restores every disk of a real
+cluster from a copy 3 s old; the checker then reported 15,824 violations of 10 rules, and CI requires five of those rules.
+
+## Findings
+
+| | Finding | State |
+| --- | --- | --- |
+| 1 | In the first run, after all page servers were wiped, a new primary lacked a committed view. It had read a stale catalog page from a server that was still ingesting, because the compute's start LSN was not set. One run in four | Fixed |
+| 2 | With an agent cut off from the proxies but not the keepers, requests hung for up to 27 s and tenants were unavailable for 13 to 20 s. A proxy asked for a swap only when a new connection failed | Fixed: the gap is about 6 s. Scenario `partitions` |
+| 3 | Computes have `tcp_keepalives_idle=7200`, so a backend whose proxy's machine is lost should keep its locks for two hours. Inferred from the setting; the workload's `idle_in_transaction_session_timeout` hides it | Open |
+| 4 | A B-tree's hints about dead entries are lost on eviction. Once a hot row's dead versions exceed the cache, each read visits all of them until the next vacuum. With 2MB of buffers and 3,000 dead versions, each repetition of a point read fetched 605 pages. This probably is why one tenant's median read rose from 0.01 s to 2 to 4 s in run 3 below | Open |
+| 5 | A replica that was frozen for 20 s fails its outstanding reads with `58030`, although page servers are reachable | Open; the rules allow it |
+
+## Results on one machine
+
+The machine had 32 cores and a load average of 60 to 160 from other work. Every run ends by wiping all agents, page
+servers and proxies and one keeper.
+
+| Random faults | Faults | Requests | Longest write gap | Result |
+| --- | --- | --- | --- | --- |
+| Seed 11, 300 s, before fix 2 | 60 | 279,000 | 16.0 s | Finding 2 |
+| Seed 12, 300 s, before fix 2 | 56 | 289,000 | 2.1 s | Passed |
+| Seed 21, 420 s, before fix 2 | 74 | 354,000 | 15.1 s | Finding 2 |
+| Seed 11, 300 s | 42 | 274,000 | 6.4 s | Passed |
+| Seed 21, 420 s | 76 | 338,000 | 6.2 s | Passed |
+| Seed 31, 420 s | 57 | 342,000 | 6.2 s | Passed |
+
+The list of faults grew between runs, so a repeated seed drew other faults. The eight CI scenarios take 75 to 105 s each on
+that machine, and 210 s together with four workers.
+
+## Results on separate machines
+
+Eight virtual machines of 2 cores, with round trips of 2 ms: three with a keeper and an etcd member, two with a proxy and
+an agent, two with a page server (one also with the blob service, one with the controller and an agent), and one with the
+clients. A power loss dropped unsynced writes and closed no connection.
+
+| Run | Faults | Requests | Commits | Longest write gap | Result |
+| --- | --- | --- | --- | --- | --- |
+| 1, before fix 2 | 16 in 400 s: partitions (also one-way and without a quorum), pauses of up to 20 s, clock jumps of an hour, power loss of one keeper, all keepers, all page servers, all proxies, and twice the whole cluster, after which one keeper stayed down | 154,000 | 38,000 | 12.4 s | Failed: finding 2, and mistakes 1 and 2 below |
+| 2 | The same | 189,000 | 44,600 | 5.2 s | Passed |
+| 3, with TLS to computes and etcd | 12 in 335 s: packet loss and reordering, a slow disk, three power losses of all keepers (one during recovery), clock jumps of a day, power loss of the cluster with one keeper's machine destroyed, its rebuild on an empty machine, then power loss of another keeper | 177,000 | 42,700 | 4.6 s | One report, mistake 3; the same record passes the corrected rule |
+
+That is 19 minutes of scripted faults. Random faults and full disks have not been run on separate machines.
+
+## The checker's own mistakes
+
+1. Tokens repeated when a tenant was recorded twice, which gave `23505` and false `P5.wrong_outcome` reports. Tokens now
+   contain the run's start time.
+2. Clients had no TCP keepalive, so after a proxy's power loss they waited 60 s for a reply. The stuck probes also caused
+   false gaps. No server can end that wait; it is now a stated limit, and the clients set keepalives.
+3. `P4.hang` timed the last of eight pipelined statements from the start of the pipeline: 12.7 s, although no reply took
+   over 4 s (finding 4). A pipelined request is now timed from the previous reply. The limit is unchanged.
+4. Listing process trees with psutil took 17 s under load, so a proxy that was to be killed stayed frozen for 12 s, which was
+   reported as a hang. Trees now come from `/proc/PID/task/*/children`.
+5. An unsigned S3 request never showed an injected error, so object storage faults seemed to have no effect. The probe is
+   now signed.
+6. Transactions whose `PREPARE` was interrupted stayed prepared until the end, and blocked vacuum. Clients now commit them.
