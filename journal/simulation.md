@@ -1,0 +1,91 @@
+# Deterministic simulation
+
+**Problem.** Unit tests cover the races that their author thought of, the model checks a description rather than the
+code, and real clusters run a few faults per second. The keeper's random fault test had no swap policy, term check or
+membership change, and a network of constant latency. `tests/simulation` replaces it.
+
+## Decisions
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Drivers | Run the roles' coroutines on a simulated Asio, or write small drivers around the state machines | Small drivers. The roles' own drivers are therefore not simulated, and the copies can drift |
+| Partitions | Drop messages, or hold them | Hold them, as TCP does. That yields the late attaches and votes that dropping never delivers. Loss is a separate fault |
+| Fault times | Independent, or tied to elections | Both, since an election lasts only a few round trips |
+| Invariants | Only what clients see, or also every quorum that could form now | Both; see the next table |
+| Planted bugs | Switches in production code, or substitutions in a copy | Substitutions. One file is compiled per bug |
+
+Schedules until a planted bug is found (3 s of faults each), as the simulation was sharpened:
+
+| Bug | Independent faults | With per-agent partitions and faults after a win | With the quorum invariants |
+| --- | --- | --- | --- |
+| Donor chosen by `flush_lsn` alone | over 4,000 | 3,778 | 3,778 |
+| Recovery forgets the term | over 4,000 | 3,532 | 736 |
+| Joint quorum ignores new members | over 4,000 | 11,446 | 289 |
+| Attach accepts an older term | over 4,000 | over 15,000 | 552 |
+| Superseded incarnation counts | over 4,000 | over 15,000 | 2,194 |
+
+## Bugs found
+
+Each has a unit test of its scenario.
+
+1. **Two winners of one term (P2),** once in 300,000 schedules, without a disk fault. X wins term T among the old
+   members, and one reply is delayed. Z gets T from the third old member and, in the joint configuration, from the new
+   one. The membership change sees a new majority at term T and completes. Z repeats its request, which a keeper
+   grants again to the same nonce, and wins T too. An election now moves to the next term when its configuration
+   changes during the vote. `ElectionTest.CollectsVotesForTheNextTermInANewerConfiguration`
+2. **A log without a quorum forever, after one disk loss.** A learner reported ACTIVE before its recovery was durable,
+   was killed, and returned as a stale member. `RecoveryTest.ReportsActiveOnlyOnceRecoveryIsDurable`
+3. **A writer that never commits again.** It remembered incarnations that keepers had reported and then lost with
+   their power; with a clock that does not advance, their successors can be lower. A view now uses only the latest
+   states, which is all that the rule needs. `ProposerTest.ForgetsAnIncarnationThatAPowerLossUndid`
+4. **Eight split votes in a row,** among candidates of equal rank. Their random delay expired before the keepers
+   reported silence. `SwapPolicyTest.SeparatesCandidatesOfEqualRankAfterASplitVote`
+5. **A catch-up that never fits** into the prepared segments; only with segments smaller than those in production.
+   `ProtocolTest.CopiesUncommittedTailThatExceedsPreparedSegments`
+
+**A wrong guess.** The schedules that lose two keepers at first allowed any kind of loss, expecting a refusal rather
+than a wrong log. Three of 300,000 lost a commit: a rollback that the witness cannot see, a second lost disk and a
+lagging third keeper. Both copies of the commit were gone, which exceeds P1's minority, so those schedules now only
+wipe disks. Where the rollback is a file-level copy, the keeper does know of it, and recovery could refuse to count a
+copy as intact while another voter is stale. That is not implemented.
+
+## Results
+
+One million schedules with 1 s of faults each (`simulate --seconds 1`, seeds 0 to 999,999, about 4.5 ms of CPU each,
+10 threads) had 11.7 million faults, 2.0 million won terms, 14.2 million commits, 590,000 membership changes and
+121,000 reads sent to a replaced primary. **Three failed.**
+
+| Seeds | Code | Failures |
+| --- | --- | --- |
+| 0 to 599,999 | With fixes 1, 2, 3 and 5 | 422456: bug 4 |
+| 600,000 to 999,999 | With all five fixes | 631982 and 889361: the open finding below |
+
+4,000 schedules with 20 s of faults passed before fix 4. The longest recovery of a passing schedule took 9.96 s before
+that fix and 9.48 s after it. Later changes to the code change what a seed does.
+
+### Open: a forgotten vote depends on the clock
+
+Both remaining failures are the second limit in `src/keeper/README.md`. A keeper votes in an incarnation that no peer
+has stored, loses its disk, and recovers from its peers during a witness outage. The simulated wall clock never
+advances, so its new incarnation can be lower, and the forgotten vote still completes an election. In seed 631982 one
+term had two winners; the keepers refused the second one's attach. Both seeds pass with an advancing clock. The clock
+stays stopped in the simulation, because no promise should depend on it.
+
+Neither remedy has been tried. An empty disk could wait for the witness, which delays recovery while etcd is down and
+does not cover a rollback. Or a keeper could count only once a quorum has stored its incarnation, which costs a round
+trip at each start and is not possible for a log that is created while its peers are down.
+
+`plant_bugs.py` found all 20 of its bugs, each within 6,000 schedules (before fix 4). Three more were tried and are left to unit tests:
+
+| Bug | Result |
+| --- | --- |
+| Commit below the term's start | Not found in 15,000 schedules of 3 s and 8,000 of 20 s |
+| Witness marker ignored | Found once at seed 2,445 under an earlier fault mix, but not in over 4 minutes under this one; the peers' markers usually expose the rollback too |
+| Bug 1 above | Too rare for the default run |
+
+## Slow recoveries that remain
+
+Most schedules recover within a few seconds, but delays add up. In the one that was examined (7.8 s), a membership
+change removed the only keeper that had the elected, uncommitted tail. The term then waits out its 4 s start timeout,
+the keepers wait 1.2 s for silence, and a split vote costs another 1.2 s. Abandoning a term whose tail stops advancing
+would shorten this; it has not been tried.
