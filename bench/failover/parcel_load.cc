@@ -60,14 +60,17 @@ std::string read_statement(const std::string& path) {
                                    {"\\gset", ""}});
 }
 
+/// Yields 0 to `count` - 1, with the exponent of the workload's scripts.
+std::discrete_distribution<int64_t> make_zipf_distribution(size_t count) {
+  return {count, 0.5, 0.5 + static_cast<double>(count), [](double rank) { return std::pow(rank, -1.001); }};
+}
+
 class LoadThread {
  public:
   explicit LoadThread(const Workload& workload)
       : workload_(workload),
         clients_(workload.clients_per_thread),
-        hot_groups_(workload.parcel_count / kHotGroupSize, 0.5,
-                    0.5 + static_cast<double>(workload.parcel_count / kHotGroupSize),
-                    [](double rank) { return std::pow(rank, -1.001); }) {}
+        hot_groups_(make_zipf_distribution(workload.parcel_count / kHotGroupSize)) {}
 
   void run(const std::atomic<bool>& should_stop) {
     next_time_ = Clock::now();
