@@ -1,24 +1,24 @@
 // The parcel workload from clients that reconnect, which pgbench's do not.
 //
-//   parcel_load URL WORKLOAD_DIRECTORY PARCEL_COUNT RATE CLIENT_COUNT THREAD_COUNT
+//   parcel_load URL WORKLOAD_DIRECTORY PARCEL_COUNT RATE CLIENT_COUNT
 //
 // Transactions are scheduled at RATE per second whatever happens, and those that could not start in time
 // queue up. At the end of standard input it prints one line per write: the scheduled time and the time of
 // the acknowledgement in seconds of CLOCK_MONOTONIC, the latter 0 if the outcome is unknown.
+//
+// Run several processes for more load. Threads would contend for a lock in OpenSSL during SCRAM, which
+// made 128 connections take 0.7 s.
 
 #include <absl/strings/str_replace.h>
 #include <libpq-fe.h>
 #include <poll.h>
+#include <unistd.h>
 
 #include <array>
-#include <atomic>
 #include <cmath>
 #include <deque>
 #include <fstream>
-#include <iostream>
-#include <limits>
 #include <random>
-#include <thread>
 
 #include "common/crypto.h"
 #include "common/status.h"
@@ -36,8 +36,8 @@ struct Workload {
   /// Indexed like kStatementNames.
   std::array<std::string, 2> statements;
   int64_t parcel_count = 0;
-  double rate_per_thread = 0;
-  size_t clients_per_thread = 0;
+  double rate = 0;
+  size_t client_count = 0;
 };
 
 struct Write {
@@ -65,17 +65,18 @@ std::discrete_distribution<int64_t> make_zipf_distribution(size_t count) {
   return {count, 0.5, 0.5 + static_cast<double>(count), [](double rank) { return std::pow(rank, -1.001); }};
 }
 
-class LoadThread {
+class LoadGenerator {
  public:
-  explicit LoadThread(const Workload& workload)
+  explicit LoadGenerator(const Workload& workload)
       : workload_(workload),
-        clients_(workload.clients_per_thread),
+        clients_(workload.client_count),
         hot_groups_(make_zipf_distribution(workload.parcel_count / kHotGroupSize)) {}
 
-  void run(const std::atomic<bool>& should_stop) {
+  /// Returns once standard input is readable.
+  void run() {
     next_time_ = Clock::now();
-    std::vector<pollfd> descriptors(clients_.size());
-    while (!should_stop) {
+    std::vector<pollfd> descriptors(clients_.size() + 1, {STDIN_FILENO, POLLIN, 0});
+    while (descriptors.back().revents == 0) {
       const TimePoint now = Clock::now();
       TimePoint deadline = now + kReconnectDelay;
       for (size_t index = 0; index < clients_.size(); ++index) {
@@ -151,7 +152,7 @@ class LoadThread {
     client.state = State::kExecuting;
     client.write = is_write ? &writes_.emplace_back(Write{.scheduled_time = next_time_}) : nullptr;
     next_time_ += std::chrono::duration_cast<Duration>(
-        std::chrono::duration<double>(std::exponential_distribution(workload_.rate_per_thread)(random_)));
+        std::chrono::duration<double>(std::exponential_distribution(workload_.rate)(random_)));
     if (PQsendQueryPrepared(client.connection, kStatementNames[is_write], is_write ? 4 : 1, pointers.data(),
                             nullptr, nullptr, 0) == 0) {
       close_connection(client, 0s);
@@ -205,30 +206,19 @@ class LoadThread {
 
 int main(int argument_count, char** arguments) {
   using namespace baton;
-  BATON_CHECK(argument_count == 7,
-              "usage: parcel_load URL WORKLOAD_DIRECTORY PARCEL_COUNT RATE CLIENT_COUNT THREAD_COUNT");
+  BATON_CHECK(argument_count == 6,
+              "usage: parcel_load URL WORKLOAD_DIRECTORY PARCEL_COUNT RATE CLIENT_COUNT");
   const std::string directory = arguments[2];
-  const size_t thread_count = std::stoul(arguments[6]);
   const Workload workload{.url = arguments[1],
                           .statements = {read_statement(directory + "/track_parcel.sql"),
                                          read_statement(directory + "/scan_parcel.sql")},
                           .parcel_count = std::stol(arguments[3]),
-                          .rate_per_thread = std::stod(arguments[4]) / static_cast<double>(thread_count),
-                          .clients_per_thread = std::stoul(arguments[5]) / thread_count};
-  std::atomic<bool> should_stop = false;
-  std::deque<LoadThread> loads;
-  std::vector<std::thread> threads;
-  threads.reserve(thread_count);
-  for (size_t index = 0; index < thread_count; ++index) {
-    threads.emplace_back(&LoadThread::run, &loads.emplace_back(workload), std::cref(should_stop));
-  }
-  std::cin.ignore(std::numeric_limits<std::streamsize>::max());
-  should_stop = true;
-  for (std::thread& thread : threads) thread.join();
-  for (const LoadThread& load : loads) {
-    for (const Write& write : load.get_writes()) {
-      fmt::print("{:.6f} {:.6f}\n", to_seconds(write.scheduled_time.time_since_epoch()),
-                 to_seconds(write.acknowledged_time.time_since_epoch()));
-    }
+                          .rate = std::stod(arguments[4]),
+                          .client_count = std::stoul(arguments[5])};
+  LoadGenerator load(workload);
+  load.run();
+  for (const Write& write : load.get_writes()) {
+    fmt::print("{:.6f} {:.6f}\n", to_seconds(write.scheduled_time.time_since_epoch()),
+               to_seconds(write.acknowledged_time.time_since_epoch()));
   }
 }
