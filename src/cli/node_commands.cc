@@ -21,9 +21,11 @@ Status drain_node(ClusterClient& cluster, const proto::DrainNodeRequest& request
   for (uint32_t reported_count = 0;; std::this_thread::sleep_for(200ms)) {
     ASSIGN_OR_RETURN(const auto progress,
                      cluster.call_role<proto::DrainProgress>("controller", request, 30s));
-    if (request.cancel() || progress.remaining_tenant_count() == 0) return OkStatus();
-    if (std::exchange(reported_count, progress.remaining_tenant_count()) != reported_count) {
-      fmt::print(stderr, "{} tenants remain on {}\n", reported_count, request.node_id());
+    const uint32_t count = progress.remaining_tenant_count() + progress.remaining_session_count();
+    if (request.cancel() || count == 0) return OkStatus();
+    if (std::exchange(reported_count, count) != reported_count) {
+      fmt::print(stderr, "{} {} remain on {}\n", count,
+                 progress.remaining_session_count() > 0 ? "sessions" : "tenants", request.node_id());
     }
   }
 }
@@ -52,7 +54,7 @@ void add_node_commands(CLI::App& app, CommandLine& command_line) {
 
   const auto request = std::make_shared<proto::DrainNodeRequest>();
   CLI::App* drain = command_line.add_cluster_command(
-      node, "drain", "Move every tenant off a node",
+      node, "drain", "Move every tenant off a node, or every session off a proxy",
       [request](ClusterClient& cluster) { return drain_node(cluster, *request); });
   drain->add_option("ID", *request->mutable_node_id())->required();
   drain->add_flag_callback(

@@ -4,9 +4,12 @@
 
 #include "consensus/quorum.h"
 #include "protocol/agent.pb.h"
+#include "protocol/proxy.pb.h"
 
 namespace baton::controller {
 namespace {
+
+constexpr const char* kProxy = "proxy";
 
 bool has_assignment(const proto::TenantRecord& tenant, const std::string& node_id) {
   bool is_assigned = consensus::is_listed(tenant.keepers(), node_id) ||
@@ -19,6 +22,14 @@ bool has_assignment(const proto::TenantRecord& tenant, const std::string& node_i
 /// A tenant may end up with fewer page servers or agents, but never with fewer keepers.
 Status check_remaining_nodes(const Cluster& cluster, const proto::NodeRecord& record) {
   const std::string& node_id = record.node().id();
+  const auto is_other_proxy = [&](const catalog::NodePtr& proxy) {
+    return proxy->node().id() != node_id && !proxy->is_draining() && cluster.is_live(proxy->node().id());
+  };
+  if (record.role() == kProxy && cluster.is_live(node_id) &&
+      std::ranges::none_of(cluster.node.catalog->list_nodes(kProxy), is_other_proxy)) {
+    return make_error(StatusCode::kFailedPrecondition, "cannot drain {}: no other proxy accepts clients",
+                      node_id);
+  }
   const size_t remaining_count = cluster.make_inventory().count_nodes(record.role()) - 1;
   for (const catalog::TenantPtr& tenant : cluster.node.catalog->list_tenants()) {
     const size_t required_count = record.role() == kKeeper ? tenant->keepers().members_size() : 1;
@@ -78,6 +89,11 @@ Task<StatusOr<proto::DrainProgress>> drain_node(Cluster* cluster, proto::DrainNo
     spdlog::info("{} is unregistered", node_id);
   }
   proto::DrainProgress progress;
+  if (record->role() == kProxy && cluster->is_live(node_id)) {
+    CO_ASSIGN_OR_RETURN(const auto count, co_await cluster->call_node<proto::SessionCount>(
+                                              node_id, proto::CountSessionsRequest(), 5s));
+    progress.set_remaining_session_count(count.session_count());
+  }
   progress.set_remaining_tenant_count(tenant_count);
   co_return progress;
 }

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "common/address.h"
+#include "protocol/proxy.pb.h"
 #include "proxy/cancel_forwarder.h"
 #include "proxy/client_handshake.h"
 #include "proxy/compute_connector.h"
@@ -35,6 +36,9 @@ class ProxyService final : public node::Service {
     ASSIGN_OR_RETURN(*node.record.mutable_replica_address(), listen_for_clients(node, /*is_replica=*/true));
     connector_.emplace(node, options_);
     cancel_forwarder_.emplace(node, registry_);
+    node_ = &node;
+    node.router->add_async_handler<proto::CountSessionsRequest>(
+        [this](const auto&) { return count_sessions(); });
     node.catalog->add_tenant_listener(
         [this, executor = node.executor](catalog::TenantPtr previous, catalog::TenantPtr current) {
           if (previous == nullptr || (current != nullptr && current->timeline() == previous->timeline()))
@@ -120,6 +124,11 @@ class ProxyService final : public node::Service {
       co_return make_client_error(sqlstate::kInvalidAuthorization,
                                   "this proxy requires TLS: connect with sslmode=require");
     }
+    // On this SQLSTATE, libpq tries the next host of its URL.
+    if (const auto record = node_->catalog->find_node(node_->get_id()); record && record->is_draining()) {
+      co_return make_client_error(sqlstate::kCannotConnectNow,
+                                  "this proxy is draining: connect to another one");
+    }
     if (registry_.get_session_count() + held_count_ >= options_.max_connections) {
       co_return make_limit_error("max_connections", options_.max_connections);
     }
@@ -144,6 +153,14 @@ class ProxyService final : public node::Service {
     co_return OkStatus();
   }
 
+  Task<StatusOr<proto::SessionCount>> count_sessions() {
+    CO_RETURN_IF_ERROR(
+        co_await run_blocking(node_->blocking_executor, [this] { return node_->catalog->refresh(); }));
+    proto::SessionCount count;
+    count.set_session_count(registry_.get_session_count() + held_count_);
+    co_return count;
+  }
+
   static Status make_limit_error(std::string_view name, size_t limit) {
     return make_client_error(sqlstate::kTooManyConnections,
                              fmt::format("the proxy has reached its limit: {}={}", name, limit));
@@ -157,6 +174,7 @@ class ProxyService final : public node::Service {
   }
 
   const Options options_;
+  node::Node* node_ = nullptr;
   TlsContext tls_context_;
   SessionRegistry registry_;
   std::optional<ComputeConnector> connector_;

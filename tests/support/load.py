@@ -12,10 +12,11 @@ from support.waiting import wait_until
 class WriteLoad:
     """Inserts unique rows from several connections for the duration of a `with` block."""
 
-    def __init__(self, url, client_count=4, payload_bytes=200, pause=0.002):
+    def __init__(self, url, client_count=4, payload_bytes=200, pause=0.002, writes_per_connection=None):
         self.url = url
         self.payload_bytes = payload_bytes
         self.pause = pause
+        self.writes_per_connection = writes_per_connection
         # Maps each acknowledged row id to the time at which its request was sent.
         self.acknowledged = {}
         self.errors = []
@@ -40,7 +41,9 @@ class WriteLoad:
         while not self._should_stop.is_set():
             try:
                 with psycopg.connect(self.url, autocommit=True, connect_timeout=15) as connection:
-                    while not self._should_stop.wait(self.pause):
+                    for _ in itertools.islice(itertools.count(), self.writes_per_connection):
+                        if self._should_stop.wait(self.pause):
+                            return
                         row_id, send_time = next(self._row_ids), time.monotonic()
                         connection.execute(
                             "INSERT INTO write_load VALUES (%s, baton.get_term(), repeat('x', %s))",
