@@ -3,7 +3,7 @@ set(BATON_ROLES agent blob compute controller keeper pageserver proxy)
 # Fails if target `name` links the library of a role that it is not part of.
 function(baton_check_dependencies name)
   foreach(role IN LISTS BATON_ROLES)
-    if("baton_${role}" IN_LIST ARGN AND NOT name MATCHES "^(${role}|cli|simulation)")
+    if("baton_${role}" IN_LIST ARGN AND NOT name MATCHES "^(${role}|cli|fuzz|simulation)")
       message(FATAL_ERROR "baton_${name} must not depend on the role baton_${role}")
     endif()
   endforeach()

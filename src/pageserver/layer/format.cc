@@ -12,6 +12,7 @@ namespace {
 constexpr uint32_t kLayerMagic = 0x594c5442;  // "BTLY"
 constexpr uint32_t kLayerFormatVersion = 2;
 constexpr size_t kFilterBitsPerKey = 12;
+constexpr size_t kMaxLz4Ratio = 255;
 constexpr int kFilterProbeCount = 5;
 
 struct Footer {
@@ -90,6 +91,10 @@ StatusOr<LayerIndex> LayerIndex::decode(const proto::LayerInfo& info, std::strin
   LayerIndex index;
   index.blocks_ = consume_array<BlockEntry>(bytes, footer.block_count);
   index.filter_ = consume_array<uint64_t>(bytes, footer.filter_word_count);
+  if (index.filter_.empty() || !std::ranges::is_sorted(index.blocks_, {}, &BlockEntry::end_offset) ||
+      index.get_offset(index.blocks_.size()) > info.index_offset()) {
+    return make_error(StatusCode::kDataLoss, "the index of layer {:016x} is malformed", info.id());
+  }
   return index;
 }
 
@@ -108,7 +113,7 @@ size_t LayerIndex::find_block(const PageKey& key, Lsn lsn) const {
 
 StatusOr<std::string_view> decode_block(uint64_t layer_id, const BlockEntry& block, std::string_view stored,
                                         std::string& buffer) {
-  if (compute_layer_crc(layer_id, stored) == block.crc) {
+  if (compute_layer_crc(layer_id, stored) == block.crc && block.raw_bytes <= stored.size() * kMaxLz4Ratio) {
     if (buffer.size() < block.raw_bytes) buffer.resize(block.raw_bytes);
     const int size_bytes = LZ4_decompress_safe(stored.data(), buffer.data(), static_cast<int>(stored.size()),
                                                static_cast<int>(buffer.size()));

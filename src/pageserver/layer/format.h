@@ -95,46 +95,61 @@ inline constexpr uint64_t kHasKeyFlag = 4;
 inline constexpr int kEntrySizeShift = 3;
 inline constexpr size_t kMaxEntryHeaderBytes = 10 + sizeof(PageKey) + sizeof(Lsn);
 
-/// Iterates over the entries of a decoded block, whose checksum guarantees that it is well formed.
+/// Iterates over the entries of a decoded block, and never reads outside it.
 class BlockCursor {
  public:
   BlockCursor() = default;
   explicit BlockCursor(std::string_view block) : position_(block.data()), end_(block.data() + block.size()) {}
 
-  /// Moves to the next entry, or returns false.
+  /// Moves to the next entry, or returns false, after which the caller calls check_end.
   bool advance() {
-    if (position_ >= end_) return false;
+    if (position_ == end_) return false;
     const uint64_t tag = read_varint();
     if ((tag & kHasKeyFlag) != 0) {
+      if (!has_bytes(sizeof(PageKey) + sizeof(Lsn))) return false;
       key_ = load_value<PageKey>(position_);
       version_.lsn = load_value<Lsn>(position_ + sizeof(PageKey));
       position_ += sizeof(PageKey) + sizeof(Lsn);
     } else {
       version_.lsn.value -= read_varint();
     }
+    if (!has_bytes(tag >> kEntrySizeShift)) return false;
     version_.kind = static_cast<VersionKind>(tag % kHasKeyFlag);
     version_.bytes = {position_, tag >> kEntrySizeShift};
     position_ += version_.bytes.size();
     return true;
   }
 
+  /// Returns DataLoss if the iteration ended at a malformed entry.
+  [[nodiscard]] Status check_end() const {
+    return is_malformed_ ? absl::DataLossError("a layer block has a malformed entry") : OkStatus();
+  }
+
   [[nodiscard]] const PageKey& get_key() const { return key_; }
   [[nodiscard]] const Version& get_version() const { return version_; }
 
  private:
+  bool has_bytes(uint64_t size_bytes) {
+    is_malformed_ |= size_bytes > static_cast<uint64_t>(end_ - position_);
+    return !is_malformed_;
+  }
+
   uint64_t read_varint() {
     uint64_t value = 0;
-    for (int shift = 0;; shift += 7) {
+    for (int shift = 0; shift < 64 && position_ != end_; shift += 7) {
       const auto byte = static_cast<uint8_t>(*position_++);
       value |= uint64_t{byte & 0x7fU} << shift;
       if (byte < 0x80) return value;
     }
+    is_malformed_ = true;
+    return 0;
   }
 
   const char* position_ = nullptr;
   const char* end_ = nullptr;
   PageKey key_;
   Version version_;
+  bool is_malformed_ = false;
 };
 
 }  // namespace baton::pageserver

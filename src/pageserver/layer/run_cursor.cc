@@ -13,6 +13,7 @@ constexpr uint64_t kRemoteWindowBytes = 4 * kMiB;
 Status RunCursor::advance() {
   while (!is_at_end()) {
     if (!entries_.advance()) {
+      RETURN_IF_ERROR(entries_.check_end());
       RETURN_IF_ERROR(load_next_block());
     } else if (run_->contains(get_version().lsn)) {
       break;

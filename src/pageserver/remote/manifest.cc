@@ -1,5 +1,6 @@
 #include "pageserver/remote/manifest.h"
 
+#include <algorithm>
 #include <cinttypes>
 #include <cstdio>
 
@@ -7,6 +8,26 @@
 #include "common/file.h"
 
 namespace baton::pageserver {
+namespace {
+
+/// Checks what decode_runs and get_current_runs assert, so that one tenant's manifest cannot stop the
+/// process.
+Status check_runs(const proto::Manifest& manifest) {
+  if (!manifest.runs().empty() && std::ranges::none_of(manifest.runs(), &proto::RunInfo::is_base))
+    return absl::DataLossError("no run is a base run");
+  for (const proto::RunInfo& run : manifest.runs()) {
+    for (const proto::LayerInfo& layer : run.layers()) {
+      if (layer.first_key().size() != sizeof(PageKey) || layer.last_key().size() != sizeof(PageKey) ||
+          layer.index_offset() > layer.size_bytes()) {
+        return make_error(StatusCode::kDataLoss, "layer {:016x} has an invalid key or index_offset",
+                          layer.id());
+      }
+    }
+  }
+  return OkStatus();
+}
+
+}  // namespace
 
 std::string to_string(const ShardKey& key) {
   return fmt::format("{}/shard-{}-{}", key.timeline, key.shard.index, key.shard.count);
@@ -45,6 +66,7 @@ StatusOr<StoredManifest> read_manifest(ObjectStore& objects, const std::string& 
   StoredManifest stored{.etag = std::move(object.etag)};
   RETURN_IF_ERROR(
       add_context(decode_stored_message(object.content, stored.manifest), get_manifest_key(prefix)));
+  RETURN_IF_ERROR(add_context(check_runs(stored.manifest), get_manifest_key(prefix)));
   return stored;
 }
 
@@ -54,6 +76,8 @@ StatusOr<StoredManifest> read_active_manifest(ObjectStore& objects, const ShardK
     return make_error(StatusCode::kNotFound, "the manifest of {} has state={}", to_string(key),
                       proto::Manifest::State_Name(stored.manifest.state()));
   }
+  if (stored.manifest.runs().empty())
+    return make_error(StatusCode::kDataLoss, "the manifest of {} has no run", to_string(key));
   return stored;
 }
 

@@ -102,10 +102,12 @@ Status ViewReader::collect_from_layer(const LayerPtr& layer, Chain& chain) {
        ++block_index) {
     const auto block = storage_.layers.read_block(*layer, index, block_index, mode_, chain.allocate_block());
     if (!block.ok()) return handle_layer_error(block.status(), {layer, *found_index, block_index}, chain);
-    for (BlockCursor cursor(*block); cursor.advance();) {
+    BlockCursor cursor(*block);
+    while (cursor.advance()) {
       const auto order = cursor.get_key() <=> chain.key;
       if (order > 0 || (order == 0 && !chain.add_version(cursor.get_version()))) return OkStatus();
     }
+    RETURN_IF_ERROR(cursor.check_end());
   }
   return OkStatus();
 }
