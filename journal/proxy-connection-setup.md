@@ -11,9 +11,8 @@
 | Check the catalog's passwords | Misses `CREATE ROLE` and `ALTER ROLE`. |
 | The agent saves the SCRAM verifiers with the `SUSPENDED` state on the keepers | Chosen. The proxy runs SCRAM itself, learns the client key from the proof, and logs in to the resumed compute with it. |
 
-Passthrough works under client TLS because the compute's own connection is unencrypted: PostgreSQL then accepts the
-SCRAM flag `y` that `channel_binding=prefer` sends. Encrypting that connection would make PostgreSQL reject the flag as a
-downgrade, so it needs a patch or TLS outside PostgreSQL.
+Passthrough first worked under client TLS because the compute's own connection was unencrypted: PostgreSQL then accepts the
+SCRAM flag `y` that `channel_binding=prefer` sends. Encrypting that connection needed a patch; see `internal-encryption.md`.
 
 ## Waiting for a compute
 

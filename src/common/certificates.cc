@@ -107,7 +107,10 @@ StatusOr<TlsIdentity> generate_tls_identity(const std::vector<std::string>& host
 StatusOr<TlsIdentity> derive_tls_identity(std::string_view seed, const std::vector<std::string>& hosts) {
   const Key authority_key = derive_key(seed, "authority");
   const Key key = derive_key(seed, "leaf");
-  const Certificate authority = make_certificate("Baton authority", authority_key.get(), 1);
+  // With equal names, another cluster's certificate would fail with an obscure signature error.
+  const std::string authority_name =
+      "Baton authority " + encode_hex(compute_hmac_sha256(seed, "name")).substr(0, 16);
+  const Certificate authority = make_certificate(authority_name.c_str(), authority_key.get(), 1);
   const Certificate certificate = make_certificate("Baton", key.get(), generate_random_id());
   if (!add_extension(authority.get(), NID_basic_constraints, "critical,CA:TRUE") ||
       !add_extension(authority.get(), NID_key_usage, "critical,keyCertSign") ||

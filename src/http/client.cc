@@ -21,7 +21,7 @@ constexpr Duration kPollInterval = 100ms;
 class Transfer {
  public:
   Transfer(CURLM* multi, const ClientRequest& request, const TlsOptions& tls_options)
-      : multi_(multi), request_(request) {
+      : multi_(multi), request_(request), has_identity_(tls_options.identity.has_value()) {
     configure_connection(tls_options);
     configure_request();
     curl_multi_add_handle(multi_, handle_);
@@ -40,6 +40,10 @@ class Transfer {
   }
 
   StatusOr<Response> take_result(CURLcode code) {
+    if (code == CURLE_PEER_FAILED_VERIFICATION && has_identity_) {
+      return absl::UnavailableError(
+          "its certificate belongs to another cluster; both ends need the same cluster secret");
+    }
     if (code != CURLE_OK) {
       return make_error(StatusCode::kUnavailable, "{}",
                         error_text_[0] != '\0' ? error_text_.data() : curl_easy_strerror(code));
@@ -125,6 +129,7 @@ class Transfer {
 
   CURLM* multi_;
   const ClientRequest& request_;
+  bool has_identity_;
   CURL* handle_ = curl_easy_init();
   curl_slist* header_lines_ = nullptr;
   std::array<char, CURL_ERROR_SIZE> error_text_{};

@@ -54,6 +54,7 @@ StatusOr<std::map<std::string, std::string>> read_toml_file(const std::filesyste
 StatusOr<Settings> Settings::load(const std::filesystem::path& file, const std::vector<std::string>& flags) {
   Settings settings;
   if (!file.empty()) {
+    settings.default_origin_ = file.string();
     ASSIGN_OR_RETURN(const auto values, read_toml_file(file));
     for (const auto& [key, value] : values) settings.entries_[key] = {value, file.string()};
   }
@@ -128,7 +129,7 @@ std::map<std::string, std::string> Settings::get_values() const {
 
 void Settings::reject(const std::string& key, std::string_view cause) {
   const auto entry = entries_.find(key);
-  const std::string origin = entry == entries_.end() ? "configuration" : entry->second.origin;
+  const std::string origin = entry == entries_.end() ? default_origin_ : entry->second.origin;
   error_.Update(make_error(StatusCode::kInvalidArgument, "{}: key {}: {}", origin, key, cause));
 }
 

@@ -45,6 +45,8 @@ class Settings {
   template <class Value, class Parser>
   Value get_parsed(const std::string& key, Value default_value, Parser parse);
 
+  /// What an error about a missing key names.
+  std::string default_origin_ = "command line";
   std::map<std::string, Entry> entries_;
   std::set<std::string> known_keys_;
   Status error_;

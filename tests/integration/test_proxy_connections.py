@@ -56,7 +56,10 @@ def test_proxy_token_is_neither_accepted_from_nor_shown_to_clients(shared_cluste
 @pytest.mark.parametrize("negotiation", ["postgres", "direct"])
 def test_tls_certificate_verifies(shared_cluster, negotiation):
     url = make_conninfo(
-        shared_cluster.get_url(), sslmode="verify-full", sslrootcert=shared_cluster.directory / "proxy.crt"
+        shared_cluster.get_url(),
+        sslmode="verify-full",
+        sslrootcert=shared_cluster.directory / "proxy.crt",
+        channel_binding="require",
     )
     assert "TLSv1.3" in run_program("psql", f"{url} sslnegotiation={negotiation}", "-c", r"\conninfo").stdout
 
@@ -165,8 +168,9 @@ def test_wrong_credentials_do_not_resume_suspended_tenant(shared_cluster):
     cluster = shared_cluster
     cluster.create_tenant("sleeper", "--suspend-after", "2s")
     cluster.query("CREATE ROLE courier LOGIN PASSWORD 'correct'", name="sleeper")
+    courier = {"user": "courier", "password": "correct", "channel_binding": "require"}
 
-    for credentials in ({"user": "courier", "password": "correct", "sslmode": "require"}, {"sslmode": "disable"}):
+    for credentials in (courier, {"sslmode": "disable"}):
         wait_until(lambda: cluster.get_tenant("sleeper")["primary"] is None, "the suspension")
         term = cluster.get_tenant("sleeper")["term"]
         for user in ("app", "courier", "absent"):

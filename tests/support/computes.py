@@ -9,12 +9,16 @@ from support.storage import get_value
 from support.waiting import wait_until
 
 
+def read_proxy_token(compute):
+    # Field 5 of the ComputeSpec message, a string of 64 bytes.
+    return re.search(rb"\x2a\x40([0-9a-f]{64})", (Path(compute["data_dir"]) / "baton.spec").read_bytes())[1].decode()
+
+
 def connect_to_compute(cluster, compute, name="main", token=None):
     """Returns a superuser connection to an entry of `baton status`. The default token is the valid one."""
     data_directory = Path(compute["data_dir"])
     if token is None:
-        # Field 5 of the ComputeSpec message, a string of 64 bytes.
-        token = re.search(rb"\x2a\x40([0-9a-f]{64})", (data_directory / "baton.spec").read_bytes())[1].decode()
+        token = read_proxy_token(compute)
     port = (data_directory / "postmaster.pid").read_text().splitlines()[3]
     return psycopg.connect(
         cluster.get_url(name, admin=True),

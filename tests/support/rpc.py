@@ -10,7 +10,7 @@ from support.cluster import REPOSITORY
 
 # See docs/formats/rpc.md. The checksum precedes these fields.
 HEADER = struct.Struct("<HBBIIIQ")
-NOTIFICATION, REQUEST, REPLY = 0, 1, 2
+NOTIFICATION, REQUEST, REPLY, ERROR = 0, 1, 2, 3
 
 
 def compute_crc32c(data):
@@ -36,17 +36,35 @@ def make_frame(kind, name, text, payload=b""):
     return struct.pack("<I", compute_crc32c(body)) + body
 
 
-def call_node(cluster, node_id, request_name, request_text, reply_name, later_frames=b""):
-    """Sends a request in protobuf text format, then later_frames, and returns the reply in that format."""
+def derive_token(cluster, timeline=0):
+    """Timeline 0 is the scope of the cluster's nodes."""
     secret = (cluster.directory / "secret").read_bytes().strip()
-    token = hmac.new(secret, b"rpc " + b"0" * 16, hashlib.sha256).hexdigest()
-    frames = make_frame(NOTIFICATION, "Hello", f'token: "{token}"') + make_frame(REQUEST, request_name, request_text)
-    host, port = cluster.get_node(node_id)["address"].rsplit(":", 1)
-    with socket.create_connection((host, int(port)), timeout=30) as connection, connection.makefile("rb") as stream:
-        connection.sendall(frames + later_frames)
+    return hmac.new(secret, f"rpc {timeline:016x}".encode(), hashlib.sha256).hexdigest()
+
+
+def make_hello(token, timeline=0):
+    return make_frame(NOTIFICATION, "Hello", f'timeline: {timeline} token: "{token}"')
+
+
+def connect_to_address(address):
+    host, port = address.rsplit(":", 1)
+    return socket.create_connection((host, int(port)), timeout=30)
+
+
+def exchange_frames(address, frames):
+    """Returns the kind and the message of the first reply or error."""
+    with connect_to_address(address) as connection, connection.makefile("rb") as stream:
+        connection.sendall(frames)
         kind = NOTIFICATION
         while kind == NOTIFICATION:
             _, _, kind, _, message_bytes, _, _ = HEADER.unpack(stream.read(4 + HEADER.size)[4:])
             message = stream.read(message_bytes)
+        return kind, message
+
+
+def call_node(cluster, node_id, request_name, request_text, reply_name, later_frames=b""):
+    """Sends a request in protobuf text format, then later_frames, and returns the reply in that format."""
+    frames = make_hello(derive_token(cluster)) + make_frame(REQUEST, request_name, request_text)
+    kind, message = exchange_frames(cluster.get_node(node_id)["address"], frames + later_frames)
     assert kind == REPLY, message
     return run_protoc(f"--decode=baton.proto.{reply_name}", message).decode()

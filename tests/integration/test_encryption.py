@@ -1,0 +1,150 @@
+"""A cluster off loopback: each node has a network namespace, and the test records the packets between them."""
+
+import contextlib
+import secrets
+import socket
+import struct
+import tempfile
+import threading
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from faults.configuration import S3_PORT
+from faults.deployment import Deployment
+from faults.network import CLONE_NEWNET, NamespaceNetwork, call_libc, find_missing_privilege
+from faults.schedule import DEFAULT_NODE_COUNTS
+from support import rpc
+from support.cluster import BATON, run_program
+from support.computes import read_proxy_token
+from support.libpq_requests import read_error, send_query
+from support.waiting import wait_until
+
+ETHERNET_HEADER_BYTES = 14
+ALL_PROTOCOLS = 3
+FORCE_RECEIVE_BUFFER = 33
+pytestmark = pytest.mark.skipif(bool(find_missing_privilege()), reason="network namespaces are unavailable")
+
+
+@pytest.fixture(scope="module")
+def deployment():
+    with contextlib.ExitStack() as stack:
+        original_namespace = stack.enter_context(open("/proc/thread-self/ns/net"))
+        stack.callback(call_libc, "setns", original_namespace.fileno(), CLONE_NEWNET)
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="baton-test-")))
+        cluster = Deployment(directory / "cluster", NamespaceNetwork(), {**DEFAULT_NODE_COUNTS, "etcd": 3})
+        stack.callback(cluster.stop)
+        cluster.start({})
+        yield cluster
+
+
+@contextlib.contextmanager
+def record_packets():
+    """Yields the packets that the test's router namespace sees: those of object storage, and all others."""
+    storage_packets, other_packets, should_stop = [], [], threading.Event()
+
+    def receive_packets():
+        while not should_stop.is_set():
+            with contextlib.suppress(TimeoutError):
+                packet = tap.recv(1 << 17)
+                is_storage = S3_PORT in struct.unpack_from("!HH", packet, ETHERNET_HEADER_BYTES + 20)
+                (storage_packets if is_storage else other_packets).append(packet)
+
+    with socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(ALL_PROTOCOLS)) as tap:
+        tap.setsockopt(socket.SOL_SOCKET, FORCE_RECEIVE_BUFFER, 1 << 28)
+        tap.settimeout(0.1)
+        thread = threading.Thread(target=receive_packets)
+        thread.start()
+        try:
+            yield storage_packets, other_packets
+        finally:
+            should_stop.set()
+            thread.join()
+
+
+def get_compute_address(deployment, name):
+    primary = deployment.get_tenant(name)["primary"]
+    port = (Path(primary["data_dir"]) / "postmaster.pid").read_text().splitlines()[3]
+    return {"host": deployment.hosts[primary["agent"]], "port": port}
+
+
+def test_no_data_or_credential_crosses_the_network_in_the_clear(deployment):
+    marker = secrets.token_hex(8)
+    with record_packets() as (storage_packets, other_packets):
+        deployment.create_tenant(f"t{marker}", "--replicas=1")
+        deployment.query(f"CREATE TABLE parcel AS SELECT '{marker}' AS label", name=f"t{marker}")
+        deployment.swap(f"t{marker}")
+        for replica in (False, True):
+            assert deployment.query("TABLE parcel", name=f"t{marker}", replica=replica) == [(marker,)]
+        deployment.run("tenant", "flush", f"t{marker}")
+        # The blob role has no TLS, which shows that the recording would reveal the marker.
+        wait_until(lambda: any(marker.encode() in packet for packet in storage_packets), "the uploaded WAL")
+    # Unencrypted RPC, PostgreSQL and etcd connections would each contain one of these.
+    for text in (marker, rpc.derive_token(deployment), "baton.proxy_token", "SCRAM-SHA-256", "HTTP/1.1"):
+        assert len(other_packets) > 1000 and not any(text.encode() in packet for packet in other_packets), text
+
+
+@pytest.mark.parametrize("replica", [False, True])
+@pytest.mark.parametrize("channel_binding", ["prefer", "require", "disable"])
+def test_verified_client_reaches_compute_over_tls(deployment, replica, channel_binding):
+    options = {"sslmode": "verify-full", "sslrootcert": deployment.directory / "proxy.crt"}
+    statement = "SELECT version FROM pg_stat_ssl WHERE pid = pg_backend_pid()"
+    rows = deployment.query(statement, name="large", replica=replica, channel_binding=channel_binding, **options)
+    assert rows == [("TLSv1.3",)]
+
+
+def test_agent_connects_over_tls(deployment):
+    statement = "SELECT DISTINCT ssl FROM pg_stat_ssl JOIN pg_stat_activity USING (pid) WHERE usename = 'baton_agent'"
+    assert deployment.query(statement, name="large", admin=True) == [(True,)]
+
+
+def test_large_values_and_cancel_requests_pass(deployment):
+    value = secrets.token_bytes(20_000_000)
+    with contextlib.closing(deployment.connect("large")) as connection, deployment.connect("large") as observer:
+        connection.execute("CREATE TABLE large_value AS SELECT %b AS value", (value,))
+        assert deployment.query("SELECT value = %b FROM large_value", (value,), "large", replica=True) == [(True,)]
+        assert connection.execute("TABLE large_value", binary=True).fetchall() == [(value,)]
+        send_query(connection, "SELECT pg_sleep(600)")
+        statement = "SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+        wait_until(lambda: observer.execute(statement).rowcount, "the query to start")
+        connection.cancel()
+        assert read_error(connection)[0] == "57014"
+
+
+def test_unencrypted_connections_are_refused_despite_valid_credentials(deployment):
+    with pytest.raises(psycopg.OperationalError, match="requires TLS"):
+        deployment.connect("large", sslmode="disable")
+    token = read_proxy_token(deployment.get_tenant("large")["primary"])
+    target = {**get_compute_address(deployment, "large"), "options": f"-c baton.proxy_token={token}"}
+    with pytest.raises(psycopg.OperationalError, match="no encryption"):
+        deployment.connect("large", sslmode="disable", **target)
+    for role in ("keeper", "pageserver", "agent", "proxy", "controller"):
+        with rpc.connect_to_address(deployment.get_node(f"{role}-1")["address"]) as client:
+            client.sendall(rpc.make_hello(rpc.derive_token(deployment)))
+            client.sendall(rpc.make_frame(rpc.REQUEST, "GetNodeStatusRequest", ""))
+            with contextlib.suppress(ConnectionError):
+                assert role.encode() not in client.recv(4096, socket.MSG_WAITALL)
+
+
+def test_proxy_refuses_compute_with_certificate_of_another_tenant(deployment):
+    directory, other = (Path(deployment.get_tenant(name)["primary"]["data_dir"]) for name in ("quota", "large"))
+    for name in ("server.crt", "server.key"):
+        (directory / name).write_bytes((other / name).read_bytes())
+    term = deployment.get_tenant("quota")["term"]
+    deployment.query("SELECT pg_reload_conf()", name="quota", admin=True)
+
+    # No client reaches that compute any more, so the proxy has it replaced.
+    def is_replaced():
+        with contextlib.suppress(psycopg.OperationalError):
+            return deployment.query("SELECT baton.get_term()", name="quota")[0][0] > term
+
+    wait_until(is_replaced, "a new primary")
+
+
+def test_proxy_refuses_to_listen_off_loopback_without_certificate(deployment):
+    flags = [f"--{key}=0.0.0.0:0" for key in ("listen", "primary_listen", "replica_listen")]
+    flags += ["--advertise_host=localhost", "--data_dir=data/unprotected", "--tls_certificate_file=", "--tls_key_file="]
+    command = [BATON, "serve", "proxy", "--config", "nodes/proxy-1.toml", *flags]
+    result = run_program(*command, cwd=deployment.directory, check=False, timeout=30)
+    assert result.returncode == 1 and "without tls_certificate_file" in result.stderr
