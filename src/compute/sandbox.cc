@@ -42,6 +42,11 @@ struct PortRule {
   uint64_t port = 0;
 };
 constexpr uint32_t kSystemCallFchmodat2 = 452;
+#ifdef SYS_chmod
+constexpr uint32_t kSystemCallChmod = SYS_chmod;
+#else
+constexpr uint32_t kSystemCallChmod = SYS_fchmodat;
+#endif
 
 constexpr uint64_t kAllVersion2Access = (LANDLOCK_ACCESS_FS_REFER << 1) - 1;
 constexpr uint64_t kRead = LANDLOCK_ACCESS_FS_READ_FILE | LANDLOCK_ACCESS_FS_READ_DIR;
@@ -101,12 +106,11 @@ Status restrict_resources(int version) {
 /// Refuses what Landlock does not cover: file modes, Unix sockets, and Multipath TCP, which can bind any
 /// port.
 Status restrict_system_calls() {
-  std::vector<uint32_t> refused_calls = {SYS_fchmod, SYS_fchmodat, kSystemCallFchmodat2, SYS_socketpair,
-                                         SYS_io_uring_setup};
-#ifdef SYS_chmod
-  refused_calls.push_back(SYS_chmod);
-#endif
-  std::vector<sock_filter> program;
+  const std::vector<uint32_t> refused_calls = {SYS_fchmod, SYS_fchmodat, kSystemCallFchmodat2, SYS_socketpair,
+                                               SYS_io_uring_setup};
+  // PostgreSQL calls chmod only for a tablespace location that does not exist, and must report it as such.
+  std::vector<sock_filter> program = {BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kSystemCallChmod, 0, 1),
+                                      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | ENOENT)};
   for (const uint32_t number : refused_calls) {
     program.insert(program.end(), {BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, number, 0, 1), kRefuseCall});
   }
