@@ -27,6 +27,20 @@ std::optional<uint64_t> get_majority_value(const Members& members, ValueGetter g
   return values[majority_count - 1];
 }
 
+uint64_t get_incarnation(const proto::LogState& state, const std::string& keeper_id) {
+  const auto entry = state.incarnations().find(keeper_id);
+  return entry == state.incarnations().end() ? 0 : entry->second;
+}
+
+/// Returns whether `reported_incarnation`, which some keeper knows of the sender of `state`, may be a later
+/// one.
+bool is_superseded(const proto::LogState& state, uint64_t reported_incarnation) {
+  if (reported_incarnation > get_incarnation(state, state.keeper_id())) return true;
+  return reported_incarnation != 0 && !state.lineage().empty() &&
+         std::find(state.lineage().begin(), state.lineage().end(), reported_incarnation) ==
+             state.lineage().end();
+}
+
 }  // namespace
 
 std::vector<proto::NodeAddress> list_keepers(const proto::Configuration& configuration) {
@@ -67,19 +81,19 @@ bool has_quorum(const proto::Configuration& configuration,
 void QuorumView::update_state(const proto::LogState& state) {
   update_configuration(state.configuration());
   states_[state.keeper_id()] = state;
-  collect_incarnations();
+  find_superseded_keepers();
 }
 
 void QuorumView::clear_state(const std::string& keeper_id) {
-  if (states_.erase(keeper_id) > 0) collect_incarnations();
+  if (states_.erase(keeper_id) > 0) find_superseded_keepers();
 }
 
-void QuorumView::collect_incarnations() {
-  incarnations_.clear();
-  for (const auto& [sender_id, state] : states_) {
-    for (const auto& [keeper_id, incarnation] : state.incarnations()) {
-      uint64_t& known_incarnation = incarnations_[keeper_id];
-      known_incarnation = std::max(known_incarnation, incarnation);
+void QuorumView::find_superseded_keepers() {
+  superseded_keeper_ids_.clear();
+  for (const auto& [keeper_id, state] : states_) {
+    for (const auto& [peer_id, peer_state] : states_) {
+      if (is_superseded(state, get_incarnation(peer_state, keeper_id)))
+        superseded_keeper_ids_.insert(keeper_id);
     }
   }
 }
@@ -101,12 +115,7 @@ const proto::LogState* QuorumView::find_counting_state(const std::string& keeper
       state->configuration().generation() != configuration_.generation()) {
     return nullptr;
   }
-  const auto own_incarnation = state->incarnations().find(keeper_id);
-  const auto known_incarnation = incarnations_.find(keeper_id);
-  const bool is_superseded =
-      known_incarnation != incarnations_.end() &&
-      (own_incarnation == state->incarnations().end() || own_incarnation->second < known_incarnation->second);
-  return is_superseded ? nullptr : state;
+  return superseded_keeper_ids_.contains(keeper_id) ? nullptr : state;
 }
 
 bool QuorumView::has_quorum(absl::FunctionRef<bool(const proto::LogState&)> predicate) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <optional>
@@ -53,13 +54,13 @@ class QuorumView {
   [[nodiscard]] const absl::btree_map<std::string, proto::LogState>& get_states() const { return states_; }
 
  private:
-  void collect_incarnations();
+  void find_superseded_keepers();
 
   proto::Configuration configuration_;
   absl::btree_map<std::string, proto::LogState> states_;
-  /// The greatest entries in states_, and of no earlier state: keepers report an incarnation before it is
+  /// Derived from states_, and from no earlier state: keepers report an incarnation before it is
   /// durable, so after a power loss a lower one can follow it. Safety needs only the states of one quorum.
-  absl::btree_map<std::string, uint64_t> incarnations_;
+  absl::btree_set<std::string> superseded_keeper_ids_;
 };
 
 /// Returns the most advanced description of the writer of the highest term, or null.

@@ -34,6 +34,8 @@ struct Log {
   /// What has been accepted, and is durable or queued in the journal.
   consensus::Acceptor acceptor;
   Proof proof = Proof::kNone;
+  /// The latest incarnation of this process that a quorum of the log's peers has stored; 0 without one.
+  uint64_t confirmed_incarnation = 0;
   /// From the catalog; 0 selects the default.
   uint64_t quota_bytes = 0;
   /// When the holder of the promised term becomes silent, unless it is heard.

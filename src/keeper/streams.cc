@@ -39,6 +39,12 @@ proto::LogState Streams::make_state(TimelineId timeline, bool has_history) const
   for (const proto::NodeAddress& keeper : consensus::list_keepers(state.configuration())) {
     incarnations[keeper.id()] = store_.get_incarnation(keeper.id());
   }
+  if (const uint64_t incarnation = incarnations[options_.keeper_id];
+      incarnation != log->confirmed_incarnation) {
+    for (const proto::DiskMarker& marker : store_.get_state().lineage())
+      state.add_lineage(marker.incarnation());
+    state.add_lineage(incarnation);
+  }
   state.set_term(log->acceptor.get_term().value);
   if (has_history) {
     for (const proto::TermStart& entry : log->durable_metadata.history()) {

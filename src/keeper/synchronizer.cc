@@ -215,6 +215,7 @@ void Synchronizer::check_recovery(Sync& sync) {
   if (log.is_active() || log.checkpoint_segment_id == 0) return;
   if (auto target =
           consensus::find_recovery_target(options_.keeper_id, log.acceptor.get_metadata(), sync.peers)) {
+    log.confirmed_incarnation = store_.get_incarnation(options_.keeper_id);
     // Each target suffices by itself. The lowest does not move with new commits or vanish with a peer.
     if (!sync.target || target->position < sync.target->position) sync.target = target;
   }

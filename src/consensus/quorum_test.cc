@@ -1,0 +1,37 @@
+#include "consensus/quorum.h"
+
+#include <gtest/gtest.h>
+
+#include "consensus/writer_testing.h"
+
+namespace baton::consensus {
+namespace {
+
+/// Returns whether keeper a, in incarnation 50, counts beside a keeper b that knows it as
+/// `reported_incarnation`.
+bool counts_beside_peer(const std::vector<uint64_t>& lineage, uint64_t reported_incarnation) {
+  proto::LogState state = writer_testing::make_state("a", 1);
+  (*state.mutable_incarnations())["a"] = 50;
+  state.mutable_lineage()->Add(lineage.begin(), lineage.end());
+  proto::LogState peer_state = writer_testing::make_state("b", 1);
+  (*peer_state.mutable_incarnations())["a"] = reported_incarnation;
+  QuorumView view(state.configuration());
+  view.update_state(state);
+  view.update_state(peer_state);
+  return view.find_counting_state("a") != nullptr;
+}
+
+TEST(QuorumViewTest, OnlyAGreaterIncarnationSupersedesOneThatPeersStored) {
+  EXPECT_TRUE(counts_beside_peer({}, 30));
+  EXPECT_TRUE(counts_beside_peer({}, 50));
+  EXPECT_FALSE(counts_beside_peer({}, 51));
+}
+
+TEST(QuorumViewTest, LowerIncarnationOfAnotherDiskSupersedesOneThatNoPeerStored) {
+  EXPECT_TRUE(counts_beside_peer({20, 50}, 0));
+  EXPECT_TRUE(counts_beside_peer({20, 50}, 20));
+  EXPECT_FALSE(counts_beside_peer({20, 50}, 30));
+}
+
+}  // namespace
+}  // namespace baton::consensus
