@@ -117,6 +117,10 @@ const Parameters& get_default_parameters() {
       {"max_prepared_transactions", "100"},
       {"max_worker_processes", "12"},
       {"shared_buffers", "1GB"},
+      // A backend whose proxy's machine has vanished releases its locks after 10 s instead of 2 h.
+      {"tcp_keepalives_count", "5"},
+      {"tcp_keepalives_idle", "5"},
+      {"tcp_keepalives_interval", "1"},
       {"timezone", "UTC"},
   };
   return parameters;

@@ -11,7 +11,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from faults.configuration import S3_PORT
+from faults.configuration import PRIMARY_PORT, S3_PORT
 from faults.deployment import Deployment
 from faults.network import CLONE_NEWNET, NamespaceNetwork, call_libc, find_missing_privilege
 from faults.schedule import DEFAULT_NODE_COUNTS
@@ -140,6 +140,31 @@ def test_proxy_refuses_compute_with_certificate_of_another_tenant(deployment):
             return deployment.query("SELECT baton.get_term()", name="quota")[0][0] > term
 
     wait_until(is_replaced, "a new primary")
+
+
+def test_compute_ends_the_sessions_of_a_vanished_proxy(deployment):
+    def get_proxy(node_id):
+        return {"host": deployment.hosts[node_id], "port": PRIMARY_PORT}
+
+    term, agents = deployment.get_tenant("large")["term"], deployment.list_node_ids("agent")
+    with contextlib.closing(deployment.connect("large", **get_proxy("proxy-1"))) as connection:
+        connection.execute("SELECT pg_advisory_lock(1)")
+        # Without the acknowledgement of its last reply, the compute would retransmit instead of probing.
+        compute_address = "{host}:{port}".format(**get_compute_address(deployment, "large"))
+        command = [*deployment.network.get_command_prefix(deployment.get_tenant("large")["primary"]["agent"]), "ss"]
+        wait_until(lambda: "unacked" not in run_program(*command, "-tni", "src", compute_address).stdout, "an ACK")
+        deployment.network.drop_packets("vanished", [(["proxy-1"], agents), (agents, ["proxy-1"])])
+        deployment.kill_node("proxy-1")
+        rows = deployment.query(
+            "SELECT baton.get_term(), pg_advisory_lock(1)",
+            None,
+            "large",
+            options="-c lock_timeout=60s",
+            **get_proxy("proxy-2"),
+        )
+    deployment.network.restore_packets("vanished")
+    deployment.start_node("proxy-1")
+    assert rows[0][0] == term
 
 
 def test_proxy_refuses_to_listen_off_loopback_without_certificate(deployment):
