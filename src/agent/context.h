@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "agent/admission.h"
+#include "agent/compute_monitor.h"
 #include "agent/confinement.h"
 #include "agent/process_reaper.h"
 #include "common/postgres_runtime.h"
@@ -29,6 +30,7 @@ struct Context {
   ResourcePool resources;
   StartQueue start_queue;
   log_client::LogWatcher watcher;
+  ComputeMonitor monitor{node};
   /// Set on SIGTERM.
   bool is_stopping = false;
 };

@@ -41,6 +41,7 @@ Task<bool> HealthProbe::run_once() {
   const Status status = co_await query_compute();
   if (status.ok()) {
     failed_probe_count_ = 0;
+    if (context_.monitor.is_due(*compute_)) co_await sample_statistics();
   } else {
     handle_error(status);
   }
@@ -76,6 +77,11 @@ Task<Status> HealthProbe::query_compute() {
   has_unflushed_wal_ = rows[0][1] == "t";
   flush_lsn_ = flush_lsn;
   co_return is_flush_pending ? (co_await flush_wal(&connection_)).status() : OkStatus();
+}
+
+Task<> HealthProbe::sample_statistics() {
+  const auto rows = co_await connection_.execute("SHOW baton.statistics");
+  if (rows.ok() && rows->size() == 1) context_.monitor.record_statistics(compute_, rows->front().at(0));
 }
 
 Status HealthProbe::handle_stall(int interval_count) {

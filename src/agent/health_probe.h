@@ -38,6 +38,7 @@ class HealthProbe {
   };
 
   Task<Status> query_compute();
+  Task<> sample_statistics();
   Status handle_stall(int interval_count);
   void handle_error(const Status& error);
   void check_postmaster();

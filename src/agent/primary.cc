@@ -274,6 +274,11 @@ void Primary::handle_phase_change(Phase previous_phase) {
         .Observe(to_seconds(duration));
     spdlog::info("{}: term {} is ready after {} ms; reason: {}; steps in ms:{}", compute_->get_label(),
                  *get_term(), to_milliseconds(duration), parameters_.decision.reason, step_summary_);
+    const std::string description =
+        fmt::format("ready after {} ms; reason: {}", to_milliseconds(duration), parameters_.decision.reason);
+    context_.node.events->record_event(TimelineId(tenant_->timeline()), "swap", description, *get_term())
+        .mutable_steps()
+        ->Swap(&steps_);
   } else if (sequence.get_phase() == Phase::kSuspended) {
     end_cause_ = OkStatus();
   }
@@ -286,6 +291,9 @@ void Primary::record_step(std::string_view name) {
   metrics::get_latency_histogram("baton_agent_swap_step_seconds", "Time of each step of a primary's start",
                                  {{"step", std::string(name)}})
       .Observe(seconds);
+  proto::Event::Step& step = *steps_.Add();
+  step.set_name(std::string(name));
+  step.set_seconds(seconds);
   step_summary_ += fmt::format(" {}={:.1f}", name, seconds * 1000);
 }
 

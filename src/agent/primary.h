@@ -92,6 +92,7 @@ class Primary : public std::enable_shared_from_this<Primary> {
   TimePoint step_time_ = start_time_;
   /// The duration of each step of the start, for the log.
   std::string step_summary_;
+  google::protobuf::RepeatedPtrField<proto::Event::Step> steps_;
   bool was_ready_ = false;
   std::optional<Status> end_cause_;
 };

@@ -54,6 +54,10 @@ Task<> Replica::run(std::shared_ptr<Replica> self) {
     self->is_ready_ = false;
     if (self->is_stopped_) break;
     spdlog::warn("{}: restarting a replica: {}", self->tenant_->name(), cause);
+    if (retry_delay == kMinRetryDelay) {
+      self->context_.node.events->record_event(TimelineId(self->tenant_->timeline()), "repair",
+                                               fmt::format("restarting a replica: {}", cause));
+    }
     metrics::get_counter("baton_agent_replica_restarts_total", "Replicas that ended or failed to start")
         .Increment();
     co_await sleep_for(std::exchange(retry_delay, std::min(retry_delay * 2, kMaxRetryDelay)));

@@ -76,6 +76,7 @@ class AgentService : public node::Service {
   explicit AgentService(Options options) : options_(std::move(options)) {}
 
   Status start(node::Node& node) override;
+  void collect_metrics(metrics::Snapshot& snapshot) const override { context_->monitor.collect_metrics(snapshot); }
   Task<> stop() override;
 
  private:
@@ -166,6 +167,10 @@ void AgentService::add_handlers(node::Node& node) {
   node.router->add_handler<proto::ListComputesRequest>(
       [this](const rpc::Responder& responder, proto::ListComputesRequest&& request, std::string_view) {
         responder.reply(list_computes(TimelineId(request.timeline())));
+      });
+  node.router->add_handler<proto::GetComputeActivityRequest>(
+      [this](const rpc::Responder& responder, proto::GetComputeActivityRequest&& request, std::string_view) {
+        responder.reply(context_->monitor.list_activity(TimelineId(request.timeline())));
       });
   node.catalog->add_tenant_listener(
       [this, &node](const catalog::TenantPtr& previous, const catalog::TenantPtr& current) {
@@ -267,6 +272,7 @@ Task<> AgentService::run_housekeeping() {
       entry.second->shut_down(absl::UnavailableError("the tenant has moved to other agents"));
       return true;
     });
+    context_->monitor.expire_entries();
     const proto::ComputeList list = list_computes(TimelineId());
     const auto replica_count = std::ranges::count_if(list.computes(), &proto::ComputeInfo::is_replica);
     get_gauge("replica").Set(static_cast<double>(replica_count));

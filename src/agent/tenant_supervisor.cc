@@ -172,6 +172,7 @@ void TenantSupervisor::collect_starting_primary() {
     if (std::exchange(last_start_error_, *cause) != *cause || term) {
       spdlog::warn("{}: cannot start a primary{}: {}", tenant_->name(),
                    term ? fmt::format(" in term {}", *term) : "", *cause);
+      context_.node.events->record_event(timeline_, "failed_swap", fmt::to_string(*cause), term.value_or(Term()));
     }
   }
 }
@@ -186,6 +187,8 @@ void TenantSupervisor::collect_running_primary() {
   if (!cause) return;
   spdlog::info("{}: term {} ended: {}", tenant_->name(), term, cause->ok() ? "suspended" : cause->message());
   count_term_end(cause->ok() ? "suspended" : (absl::IsAborted(*cause) ? "fenced" : "crashed"));
+  context_.node.events->record_event(timeline_, cause->ok() ? "suspension" : "term_end",
+                                     cause->ok() ? "no client was connected" : fmt::to_string(*cause), term);
   policy_.handle_writer_end(term, *cause);
   ended_term_ = term;
   spare_ = std::exchange(running_, nullptr)->take_spare();

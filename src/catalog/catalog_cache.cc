@@ -316,6 +316,8 @@ proto::CatalogSnapshot CatalogCache::get_snapshot() const { return implementatio
 
 bool CatalogCache::is_loaded() const { return implementation_->is_loaded; }
 
+bool CatalogCache::is_current() const { return implementation_->is_synchronized; }
+
 Status CatalogCache::refresh() { return implementation_->refresh(); }
 
 void CatalogCache::add_tenant_listener(TenantListener listener) {

@@ -40,6 +40,9 @@ class CatalogCache {
   /// Whether the copy came from etcd or from the cache file. Before that, absence proves nothing.
   [[nodiscard]] bool is_loaded() const;
 
+  /// Whether the copy follows etcd at this moment.
+  [[nodiscard]] bool is_current() const;
+
   /// Returns once the copy has every change made before the call. Use it when a request names a tenant
   /// that the copy lacks. Concurrent calls share requests.
   Status refresh();

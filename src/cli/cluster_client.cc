@@ -22,7 +22,7 @@ StatusOr<std::unique_ptr<ClusterClient>> ClusterClient::open(const std::filesyst
   RETURN_IF_ERROR(settings->validate());
   ASSIGN_OR_RETURN(const auto secret, rpc::ClusterSecret::load(secret_file));
 
-  std::unique_ptr<ClusterClient> cluster(new ClusterClient(secret.get_cluster_credential()));
+  std::unique_ptr<ClusterClient> cluster(new ClusterClient(secret));
   cluster->directory_ = std::filesystem::canonical(directory);
   cluster->etcd_endpoints_ = std::move(etcd_endpoints);
   ASSIGN_OR_RETURN(cluster->etcd_tls_.identity, secret.get_etcd_identity());

@@ -59,14 +59,17 @@ class ClusterClient {
     return run_until_complete(context_, std::move(task));
   }
   rpc::Client& get_client() { return client_; }
+  [[nodiscard]] const rpc::ClusterSecret& get_secret() const { return secret_; }
 
  private:
-  explicit ClusterClient(const rpc::Credential& credential) : client_(context_.get_executor(), credential) {}
+  explicit ClusterClient(const rpc::ClusterSecret& secret)
+      : secret_(secret), client_(context_.get_executor(), secret.get_cluster_credential()) {}
 
   StatusOr<proto::CatalogSnapshot> load_catalog();
   /// Returns at least the records whose keys have `prefix`. Reading thousands would dominate a command.
   StatusOr<proto::CatalogSnapshot> read_records(const std::string& prefix);
 
+  rpc::ClusterSecret secret_;
   asio::io_context context_{1};
   rpc::Client client_;
   std::filesystem::path directory_;

@@ -49,6 +49,7 @@ void add_tenant_commands(CLI::App& tenant, CommandLine& command_line);
 void add_connection_commands(CLI::App& app, CLI::App& tenant, CommandLine& command_line);
 void add_export_wal_command(CLI::App& tenant, CommandLine& command_line);
 void add_import_command(CLI::App& tenant, CommandLine& command_line);
+void add_monitoring_commands(CLI::App& app, CLI::App& tenant, CommandLine& command_line);
 void add_blob_commands(CLI::App& app, CommandLine& command_line);
 
 }  // namespace baton::cli

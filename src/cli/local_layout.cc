@@ -15,6 +15,8 @@ constexpr int kEtcdOffset = 16;
 constexpr int kEtcdPeerOffset = 17;
 constexpr int kS3Offset = 110;
 constexpr int kFirstComputeOffset = 220;
+/// From a node's RPC port to its HTTP port.
+constexpr int kHttpPortDistance = 100;
 
 struct RolePorts {
   const char* role;
@@ -59,6 +61,7 @@ std::vector<LocalNode> LocalLayout::list_nodes() const {
       LocalNode& node = nodes.emplace_back(fmt::format("{}-{}", role, index + 1), role, index,
                                            get_address(first_offset + index));
       node.listeners["listen"] = node.address;
+      if (node.role != "etcd") node.listeners["http_listen"] = get_address(first_offset + index + kHttpPortDistance);
       if (node.role == "etcd") node.listeners["peer_listen"] = get_address(kEtcdPeerOffset);
       if (node.role == "blob") node.listeners["s3_listen"] = get_address(kS3Offset);
       if (node.role == "proxy") {
@@ -103,7 +106,7 @@ std::map<std::string, std::string> LocalLayout::make_node_settings(const LocalNo
                      {prefix + "secret_key", secret.derive_secret("blob service")}});
   };
   if (node.role == "blob") add_bucket("");
-  if (node.role == "keeper" || node.role == "pageserver") {
+  if (node.role == "keeper" || node.role == "pageserver" || node.role == "controller") {
     add_bucket("object_store.");
     settings["object_store.endpoint"] = "http://" + get_address(kS3Offset);
     // The address is this machine's own, so the traffic reaches no network.

@@ -10,6 +10,7 @@
 #include "compute/sql/commit_visibility.h"
 #include "compute/sql/unsupported.h"
 #include "compute/start_gate.h"
+#include "compute/statistics.h"
 #include "compute/storage/storage.h"
 
 #include "compute/postgres_api.h"
@@ -26,6 +27,7 @@ void init_compute() {
   init_client_admission();
   init_unsupported_checks();
   init_storage();
+  init_statistics();
   if (get_spec().is_replica()) {
     init_replay_progress();
     init_wal_receiver();

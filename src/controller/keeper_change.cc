@@ -58,8 +58,11 @@ Task<StatusOr<TenantRecord>> complete_change(Cluster* cluster, TenantRecord tena
   const auto& removed_keepers = tenant.keeper_change().removed_keepers();
   co_await cluster->call_live_nodes<proto::LogState>(NodeIds(removed_keepers.begin(), removed_keepers.end()),
                                                      request, kRequestTimeout);
-  spdlog::info("tenant {} has keepers {} in generation {}", tenant.name(),
-               fmt::join(list_ids(tenant.keepers().members()), ", "), tenant.keepers().generation());
+  const std::string description =
+      fmt::format("tenant {} has keepers {} in generation {}", tenant.name(),
+                  fmt::join(list_ids(tenant.keepers().members()), ", "), tenant.keepers().generation());
+  spdlog::info("{}", description);
+  cluster->node.events->record_event(TimelineId(tenant.timeline()), "keeper_change", description);
   co_return co_await modify_generation(cluster, tenant,
                                        [](TenantRecord& current) { current.clear_keeper_change(); });
 }

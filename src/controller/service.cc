@@ -1,6 +1,7 @@
 #include "controller/service.h"
 
 #include "common/crypto.h"
+#include "controller/event_collector.h"
 #include "controller/node_drain.h"
 #include "controller/repairer.h"
 #include "controller/tenant_creation.h"
@@ -71,6 +72,7 @@ class ControllerService : public node::Service {
     election_ = std::make_unique<LeaderElection>(*cluster_);
     repairer_ = std::make_unique<Repairer>(*cluster_, *election_, repair_options_);
     spawn(node.executor, initialize_catalog(cluster_.get()));
+    spawn(node.executor, collect_events(cluster_.get()));
     spawn(node.executor, compact_etcd_history(cluster_.get(), election_.get(), compaction_interval_));
     return OkStatus();
   }

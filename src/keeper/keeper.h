@@ -76,6 +76,12 @@ class Keeper {
   /// Whether a log may be missing, does not count yet, or lacks WAL that is not in object storage.
   [[nodiscard]] bool is_recovering() const;
   [[nodiscard]] Statistics get_statistics();
+  /// Visits each log that has a writer or WAL to upload.
+  void visit_busy_logs(const std::function<void(const proto::LogState&, const proto::LogPressure&)>& visit);
+  /// Returns 0 without a live replica.
+  [[nodiscard]] Lsn get_slowest_replay_lsn(TimelineId timeline) const {
+    return readers_.get_oldest_replica_lsn(timeline, environment_.get_time(), /*includes_restart_lsn=*/false);
+  }
   /// For checkers of a simulation.
   [[nodiscard]] const Log* find_log(TimelineId timeline) const { return store_.find_log(timeline); }
 

@@ -70,14 +70,14 @@ proto::LogPressure ReaderTracker::get_pressure(const Log& log, TimePoint now) {
   return pressure;
 }
 
-Lsn ReaderTracker::get_oldest_replica_lsn(TimelineId timeline, TimePoint now) const {
+Lsn ReaderTracker::get_oldest_replica_lsn(TimelineId timeline, TimePoint now, bool includes_restart_lsn) const {
   const auto readers = readers_.find(timeline);
   if (readers == readers_.end()) return {};
   uint64_t lsn = 0;
   for (const Reader& reader : readers->second) {
     if (!reader.progress.is_replica() || now > reader.report_time + kLivenessTimeout) continue;
-    lsn = get_nonzero_minimum(
-        lsn, get_nonzero_minimum(reader.progress.applied_lsn(), reader.progress.restart_lsn()));
+    lsn = get_nonzero_minimum(lsn, reader.progress.applied_lsn());
+    if (includes_restart_lsn) lsn = get_nonzero_minimum(lsn, reader.progress.restart_lsn());
   }
   return Lsn(lsn);
 }

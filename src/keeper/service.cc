@@ -2,6 +2,7 @@
 
 #include "keeper/keeper.h"
 #include "keeper/node_environment.h"
+#include "keeper/tenant_metrics.h"
 #include "runtime/metrics.h"
 
 namespace baton::keeper {
@@ -74,6 +75,10 @@ class KeeperService : public node::Service {
   }
 
   [[nodiscard]] bool is_recovering() const override { return keeper_->is_recovering(); }
+
+  void collect_metrics(metrics::Snapshot& snapshot) const override {
+    collect_tenant_metrics(*keeper_, *node_->catalog, snapshot);
+  }
 
   Task<> stop() override {
     auto stopped = std::make_shared<AsyncCondition>(node_->executor);

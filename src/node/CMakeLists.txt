@@ -1,1 +1,1 @@
-baton_add_library(node DEPENDS baton_catalog baton_object_store baton_rpc)
+baton_add_library(node DEPENDS baton_catalog baton_http_server baton_object_store baton_rpc)

@@ -13,6 +13,7 @@
 
 #include "common/file.h"
 #include "node/catalog_peers.h"
+#include "node/http_endpoint.h"
 #include "node/node_options.h"
 #include "rpc/server.h"
 
@@ -21,6 +22,7 @@ namespace {
 
 constexpr size_t kBlockingThreadCount = 8;
 constexpr unsigned kStopTimeoutSeconds = 15;
+constexpr Duration kEventSaveInterval = 1s;
 
 void configure_process(const NodeOptions& options) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt(options.id));
@@ -52,6 +54,17 @@ StatusOr<FileDescriptor> claim_data_directory(const Node& node) {
   return lock;
 }
 
+Task<StatusOr<proto::EventList>> list_events(Node* node, proto::ListEventsRequest request) {
+  co_return node->events->list_events(request);
+}
+
+Task<> save_events(Node* node) {
+  for (bool has_failed = false;; co_await sleep_for(kEventSaveInterval)) {
+    const Status status = co_await node->events->save_events(node->blocking_executor);
+    if (!std::exchange(has_failed, !status.ok()) && !status.ok()) spdlog::warn("cannot save events: {}", status);
+  }
+}
+
 void add_common_handlers(Node& node, const Service& service) {
   const auto get_status = [&]() -> Task<StatusOr<proto::NodeStatus>> {
     proto::NodeStatus status;
@@ -66,6 +79,9 @@ void add_common_handlers(Node& node, const Service& service) {
       [&node, get_status](proto::GetNodeStatusRequest) {
         return asio::co_spawn(node.executor, get_status, asio::use_awaitable);
       });
+  node.router->add_async_handler<proto::ListEventsRequest>([&node](proto::ListEventsRequest request) {
+    return run_on(node.executor, list_events(&node, std::move(request)));
+  });
   node.router->add_handler<proto::GetCatalogRequest>([&node](const rpc::Responder& responder, auto&&, auto) {
     node.catalog->is_loaded()
         ? responder.reply(node.catalog->get_snapshot())
@@ -93,11 +109,13 @@ Task<> load_catalog_from_peers(Node* node, std::vector<std::string> addresses) {
   }
 }
 
-Task<> stop_on_signal(std::shared_ptr<asio::signal_set> signals, Service* service) {
+Task<> stop_on_signal(std::shared_ptr<asio::signal_set> signals, Node* node, Service* service) {
   const int signal_number = co_await signals->async_wait(asio::use_awaitable);
   spdlog::info("stopping on signal {}", signal_number);
   alarm(kStopTimeoutSeconds);
   co_await service->stop();
+  // The thread pool may be waiting for etcd.
+  (co_await node->events->save_events(node->executor)).IgnoreError();
   _exit(0);
 }
 
@@ -154,16 +172,19 @@ Status run_node(const std::string& role, ServiceFactory make_service, Settings s
                                                      http::TlsOptions{.identity = std::move(etcd_identity)});
   node->catalog = std::make_shared<catalog::CatalogCache>(node->etcd, node->data_directory / "catalog.cache");
   if (options.object_store) node->object_store = object_store::make_s3_store(*options.object_store);
+  node->events = std::make_unique<EventLog>(options.id, node->data_directory / "events");
 
   auto signals = std::make_shared<asio::signal_set>(*context, SIGTERM, SIGINT);
   add_common_handlers(*node, *service);
   RETURN_IF_ERROR(service->start(*node));
+  if (options.http_address) RETURN_IF_ERROR(start_http_endpoint(*node, *service, options));
   spawn(node->executor,
         rpc::serve(std::make_shared<asio::ip::tcp::acceptor>(std::move(listener)), node->connection_executors,
                    node->secret, node->router, options.max_rpc_connection_count));
   spawn(node->executor, register_in_catalog(node));
   spawn(node->executor, load_catalog_from_peers(node, options.catalog_peers));
-  spawn(node->executor, stop_on_signal(signals, service));
+  spawn(node->executor, stop_on_signal(signals, node, service));
+  spawn(node->executor, save_events(node));
   spdlog::info("{} listening on {}", role, node->record.node().address());
   context->run();
   return OkStatus();

@@ -9,10 +9,13 @@
 #include <vector>
 
 #include "catalog/catalog_cache.h"
+#include "http/message.h"
+#include "node/event_log.h"
 #include "object_store/object_store.h"
 #include "rpc/client.h"
 #include "rpc/router.h"
 #include "runtime/async.h"
+#include "runtime/metrics.h"
 #include "runtime/settings.h"
 
 namespace baton::node {
@@ -44,6 +47,11 @@ struct Node {
   /// Null for roles that are configured without object storage.
   std::shared_ptr<object_store::ObjectStore> object_store;
 
+  std::unique_ptr<EventLog> events;
+  /// Service::start may add handlers of GET requests, by path. They receive the query, run on the
+  /// connection's own thread and may block.
+  std::map<std::string, std::function<StatusOr<http::Response>(const http::Fields&)>> http_routes;
+
   [[nodiscard]] const std::string& get_id() const { return record.node().id(); }
 };
 
@@ -59,6 +67,8 @@ class Service {
   virtual Status start(Node& node) = 0;
   /// Whether the node is running but has not yet caught up on every tenant.
   [[nodiscard]] virtual bool is_recovering() const { return false; }
+  /// Adds the metrics that are computed for each scrape, such as those with a label per tenant.
+  virtual void collect_metrics(metrics::Snapshot& /*snapshot*/) const {}
   /// Runs on SIGTERM; the process exits when it returns, or after 15 s.
   virtual Task<> stop() { co_return; }
 };

@@ -16,6 +16,8 @@ struct NodeOptions {
   std::string id;
   std::string zone;
   HostPort listen_address;
+  std::optional<HostPort> http_address;
+  bool http_requires_token = false;
   std::string advertised_host;
   std::filesystem::path data_directory;
   std::filesystem::path secret_file;

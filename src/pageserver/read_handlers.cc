@@ -20,6 +20,8 @@ using KeyList = absl::InlinedVector<PageKey, 16>;
 
 struct ReadMetrics {
   prometheus::Counter& pages = metrics::get_counter("baton_pageserver_pages_total", "Pages served");
+  prometheus::Counter& deferred_pages = metrics::get_counter(
+      "baton_pageserver_deferred_pages_total", "Requested pages that could not be served from memory at once");
   prometheus::Counter& shed_requests =
       metrics::get_counter("baton_pageserver_shed_requests_total", "Page requests refused under load");
   prometheus::Histogram& deferred_latency =
@@ -172,6 +174,7 @@ class ReadHandlers {
         });
     status.ok() ? send_pages(responder, {pages.get(), keys.size() * kPageSize}) : responder.fail(status);
     deferred_reads_.release(target.key.timeline, keys.size());
+    get_metrics().deferred_pages.Increment(static_cast<double>(keys.size()));
     get_metrics().deferred_latency.Observe(to_seconds(Clock::now() - start_time));
   }
 

@@ -246,6 +246,19 @@ Task<> Registry::run_maintenance() {
   }
 }
 
+void Registry::collect_metrics(metrics::Snapshot& snapshot) const {
+  for (const auto& [key, slot] : slots_) {
+    const catalog::TenantPtr tenant = slot.timeline ? node_.catalog->find_tenant(key.timeline) : nullptr;
+    if (!tenant || slot.timeline->lag_bytes == UINT64_MAX) continue;
+    const prometheus::Labels labels = {{"tenant", tenant->name()},
+                                       {"shard", fmt::format("{}/{}", key.shard.index, key.shard.count)}};
+    snapshot.add_gauge("baton_pageserver_ingest_lag_bytes", "Committed WAL that this node has not ingested", labels,
+                       slot.timeline->lag_bytes);
+    snapshot.add_gauge("baton_pageserver_upload_lag_bytes", "Ingested WAL whose pages are not in object storage",
+                       labels, slot.timeline->upload_lag_bytes);
+  }
+}
+
 bool Registry::is_recovering() const {
   if (!node_.catalog->is_loaded()) return true;
   return std::ranges::any_of(slots_, [&](const auto& entry) {

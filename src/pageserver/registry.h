@@ -34,6 +34,8 @@ class Registry {
 
   /// Whether an assigned shard is far behind its log.
   [[nodiscard]] bool is_recovering() const;
+  /// Adds the lags of the attached shards.
+  void collect_metrics(metrics::Snapshot& snapshot) const;
 
  private:
   /// A shard that is attached, assigned to this node or present on its disk.

@@ -35,6 +35,7 @@ class PageServer final : public node::Service {
   }
 
   [[nodiscard]] bool is_recovering() const override { return registry_->is_recovering(); }
+  void collect_metrics(metrics::Snapshot& snapshot) const override { registry_->collect_metrics(snapshot); }
 
  private:
   /// Blocks its own event loop.

@@ -43,6 +43,9 @@ class ClusterSecret {
   [[nodiscard]] StatusOr<TlsIdentity> get_compute_identity(TimelineId timeline) const;
   [[nodiscard]] std::string get_compute_public_key(TimelineId timeline) const;
 
+  /// Returns the token that grants metrics and the console, and nothing else.
+  [[nodiscard]] std::string get_monitoring_token() const { return derive_secret("monitoring"); }
+
   /// Returns a hexadecimal secret that is independent for each `purpose`.
   [[nodiscard]] std::string derive_secret(std::string_view purpose) const;
 

@@ -3,6 +3,8 @@
 #include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
 
+#include <cmath>
+
 namespace baton::metrics {
 namespace {
 
@@ -31,6 +33,39 @@ prometheus::Histogram& get_latency_histogram(const std::string& name, const std:
   return prometheus::BuildHistogram().Name(name).Help(help).Register(get_registry()).Add(labels, boundaries);
 }
 
-std::string render_text() { return prometheus::TextSerializer().Serialize(get_registry().Collect()); }
+void Snapshot::add_gauge(const std::string& name, const char* help, const prometheus::Labels& labels,
+                         double value) {
+  add_series(name, help, prometheus::MetricType::Gauge, labels).gauge.value = value;
+}
+
+void Snapshot::add_counter(const std::string& name, const char* help, const prometheus::Labels& labels,
+                           double value) {
+  add_series(name, help, prometheus::MetricType::Counter, labels).counter.value = value;
+}
+
+void Snapshot::add_histogram(const std::string& name, const char* help, const prometheus::Labels& labels,
+                             std::span<const double> upper_bounds, std::span<const uint64_t> counts, double sum) {
+  auto& histogram = add_series(name, help, prometheus::MetricType::Histogram, labels).histogram;
+  histogram.sample_sum = sum;
+  for (size_t index = 0; index < counts.size(); ++index) {
+    histogram.sample_count += counts[index];
+    histogram.bucket.push_back({histogram.sample_count, index < upper_bounds.size() ? upper_bounds[index] : INFINITY});
+  }
+}
+
+prometheus::ClientMetric& Snapshot::add_series(const std::string& name, const char* help,
+                                               prometheus::MetricType type, const prometheus::Labels& labels) {
+  prometheus::MetricFamily& family = families_[name];
+  if (family.name.empty()) family = {name, help, type};
+  prometheus::ClientMetric& series = family.metric.emplace_back();
+  for (const auto& [label, value] : labels) series.label.push_back({label, value});
+  return series;
+}
+
+std::string render_text(const Snapshot& snapshot) {
+  std::vector<prometheus::MetricFamily> families = get_registry().Collect();
+  for (const auto& [name, family] : snapshot.get_families()) families.push_back(family);
+  return prometheus::TextSerializer().Serialize(families);
+}
 
 }  // namespace baton::metrics

@@ -12,6 +12,7 @@
 
 extern "C" {
 #include "access/xact.h"
+#include "compute/statistics.h"
 #include "libpq/libpq-be.h"
 #include "storage/proc.h"
 }
@@ -97,6 +98,7 @@ void update_backpressure(uint64_t ingest_lag_bytes, float quota_usage) {
   const bool is_quota_exhausted = quota_usage >= 1;
   if (rate_limit == 0 && state->rate_limit == 0) return;
 
+  if (rate_limit != 0) record_write_limit(is_quota_exhausted, ingest_lag_bytes, quota_usage);
   const bool was_throttled = state->rate_limit.exchange(rate_limit) != 0;
   const bool was_quota_exhausted = state->is_quota_exhausted.exchange(is_quota_exhausted);
   if (!was_throttled) state->drain_time = TimePoint();

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "compute/spec.h"
+#include "compute/statistics.h"
 #include "compute/storage/shared_state.h"
 // clang-format off
 #include "compute/storage/postgres_storage_api.h"
@@ -109,6 +110,7 @@ bool await_call(CallId id, const ForkId& fork) {
     const CallState state = get_pageserver_client().advance_call(id);
     pgstat_report_wait_end();
     if (state == CallState::kFailed) raise_call_error(id, fork, "every page server returned an error");
+    if (state == CallState::kSucceeded) record_page_wait(Clock::now() - start_time);
     if (state != CallState::kPending) return state == CallState::kSucceeded;
 
     if (const auto elapsed = Clock::now() - start_time; elapsed >= kSlowCallDuration) {

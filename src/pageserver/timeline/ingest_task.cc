@@ -169,6 +169,7 @@ class IngestTask {
     if (Clock::now() - progress_time_ < (has_changed ? kProgressInterval : kUnchangedProgressInterval))
       return;
     progress_time_ = Clock::now();
+    timeline_.upload_lag_bytes = lsn - std::min(lsn, timeline_.layers.get_uploaded_lsn());
     progress_.set_timeline(timeline_.key.timeline.value);
     progress_.set_reader_id(context_.node_id);
     progress_.mutable_shard()->set_index(timeline_.key.shard.index);

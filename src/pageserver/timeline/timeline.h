@@ -92,6 +92,8 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
   ReadGate gate;
   /// Committed WAL that has yet to be ingested; the maximum until a keeper has answered.
   std::atomic<uint64_t> lag_bytes = UINT64_MAX;
+  /// Ingested WAL beyond the manifest.
+  std::atomic<uint64_t> upload_lag_bytes = 0;
 
   Phase phase = Phase::kRunning;
   catalog::TenantPtr tenant;

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+
+#include "node/node.h"
+
+namespace baton::agent {
+
+class Compute;
+
+/// Turns the statistics of this agent's computes into metrics, recent samples and throttle events. A
+/// tenant without a compute costs nothing once its samples have expired.
+class ComputeMonitor {
+ public:
+  explicit ComputeMonitor(node::Node& node) : node_(node) {}
+
+  /// Whether `compute` is due for `record_statistics`.
+  [[nodiscard]] bool is_due(const Compute& compute) const;
+  /// `text` is the value of baton.statistics, which a tenant's superuser can forge.
+  void record_statistics(const std::shared_ptr<const Compute>& compute, const std::string& text);
+  /// Forgets the computes that ended long ago.
+  void expire_entries();
+
+  void collect_metrics(metrics::Snapshot& snapshot) const;
+  [[nodiscard]] proto::ComputeActivityList list_activity(TimelineId timeline) const;
+
+ private:
+  struct Entry {
+    [[nodiscard]] bool is_running() const;
+
+    std::weak_ptr<const Compute> compute;
+    std::string tenant_name;
+    TimelineId timeline;
+    /// 0 for a replica.
+    Term term;
+    proto::ComputeStatistics statistics;
+    TimePoint sample_time;
+    std::deque<proto::ComputeActivity::Sample> samples;
+    /// Set while a period of throttling lasts.
+    std::optional<TimePoint> throttle_start_time;
+    TimePoint last_throttle_time;
+    bool has_reported_rejection = false;
+  };
+
+  void report_throttling(Entry& entry, const proto::ComputeStatistics& current);
+
+  node::Node& node_;
+  /// By the compute's label.
+  std::map<std::string, Entry> entries_;
+};
+
+}  // namespace baton::agent

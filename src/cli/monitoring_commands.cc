@@ -1,0 +1,56 @@
+#include "cli/commands.h"
+#include "cli/table.h"
+#include "survey/events.h"
+
+namespace baton::cli {
+namespace {
+
+struct EventOptions {
+  std::string name;
+  bool is_json = false;
+};
+
+Status print_events(ClusterClient& cluster, const EventOptions& options) {
+  ASSIGN_OR_RETURN(const auto tenant, cluster.find_tenant(options.name));
+  ASSIGN_OR_RETURN(const auto* catalog, cluster.get_catalog());
+  ASSIGN_OR_RETURN(const Json events,
+                   cluster.run(survey::fetch_events(&cluster.get_client(),
+                                                    {catalog->nodes().begin(), catalog->nodes().end()}, tenant)));
+  options.is_json ? print_json(events) : print_table(events, {"time", "kind", "term", "node", "description"});
+  return OkStatus();
+}
+
+Status print_targets(ClusterClient& cluster) {
+  ASSIGN_OR_RETURN(const auto* catalog, cluster.get_catalog());
+  Json groups = Json::array();
+  for (const proto::NodeRecord& record : catalog->nodes()) {
+    if (record.http_address().empty()) continue;
+    groups.push_back(
+        {{"targets", Json::array({record.http_address()})},
+         {"labels", {{"instance", record.node().id()}, {"role", record.role()}, {"zone", record.node().zone()}}}});
+  }
+  print_json(groups);
+  return OkStatus();
+}
+
+}  // namespace
+
+void add_monitoring_commands(CLI::App& app, CLI::App& tenant, CommandLine& command_line) {
+  const auto options = std::make_shared<EventOptions>();
+  CLI::App* events = command_line.add_cluster_command(
+      tenant, "events", "Show when and why a tenant was swapped, throttled or repaired",
+      [options](ClusterClient& cluster) { return print_events(cluster, *options); });
+  events->add_option("NAME", options->name)->required();
+  events->add_flag("--json", options->is_json, "Print JSON, with the phases of each swap");
+
+  CLI::App& monitoring = add_group(app, "monitoring", "Print what Prometheus and the console need");
+  command_line.add_cluster_command(monitoring, "targets", "Print the nodes for Prometheus's file_sd_configs",
+                                   print_targets);
+  command_line.add_cluster_command(monitoring, "token", "Print the token for metrics and the console",
+                                   [](ClusterClient& cluster) {
+                                     fmt::print("{}\n", cluster.get_secret().get_monitoring_token());
+                                     return OkStatus();
+                                   });
+}
+
+}  // namespace baton::cli

@@ -1,0 +1,128 @@
+#include "compute/statistics.h"
+
+#include <algorithm>
+#include <atomic>
+
+#include "common/latency_buckets.h"
+#include "compute/shared_memory.h"
+#include "compute/spec.h"
+#include "protocol/monitoring.pb.h"
+
+#include "compute/postgres_api.h"
+
+extern "C" {
+#include "access/xact.h"
+#include "access/xlogrecovery.h"
+#include "executor/instrument.h"
+#include "libpq/libpq-be.h"
+#include "storage/procnumber.h"
+}
+
+namespace baton::compute {
+namespace {
+
+using Counter = std::atomic<uint64_t>;
+
+/// Processes are spread over this many copies of the counters, so that they rarely share a cache line.
+constexpr size_t kStripeCount = 64;
+
+struct Histogram {
+  void observe(Duration duration) {
+    ++counts[std::ranges::lower_bound(kLatencyBucketBounds, to_seconds(duration)) -
+             kLatencyBucketBounds.begin()];
+    sum_ns += duration / 1ns;
+  }
+
+  void add_to(proto::LatencyHistogram& total) const {
+    total.mutable_counts()->Resize(kLatencyBucketCount, 0);
+    for (int index = 0; index < total.counts_size(); ++index)
+      total.set_counts(index, total.counts(index) + counts[index]);
+    total.set_sum_ns(total.sum_ns() + sum_ns);
+  }
+
+  Counter sum_ns;
+  std::array<Counter, kLatencyBucketCount> counts;
+};
+
+struct alignas(PG_CACHE_LINE_SIZE) Stripe {
+  Counter transaction_count;
+  Counter buffer_hit_count;
+  Counter buffer_miss_count;
+  Histogram commit_latency;
+  Histogram page_wait;
+};
+
+struct SharedStatistics {
+  std::array<Stripe, kStripeCount> stripes;
+  Counter throttled_check_count;
+  Counter rejected_check_count;
+  Counter ingest_lag_bytes;
+  std::atomic<float> quota_usage;
+};
+
+SharedStatistics* shared = nullptr;
+char* unused_parameter_value = nullptr;
+/// Unset for a transaction without a transaction id.
+std::optional<TimePoint> commit_start_time;
+int64_t counted_buffer_hits = 0;
+int64_t counted_buffer_misses = 0;
+
+Stripe& get_stripe() { return shared->stripes[static_cast<size_t>(MyProcNumber) % kStripeCount]; }
+
+void count_transaction(XactEvent event, void* /*argument*/) {
+  static const bool is_client = MyProcPort != nullptr && MyProcPort->user_name != kAgentRole;
+  if (!is_client) return;
+  if (event == XACT_EVENT_PRE_COMMIT && TransactionIdIsValid(GetTopTransactionIdIfAny())) {
+    commit_start_time = Clock::now();
+  } else if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT) {
+    Stripe& stripe = get_stripe();
+    const std::optional<TimePoint> start_time = std::exchange(commit_start_time, std::nullopt);
+    if (start_time && event == XACT_EVENT_COMMIT) stripe.commit_latency.observe(Clock::now() - *start_time);
+    ++stripe.transaction_count;
+    const BufferUsage& usage = pgBufferUsage;
+    stripe.buffer_hit_count += usage.shared_blks_hit - std::exchange(counted_buffer_hits, usage.shared_blks_hit);
+    stripe.buffer_miss_count +=
+        usage.shared_blks_read - std::exchange(counted_buffer_misses, usage.shared_blks_read);
+  }
+}
+
+const char* format_statistics() {
+  if (shared == nullptr) return "";
+  proto::ComputeStatistics total;
+  for (const Stripe& stripe : shared->stripes) {
+    total.set_transaction_count(total.transaction_count() + stripe.transaction_count);
+    total.set_buffer_hit_count(total.buffer_hit_count() + stripe.buffer_hit_count);
+    total.set_buffer_miss_count(total.buffer_miss_count() + stripe.buffer_miss_count);
+    stripe.commit_latency.add_to(*total.mutable_commit_latency());
+    stripe.page_wait.add_to(*total.mutable_page_wait());
+  }
+  total.set_lsn(get_spec().is_replica() ? GetXLogReplayRecPtr(nullptr) : GetXLogInsertRecPtr());
+  total.set_throttled_check_count(shared->throttled_check_count);
+  total.set_rejected_check_count(shared->rejected_check_count);
+  total.set_ingest_lag_bytes(shared->ingest_lag_bytes);
+  total.set_quota_usage(shared->quota_usage);
+  static auto* const text = new std::string();
+  *text = total.ShortDebugString();
+  return text->c_str();
+}
+
+}  // namespace
+
+void init_statistics() {
+  register_shared_state("baton statistics", &shared);
+  DefineCustomStringVariable("baton.statistics", "Counters since the start of this compute.", nullptr,
+                             &unused_parameter_value, "", PGC_INTERNAL,
+                             GUC_NO_SHOW_ALL | GUC_SUPERUSER_ONLY | GUC_DISALLOW_IN_FILE, nullptr, nullptr,
+                             format_statistics);
+  RegisterXactCallback(count_transaction, nullptr);
+}
+
+void record_page_wait(Duration duration) { get_stripe().page_wait.observe(duration); }
+
+void record_write_limit(bool is_rejecting, uint64_t ingest_lag_bytes, float quota_usage) {
+  shared->ingest_lag_bytes = ingest_lag_bytes;
+  shared->quota_usage = quota_usage;
+  ++(is_rejecting ? shared->rejected_check_count : shared->throttled_check_count);
+}
+
+}  // namespace baton::compute

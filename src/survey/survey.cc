@@ -1,0 +1,130 @@
+#include "survey/survey.h"
+
+#include "consensus/quorum.h"
+
+namespace baton::survey {
+namespace {
+
+Task<StatusOr<proto::LogStateList>> list_logs(rpc::Client* client, std::string address, TimelineId timeline,
+                                              Duration timeout) {
+  if (timeline == TimelineId())
+    co_return co_await client->call<proto::LogStateList>(address, proto::ListLogsRequest(), timeout);
+  proto::GetLogStateRequest request;
+  request.set_timeline(timeline.value);
+  proto::LogStateList list;
+  CO_ASSIGN_OR_RETURN(*list.add_logs(), co_await client->call<proto::LogState>(address, request, timeout));
+  co_return list;
+}
+
+/// Fills in what the keepers know. A term counts once its history is on a quorum.
+void describe_log(const proto::TenantRecord& record, const Survey& survey, Json& tenant) {
+  consensus::QuorumView view(record.keepers());
+  const auto [first, last] = survey.log_states.equal_range(record.timeline());
+  uint64_t commit_lsn = 0;
+  for (auto entry = first; entry != last; ++entry) {
+    view.update_state(entry->second);
+    commit_lsn = std::max(commit_lsn, entry->second.commit_lsn());
+  }
+  if (commit_lsn != 0) tenant["commit_lsn"] = to_string(Lsn(commit_lsn));
+  for (const auto& keeper : view.get_configuration().members()) tenant["keepers"].push_back(keeper.id());
+
+  const auto term = consensus::get_quorum_value(view.get_configuration(), [&](const std::string& keeper_id) {
+    const proto::LogState* state = view.find_counting_state(keeper_id);
+    return state == nullptr ? std::nullopt : std::optional(state->last_log_term());
+  });
+  tenant["state"] = term ? "no primary" : "no quorum";
+  if (!term) return;
+  tenant["term"] = *term;
+  if (view.has_quorum([](const proto::LogState& state) { return state.is_writer_silent(); })) return;
+  const proto::Writer::Phase phase = consensus::find_latest_writer(view)->phase();
+  if (phase != proto::Writer::READY) tenant["state"] = phase == proto::Writer::STARTING ? "starting" : "suspended";
+  for (const auto& [keeper_id, state] : view.get_states()) {
+    const proto::Writer& writer = state.writer();
+    // An agent that answered is the better source: it knows at once that its compute has died.
+    if (writer.term() == *term && writer.phase() == proto::Writer::READY &&
+        !survey.node_statuses.contains(writer.agent_id())) {
+      tenant["primary"] = {{"agent", writer.agent_id()},
+                           {"pid", writer.pid()},
+                           {"address", writer.address()},
+                           {"data_dir", nullptr}};
+    }
+  }
+}
+
+}  // namespace
+
+Task<Status> survey_node(rpc::Client* client, proto::NodeRecord record, Survey* survey, TimelineId timeline) {
+  const TimePoint deadline = Clock::now() + kNodeTimeout;
+  const std::string address = record.node().address();
+  CO_ASSIGN_OR_RETURN(auto status, co_await client->call<proto::NodeStatus>(
+                                       address, proto::GetNodeStatusRequest(), kNodeTimeout));
+  if (record.role() == "keeper") {
+    CO_ASSIGN_OR_RETURN(auto list, co_await list_logs(client, address, timeline, deadline - Clock::now()));
+    for (auto& state : *list.mutable_logs()) survey->log_states.emplace(state.timeline(), std::move(state));
+  } else if (record.role() == "agent") {
+    proto::ListComputesRequest request;
+    request.set_timeline(timeline.value);
+    CO_ASSIGN_OR_RETURN(const auto list,
+                        co_await client->call<proto::ComputeList>(address, request, deadline - Clock::now()));
+    for (const auto& compute : list.computes())
+      survey->computes.emplace(compute.timeline(), std::pair(status.id(), compute));
+  }
+  survey->node_statuses[record.node().id()] = std::move(status);
+  co_return OkStatus();
+}
+
+Json describe_node(const proto::NodeRecord& record, const Survey& survey) {
+  const std::string& address = record.node().address();
+  Json node = {{"id", record.node().id()},
+               {"role", record.role()},
+               {"state", "down"},
+               {"pid", nullptr},
+               {"address", address.substr(address.rfind('/') + 1)},
+               {"data_dir", nullptr},
+               {"zone", record.node().zone().empty() ? Json() : Json(record.node().zone())},
+               {"is_draining", record.is_draining()}};
+  if (const auto status = survey.node_statuses.find(record.node().id());
+      status != survey.node_statuses.end()) {
+    node["state"] = status->second.is_recovering() ? "recovering" : "up";
+    if (status->second.pid() != 0)
+      node.update({{"pid", status->second.pid()}, {"data_dir", status->second.data_directory()}});
+  }
+  return node;
+}
+
+Json describe_tenant(const proto::TenantRecord& record, const Survey& survey) {
+  Json tenant = {{"name", record.name()},        {"term", nullptr},
+                 {"commit_lsn", nullptr},        {"primary", nullptr},
+                 {"replicas", Json::array()},    {"keepers", Json::array()},
+                 {"pageservers", Json::array()}, {"timeline", to_string(TimelineId(record.timeline()))}};
+  describe_log(record, survey, tenant);
+  uint64_t primary_term = tenant["term"].is_null() ? 0 : tenant["term"].get<uint64_t>();
+  const auto [first, last] = survey.computes.equal_range(record.timeline());
+  for (auto entry = first; entry != last; ++entry) {
+    const auto& [agent_id, info] = entry->second;
+    if (!info.is_ready()) continue;
+    Json compute = {{"agent", agent_id},
+                    {"pid", info.pid()},
+                    {"address", info.address()},
+                    {"data_dir", info.data_directory()}};
+    if (info.is_replica()) {
+      tenant["replicas"].push_back(std::move(compute));
+    } else if (info.term() >= primary_term) {
+      primary_term = info.term();
+      tenant["primary"] = std::move(compute);
+      // The keepers may have answered just before this primary's term was committed.
+      if (!tenant["term"].is_null()) tenant["term"] = primary_term;
+    }
+  }
+  if (!tenant["primary"].is_null() && !tenant["term"].is_null()) tenant["state"] = "running";
+  Json& pageservers = tenant["pageservers"];
+  for (const auto& shard : record.shards()) {
+    for (const std::string& id : shard.pageservers()) {
+      if (std::find(pageservers.begin(), pageservers.end(), id) == pageservers.end())
+        pageservers.push_back(id);
+    }
+  }
+  return tenant;
+}
+
+}  // namespace baton::survey
