@@ -47,6 +47,7 @@ struct CatalogCache::Implementation {
   std::map<std::string, NodePtr> nodes;
   std::atomic<int64_t> revision = 0;
   std::atomic<uint64_t> catalog_id = 0;
+  std::atomic<uint32_t> restore_count = 0;
   std::atomic<bool> is_loaded = false;
 
   std::mutex refresh_mutex;
@@ -99,6 +100,10 @@ struct CatalogCache::Implementation {
     for (const auto& tenant : records.tenants()) {
       set_tenant(tenant.name(), std::make_shared<proto::TenantRecord>(tenant));
     }
+    if (records.restore_count() <= restore_count) return;
+    // The revision of the lost etcd must never be seen with the new count.
+    revision = 0;
+    restore_count = records.restore_count();
   }
 
   void finish_update(int64_t new_revision) {
@@ -245,11 +250,17 @@ struct CatalogCache::Implementation {
     }
   }
 
+  [[nodiscard]] proto::CatalogSnapshot get_header() const {
+    proto::CatalogSnapshot header;
+    header.set_restore_count(restore_count);
+    header.set_revision(revision);
+    header.set_catalog_id(catalog_id);
+    return header;
+  }
+
   [[nodiscard]] proto::CatalogSnapshot get_snapshot() const {
-    proto::CatalogSnapshot snapshot;
     const std::shared_lock lock(records_mutex);
-    snapshot.set_revision(revision);
-    snapshot.set_catalog_id(catalog_id);
+    proto::CatalogSnapshot snapshot = get_header();
     for (const auto& [id, node] : nodes) *snapshot.add_nodes() = *node;
     for (const auto& [name, tenant] : tenants_by_name) *snapshot.add_tenants() = *tenant;
     return snapshot;
@@ -316,6 +327,8 @@ proto::CatalogSnapshot CatalogCache::get_snapshot() const { return implementatio
 
 bool CatalogCache::is_loaded() const { return implementation_->is_loaded; }
 
+proto::CatalogSnapshot CatalogCache::get_header() const { return implementation_->get_header(); }
+
 bool CatalogCache::is_current() const { return implementation_->is_synchronized; }
 
 Status CatalogCache::refresh() { return implementation_->refresh(); }
@@ -335,7 +348,7 @@ void CatalogCache::add_node_listener(std::function<void(NodePtr)> listener) {
 void CatalogCache::adopt_snapshot(const proto::CatalogSnapshot& snapshot) {
   Implementation& cache = *implementation_;
   const std::lock_guard lock(cache.update_mutex);
-  if (snapshot.revision() > cache.revision && cache.check_catalog_id(snapshot.catalog_id()).ok()) {
+  if (get_version(snapshot) > get_version(cache.get_header()) && cache.check_catalog_id(snapshot.catalog_id()).ok()) {
     cache.replace_records(snapshot);
   }
 }

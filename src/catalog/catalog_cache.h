@@ -40,6 +40,8 @@ class CatalogCache {
   /// Whether the copy came from etcd or from the cache file. Before that, absence proves nothing.
   [[nodiscard]] bool is_loaded() const;
 
+  /// Returns the snapshot without its records. Its catalog_id is 0 while etcd has no identity.
+  [[nodiscard]] proto::CatalogSnapshot get_header() const;
   /// Whether the copy follows etcd at this moment.
   [[nodiscard]] bool is_current() const;
 

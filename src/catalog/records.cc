@@ -29,6 +29,7 @@ StatusOr<proto::CatalogSnapshot> decode_catalog(const KeyRange& range) {
   }
   snapshot.set_revision(range.revision);
   snapshot.set_catalog_id(identity.id());
+  snapshot.set_restore_count(identity.restore_count());
   return snapshot;
 }
 

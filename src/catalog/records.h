@@ -64,6 +64,11 @@ Status register_node(EtcdClient& etcd, const proto::NodeRecord& record);
 /// Decodes entries under kCatalogPrefix. Keys that a later version added are ignored.
 StatusOr<proto::CatalogSnapshot> decode_catalog(const KeyRange& range);
 
+/// Orders copies of one catalog by age.
+inline std::pair<uint32_t, int64_t> get_version(const proto::CatalogSnapshot& snapshot) {
+  return {snapshot.restore_count(), snapshot.revision()};
+}
+
 /// Reads the whole catalog at one revision.
 StatusOr<proto::CatalogSnapshot> read_catalog(EtcdClient& etcd);
 

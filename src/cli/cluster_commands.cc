@@ -46,6 +46,9 @@ Status start_cluster(const std::filesystem::path& directory, const UpOptions& op
   RETURN_IF_ERROR(wait_until_serving(*cluster, tenant));
   ASSIGN_OR_RETURN(const std::string url, make_tenant_url(*cluster, tenant, {}));
   fmt::print("{}\n", url);
+  ASSIGN_OR_RETURN(const auto controllers, cluster->list_nodes("controller"));
+  if (!controllers.empty() && !controllers.front().http_address().empty())
+    fmt::print(stderr, "Console: http://{}/\n", controllers.front().http_address());
   return OkStatus();
 }
 

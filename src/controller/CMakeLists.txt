@@ -1,1 +1,1 @@
-baton_add_library(controller DEPENDS baton_consensus baton_log_client baton_node)
+baton_add_library(controller DEPENDS baton_consensus baton_console baton_log_client baton_node)

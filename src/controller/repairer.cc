@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "consensus/quorum.h"
 #include "controller/keeper_change.h"
 #include "controller/moves.h"
 #include "controller/tenant_creation.h"
@@ -78,6 +79,7 @@ void Repairer::start_repairs(const std::vector<catalog::TenantPtr>& tenants, Inv
   // Begun changes go first, so that the number of stored changes stays within the limit too.
   std::multimap<std::pair<bool, int>, Group> groups_by_priority;
   size_t degraded_count = 0;
+  size_t quorum_loss_count = 0;
   for (const catalog::TenantPtr& tenant : tenants) {
     bool is_degraded = false;
     for (const Group& group : list_groups(tenant)) {
@@ -88,7 +90,11 @@ void Repairer::start_repairs(const std::vector<catalog::TenantPtr>& tenants, Inv
       groups_by_priority.emplace(std::pair(!is_changing_keepers(group), tolerated_count), group);
     }
     degraded_count += is_degraded ? 1 : 0;
+    if (is_degraded && !consensus::has_quorum(tenant->keepers(), std::bind_front(&Cluster::is_live, &cluster_)))
+      ++quorum_loss_count;
   }
+  metrics::get_gauge("baton_controller_tenants_without_quorum", "Tenants whose keepers are mostly down")
+      .Set(quorum_loss_count);
   metrics::get_gauge("baton_controller_degraded_tenants", "Tenants with a node that is down")
       .Set(degraded_count);
   metrics::get_gauge("baton_controller_pending_repairs", "Repairs that are running or waiting")

@@ -1,6 +1,7 @@
 #include "controller/service.h"
 
 #include "common/crypto.h"
+#include "console/console.h"
 #include "controller/event_collector.h"
 #include "controller/node_drain.h"
 #include "controller/repairer.h"
@@ -69,6 +70,7 @@ class ControllerService : public node::Service {
     add_operation(flush_tenant);
     add_operation(split_tenant);
     add_operation(drain_node);
+    console::add_console_routes(node);
     election_ = std::make_unique<LeaderElection>(*cluster_);
     repairer_ = std::make_unique<Repairer>(*cluster_, *election_, repair_options_);
     spawn(node.executor, initialize_catalog(cluster_.get()));

@@ -1,0 +1,109 @@
+# Alert rules for a scrape job named "baton". docs/operations.md has the procedure for each.
+groups:
+  - name: baton-tenants
+    rules:
+      - alert: BatonTenantHasNoPrimary
+        expr: avg by (tenant) (baton_keeper_log_is_writer_silent) > 0.5
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No agent has replaced the silent primary of {{ $labels.tenant }}"}
+      - alert: BatonTenantHasNoQuorum
+        expr: baton_controller_tenants_without_quorum > 0 and on (instance) baton_controller_is_leader == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Most keepers of {{ $value }} tenants are down"}
+      - alert: BatonTenantHasNoPageServer
+        expr: max by (tenant) (baton_keeper_log_has_pageserver) == 0 and on (tenant) baton_compute_term
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No page server ingests the log of {{ $labels.tenant }}"}
+      - alert: BatonLogQuotaNearlyFull
+        expr: max by (tenant) (baton_keeper_log_quota_usage_ratio) > 0.6
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.tenant }} uses {{ $value | humanizePercentage }} of its log quota"}
+      - alert: BatonWritesThrottled
+        expr: baton_compute_is_throttled == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Writes of {{ $labels.tenant }} are throttled or rejected"}
+      - alert: BatonCommitsSlow
+        expr: histogram_quantile(0.99, sum by (tenant, le) (rate(baton_compute_commit_seconds_bucket[5m]))) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The p99 commit latency of {{ $labels.tenant }} is {{ $value | humanizeDuration }}"}
+      - alert: BatonPageReadsSlow
+        expr: histogram_quantile(0.99, sum by (tenant, le) (rate(baton_compute_page_wait_seconds_bucket[5m]))) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The p99 page wait of {{ $labels.tenant }} is {{ $value | humanizeDuration }}"}
+      - alert: BatonFrequentSwaps
+        expr: max by (tenant) (delta(baton_keeper_log_term[10m])) > 10
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.tenant }} had more than 10 terms in 10 minutes"}
+      - alert: BatonReplicaLagging
+        expr: max by (tenant) (baton_keeper_log_replica_lag_bytes) > 256 * 2^20
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A replica of {{ $labels.tenant }} is {{ $value | humanize1024 }}B behind"}
+
+  - name: baton-nodes
+    rules:
+      - alert: BatonNodeDown
+        expr: up{job="baton"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+      - alert: BatonNodeRecovering
+        expr: baton_node_is_recovering == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has not caught up for 30 minutes"}
+      - alert: BatonKeeperLagging
+        expr: max by (tenant) (baton_keeper_log_flush_lsn_bytes) - on (tenant) group_right baton_keeper_log_flush_lsn_bytes > 4 * 2^30
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is {{ $value | humanize1024 }}B behind on {{ $labels.tenant }}"}
+      - alert: BatonKeeperDiskSlow
+        expr: histogram_quantile(0.99, rate(baton_keeper_journal_sync_seconds_bucket[5m])) > 0.025
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The p99 sync time of {{ $labels.instance }} is {{ $value | humanizeDuration }}"}
+      - alert: BatonPageServerLagging
+        expr: baton_pageserver_ingest_lag_bytes > 256 * 2^20 or baton_pageserver_upload_lag_bytes > 8 * 2^30
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is {{ $value | humanize1024 }}B behind on {{ $labels.tenant }}"}
+      - alert: BatonUploadsFailing
+        expr: rate(baton_keeper_upload_failures_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot upload WAL to object storage"}
+      - alert: BatonDiskNearlyFull
+        expr: baton_node_disk_available_bytes / baton_node_disk_capacity_bytes < 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free"}
+
+  - name: baton-control-plane
+    rules:
+      - alert: BatonCatalogUnavailable
+        expr: count(baton_node_is_catalog_current == 0) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} nodes cannot reach etcd, or etcd has lost its data"}
+      - alert: BatonNoControllerLeads
+        expr: absent(baton_controller_is_leader == 1)
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "No controller repairs the cluster"}
+      - alert: BatonTenantsDegraded
+        expr: baton_controller_degraded_tenants > 0 and on (instance) baton_controller_is_leader == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} tenants still depend on a node that is down"}
+      - alert: BatonCatalogBackupOutdated
+        expr: baton_controller_is_catalog_backed_up == 0 and on (instance) baton_controller_is_leader == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Object storage lacks the latest catalog"}

@@ -1,0 +1,166 @@
+#include "console/documents.h"
+
+#include "consensus/quorum.h"
+#include "protocol/monitoring.pb.h"
+#include "protocol/pageserver.pb.h"
+#include "survey/events.h"
+
+namespace baton::console {
+namespace {
+
+using survey::kNodeTimeout;
+
+/// Collects one tenant's document from concurrent requests.
+class TenantDocument {
+ public:
+  TenantDocument(rpc::Client* client, const catalog::CatalogCache* catalog, catalog::TenantPtr tenant)
+      : client_(client), catalog_(catalog), tenant_(std::move(tenant)), timeline_(tenant_->timeline()) {}
+
+  Task<Json> collect_document() {
+    std::vector<Task<Status>> requests;
+    std::vector<proto::NodeRecord> event_sources;
+    for (const auto& record : catalog_->list_nodes("controller")) event_sources.push_back(*record);
+    for (const auto& record : catalog_->list_nodes("keeper")) {
+      if (consensus::is_listed(tenant_->keepers(), record->node().id()))
+        requests.push_back(survey::survey_node(client_, *record, &survey_, timeline_));
+    }
+    for (const auto& record : catalog_->list_nodes("agent")) {
+      if (!survey::is_tenant_agent(*tenant_, record->node().id())) continue;
+      event_sources.push_back(*record);
+      requests.push_back(survey::survey_node(client_, *record, &survey_, timeline_));
+      requests.push_back(fetch_activity(record->node()));
+    }
+    requests.push_back(fetch_events(std::move(event_sources)));
+    co_await await_all(std::move(requests));
+    add_keeper_positions();
+    co_await add_pageserver_positions();
+
+    Json document = survey::describe_tenant(*tenant_, survey_);
+    document.update({{"time_ms", get_unix_time_us() / 1000},
+                     {"positions", std::move(positions_)},
+                     {"sample_series", std::move(sample_series_)},
+                     {"events", std::move(events_)}});
+    co_return document;
+  }
+
+ private:
+  /// An `lsn` of 0 is unknown. JavaScript's numbers hold positions exactly up to 8 PiB.
+  void add_position(const char* stage, const std::string& name, const std::string& remark, uint64_t lsn) {
+    positions_.push_back({{"stage", stage},
+                          {"name", name},
+                          {"remark", remark},
+                          {"lsn", lsn == 0 ? Json() : Json(to_string(Lsn(lsn)))},
+                          {"offset", lsn}});
+  }
+
+  Task<Status> fetch_events(std::vector<proto::NodeRecord> nodes) {
+    CO_ASSIGN_OR_RETURN(events_, co_await survey::fetch_events(client_, std::move(nodes), *tenant_));
+    co_return OkStatus();
+  }
+
+  Task<Status> fetch_activity(proto::NodeAddress agent) {
+    proto::GetComputeActivityRequest request;
+    request.set_timeline(timeline_.value);
+    CO_ASSIGN_OR_RETURN(const auto list,
+                        co_await client_->call<proto::ComputeActivityList>(agent.address(), request, kNodeTimeout));
+    for (const proto::ComputeActivity& compute : list.computes()) {
+      if (compute.is_running())
+        add_position("compute", agent.id(), compute.is_replica() ? "replica" : "primary", compute.lsn());
+      if (compute.is_replica()) continue;
+      Json samples = Json::array();
+      for (const auto& sample : compute.samples()) {
+        samples.push_back({{"time_ms", sample.time_us() / 1000},
+                           {"transactions", sample.transactions_per_second()},
+                           {"commits", sample.commits_per_second()},
+                           {"wal_bytes", sample.wal_bytes_per_second()},
+                           {"commit_p50", sample.commit_p50_seconds()},
+                           {"commit_p99", sample.commit_p99_seconds()},
+                           {"page_wait_p99", sample.page_wait_p99_seconds()}});
+      }
+      sample_series_.push_back(std::move(samples));
+    }
+    co_return OkStatus();
+  }
+
+  void add_keeper_positions() {
+    consensus::QuorumView view(tenant_->keepers());
+    uint64_t uploaded_lsn = 0;
+    for (const auto& [timeline, state] : survey_.log_states) {
+      view.update_state(state);
+      uploaded_lsn = std::max(uploaded_lsn, state.uploaded_lsn());
+    }
+    for (const proto::NodeAddress& keeper : consensus::list_keepers(view.get_configuration())) {
+      const proto::LogState* state = view.find_state(keeper.id());
+      const char* remark = view.find_counting_state(keeper.id()) != nullptr ? "" : "recovering";
+      add_position("keeper", keeper.id(), state ? remark : "unreachable", state ? state->flush_lsn() : 0);
+    }
+    add_position("object_storage", "WAL", "", uploaded_lsn);
+  }
+
+  Task<> add_pageserver_positions() {
+    // The request would attach the shards of a suspended tenant.
+    if (survey_.computes.empty()) co_return;
+    std::vector<Task<Status>> requests;
+    for (int index = 0; index < tenant_->shards_size(); ++index) {
+      for (const std::string& node_id : tenant_->shards(index).pageservers())
+        requests.push_back(add_shard_position(node_id, index));
+    }
+    co_await await_all(std::move(requests));
+  }
+
+  Task<Status> add_shard_position(std::string node_id, int shard_index) {
+    proto::GetTimelineStatusRequest request;
+    request.set_timeline(timeline_.value);
+    request.mutable_shard()->set_index(shard_index);
+    request.mutable_shard()->set_count(tenant_->shards_size());
+    const catalog::NodePtr record = catalog_->find_node(node_id);
+    if (!record) co_return OkStatus();
+    const auto status = co_await client_->call<proto::TimelineStatus>(record->node().address(), request, kNodeTimeout);
+    const std::string suffix = tenant_->shards_size() > 1 ? fmt::format(" #{}", shard_index) : "";
+    if (!status.ok()) {
+      add_position("pageserver", node_id + suffix, "unreachable", 0);
+      co_return status.status();
+    }
+    add_position("pageserver", node_id + suffix, status->is_owner() ? "owner" : "follower", status->ingested_lsn());
+    if (status->is_owner()) add_position("object_storage", "pages" + suffix, "", status->uploaded_lsn());
+    co_return OkStatus();
+  }
+
+  rpc::Client* client_;
+  const catalog::CatalogCache* catalog_;
+  catalog::TenantPtr tenant_;
+  TimelineId timeline_;
+  survey::Survey survey_;
+  Json positions_ = Json::array();
+  /// One array of samples per term.
+  Json sample_series_ = Json::array();
+  Json events_ = Json::array();
+};
+
+}  // namespace
+
+Task<Json> make_overview(rpc::Client* client, const catalog::CatalogCache* catalog) {
+  const proto::CatalogSnapshot snapshot = catalog->get_snapshot();
+  survey::Survey survey;
+  std::vector<Task<Status>> requests;
+  for (const auto& record : snapshot.nodes()) requests.push_back(survey::survey_node(client, record, &survey));
+  co_await await_all(std::move(requests));
+
+  Json nodes = Json::array();
+  for (const auto& record : snapshot.nodes()) nodes.push_back(survey::describe_node(record, survey));
+  Json tenants = Json::array();
+  for (const auto& record : snapshot.tenants()) {
+    if (record.state() == proto::TenantRecord::ACTIVE) tenants.push_back(survey::describe_tenant(record, survey));
+  }
+  co_return Json{{"is_catalog_current", catalog->is_current()},
+                 {"nodes", std::move(nodes)},
+                 {"tenants", std::move(tenants)}};
+}
+
+Task<Json> make_tenant_document(rpc::Client* client, const catalog::CatalogCache* catalog,
+                                catalog::TenantPtr tenant) {
+  TenantDocument document(client, catalog, std::move(tenant));
+  co_return co_await document.collect_document();
+}
+
+}  // namespace baton::console
