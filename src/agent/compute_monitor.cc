@@ -21,7 +21,8 @@ constexpr float kThrottleQuotaUsage = 0.8;
 
 using BucketCounts = std::array<double, kLatencyBucketCount>;
 
-BucketCounts subtract_counts(const proto::LatencyHistogram& current, const proto::LatencyHistogram& previous) {
+BucketCounts subtract_counts(const proto::LatencyHistogram& current,
+                             const proto::LatencyHistogram& previous) {
   BucketCounts counts;
   std::ranges::transform(current.counts(), previous.counts(), counts.begin(), std::minus());
   return counts;
@@ -35,7 +36,8 @@ double estimate_quantile(const BucketCounts& counts, double quantile) {
   if (rank == 0) return 0;
   double lower_bound = 0;
   for (size_t index = 0; index < kLatencyBucketBounds.size(); ++index) {
-    if (rank <= counts[index]) return std::lerp(lower_bound, kLatencyBucketBounds[index], rank / counts[index]);
+    if (rank <= counts[index])
+      return std::lerp(lower_bound, kLatencyBucketBounds[index], rank / counts[index]);
     rank -= counts[index];
     lower_bound = kLatencyBucketBounds[index];
   }
@@ -69,7 +71,8 @@ bool ComputeMonitor::is_due(const Compute& compute) const {
   return entry == entries_.end() || Clock::now() >= entry->second.sample_time + kSampleInterval;
 }
 
-void ComputeMonitor::record_statistics(const std::shared_ptr<const Compute>& compute, const std::string& text) {
+void ComputeMonitor::record_statistics(const std::shared_ptr<const Compute>& compute,
+                                       const std::string& text) {
   proto::ComputeStatistics current;
   if (!google::protobuf::TextFormat::ParseFromString(text, &current) ||
       current.commit_latency().counts_size() != kLatencyBucketCount ||
@@ -82,7 +85,8 @@ void ComputeMonitor::record_statistics(const std::shared_ptr<const Compute>& com
     const proto::ComputeInfo info = compute->get_info();
     entry = {compute, compute->get_tenant()->name(), TimelineId(info.timeline()), Term(info.term())};
   } else {
-    entry.samples.push_back(make_sample(current, entry.statistics, to_seconds(Clock::now() - entry.sample_time)));
+    entry.samples.push_back(
+        make_sample(current, entry.statistics, to_seconds(Clock::now() - entry.sample_time)));
     if (entry.samples.size() > kMaxSampleCount) entry.samples.pop_front();
   }
   report_throttling(entry, current);
@@ -113,8 +117,9 @@ void ComputeMonitor::report_throttling(Entry& entry, const proto::ComputeStatist
   if (is_rejecting && !std::exchange(entry.has_reported_rejection, true)) {
     record_event("writes are rejected: WAL that is not in object storage has filled the log quota");
   } else if (!entry.throttle_start_time && current.quota_usage() >= kThrottleQuotaUsage) {
-    record_event(fmt::format("writes are throttled: WAL that is not in object storage uses {:.0f}% of the log quota",
-                             100 * current.quota_usage()));
+    record_event(
+        fmt::format("writes are throttled: WAL that is not in object storage uses {:.0f}% of the log quota",
+                    100 * current.quota_usage()));
   } else if (!entry.throttle_start_time) {
     record_event(fmt::format("writes are throttled: the page servers are {} KiB behind the log",
                              current.ingest_lag_bytes() / kKiB));
@@ -127,25 +132,29 @@ void ComputeMonitor::collect_metrics(metrics::Snapshot& snapshot) const {
     if (!entry.is_running()) continue;
     const bool is_replica = entry.term == Term();
     // A tenant can have several replicas on one agent.
-    const prometheus::Labels labels = {{"tenant", entry.tenant_name},
-                                       {"compute", is_replica ? label.substr(label.find(' ') + 1) : "primary"}};
-    const auto add_histogram = [&](const char* name, const char* help, const proto::LatencyHistogram& histogram) {
+    const prometheus::Labels labels = {
+        {"tenant", entry.tenant_name},
+        {"compute", is_replica ? label.substr(label.find(' ') + 1) : "primary"}};
+    const auto add_histogram = [&](const char* name, const char* help,
+                                   const proto::LatencyHistogram& histogram) {
       snapshot.add_histogram(name, help, labels, kLatencyBucketBounds,
                              {histogram.counts().data(), kLatencyBucketCount}, histogram.sum_ns() / 1e9);
     };
     const proto::ComputeStatistics& statistics = entry.statistics;
     snapshot.add_counter("baton_compute_transactions_total", "Client transactions that ended", labels,
                          statistics.transaction_count());
-    snapshot.add_counter("baton_compute_buffer_hits_total", "Pages that clients found in shared buffers", labels,
-                         statistics.buffer_hit_count());
+    snapshot.add_counter("baton_compute_buffer_hits_total", "Pages that clients found in shared buffers",
+                         labels, statistics.buffer_hit_count());
     snapshot.add_counter("baton_compute_buffer_misses_total", "Pages that clients read into shared buffers",
                          labels, statistics.buffer_miss_count());
-    snapshot.add_gauge("baton_compute_lsn_bytes", "A primary's insert position or a replica's replay position",
-                       labels, statistics.lsn());
-    add_histogram("baton_compute_page_wait_seconds", "Waits for a page server's reply", statistics.page_wait());
+    snapshot.add_gauge("baton_compute_lsn_bytes",
+                       "A primary's insert position or a replica's replay position", labels,
+                       statistics.lsn());
+    add_histogram("baton_compute_page_wait_seconds", "Waits for a page server's reply",
+                  statistics.page_wait());
     if (is_replica) continue;
-    add_histogram("baton_compute_commit_seconds", "Commits of transactions that wrote, with the quorum's flush",
-                  statistics.commit_latency());
+    add_histogram("baton_compute_commit_seconds",
+                  "Commits of transactions that wrote, with the quorum's flush", statistics.commit_latency());
     snapshot.add_gauge("baton_compute_term", "The primary's term", labels, entry.term.value);
     snapshot.add_gauge("baton_compute_is_throttled", "1 while writes are throttled or rejected", labels,
                        entry.throttle_start_time.has_value());

@@ -76,7 +76,9 @@ class AgentService : public node::Service {
   explicit AgentService(Options options) : options_(std::move(options)) {}
 
   Status start(node::Node& node) override;
-  void collect_metrics(metrics::Snapshot& snapshot) const override { context_->monitor.collect_metrics(snapshot); }
+  void collect_metrics(metrics::Snapshot& snapshot) const override {
+    context_->monitor.collect_metrics(snapshot);
+  }
   Task<> stop() override;
 
  private:

@@ -172,7 +172,8 @@ void TenantSupervisor::collect_starting_primary() {
     if (std::exchange(last_start_error_, *cause) != *cause || term) {
       spdlog::warn("{}: cannot start a primary{}: {}", tenant_->name(),
                    term ? fmt::format(" in term {}", *term) : "", *cause);
-      context_.node.events->record_event(timeline_, "failed_swap", fmt::to_string(*cause), term.value_or(Term()));
+      context_.node.events->record_event(timeline_, "failed_swap", std::string(cause->message()),
+                                         term.value_or(Term()));
     }
   }
 }
@@ -188,7 +189,8 @@ void TenantSupervisor::collect_running_primary() {
   spdlog::info("{}: term {} ended: {}", tenant_->name(), term, cause->ok() ? "suspended" : cause->message());
   count_term_end(cause->ok() ? "suspended" : (absl::IsAborted(*cause) ? "fenced" : "crashed"));
   context_.node.events->record_event(timeline_, cause->ok() ? "suspension" : "term_end",
-                                     cause->ok() ? "no client was connected" : fmt::to_string(*cause), term);
+                                     cause->ok() ? "no client was connected" : std::string(cause->message()),
+                                     term);
   policy_.handle_writer_end(term, *cause);
   ended_term_ = term;
   spare_ = std::exchange(running_, nullptr)->take_spare();

@@ -348,7 +348,8 @@ void CatalogCache::add_node_listener(std::function<void(NodePtr)> listener) {
 void CatalogCache::adopt_snapshot(const proto::CatalogSnapshot& snapshot) {
   Implementation& cache = *implementation_;
   const std::lock_guard lock(cache.update_mutex);
-  if (get_version(snapshot) > get_version(cache.get_header()) && cache.check_catalog_id(snapshot.catalog_id()).ok()) {
+  if (get_version(snapshot) > get_version(cache.get_header()) &&
+      cache.check_catalog_id(snapshot.catalog_id()).ok()) {
     cache.replace_records(snapshot);
   }
 }

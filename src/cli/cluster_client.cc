@@ -42,7 +42,8 @@ StatusOr<proto::CatalogSnapshot> ClusterClient::load_catalog() {
   const std::filesystem::path copy_path = directory_ / "catalog.cache";
   catalog::EtcdClient etcd = make_etcd_client(900ms);
   auto snapshot = catalog::read_catalog(etcd);
-  if (snapshot.ok()) {
+  // An etcd without an identity is new or has lost its data.
+  if (snapshot.ok() && snapshot->catalog_id() != 0) {
     write_message_file(copy_path, *snapshot, Durability::kUnsynced).IgnoreError();
     return snapshot;
   }
@@ -53,8 +54,9 @@ StatusOr<proto::CatalogSnapshot> ClusterClient::load_catalog() {
     if (record.role() == "proxy") addresses.push_back(record.node().address());
   }
   auto cached = run(node::fetch_cached_catalog(&client_, addresses, 500ms));
-  if (cached.ok()) return cached;
+  if (cached.ok() && cached->catalog_id() != 0) return cached;
   if (has_copy) return copy;
+  if (snapshot.ok()) return snapshot;
   return add_context(snapshot.status(), "cannot read the catalog (is the cluster running?)");
 }
 
@@ -67,8 +69,9 @@ StatusOr<const proto::CatalogSnapshot*> ClusterClient::get_catalog() {
 
 StatusOr<proto::CatalogSnapshot> ClusterClient::read_records(const std::string& prefix) {
   if (!catalog_) {
-    const auto range = make_etcd_client(300ms).get_prefix(prefix);
-    if (range.ok()) return catalog::decode_catalog(*range);
+    catalog::EtcdClient etcd = make_etcd_client(300ms);
+    const auto range = etcd.get_prefix(prefix);
+    if (range.ok() && etcd.get(catalog::kIdentityKey).value_or(std::nullopt)) return catalog::decode_catalog(*range);
   }
   ASSIGN_OR_RETURN(const auto* catalog, get_catalog());
   return *catalog;

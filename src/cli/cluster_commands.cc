@@ -36,7 +36,9 @@ StatusOr<proto::TenantRecord> find_or_create_default_tenant(ClusterClient& clust
   return cluster.call_role<proto::TenantRecord>("controller", request, kControllerTimeout);
 }
 
-Status start_cluster(const std::filesystem::path& directory, const UpOptions& options) {
+}  // namespace
+
+StatusOr<std::string> start_cluster(const std::filesystem::path& directory, const UpOptions& options) {
   RETURN_IF_ERROR(configure_local_cluster(std::filesystem::absolute(directory), options));
   ASSIGN_OR_RETURN(const auto lock, lock_file(directory / "up.lock"));
   ASSIGN_OR_RETURN(const auto cluster, ClusterClient::open(directory));
@@ -44,21 +46,31 @@ Status start_cluster(const std::filesystem::path& directory, const UpOptions& op
   RETURN_IF_ERROR(wait_for_registration(*cluster));
   ASSIGN_OR_RETURN(const auto tenant, find_or_create_default_tenant(*cluster));
   RETURN_IF_ERROR(wait_until_serving(*cluster, tenant));
-  ASSIGN_OR_RETURN(const std::string url, make_tenant_url(*cluster, tenant, {}));
-  fmt::print("{}\n", url);
   ASSIGN_OR_RETURN(const auto controllers, cluster->list_nodes("controller"));
   if (!controllers.empty() && !controllers.front().http_address().empty())
     fmt::print(stderr, "Console: http://{}/\n", controllers.front().http_address());
-  return OkStatus();
+  return make_tenant_url(*cluster, tenant, {});
 }
 
-}  // namespace
+void add_address_options(CLI::App& command, UpOptions& options) {
+  const LocalLayout defaults;
+  command
+      .add_option("--base-port", options.base_port,
+                  fmt::format("First of the cluster's 1,000 ports (default {})",
+                              options.base_port.value_or(defaults.base_port)))
+      ->check(CLI::Range(1024, 65536 - LocalLayout::kPortCount));
+  command.add_option("--host", options.host, fmt::format("Address to listen on (default {})", defaults.host));
+}
 
 void add_cluster_commands(CLI::App& app, CommandLine& command_line) {
   const auto options = std::make_shared<UpOptions>();
-  CLI::App* up = command_line.add_command(
-      app, "up", "Start a local cluster and print the URL of tenant main",
-      [options, &command_line] { return start_cluster(command_line.directory, *options); });
+  CLI::App* up = command_line.add_command(app, "up", "Start a local cluster and print the URL of tenant main",
+                                          [options, &command_line]() -> Status {
+                                            ASSIGN_OR_RETURN(const std::string url,
+                                                             start_cluster(command_line.directory, *options));
+                                            fmt::print("{}\n", url);
+                                            return OkStatus();
+                                          });
   const LocalLayout defaults;
   for (const auto& [role, count] : defaults.node_counts) {
     const std::string plural = role == "proxy" ? "proxies" : role + "s";
@@ -66,10 +78,7 @@ void add_cluster_commands(CLI::App& app, CommandLine& command_line) {
                    fmt::format("Number of {} (default {})", plural, count))
         ->check(CLI::Range(1, LocalLayout::kMaxNodeCounts.at(role)));
   }
-  up->add_option("--base-port", options->base_port,
-                 fmt::format("First of the cluster's 1,000 ports (default {})", defaults.base_port))
-      ->check(CLI::Range(1024, 65536 - LocalLayout::kPortCount));
-  up->add_option("--host", options->host, fmt::format("Address to listen on (default {})", defaults.host));
+  add_address_options(*up, *options);
   up->add_option("--node-option", options->node_options, "Store a setting of a role or of one node")
       ->type_name("ROLE.KEY=VALUE")
       ->allow_extra_args(false);

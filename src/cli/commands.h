@@ -6,7 +6,9 @@
 #include <string>
 
 #include "cli/cluster_client.h"
+#include "cli/local_cluster.h"
 #include "common/status.h"
+#include "survey/survey.h"
 
 namespace baton::cli {
 
@@ -38,6 +40,13 @@ class CommandLine {
 inline CLI::App& add_group(CLI::App& app, const std::string& name, const std::string& description) {
   return *app.add_subcommand(name, description)->require_subcommand(1);
 }
+
+/// Does the work of `baton up` and returns the URL of tenant main. The console's address goes to stderr.
+StatusOr<std::string> start_cluster(const std::filesystem::path& directory, const UpOptions& options);
+/// Adds --host and --base-port.
+void add_address_options(CLI::App& command, UpOptions& options);
+/// Returns what `baton status --json` prints.
+survey::Json make_status_document(ClusterClient& cluster);
 
 void add_cluster_commands(CLI::App& app, CommandLine& command_line);
 void add_credentials_command(CLI::App& app, CommandLine& command_line);

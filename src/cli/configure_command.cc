@@ -36,8 +36,10 @@ constexpr std::array<Listener, 11> kListeners = {{{"proxy", "primary_listen", 0}
                                                   {"proxy", "listen", 13},
                                                   {"controller", "listen", 14},
                                                   {"blob", "listen", 15}}};
+/// From a node's RPC port to its HTTP port.
+constexpr int kHttpPortDistance = 10;
 constexpr int kFirstComputeOffset = 100;
-constexpr std::array<std::string_view, 2> kObjectStoreRoles = {"keeper", "pageserver"};
+constexpr std::array<std::string_view, 3> kObjectStoreRoles = {"keeper", "pageserver", "controller"};
 constexpr const char* kSiteFile = "site.toml";
 
 /// Returns the keys of the site that apply to `role`: those of its table, then the shared ones.
@@ -92,7 +94,11 @@ Values make_node_values(const Machine& machine, const Values& site, const std::s
   if (role != "etcd") values.emplace("zone", machine.zone);
   for (const Listener& listener : kListeners) {
     const auto port = static_cast<uint16_t>(machine.base_port + listener.port_offset);
-    if (listener.role == role) values.emplace(listener.key, to_string(HostPort{machine.listen_host, port}));
+    if (listener.role != role) continue;
+    values.emplace(listener.key, to_string(HostPort{machine.listen_host, port}));
+    if (role == "etcd" || std::string_view(listener.key) != "listen") continue;
+    const auto http_port = static_cast<uint16_t>(port + kHttpPortDistance);
+    values.emplace("http_listen", to_string(HostPort{machine.listen_host, http_port}));
   }
   if (role == "agent") {
     values.emplace("compute_ports", fmt::format("{}-{}", machine.base_port + kFirstComputeOffset,

@@ -61,7 +61,8 @@ std::vector<LocalNode> LocalLayout::list_nodes() const {
       LocalNode& node = nodes.emplace_back(fmt::format("{}-{}", role, index + 1), role, index,
                                            get_address(first_offset + index));
       node.listeners["listen"] = node.address;
-      if (node.role != "etcd") node.listeners["http_listen"] = get_address(first_offset + index + kHttpPortDistance);
+      if (node.role != "etcd")
+        node.listeners["http_listen"] = get_address(first_offset + index + kHttpPortDistance);
       if (node.role == "etcd") node.listeners["peer_listen"] = get_address(kEtcdPeerOffset);
       if (node.role == "blob") node.listeners["s3_listen"] = get_address(kS3Offset);
       if (node.role == "proxy") {

@@ -14,8 +14,8 @@ Status print_events(ClusterClient& cluster, const EventOptions& options) {
   ASSIGN_OR_RETURN(const auto tenant, cluster.find_tenant(options.name));
   ASSIGN_OR_RETURN(const auto* catalog, cluster.get_catalog());
   ASSIGN_OR_RETURN(const Json events,
-                   cluster.run(survey::fetch_events(&cluster.get_client(),
-                                                    {catalog->nodes().begin(), catalog->nodes().end()}, tenant)));
+                   cluster.run(survey::fetch_events(
+                       &cluster.get_client(), {catalog->nodes().begin(), catalog->nodes().end()}, tenant)));
   options.is_json ? print_json(events) : print_table(events, {"time", "kind", "term", "node", "description"});
   return OkStatus();
 }
@@ -27,7 +27,8 @@ Status print_targets(ClusterClient& cluster) {
     if (record.http_address().empty()) continue;
     groups.push_back(
         {{"targets", Json::array({record.http_address()})},
-         {"labels", {{"instance", record.node().id()}, {"role", record.role()}, {"zone", record.node().zone()}}}});
+         {"labels",
+          {{"instance", record.node().id()}, {"role", record.role()}, {"zone", record.node().zone()}}}});
   }
   print_json(groups);
   return OkStatus();

@@ -59,7 +59,7 @@ Survey survey_nodes(ClusterClient& cluster, const std::vector<proto::NodeRecord>
 }
 
 Json describe_local_node(const proto::NodeRecord& record, const Survey& survey,
-                   const std::vector<NodeProcess>& local_nodes) {
+                         const std::vector<NodeProcess>& local_nodes) {
   Json node = survey::describe_node(record, survey);
   for (const NodeProcess& local_node : local_nodes) {
     if (local_node.get_node().id != record.node().id() || !node["pid"].is_null()) continue;
@@ -70,17 +70,7 @@ Json describe_local_node(const proto::NodeRecord& record, const Survey& survey,
 }
 
 Status print_status(ClusterClient& cluster, bool is_json) {
-  const proto::CatalogSnapshot& catalog =
-      *cluster.get_catalog().value_or(&proto::CatalogSnapshot::default_instance());
-  const auto nodes = list_all_nodes(cluster, catalog);
-  const Survey survey = survey_nodes(cluster, nodes);
-  const auto local_nodes = cluster.list_local_nodes();
-  Json document = {{"nodes", Json::array()}, {"tenants", Json::array()}};
-  for (const auto& record : nodes) document["nodes"].push_back(describe_local_node(record, survey, local_nodes));
-  for (const auto& record : catalog.tenants()) {
-    if (record.state() == proto::TenantRecord::ACTIVE)
-      document["tenants"].push_back(describe_tenant(record, survey));
-  }
+  const Json document = make_status_document(cluster);
   if (is_json) {
     print_json(document);
   } else {
@@ -93,6 +83,22 @@ Status print_status(ClusterClient& cluster, bool is_json) {
 }
 
 }  // namespace
+
+Json make_status_document(ClusterClient& cluster) {
+  const proto::CatalogSnapshot& catalog =
+      *cluster.get_catalog().value_or(&proto::CatalogSnapshot::default_instance());
+  const auto nodes = list_all_nodes(cluster, catalog);
+  const Survey survey = survey_nodes(cluster, nodes);
+  const auto local_nodes = cluster.list_local_nodes();
+  Json document = {{"nodes", Json::array()}, {"tenants", Json::array()}};
+  for (const auto& record : nodes)
+    document["nodes"].push_back(describe_local_node(record, survey, local_nodes));
+  for (const auto& record : catalog.tenants()) {
+    if (record.state() == proto::TenantRecord::ACTIVE)
+      document["tenants"].push_back(describe_tenant(record, survey));
+  }
+  return document;
+}
 
 void add_status_command(CLI::App& app, CommandLine& command_line) {
   const auto is_json = std::make_shared<bool>();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <optional>
 
 #include "common/latency_buckets.h"
 #include "compute/shared_memory.h"
@@ -80,7 +81,8 @@ void count_transaction(XactEvent event, void* /*argument*/) {
     if (start_time && event == XACT_EVENT_COMMIT) stripe.commit_latency.observe(Clock::now() - *start_time);
     ++stripe.transaction_count;
     const BufferUsage& usage = pgBufferUsage;
-    stripe.buffer_hit_count += usage.shared_blks_hit - std::exchange(counted_buffer_hits, usage.shared_blks_hit);
+    stripe.buffer_hit_count +=
+        usage.shared_blks_hit - std::exchange(counted_buffer_hits, usage.shared_blks_hit);
     stripe.buffer_miss_count +=
         usage.shared_blks_read - std::exchange(counted_buffer_misses, usage.shared_blks_read);
   }

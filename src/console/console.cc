@@ -39,8 +39,9 @@ class Console {
   StatusOr<http::Response> render_document(Task<Json> task) {
     ASSIGN_OR_RETURN(const Json document,
                      node::wait_for_task(client_.get_executor(), std::move(task), kDocumentTimeout));
-    return http::Response{
-        200, {{"content-type", "application/json"}}, document.dump(-1, ' ', false, Json::error_handler_t::replace)};
+    return http::Response{200,
+                          {{"content-type", "application/json"}},
+                          document.dump(-1, ' ', false, Json::error_handler_t::replace)};
   }
 
   const catalog::CatalogCache* catalog_;
@@ -60,7 +61,9 @@ void add_console_routes(node::Node& node) {
   for (const auto& [name, content] : get_assets()) {
     const http::Response response{
         200, {{"content-type", content_types.at(std::filesystem::path(name).extension())}}, content};
-    node.http_routes[name == "index.html" ? "/" : "/" + name] = [response](const http::Fields&) { return response; };
+    node.http_routes[name == "index.html" ? "/" : "/" + name] = [response](const http::Fields&) {
+      return response;
+    };
   }
   const auto console = std::make_shared<Console>(node);
   node.http_routes["/api/overview"] = [console](const http::Fields&) { return console->get_overview(); };

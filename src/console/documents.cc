@@ -61,8 +61,8 @@ class TenantDocument {
   Task<Status> fetch_activity(proto::NodeAddress agent) {
     proto::GetComputeActivityRequest request;
     request.set_timeline(timeline_.value);
-    CO_ASSIGN_OR_RETURN(const auto list,
-                        co_await client_->call<proto::ComputeActivityList>(agent.address(), request, kNodeTimeout));
+    CO_ASSIGN_OR_RETURN(const auto list, co_await client_->call<proto::ComputeActivityList>(
+                                             agent.address(), request, kNodeTimeout));
     for (const proto::ComputeActivity& compute : list.computes()) {
       if (compute.is_running())
         add_position("compute", agent.id(), compute.is_replica() ? "replica" : "primary", compute.lsn());
@@ -115,13 +115,15 @@ class TenantDocument {
     request.mutable_shard()->set_count(tenant_->shards_size());
     const catalog::NodePtr record = catalog_->find_node(node_id);
     if (!record) co_return OkStatus();
-    const auto status = co_await client_->call<proto::TimelineStatus>(record->node().address(), request, kNodeTimeout);
+    const auto status =
+        co_await client_->call<proto::TimelineStatus>(record->node().address(), request, kNodeTimeout);
     const std::string suffix = tenant_->shards_size() > 1 ? fmt::format(" #{}", shard_index) : "";
     if (!status.ok()) {
       add_position("pageserver", node_id + suffix, "unreachable", 0);
       co_return status.status();
     }
-    add_position("pageserver", node_id + suffix, status->is_owner() ? "owner" : "follower", status->ingested_lsn());
+    add_position("pageserver", node_id + suffix, status->is_owner() ? "owner" : "follower",
+                 status->ingested_lsn());
     if (status->is_owner()) add_position("object_storage", "pages" + suffix, "", status->uploaded_lsn());
     co_return OkStatus();
   }
@@ -143,14 +145,16 @@ Task<Json> make_overview(rpc::Client* client, const catalog::CatalogCache* catal
   const proto::CatalogSnapshot snapshot = catalog->get_snapshot();
   survey::Survey survey;
   std::vector<Task<Status>> requests;
-  for (const auto& record : snapshot.nodes()) requests.push_back(survey::survey_node(client, record, &survey));
+  for (const auto& record : snapshot.nodes())
+    requests.push_back(survey::survey_node(client, record, &survey));
   co_await await_all(std::move(requests));
 
   Json nodes = Json::array();
   for (const auto& record : snapshot.nodes()) nodes.push_back(survey::describe_node(record, survey));
   Json tenants = Json::array();
   for (const auto& record : snapshot.tenants()) {
-    if (record.state() == proto::TenantRecord::ACTIVE) tenants.push_back(survey::describe_tenant(record, survey));
+    if (record.state() == proto::TenantRecord::ACTIVE)
+      tenants.push_back(survey::describe_tenant(record, survey));
   }
   co_return Json{{"is_catalog_current", catalog->is_current()},
                  {"nodes", std::move(nodes)},

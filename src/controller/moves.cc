@@ -96,8 +96,8 @@ Task<Status> execute_move(Cluster* cluster, Group group, Move move) {
       fmt::format("the {} change from {} to {}, because {}", group.get_description(),
                   fmt::join(move.old_nodes, ", "), fmt::join(move.new_nodes, ", "), move.reason);
   spdlog::info("{}", description);
-  cluster->node.events->record_event(TimelineId(group.tenant->timeline()), move.is_optional ? "balancing" : "repair",
-                                     description);
+  cluster->node.events->record_event(TimelineId(group.tenant->timeline()),
+                                     move.is_optional ? "balancing" : "repair", description);
   metrics::get_counter("baton_controller_moves_total", "Changes of the nodes of a tenant",
                        {{"cause", move.is_optional ? "balancing" : "repair"}})
       .Increment();

@@ -7,6 +7,7 @@
 #include "controller/moves.h"
 #include "controller/tenant_creation.h"
 #include "controller/tenant_deletion.h"
+#include "controller/tenant_recovery.h"
 #include "controller/tenant_split.h"
 #include "runtime/metrics.h"
 
@@ -68,6 +69,9 @@ void Repairer::start_cleanups(const std::vector<catalog::TenantPtr>& tenants) {
     if (is_abandoned(cluster_, *tenant)) {
       start_job("remove the unfinished tenant " + tenant->name(), JobClass::kCleanup,
                 abandon_tenant(&cluster_, *tenant));
+    } else if (tenant->has_abandoned_record()) {
+      start_job("delete the abandoned timeline of tenant " + tenant->name(), JobClass::kCleanup,
+                delete_abandoned_timeline(&cluster_, *tenant));
     } else if (has_unfinished_split(cluster_, *tenant)) {
       start_job("finish the split of tenant " + tenant->name(), JobClass::kCleanup,
                 resume_split(&cluster_, *tenant));
@@ -90,7 +94,8 @@ void Repairer::start_repairs(const std::vector<catalog::TenantPtr>& tenants, Inv
       groups_by_priority.emplace(std::pair(!is_changing_keepers(group), tolerated_count), group);
     }
     degraded_count += is_degraded ? 1 : 0;
-    if (is_degraded && !consensus::has_quorum(tenant->keepers(), std::bind_front(&Cluster::is_live, &cluster_)))
+    if (is_degraded &&
+        !consensus::has_quorum(tenant->keepers(), std::bind_front(&Cluster::is_live, &cluster_)))
       ++quorum_loss_count;
   }
   metrics::get_gauge("baton_controller_tenants_without_quorum", "Tenants whose keepers are mostly down")

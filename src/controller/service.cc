@@ -2,6 +2,8 @@
 
 #include "common/crypto.h"
 #include "console/console.h"
+#include "controller/catalog_backup.h"
+#include "controller/catalog_restoration.h"
 #include "controller/event_collector.h"
 #include "controller/node_drain.h"
 #include "controller/repairer.h"
@@ -9,15 +11,23 @@
 #include "controller/tenant_deletion.h"
 #include "controller/tenant_flush.h"
 #include "controller/tenant_options.h"
+#include "controller/tenant_recovery.h"
 #include "controller/tenant_split.h"
 
 namespace baton::controller {
 namespace {
 
-/// Marks a new catalog. If this node has seen another identity, etcd lost its data and stays unmarked.
+/// Marks a new catalog. If this node or object storage has another one, etcd lost its data and stays
+/// unmarked.
 Task<Status> create_catalog_identity(Cluster* cluster) {
   CO_RETURN_IF_ERROR(co_await cluster->refresh_catalog());
-  if (cluster->node.catalog->get_snapshot().catalog_id() != 0) co_return OkStatus();
+  if (cluster->node.catalog->get_header().catalog_id() != 0) co_return OkStatus();
+  const Status backup_status = (co_await read_catalog_backup(cluster)).status();
+  if (!absl::IsNotFound(backup_status)) {
+    CO_RETURN_IF_ERROR(backup_status);
+    co_return absl::FailedPreconditionError(
+        "etcd is empty, but object storage has a catalog: run `baton catalog restore`");
+  }
   proto::CatalogIdentity identity;
   identity.set_id(generate_random_id());
   co_return co_await cluster->call_etcd([&](catalog::EtcdClient& etcd) {
@@ -26,7 +36,13 @@ Task<Status> create_catalog_identity(Cluster* cluster) {
 }
 
 Task<> initialize_catalog(Cluster* cluster) {
-  while (!(co_await create_catalog_identity(cluster)).ok()) co_await sleep_for(100ms);
+  constexpr int kSilentAttemptCount = 30;
+  for (int attempt = 1;; ++attempt) {
+    const Status status = co_await create_catalog_identity(cluster);
+    if (status.ok()) co_return;
+    if (attempt == kSilentAttemptCount) spdlog::error("cannot open the catalog: {}", status);
+    co_await sleep_for(attempt < kSilentAttemptCount ? 100ms : 1s);
+  }
 }
 
 /// Keepers rewrite their witness keys continuously, and etcd keeps every version until it is compacted.
@@ -70,10 +86,13 @@ class ControllerService : public node::Service {
     add_operation(flush_tenant);
     add_operation(split_tenant);
     add_operation(drain_node);
+    add_operation(restore_catalog);
+    add_operation(recover_tenant);
     console::add_console_routes(node);
     election_ = std::make_unique<LeaderElection>(*cluster_);
     repairer_ = std::make_unique<Repairer>(*cluster_, *election_, repair_options_);
     spawn(node.executor, initialize_catalog(cluster_.get()));
+    spawn(node.executor, back_up_catalog(cluster_.get(), election_.get()));
     spawn(node.executor, collect_events(cluster_.get()));
     spawn(node.executor, compact_etcd_history(cluster_.get(), election_.get(), compaction_interval_));
     return OkStatus();

@@ -37,21 +37,6 @@ Status make_exists_error(const TenantRecord& tenant) {
       tenant.state() == TenantRecord::ACTIVE ? "already exists" : "is being created or deleted");
 }
 
-TenantRecord make_initial_record(const std::string& name, const OptionalTenant& source) {
-  TenantRecord tenant;
-  tenant.set_name(name);
-  tenant.set_timeline(generate_random_id());
-  tenant.set_created_at_us(get_unix_time_us());
-  tenant.set_retention_seconds(source ? source->retention_seconds() : kDefaultRetentionSeconds);
-  tenant.set_suspend_after_seconds(source ? source->suspend_after_seconds() : kDefaultSuspendAfterSeconds);
-  if (source) {
-    tenant.set_log_quota_bytes(source->log_quota_bytes());
-    *tenant.mutable_settings() = source->settings();
-  }
-  generate_passwords(tenant);
-  return tenant;
-}
-
 StatusOr<uint32_t> get_shard_count(const proto::CreateTenantRequest& request, const OptionalTenant& source) {
   const uint32_t min_count = source ? source->shards_size() : 1;
   const uint32_t count = request.shard_count() == 0 ? min_count : request.shard_count();
@@ -81,6 +66,11 @@ Task<Status> select_branch_point(Cluster* cluster, proto::CreateTenantRequest re
 Task<StatusOr<Creation>> plan_creation(Cluster* cluster, proto::CreateTenantRequest request) {
   CO_RETURN_IF_ERROR(validate_tenant_name(request.name()));
   CO_RETURN_IF_ERROR(co_await cluster->refresh_catalog());
+  CO_RETURN_IF_ERROR(co_await retry_until(Clock::now() + kRetryTimeout, [&]() -> Task<Status> {
+    if (cluster->node.catalog->get_header().catalog_id() != 0) co_return OkStatus();
+    co_return absl::UnavailableError(
+        "etcd has no catalog yet; if it lost its data, run `baton catalog restore`");
+  }));
   Creation creation;
   if (!request.source_name().empty()) {
     CO_ASSIGN_OR_RETURN(creation.source, co_await cluster->read_active_tenant(request.source_name()));
@@ -111,25 +101,6 @@ Task<Status> reserve_name(Cluster* cluster, TenantRecord tenant) {
   co_return result.status();
 }
 
-/// A keeper that misses the creation later joins the log like one that lost its disk.
-Task<Status> create_log(Cluster* cluster, TenantRecord tenant) {
-  proto::CreateLogRequest request;
-  request.set_timeline(tenant.timeline());
-  request.set_start_lsn(tenant.start_lsn());
-  *request.mutable_configuration() = tenant.keepers();
-  request.set_is_new(true);
-  const NodeIds keeper_ids = list_ids(tenant.keepers().members());
-  consensus::QuorumView view(tenant.keepers());
-  std::vector<Status> errors;
-  for (const auto& state :
-       co_await cluster->call_live_nodes<proto::LogState>(keeper_ids, request, kCreateLogTimeout)) {
-    state.ok() ? view.update_state(*state) : errors.push_back(state.status());
-  }
-  if (view.has_quorum([](const proto::LogState&) { return true; })) co_return OkStatus();
-  co_return make_error(StatusCode::kUnavailable, "no quorum of keepers created the log: {}",
-                       fmt::join(errors, "; "));
-}
-
 Task<StatusOr<TenantRecord>> run_creation(Cluster* cluster, Creation creation) {
   TenantRecord& tenant = creation.tenant;
   CO_RETURN_IF_ERROR(co_await reserve_name(cluster, tenant));
@@ -158,6 +129,39 @@ Task<StatusOr<TenantRecord>> run_creation(Cluster* cluster, Creation creation) {
 }
 
 }  // namespace
+
+TenantRecord make_initial_record(const std::string& name, const OptionalTenant& source) {
+  TenantRecord tenant;
+  tenant.set_name(name);
+  tenant.set_timeline(generate_random_id());
+  tenant.set_created_at_us(get_unix_time_us());
+  tenant.set_retention_seconds(source ? source->retention_seconds() : kDefaultRetentionSeconds);
+  tenant.set_suspend_after_seconds(source ? source->suspend_after_seconds() : kDefaultSuspendAfterSeconds);
+  if (source) {
+    tenant.set_log_quota_bytes(source->log_quota_bytes());
+    *tenant.mutable_settings() = source->settings();
+  }
+  generate_passwords(tenant);
+  return tenant;
+}
+
+Task<Status> create_log(Cluster* cluster, TenantRecord tenant) {
+  proto::CreateLogRequest request;
+  request.set_timeline(tenant.timeline());
+  request.set_start_lsn(tenant.start_lsn());
+  *request.mutable_configuration() = tenant.keepers();
+  request.set_is_new(true);
+  const NodeIds keeper_ids = list_ids(tenant.keepers().members());
+  consensus::QuorumView view(tenant.keepers());
+  std::vector<Status> errors;
+  for (const auto& state :
+       co_await cluster->call_live_nodes<proto::LogState>(keeper_ids, request, kCreateLogTimeout)) {
+    state.ok() ? view.update_state(*state) : errors.push_back(state.status());
+  }
+  if (view.has_quorum([](const proto::LogState&) { return true; })) co_return OkStatus();
+  co_return make_error(StatusCode::kUnavailable, "no quorum of keepers created the log: {}",
+                       fmt::join(errors, "; "));
+}
 
 Task<StatusOr<TenantRecord>> create_tenant(Cluster* cluster, proto::CreateTenantRequest request) {
   const TimePoint start_time = Clock::now();

@@ -40,6 +40,9 @@ Task<StatusOr<proto::Deletion>> begin_deletion(Cluster* cluster, TenantRecord te
   TenantRecord& record = *deletion.mutable_tenant() = is_same_timeline(marked) ? *marked : tenant;
   record.clear_owner_password();
   record.clear_admin_password();
+  if (record.has_abandoned_record())
+    CO_RETURN_IF_ERROR(co_await abandon_tenant(cluster, record.abandoned_record()));
+  record.clear_abandoned_record();
   for (const auto& keeper : consensus::list_keepers(record.keepers()))
     deletion.add_pending_keepers(keeper.id());
   for (const std::string& keeper_id : record.keeper_change().removed_keepers())

@@ -345,7 +345,8 @@ Keeper::Statistics Keeper::get_statistics() {
   return statistics;
 }
 
-void Keeper::visit_busy_logs(const std::function<void(const proto::LogState&, const proto::LogPressure&)>& visit) {
+void Keeper::visit_busy_logs(
+    const std::function<void(const proto::LogState&, const proto::LogPressure&)>& visit) {
   for (const auto& [timeline, log] : store_.get_logs()) {
     if (log->is_removed() || (log->acceptor.is_idle() && log->flush_lsn <= log->uploaded_lsn)) continue;
     visit(streams_.make_state(timeline, false), get_pressure(*log));

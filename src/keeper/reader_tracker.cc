@@ -70,7 +70,8 @@ proto::LogPressure ReaderTracker::get_pressure(const Log& log, TimePoint now) {
   return pressure;
 }
 
-Lsn ReaderTracker::get_oldest_replica_lsn(TimelineId timeline, TimePoint now, bool includes_restart_lsn) const {
+Lsn ReaderTracker::get_oldest_replica_lsn(TimelineId timeline, TimePoint now,
+                                          bool includes_restart_lsn) const {
   const auto readers = readers_.find(timeline);
   if (readers == readers_.end()) return {};
   uint64_t lsn = 0;

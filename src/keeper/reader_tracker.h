@@ -16,7 +16,8 @@ class ReaderTracker {
   /// Returns the pressure without quota_usage.
   proto::LogPressure get_pressure(const Log& log, TimePoint now);
   /// Returns 0 without a live replica.
-  [[nodiscard]] Lsn get_oldest_replica_lsn(TimelineId timeline, TimePoint now, bool includes_restart_lsn = true) const;
+  [[nodiscard]] Lsn get_oldest_replica_lsn(TimelineId timeline, TimePoint now,
+                                           bool includes_restart_lsn = true) const;
   /// Returns the lowest position at which a reader would restart, or kMaxLsn.
   [[nodiscard]] Lsn get_restart_lsn(TimelineId timeline) const;
 

@@ -67,7 +67,8 @@ proto::EventList EventLog::list_events(const proto::ListEventsRequest& request) 
     }
   }
   const size_t count = std::min(events.size(), kMaxReplyEventCount);
-  for (const proto::Event* event : std::span(events).subspan(selects_timelines ? events.size() - count : 0, count))
+  for (const proto::Event* event :
+       std::span(events).subspan(selects_timelines ? events.size() - count : 0, count))
     *result.add_events() = *event;
   return result;
 }
@@ -80,7 +81,8 @@ Task<Status> EventLog::save_events(Executor blocking_executor) {
     const Status status = co_await run_blocking(blocking_executor, [&] {
       const std::filesystem::path path = directory_ / std::to_string(number);
       RETURN_IF_ERROR(make_directories(directory_));
-      return content.empty() ? remove_tree(path) : write_file_atomically(path, content, Durability::kUnsynced);
+      return content.empty() ? remove_tree(path)
+                             : write_file_atomically(path, content, Durability::kUnsynced);
     });
     if (status.ok()) continue;
     changed_file_numbers_.insert(number);
@@ -92,7 +94,8 @@ Task<Status> EventLog::save_events(Executor blocking_executor) {
 proto::Event& EventLog::append_event(proto::Event event) {
   if (files_.empty() || std::cmp_greater_equal(files_.back().list.events_size(), kEventsPerFile))
     files_.push_back({.number = files_.empty() ? 1 : files_.back().number + 1});
-  for (; files_.size() > kMaxFileCount; files_.pop_front()) changed_file_numbers_.insert(files_.front().number);
+  for (; files_.size() > kMaxFileCount; files_.pop_front())
+    changed_file_numbers_.insert(files_.front().number);
   changed_file_numbers_.insert(files_.back().number);
   latest_times_us_[event.node_id()] = event.time_us();
   return *files_.back().list.add_events() = std::move(event);

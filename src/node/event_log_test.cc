@@ -41,8 +41,8 @@ TEST_F(EventLogTest, DropsTheOldestEventsAndTheirFiles) {
 }
 
 TEST_F(EventLogTest, CopiesAnEventOnceAcrossRestarts) {
-  const proto::Event event =
-      EventLog("agent-1", directory_.get_path() / "other").record_event(TimelineId(1), "swap", "not UTF-8: \xff");
+  const proto::Event event = EventLog("agent-1", directory_.get_path() / "other")
+                                 .record_event(TimelineId(1), "swap", "not UTF-8: \xff");
   for (int start_count = 0; start_count < 2; ++start_count) {
     EventLog log("controller-1", directory_.get_path());
     EXPECT_EQ(list_events(log, 1).events_size(), start_count);

@@ -56,8 +56,10 @@ struct Endpoint {
   [[nodiscard]] StatusOr<http::Response> answer_request(const http::ServerRequest& request) const {
     if (request.method != "GET" && request.method != "HEAD")
       return make_text_response(405, "only GET and HEAD are allowed");
-    if (request.path == "/health") return wait_for_task(node.executor, check_health(&service), kEventLoopTimeout);
-    if ((requires_token || !has_loopback_host(request)) && !has_token(request, node.secret.get_monitoring_token())) {
+    if (request.path == "/health")
+      return wait_for_task(node.executor, check_health(&service), kEventLoopTimeout);
+    if ((requires_token || !has_loopback_host(request)) &&
+        !has_token(request, node.secret.get_monitoring_token())) {
       http::Response response = make_text_response(401, "the output of `baton monitoring token` is required");
       response.headers["www-authenticate"] = "Basic realm=\"Baton\"";
       return response;
@@ -65,7 +67,8 @@ struct Endpoint {
     if (request.path == "/metrics") {
       ASSIGN_OR_RETURN(const metrics::Snapshot snapshot,
                        wait_for_task(node.executor, collect_metrics(&node, &service), kEventLoopTimeout));
-      return http::Response{200, {{"content-type", "text/plain; version=0.0.4"}}, metrics::render_text(snapshot)};
+      return http::Response{
+          200, {{"content-type", "text/plain; version=0.0.4"}}, metrics::render_text(snapshot)};
     }
     const auto route = node.http_routes.find(request.path);
     if (route == node.http_routes.end()) return make_text_response(404, "this node has no such path");
@@ -81,14 +84,16 @@ struct Endpoint {
 
 Status start_http_endpoint(Node& node, const Service& service, const NodeOptions& options) {
   // Its own event loop lets /health report a main event loop that is stuck.
-  ASSIGN_OR_RETURN(auto listener, rpc::open_listener(start_event_loops("http", 1).front(), to_string(*options.http_address)));
+  ASSIGN_OR_RETURN(auto listener, rpc::open_listener(start_event_loops("http", 1).front(),
+                                                     to_string(*options.http_address)));
   node.record.set_http_address(to_string(HostPort{node.advertised_host, listener.local_endpoint().port()}));
-  const Endpoint endpoint{node, service, options.http_requires_token || !listener.local_endpoint().address().is_loopback()};
+  const Endpoint endpoint{node, service,
+                          options.http_requires_token || !listener.local_endpoint().address().is_loopback()};
   http::start_server(std::move(listener), kLimits, [endpoint](http::Exchange& exchange) {
     const StatusOr<http::Response> result = endpoint.answer_request(exchange.get_request());
     const int error_status = absl::IsNotFound(result.status()) ? 404 : 503;
     http::Response response =
-        result.ok() ? *result : make_text_response(error_status, fmt::to_string(result.status()));
+        result.ok() ? *result : make_text_response(error_status, std::string(result.status().message()));
     response.headers.insert({{"cache-control", "no-store"},
                              {"x-content-type-options", "nosniff"},
                              {"content-security-policy", "default-src 'self'; frame-ancestors 'none'"}});

@@ -61,7 +61,8 @@ Task<StatusOr<proto::EventList>> list_events(Node* node, proto::ListEventsReques
 Task<> save_events(Node* node) {
   for (bool has_failed = false;; co_await sleep_for(kEventSaveInterval)) {
     const Status status = co_await node->events->save_events(node->blocking_executor);
-    if (!std::exchange(has_failed, !status.ok()) && !status.ok()) spdlog::warn("cannot save events: {}", status);
+    if (!std::exchange(has_failed, !status.ok()) && !status.ok())
+      spdlog::warn("cannot save events: {}", status);
   }
 }
 

@@ -64,9 +64,11 @@ NodeOptions read_node_options(const std::string& role, Settings& settings) {
   }
   options.zone = settings.get_string("zone", "default");
   options.listen_address = read_address(settings, "listen");
-  if (!settings.get_string("http_listen", "").empty()) options.http_address = read_address(settings, "http_listen");
-  // Keeps tenants' superusers, whose programs reach loopback, from reading other tenants' names and metrics. Off so
-  // that a local cluster's console opens without a password; turn it on beside agents (journal/monitoring.md).
+  if (!settings.get_string("http_listen", "").empty())
+    options.http_address = read_address(settings, "http_listen");
+  // Keeps tenants' superusers, whose programs reach loopback, from reading other tenants' names and metrics.
+  // Off so that a local cluster's console opens without a password; turn it on beside agents
+  // (journal/monitoring.md).
   options.http_requires_token = settings.get_boolean("http_requires_token", false);
   options.advertised_host = settings.get_string("advertise_host", options.listen_address.host);
   if (options.advertised_host == "0.0.0.0" || options.advertised_host == "::") {
@@ -77,8 +79,10 @@ NodeOptions read_node_options(const std::string& role, Settings& settings) {
   options.etcd_endpoints = read_etcd_endpoints(settings);
   options.max_rpc_connection_count = settings.get_integer("max_rpc_connections", 100'000, 1, 1'000'000);
   options.catalog_peers = settings.get_list("catalog_peers");
-  const bool has_catalog_backup = role == "controller" && !settings.get_string("object_store.endpoint", "").empty();
-  if (role == "keeper" || role == "pageserver" || has_catalog_backup) options.object_store = read_object_store_options(settings);
+  const bool has_catalog_backup =
+      role == "controller" && !settings.get_string("object_store.endpoint", "").empty();
+  if (role == "keeper" || role == "pageserver" || has_catalog_backup)
+    options.object_store = read_object_store_options(settings);
   options.log_level = settings.get_string("log_level", "info");
   if (options.log_level != "debug" && options.log_level != "info" && options.log_level != "warning") {
     settings.reject("log_level", fmt::format("{:?} is not debug, info or warning", options.log_level));

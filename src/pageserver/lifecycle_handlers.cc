@@ -76,7 +76,9 @@ class LifecycleHandlers {
     }
     // Shard 0 determines the start position of the others.
     const TimelineId timeline(request.timeline());
-    BranchPoint point{Lsn(request.source_lsn())};
+    BranchPoint point{.lsn = Lsn(request.source_lsn()) + request.source_tail_wal().size(),
+                      .tail_lsn = Lsn(request.source_lsn()),
+                      .tail_wal = request.source_tail_wal()};
     if (request.has_source_time_us()) point.time_us = request.source_time_us();
     if (source && point.time_us && *point.time_us < source->created_at_us()) {
       co_return make_error(StatusCode::kOutOfRange, "the time is before the creation of tenant {}",
@@ -86,7 +88,8 @@ class LifecycleHandlers {
                         co_await create_shard({timeline, {0, shard_count}}, source, point));
     std::vector<Task<StatusOr<Lsn>>> creations;
     for (ShardId shard{1, shard_count}; shard.index < shard_count; ++shard.index) {
-      creations.push_back(create_shard({timeline, shard}, source, {start_lsn}));
+      creations.push_back(
+          create_shard({timeline, shard}, source, {start_lsn, std::nullopt, point.tail_lsn, point.tail_wal}));
     }
     for (const StatusOr<Lsn>& shard_lsn : co_await await_all(std::move(creations))) {
       CO_RETURN_IF_ERROR(shard_lsn.status());

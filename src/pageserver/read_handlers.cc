@@ -20,8 +20,9 @@ using KeyList = absl::InlinedVector<PageKey, 16>;
 
 struct ReadMetrics {
   prometheus::Counter& pages = metrics::get_counter("baton_pageserver_pages_total", "Pages served");
-  prometheus::Counter& deferred_pages = metrics::get_counter(
-      "baton_pageserver_deferred_pages_total", "Requested pages that could not be served from memory at once");
+  prometheus::Counter& deferred_pages =
+      metrics::get_counter("baton_pageserver_deferred_pages_total",
+                           "Requested pages that could not be served from memory at once");
   prometheus::Counter& shed_requests =
       metrics::get_counter("baton_pageserver_shed_requests_total", "Page requests refused under load");
   prometheus::Histogram& deferred_latency =

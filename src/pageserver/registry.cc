@@ -252,10 +252,11 @@ void Registry::collect_metrics(metrics::Snapshot& snapshot) const {
     if (!tenant || slot.timeline->lag_bytes == UINT64_MAX) continue;
     const prometheus::Labels labels = {{"tenant", tenant->name()},
                                        {"shard", fmt::format("{}/{}", key.shard.index, key.shard.count)}};
-    snapshot.add_gauge("baton_pageserver_ingest_lag_bytes", "Committed WAL that this node has not ingested", labels,
-                       slot.timeline->lag_bytes);
-    snapshot.add_gauge("baton_pageserver_upload_lag_bytes", "Ingested WAL whose pages are not in object storage",
-                       labels, slot.timeline->upload_lag_bytes);
+    snapshot.add_gauge("baton_pageserver_ingest_lag_bytes", "Committed WAL that this node has not ingested",
+                       labels, slot.timeline->lag_bytes);
+    snapshot.add_gauge("baton_pageserver_upload_lag_bytes",
+                       "Ingested WAL whose pages are not in object storage", labels,
+                       slot.timeline->upload_lag_bytes);
   }
 }
 

@@ -81,6 +81,13 @@ void RelayLoop::add_session(SessionSetup setup) {
   poller_.wake_up();
 }
 
+void RelayLoop::abandon_timeline(TimelineId timeline) {
+  const absl::MutexLock lock(&mutex_);
+  if (!abandoned_timelines_.insert(timeline).second) return;
+  has_new_sessions_ = true;
+  poller_.wake_up();
+}
+
 void RelayLoop::set_drain_phase(DrainPhase phase) { drain_phase_ = phase; }
 
 void RelayLoop::run() {
@@ -105,6 +112,18 @@ void RelayLoop::adopt_new_sessions() {
     setups.swap(new_sessions_);
   }
   for (SessionSetup& setup : setups) adopt_session(std::move(setup));
+  end_abandoned_sessions();
+}
+
+void RelayLoop::end_abandoned_sessions() {
+  const absl::MutexLock lock(&mutex_);
+  if (abandoned_timelines_.empty()) return;
+  for (const auto& [entry, owner] : entries_) {
+    if (entry->session.is_terminating() || !abandoned_timelines_.contains(entry->session.get_timeline()))
+      continue;
+    entry->session.terminate("the tenant was recovered onto a new timeline");
+    schedule_entry(*entry);
+  }
 }
 
 void RelayLoop::adopt_session(SessionSetup setup) {

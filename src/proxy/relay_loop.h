@@ -7,6 +7,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "proxy/keeper_streams.h"
@@ -34,8 +35,10 @@ class RelayLoop {
 
   [[noreturn]] void run();
 
-  /// These three are thread-safe.
+  /// These are thread-safe.
   void add_session(SessionSetup setup);
+  /// Ends the current and future sessions of a timeline that a forced recovery has replaced.
+  void abandon_timeline(TimelineId timeline);
   void set_drain_phase(DrainPhase phase);
   [[nodiscard]] size_t get_session_count() const { return session_count_; }
 
@@ -54,6 +57,7 @@ class RelayLoop {
 
   void adopt_new_sessions();
   void adopt_session(SessionSetup setup);
+  void end_abandoned_sessions();
   void schedule_entry(Entry& entry);
   void relay_scheduled_entries();
   void relay_entry(Entry& entry);
@@ -86,6 +90,7 @@ class RelayLoop {
   absl::Mutex mutex_;
   /// Bounded by max_connections.
   std::vector<SessionSetup> new_sessions_ ABSL_GUARDED_BY(mutex_);
+  std::set<TimelineId> abandoned_timelines_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace baton::proxy

@@ -57,6 +57,12 @@ class ProxyService final : public node::Service {
         loop->run();
       }).detach();
     }
+    node.catalog->add_tenant_listener([this](const catalog::TenantPtr&, const catalog::TenantPtr& current) {
+      if (current == nullptr) return;
+      for (const uint64_t timeline : current->former_timelines()) {
+        for (const auto& loop : relay_loops_) loop->abandon_timeline(TimelineId(timeline));
+      }
+    });
     return OkStatus();
   }
 

@@ -52,6 +52,7 @@ class Session {
   /// Null once the session is terminating.
   [[nodiscard]] Transport* get_compute() { return setup_.compute.get(); }
   [[nodiscard]] const std::string& get_tenant_name() const { return setup_.tenant_name; }
+  [[nodiscard]] TimelineId get_timeline() const { return setup_.timeline; }
   [[nodiscard]] const ProtocolTracker& get_tracker() const { return tracker_; }
   [[nodiscard]] bool has_held_replies() const { return !held_replies_.empty(); }
   [[nodiscard]] bool is_terminating() const { return setup_.compute == nullptr; }

@@ -44,17 +44,20 @@ void Snapshot::add_counter(const std::string& name, const char* help, const prom
 }
 
 void Snapshot::add_histogram(const std::string& name, const char* help, const prometheus::Labels& labels,
-                             std::span<const double> upper_bounds, std::span<const uint64_t> counts, double sum) {
+                             std::span<const double> upper_bounds, std::span<const uint64_t> counts,
+                             double sum) {
   auto& histogram = add_series(name, help, prometheus::MetricType::Histogram, labels).histogram;
   histogram.sample_sum = sum;
   for (size_t index = 0; index < counts.size(); ++index) {
     histogram.sample_count += counts[index];
-    histogram.bucket.push_back({histogram.sample_count, index < upper_bounds.size() ? upper_bounds[index] : INFINITY});
+    histogram.bucket.push_back(
+        {histogram.sample_count, index < upper_bounds.size() ? upper_bounds[index] : INFINITY});
   }
 }
 
 prometheus::ClientMetric& Snapshot::add_series(const std::string& name, const char* help,
-                                               prometheus::MetricType type, const prometheus::Labels& labels) {
+                                               prometheus::MetricType type,
+                                               const prometheus::Labels& labels) {
   prometheus::MetricFamily& family = families_[name];
   if (family.name.empty()) family = {name, help, type};
   prometheus::ClientMetric& series = family.metric.emplace_back();

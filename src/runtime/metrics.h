@@ -30,7 +30,9 @@ class Snapshot {
   void add_histogram(const std::string& name, const char* help, const prometheus::Labels& labels,
                      std::span<const double> upper_bounds, std::span<const uint64_t> counts, double sum);
 
-  [[nodiscard]] const std::map<std::string, prometheus::MetricFamily>& get_families() const { return families_; }
+  [[nodiscard]] const std::map<std::string, prometheus::MetricFamily>& get_families() const {
+    return families_;
+  }
 
  private:
   prometheus::ClientMetric& add_series(const std::string& name, const char* help, prometheus::MetricType type,

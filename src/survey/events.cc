@@ -11,7 +11,8 @@ namespace {
 
 Json describe_event(const proto::Event& event) {
   Json steps = Json::array();
-  for (const auto& step : event.steps()) steps.push_back({{"name", step.name()}, {"seconds", step.seconds()}});
+  for (const auto& step : event.steps())
+    steps.push_back({{"name", step.name()}, {"seconds", step.seconds()}});
   return {{"time", fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(event.time_us() / 1'000'000),
                                event.time_us() / 1000 % 1000)},
           {"kind", event.kind()},
@@ -48,7 +49,8 @@ Task<StatusOr<Json>> fetch_events(rpc::Client* client, std::vector<proto::NodeRe
 }
 
 bool is_tenant_agent(const proto::TenantRecord& tenant, const std::string& node_id) {
-  return std::ranges::count(tenant.agents(), node_id) + std::ranges::count(tenant.replica_agents(), node_id) > 0;
+  return std::ranges::count(tenant.agents(), node_id) + std::ranges::count(tenant.replica_agents(), node_id) >
+         0;
 }
 
 }  // namespace baton::survey

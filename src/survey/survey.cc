@@ -37,7 +37,8 @@ void describe_log(const proto::TenantRecord& record, const Survey& survey, Json&
   tenant["term"] = *term;
   if (view.has_quorum([](const proto::LogState& state) { return state.is_writer_silent(); })) return;
   const proto::Writer::Phase phase = consensus::find_latest_writer(view)->phase();
-  if (phase != proto::Writer::READY) tenant["state"] = phase == proto::Writer::STARTING ? "starting" : "suspended";
+  if (phase != proto::Writer::READY)
+    tenant["state"] = phase == proto::Writer::STARTING ? "starting" : "suspended";
   for (const auto& [keeper_id, state] : view.get_states()) {
     const proto::Writer& writer = state.writer();
     // An agent that answered is the better source: it knows at once that its compute has died.

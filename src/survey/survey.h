@@ -24,7 +24,8 @@ struct Survey {
 };
 
 /// Adds one node's answers to `survey` within kNodeTimeout: those about `timeline`, or about all without one.
-Task<Status> survey_node(rpc::Client* client, proto::NodeRecord record, Survey* survey, TimelineId timeline = {});
+Task<Status> survey_node(rpc::Client* client, proto::NodeRecord record, Survey* survey,
+                         TimelineId timeline = {});
 
 Json describe_node(const proto::NodeRecord& record, const Survey& survey);
 Json describe_tenant(const proto::TenantRecord& record, const Survey& survey);

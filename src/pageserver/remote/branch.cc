@@ -120,14 +120,30 @@ class TailBuilder {
   std::shared_ptr<Memtable> memtable_;
 };
 
+/// Returns the source's WAL at `lsn`, which is below point.lsn, or nothing if it is not available yet.
+Task<StatusOr<std::string>> read_source_wal(Context* context, log_client::LogReader* reader,
+                                            TimelineId source, Lsn lsn, BranchPoint point) {
+  if (lsn >= point.tail_lsn) co_return std::string(point.tail_wal.substr(lsn - point.tail_lsn));
+  CO_ASSIGN_OR_RETURN(auto chunk, co_await reader->read(lsn, kWalWait));
+  if (chunk.wal.empty()) {
+    // The only keeper that is left may be behind object storage.
+    const log_client::WalArchive archive(context->objects, source);
+    chunk.wal =
+        (co_await context->download_pool.run(source, [&] { return archive.read_from(lsn); })).value_or("");
+  }
+  chunk.wal.resize(std::min<uint64_t>(chunk.wal.size(), point.tail_lsn - lsn));
+  co_return std::move(chunk.wal);
+}
+
 Task<Status> build_tail(Context* context, log_client::LogReader* reader, TailBuilder* builder,
-                        TimelineId timeline, BranchPoint point) {
+                        TimelineId source, TimelineId timeline, BranchPoint point) {
   TimePoint deadline = Clock::now() + kWalTimeout;
   for (bool is_done = builder->get_received_lsn() >= point.lsn; !is_done;) {
-    CO_ASSIGN_OR_RETURN(const auto chunk, co_await reader->read(builder->get_received_lsn(), kWalWait));
-    if (!chunk.wal.empty()) {
-      CO_ASSIGN_OR_RETURN(is_done, co_await context->upload_pool.run(
-                                       timeline, [&] { return builder->ingest(chunk.wal, point); }));
+    CO_ASSIGN_OR_RETURN(const std::string wal, co_await read_source_wal(context, reader, source,
+                                                                        builder->get_received_lsn(), point));
+    if (!wal.empty()) {
+      CO_ASSIGN_OR_RETURN(
+          is_done, co_await context->upload_pool.run(timeline, [&] { return builder->ingest(wal, point); }));
       deadline = Clock::now() + kWalTimeout;
     } else if (Clock::now() > deadline) {
       co_return make_error(StatusCode::kOutOfRange,
@@ -158,7 +174,8 @@ Task<StatusOr<Lsn>> create_branch_shard(Context* context, rpc::Client* client, S
   TailBuilder builder(*context, key, manifest, std::move(ingester));
   log_client::LogReader reader(client, log_client::WalArchive(context->objects, parent_key.timeline),
                                pool.get_executor(), parent_key.timeline, source->keepers(), context->zone);
-  CO_RETURN_IF_ERROR(co_await build_tail(context, &reader, &builder, key.timeline, point));
+  CO_RETURN_IF_ERROR(
+      co_await build_tail(context, &reader, &builder, parent_key.timeline, key.timeline, point));
 
   const Lsn start_lsn = get_uploaded_lsn(manifest);
   manifest.set_start_lsn(start_lsn.value);

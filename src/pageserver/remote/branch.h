@@ -10,10 +10,13 @@
 namespace baton::pageserver {
 
 struct BranchPoint {
-  /// Committed. The branch starts at the last record end at or below it.
+  /// Committed, or within `tail_wal`. The branch starts at the last record end at or below it.
   Lsn lsn;
   /// If set, the branch starts before the first commit that is later than this Unix time.
   std::optional<int64_t> time_us;
+  /// Forced recovery: the source's WAL from `tail_lsn` on, which its keepers do not serve.
+  Lsn tail_lsn{UINT64_MAX};
+  std::string_view tail_wal;
 };
 
 /// Creates shard `key` as a copy-on-write branch of `source`, unless it exists, and returns its start

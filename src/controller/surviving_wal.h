@@ -1,0 +1,25 @@
+#pragma once
+
+#include "controller/cluster.h"
+#include "protocol/disaster_recovery.pb.h"
+
+namespace baton::controller {
+
+/// The longest prefix of a log that remains without a quorum of its keepers.
+struct SurvivingWal {
+  std::vector<proto::TenantRecovery::Source> sources;
+  /// A page server can branch here.
+  Lsn committed_lsn;
+  /// One keeper's WAL from committed_lsn on. It may hold acknowledged commits, since keepers learn of a
+  /// commit after the client does.
+  std::string tail;
+};
+
+/// Asks the keepers, the page servers and object storage. Its only side effect is that page servers upload
+/// what no other source has. Returns FailedPrecondition if the keepers form a quorum.
+Task<StatusOr<SurvivingWal>> find_surviving_wal(Cluster* cluster, proto::TenantRecord tenant);
+
+/// Returns FailedPrecondition if the tenant's keepers form a quorum.
+Task<Status> check_quorum_is_lost(Cluster* cluster, proto::TenantRecord tenant);
+
+}  // namespace baton::controller

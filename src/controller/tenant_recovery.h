@@ -1,0 +1,15 @@
+#pragma once
+
+#include "controller/cluster.h"
+#include "protocol/disaster_recovery.pb.h"
+
+namespace baton::controller {
+
+/// Branches a tenant without a keeper quorum at the end of its surviving WAL, gives the branch a new log,
+/// and replaces the record in one write. A failure before that write leaves the tenant as it was.
+Task<StatusOr<proto::TenantRecovery>> recover_tenant(Cluster* cluster, proto::RecoverTenantRequest request);
+
+/// Stores the deletion of `tenant.abandoned_record()`, whose tombstones fence keepers that return.
+Task<Status> delete_abandoned_timeline(Cluster* cluster, proto::TenantRecord tenant);
+
+}  // namespace baton::controller
