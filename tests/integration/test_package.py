@@ -5,6 +5,7 @@ from pathlib import Path
 
 import support.cluster
 from support.cluster import REPOSITORY, run_program
+from support.demo import check_demo
 from support.workload import run_parcel_workload
 
 
@@ -26,3 +27,4 @@ def test_installed_package_runs_the_main_job_without_the_checkout(new_cluster, m
                 assert "-linux-gnu/libprotobuf" not in mapped_files
         finally:
             new_cluster.stop()
+        check_demo(new_cluster, output_directory)

@@ -1,0 +1,206 @@
+"""The loss of etcd's data, and of a keeper majority."""
+
+import re
+import shutil
+import urllib.parse
+
+import psycopg
+import pytest
+
+from support.control_plane import list_stored_timelines, make_s3_client
+from support.load import WriteLoad
+from support.monitoring import get_http_addresses, list_metric_values, wait_for_event
+from support.processes import freeze_tree, kill_trees, resume_processes
+from support.waiting import wait_until
+
+BACKUP = {"Bucket": "baton", "Key": "catalog.backup"}
+
+
+def read_backup(cluster):
+    client = make_s3_client(cluster)
+    try:
+        return client.get_object(**BACKUP)["Body"].read()
+    except client.exceptions.NoSuchKey:
+        return b""
+
+
+def list_tenant_names(cluster):
+    return [tenant["name"] for tenant in cluster.get_status()["tenants"]]
+
+
+def remove_catalog_copies(cluster):
+    """Leaves the stopped cluster with its keepers' journals and object storage."""
+    for node_directory in (cluster.directory / "data").iterdir():
+        if not node_directory.name.startswith(("keeper", "blob")):
+            shutil.rmtree(node_directory)
+    for path in list(cluster.directory.rglob("catalog.cache")):
+        path.unlink()
+
+
+def start_nodes(cluster, node_ids):
+    for node_id in node_ids:
+        cluster.start_node(node_id)
+
+
+def test_catalog_is_restored_while_tenants_serve(cluster):
+    assert "needs an empty etcd" in cluster.run("catalog", "restore", check=False).stderr
+    cluster.create_tenant("depot", "--replicas", "1", "--log-quota", "64MB", settings={"work_mem": "7MB"})
+    expected_tenants = cluster.run("tenant", "list", "--json").stdout
+    with WriteLoad(cluster.get_url("depot")) as load:
+        for _ in range(2):
+            cluster.kill_node("etcd-1", wipe=True)
+            cluster.start_node("etcd-1")
+            assert "lost its data" in cluster.run("tenant", "create", "depot", check=False).stderr
+            assert "Restored 2 tenants and 10 nodes" in cluster.run("catalog", "restore").stdout
+            assert cluster.run("tenant", "list", "--json").stdout == expected_tenants
+            load.wait_for_progress()
+        assert load.errors == []
+        cluster.run("tenant", "flush", "depot")
+        cluster.run("tenant", "branch", "depot", "copy")
+        cluster.kill_node("keeper-1", wipe=True)
+        cluster.start_node("keeper-1")
+        cluster.wait_until_up("keeper-1")
+    load.check_durability()
+
+
+def test_catalog_is_rebuilt_from_keepers_and_an_outdated_backup(cluster):
+    node_ids = [node["id"] for node in cluster.get_status()["nodes"]]
+    for name in ("deleted", "rotated"):
+        cluster.create_tenant(name)
+    size_bytes = len(wait_until(lambda: read_backup(cluster), "the first backup"))
+    padding = "x" * size_bytes
+    cluster.run("tenant", "set", "main", f"application_name={padding[:60]}", f"search_path={padding[:900]}")
+    backup = wait_until(lambda: len(found := read_backup(cluster)) > size_bytes + 900 and found, "the next backup")
+    url = cluster.get_url()
+    assert urllib.parse.urlsplit(url).password.encode() not in backup
+
+    cluster.run("tenant", "delete", "deleted")
+    outdated_url = cluster.get_url("rotated")
+    cluster.run("tenant", "set", "rotated", "--rotate-passwords")
+    cluster.create_tenant("newer", "--shards", "2")
+    cluster.swap("rotated")
+    cluster.query("CREATE TABLE item AS SELECT 7 AS id", name="newer")
+    restored_name = "restored-" + cluster.get_tenant("newer")["timeline"]
+    with WriteLoad(url) as load:
+        cluster.stop_node("controller-1")
+        make_s3_client(cluster).put_object(**BACKUP, Body=backup)
+    cluster.stop()
+    remove_catalog_copies(cluster)
+
+    start_nodes(cluster, [node_id for node_id in node_ids if node_id != "keeper-3"])
+    wait_until(lambda: "baton catalog restore" in cluster.read_log("controller-1"), "the controller's advice")
+    assert "keeper-3 does not answer" in cluster.run("catalog", "restore", check=False).stderr
+    cluster.start_node("keeper-3")
+    output = cluster.run("catalog", "restore").stdout
+    assert "from object storage" in output and "deleted: was deleted" in output and "rotated: its latest" in output
+    assert list_tenant_names(cluster) == ["main", restored_name, "rotated"]
+    load.check_durability()
+    assert cluster.query("TABLE item", name=restored_name) == [(7,)]
+    assert cluster.query("SELECT 1", name="rotated") == [(1,)]
+    with pytest.raises(psycopg.OperationalError, match="password"):
+        psycopg.connect(outdated_url)
+    cluster.run("tenant", "flush", "main")
+
+
+def test_keeper_that_lost_its_disk_along_with_etcd_does_not_count_as_new(cluster):
+    with WriteLoad(cluster.get_url()) as load:
+        cluster.stop_node("keeper-3")
+        load.wait_for_progress()
+    cluster.stop_node("keeper-2")
+    for node_id in ("etcd-1", "keeper-1"):
+        cluster.kill_node(node_id, wipe=True)
+    start_nodes(cluster, ["etcd-1", "keeper-1", "keeper-3"])
+    cluster.run("catalog", "restore", "--skip-unreachable")
+    with pytest.raises(psycopg.OperationalError, match="no quorum"):
+        cluster.connect()
+    cluster.start_node("keeper-2")
+    cluster.wait_until_up("keeper-1")
+    load.check_durability()
+
+
+@pytest.mark.parametrize("lost_keeper_count, shard_count", [(2, 1), (2, 2), (3, 1)])
+def test_tenant_without_a_keeper_majority_waits_for_an_explicit_recovery(cluster, lost_keeper_count, shard_count):
+    cluster.create_tenant("depot", "--shards", shard_count, "--replicas", "1")
+    assert "needs no recovery" in cluster.run("tenant", "recover", "depot", "--accept-data-loss", check=False).stderr
+    old_timeline = cluster.get_tenant("depot")["timeline"]
+    lost_keepers = cluster.list_nodes("keeper")[:lost_keeper_count]
+    url = cluster.get_url("depot")
+    with WriteLoad(url) as load:
+        load.wait_for_progress(row_count=500)
+    if lost_keeper_count == 3:
+        # No keeper remains, so a commit survives only once a page server has it.
+        addresses = get_http_addresses(cluster).values()
+        wait_until(
+            lambda: set(list_metric_values(addresses, "baton_keeper_log_ingest_lag_bytes", "depot")) == {0},
+            "the page servers to ingest every commit",
+        )
+    kill_trees([keeper["pid"] for keeper in lost_keepers])
+    for keeper in lost_keepers:
+        shutil.rmtree(keeper["data_dir"])
+    result = cluster.run("tenant", "recover", "depot", "--accept-data-loss", check=False)
+    assert "first start keepers with empty disks" in result.stderr
+    start_nodes(cluster, [keeper["id"] for keeper in lost_keepers])
+
+    with pytest.raises(psycopg.OperationalError, match="no quorum"):
+        psycopg.connect(url)
+    plan = cluster.run("tenant", "recover", "depot", check=False)
+    print(plan.stdout)
+    assert plan.returncode == 1 and re.search("May be lost: acknowledged commits after 0/", plan.stdout)
+    tenant = cluster.get_tenant("depot")
+    assert (tenant["timeline"], tenant["state"]) == (old_timeline, "no quorum")
+
+    assert "May be lost" in cluster.run("tenant", "recover", "depot", "--accept-data-loss").stdout
+    load.check_durability()
+    cluster.query("INSERT INTO write_load VALUES (-1)", name="depot")
+    assert cluster.query("SELECT id FROM write_load WHERE id < 0", name="depot", replica=True) == [(-1,)]
+    wait_for_event(cluster, "recovery", old_timeline, name="depot")
+    cluster.run("tenant", "flush", "depot")
+    for node_id in ("pageserver-1", "pageserver-2"):
+        cluster.kill_node(node_id, wipe=True)
+        cluster.start_node(node_id)
+    cluster.kill_primary("depot")
+    load.check_durability()
+    if lost_keeper_count == 2:
+        cluster.run("tenant", "delete", "depot")
+        wait_until(lambda: old_timeline not in list_stored_timelines(cluster), "the deletion of the old timeline")
+
+
+def test_recovery_keeps_commits_that_the_last_keeper_does_not_know_as_committed(cluster):
+    pids = [cluster.get_tenant()["primary"]["pid"], *(node["pid"] for node in cluster.list_nodes("keeper")[:2])]
+    cluster.stop_node("keeper-1")
+    with WriteLoad(cluster.get_url(), pause=0) as load:
+        load.wait_for_progress(row_count=500)
+        kill_trees(pids)
+    for keeper_id in ("keeper-1", "keeper-2"):
+        shutil.rmtree(cluster.directory / "data" / keeper_id)
+        cluster.start_node(keeper_id)
+    print(cluster.run("tenant", "recover", "main", "--accept-data-loss").stdout)
+    load.check_durability()
+
+
+def test_old_writer_is_unreachable_when_its_agent_and_keepers_return(new_cluster):
+    cluster = new_cluster
+    url = cluster.start("--keepers", "5")
+    cluster.query("CREATE TABLE item (id int)")
+    old_tenant = cluster.get_tenant()
+    old_connection = cluster.connect()
+    frozen_ids = [*old_tenant["keepers"][:2], old_tenant["primary"]["agent"]]
+    pids = [cluster.get_node(node_id)["pid"] for node_id in frozen_ids]
+    frozen_processes = [process for pid in pids for process in freeze_tree(pid)]
+    try:
+        output = cluster.run("tenant", "recover", "main", "--accept-data-loss").stdout
+    finally:
+        # The agent stays frozen, so its compute survives and finds a majority of its keepers again.
+        resume_processes([process for process in frozen_processes if process.pid != pids[-1]])
+    assert f"Unreachable: {frozen_ids[-1]}" in output
+    with pytest.raises(psycopg.OperationalError, match="recovered onto a new timeline|closed"):
+        old_connection.execute("INSERT INTO item VALUES (1)")
+    with psycopg.connect(url, autocommit=True) as connection:
+        connection.execute("INSERT INTO item VALUES (2)")
+
+    resume_processes(frozen_processes)
+    old_compute = next(process for process in frozen_processes if process.pid == old_tenant["primary"]["pid"])
+    wait_until(lambda: not old_compute.is_running(), "the end of the old compute")
+    addresses = [address for node_id, address in get_http_addresses(cluster).items() if "keeper" in node_id]
+    wait_until(lambda: sum(list_metric_values(addresses, "baton_keeper_logs")) == 3, "the deletion of the old log")
+    assert cluster.query("TABLE item") == [(2,)]
