@@ -41,7 +41,10 @@ Task<Status> provision_tenant(SqlConnection* connection, catalog::TenantPtr tena
   CO_ASSIGN_OR_RETURN(const auto roles, co_await connection->execute(fmt::format(
                                             "SELECT rolname FROM pg_authid WHERE rolname IN ('{}', '{}')",
                                             kOwnerRole, kAdminRole)));
-  std::string script = is_new_timeline ? make_rename_statement(*connection, tenant->name()) : "";
+  // `baton catalog restore` names a tenant after its timeline if the original name is lost.
+  const bool has_new_name =
+      is_new_timeline || tenant->name().ends_with(to_string(TimelineId(tenant->timeline())));
+  std::string script = has_new_name ? make_rename_statement(*connection, tenant->name()) : "";
   for (const auto& role : roles) {
     const std::string& password = role[0] == kOwnerRole ? tenant->owner_password() : tenant->admin_password();
     CO_ASSIGN_OR_RETURN(const std::string verifier, connection->make_scram_verifier(password));

@@ -71,7 +71,8 @@ StatusOr<proto::CatalogSnapshot> ClusterClient::read_records(const std::string& 
   if (!catalog_) {
     catalog::EtcdClient etcd = make_etcd_client(300ms);
     const auto range = etcd.get_prefix(prefix);
-    if (range.ok() && etcd.get(catalog::kIdentityKey).value_or(std::nullopt)) return catalog::decode_catalog(*range);
+    if (range.ok() && etcd.get(catalog::kIdentityKey).value_or(std::nullopt))
+      return catalog::decode_catalog(*range);
   }
   ASSIGN_OR_RETURN(const auto* catalog, get_catalog());
   return *catalog;

@@ -95,7 +95,11 @@ def test_prometheus_scrapes_every_node_with_the_shipped_configuration(shared_clu
         return are_rules_healthy and [target["health"] for target in targets] == ["up"] * node_count
 
     node_count = len(get_http_addresses(shared_cluster))
-    flags = [f"--config.file={configuration}", f"--storage.tsdb.path={tmp_path}/data", f"--web.listen-address={address}"]
+    flags = [
+        f"--config.file={configuration}",
+        f"--storage.tsdb.path={tmp_path}/data",
+        f"--web.listen-address={address}",
+    ]
     with subprocess.Popen(["prometheus", *flags]) as prometheus:
         try:
             wait_until(is_everything_healthy, "Prometheus to scrape every node and evaluate every rule")
