@@ -17,6 +17,7 @@ using proto::TenantRecord;
 constexpr Duration kRetryTimeout = 10s;
 constexpr Duration kBranchTimeout = 30min;
 constexpr Duration kConfirmationTimeout = 5s;
+constexpr std::string_view kMissingKeepersAdvice = "for the new log, first start keepers with empty disks";
 
 /// Returns the nodes through which a client could reach the tenant's computes.
 NodeIds list_serving_nodes(const Cluster& cluster, const TenantRecord& tenant) {
@@ -64,8 +65,7 @@ StatusOr<TenantRecord> place_successor(const Cluster& cluster, const TenantRecor
   RETURN_IF_ERROR(place_tenant(inventory, tenant.shards_size(), successor));
   RETURN_IF_ERROR(place_replicas(inventory, tenant.replica_agents_size(), successor));
   if (!consensus::has_quorum(successor.keepers(), std::bind_front(&Cluster::is_live, &cluster))) {
-    return make_error(StatusCode::kFailedPrecondition,
-                      "too few of {} are running for a new log; first start keepers with empty disks",
+    return make_error(StatusCode::kFailedPrecondition, "{}: too few of {} are running", kMissingKeepersAdvice,
                       fmt::join(list_ids(successor.keepers().members()), ", "));
   }
   return successor;
@@ -89,21 +89,31 @@ void adopt_successor(TenantRecord& tenant, const TenantRecord& successor) {
   tenant.clear_obsolete_shard_counts();
 }
 
-Task<StatusOr<TenantRecord>> switch_timeline(Cluster* cluster, TenantRecord tenant, TenantRecord successor,
-                                             SurvivingWal wal) {
+/// Creates the timeline and the log of `successor`, and sets its start_lsn.
+Task<Status> create_successor(Cluster* cluster, TenantRecord tenant, SurvivingWal wal,
+                              TenantRecord* successor) {
   proto::CreateTimelineRequest request;
-  request.set_timeline(successor.timeline());
-  request.set_shard_count(successor.shards_size());
+  request.set_timeline(successor->timeline());
+  request.set_shard_count(successor->shards_size());
   request.set_source_timeline(tenant.timeline());
   request.set_source_lsn(wal.committed_lsn.value);
   request.set_source_tail_wal(std::move(wal.tail));
   CO_ASSIGN_OR_RETURN(const auto branch, co_await cluster->call_any_pageserver<proto::TimelineCreated>(
                                              tenant, request, kBranchTimeout));
-  successor.set_start_lsn(branch.start_lsn());
-  CO_RETURN_IF_ERROR(
-      co_await retry_until(Clock::now() + kRetryTimeout, [&] { return create_log(cluster, successor); }));
-  CO_RETURN_IF_ERROR(co_await check_quorum_is_lost(cluster, tenant));
+  successor->set_start_lsn(branch.start_lsn());
+  co_return add_context(
+      co_await retry_until(Clock::now() + kRetryTimeout, [&] { return create_log(cluster, *successor); }),
+      kMissingKeepersAdvice);
+}
 
+Task<StatusOr<TenantRecord>> switch_timeline(Cluster* cluster, TenantRecord tenant, SurvivingWal wal) {
+  CO_ASSIGN_OR_RETURN(TenantRecord successor, place_successor(*cluster, tenant));
+  Status status = co_await create_successor(cluster, tenant, std::move(wal), &successor);
+  if (status.ok()) status = co_await check_quorum_is_lost(cluster, tenant);
+  if (!status.ok()) {
+    (co_await abandon_tenant(cluster, successor)).IgnoreError();
+    co_return status;
+  }
   const auto replace_record = [&](OptionalTenant& current) {
     if (current && current->timeline() == successor.timeline()) return OkStatus();
     if (!current || current->timeline() != tenant.timeline() || current->state() != TenantRecord::ACTIVE)
@@ -111,8 +121,11 @@ Task<StatusOr<TenantRecord>> switch_timeline(Cluster* cluster, TenantRecord tena
     adopt_successor(*current, successor);
     return OkStatus();
   };
-  CO_ASSIGN_OR_RETURN(OptionalTenant result, co_await cluster->modify_tenant(tenant.name(), replace_record));
-  co_return *std::move(result);
+  const auto result = co_await cluster->modify_tenant(tenant.name(), replace_record);
+  // After any other error, the write may still take effect.
+  if (absl::IsCancelled(result.status())) (co_await abandon_tenant(cluster, successor)).IgnoreError();
+  CO_RETURN_IF_ERROR(result.status());
+  co_return **result;
 }
 
 }  // namespace
@@ -136,23 +149,17 @@ Task<StatusOr<proto::TenantRecovery>> recover_tenant(Cluster* cluster, proto::Re
     co_return absl::FailedPreconditionError("the tenant has changed its timeline since the plan was made");
 
   if (tenant.has_abandoned_record()) CO_RETURN_IF_ERROR(co_await delete_abandoned_timeline(cluster, tenant));
-  CO_ASSIGN_OR_RETURN(const TenantRecord successor, place_successor(*cluster, tenant));
-  const StatusOr<TenantRecord> result = co_await switch_timeline(cluster, tenant, successor, std::move(wal));
-  if (!result.ok()) {
-    // After Unavailable, a write to etcd may still make the successor the tenant's timeline.
-    if (!absl::IsUnavailable(result.status())) (co_await abandon_tenant(cluster, successor)).IgnoreError();
-    co_return result.status();
-  }
+  CO_ASSIGN_OR_RETURN(const TenantRecord result, co_await switch_timeline(cluster, tenant, std::move(wal)));
   const std::string description =
       fmt::format("timeline {} lost its keeper quorum; timeline {} continues from {}",
-                  TimelineId(tenant.timeline()), TimelineId(result->timeline()), Lsn(result->start_lsn()));
+                  TimelineId(tenant.timeline()), TimelineId(result.timeline()), Lsn(result.start_lsn()));
   spdlog::warn("tenant {}: {}", tenant.name(), description);
-  cluster->node.events->record_event(TimelineId(result->timeline()), "recovery", description);
+  cluster->node.events->record_event(TimelineId(result.timeline()), "recovery", description);
   // The repairer repeats this after a failure.
-  (co_await delete_abandoned_timeline(cluster, *result)).IgnoreError();
+  (co_await delete_abandoned_timeline(cluster, result)).IgnoreError();
 
-  recovery.set_new_timeline(result->timeline());
-  recovery.set_end_lsn(result->start_lsn());
+  recovery.set_new_timeline(result.timeline());
+  recovery.set_end_lsn(result.start_lsn());
   for (const std::string& node_id : co_await list_unconfirmed_nodes(cluster, tenant))
     recovery.add_unconfirmed_nodes(node_id);
   co_return recovery;

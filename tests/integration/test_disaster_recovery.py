@@ -68,9 +68,9 @@ def test_catalog_is_rebuilt_from_keepers_and_an_outdated_backup(cluster):
     for name in ("deleted", "rotated"):
         cluster.create_tenant(name)
     size_bytes = len(wait_until(lambda: read_backup(cluster), "the first backup"))
-    padding = "x" * size_bytes
-    cluster.run("tenant", "set", "main", f"application_name={padding[:60]}", f"search_path={padding[:900]}")
-    backup = wait_until(lambda: len(found := read_backup(cluster)) > size_bytes + 900 and found, "the next backup")
+    # The backup is encrypted, so only its size shows that it has this change and all earlier ones.
+    cluster.run("tenant", "set", "main", *(f"padding.key{index}={'x' * 500}" for index in range(4)))
+    backup = wait_until(lambda: len(found := read_backup(cluster)) > size_bytes + 2000 and found, "the next backup")
     url = cluster.get_url()
     assert urllib.parse.urlsplit(url).password.encode() not in backup
 

@@ -7,12 +7,12 @@
 #include "common/units.h"
 #include "compute/log/write_rate.h"
 #include "compute/shared_memory.h"
+#include "compute/statistics.h"
 
 #include "compute/postgres_api.h"
 
 extern "C" {
 #include "access/xact.h"
-#include "compute/statistics.h"
 #include "libpq/libpq-be.h"
 #include "storage/proc.h"
 }

@@ -29,7 +29,8 @@ const PLOTS = [
 
 function createPositionItem(position, endOffset) {
   const lagBytes = endOffset - position.offset;
-  const lag = lagBytes > 0 ? `−${formatBytes(lagBytes)}` : "latest";
+  // A compute's position is up to a second older than the others, so the difference is no lag.
+  const lag = position.stage === "compute" ? "last sample" : lagBytes > 0 ? `−${formatBytes(lagBytes)}` : "latest";
   return createElement("li", { "data-position": position.name },
     createElement("span", {}, position.name, " ",
       position.remark === "unreachable" || position.remark === "recovering"
