@@ -13,6 +13,11 @@ constexpr Duration kFlushTimeout = 60s;
 /// Above the 16 MiB that a writer leaves uncommitted, and below the size limit of a request.
 constexpr uint64_t kMaxTailBytes = 24 * kMiB;
 
+/// A keeper that restarted empty may have copied the same WAL and know less of it as committed.
+auto get_donor_rank(const proto::LogState& state) {
+  return std::tuple(state.last_log_term(), state.flush_lsn(), state.commit_lsn());
+}
+
 class WalSearch {
  public:
   WalSearch(Cluster& cluster, const proto::TenantRecord& tenant) : cluster_(cluster), tenant_(tenant) {}
@@ -108,8 +113,7 @@ class WalSearch {
             keeper.id(), state->flush_lsn(),
             fmt::format("term {}; committed up to {}", state->last_log_term(), Lsn(state->commit_lsn())));
         result_.committed_lsn = std::max(result_.committed_lsn, Lsn(state->commit_lsn()));
-        if (std::pair(state->last_log_term(), state->flush_lsn()) >
-            std::pair(donor_.last_log_term(), donor_.flush_lsn())) {
+        if (get_donor_rank(*state) > get_donor_rank(donor_)) {
           donor_ = *state;
           donor_address_ = keeper.address();
         }
