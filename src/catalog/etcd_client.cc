@@ -94,7 +94,8 @@ struct EtcdClient::Implementation {
     return {.method = "POST",
             .url = fmt::format("{}/v3/{}", endpoints[index], path),
             // A member without a leader then fails at once instead of waiting for an election.
-            .headers = {{"grpc-metadata-hasleader", "true"}},
+            // With an Accept header, etcd logs a warning about the client certificate on every request.
+            .headers = {{"grpc-metadata-hasleader", "true"}, {"accept", ""}},
             .body = body};
   }
 

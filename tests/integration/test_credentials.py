@@ -104,6 +104,7 @@ def test_etcd_refuses_plaintext_and_missing_or_foreign_certificate(tenants, port
             assert client.getresponse().status == 400
             raise ConnectionError("etcd asked for TLS")
     assert len(list_etcd_keys(tenants, "/baton/v1/catalog/tenants/")) == 2
+    assert "ignoring common name" not in tenants.read_log("etcd-1")
 
 
 def test_blob_service_refuses_unsigned_request(tenants):
@@ -150,7 +151,7 @@ def test_cli_accepts_byte_order_mark_and_crlf_and_refuses_public_or_wrong_secret
     (tmp_path / "secret").chmod(0o600)
     assert run_program(*command).stdout.strip() == tenants.get_url()
     (tmp_path / "secret").write_text("0" * 64)
-    (tmp_path / "catalog.cache").unlink()
+    (tmp_path / "catalog.cache").unlink(missing_ok=True)
     result = run_program(*command, check=False)
     assert (result.returncode, result.stdout) == (1, "") and "the same cluster secret" in result.stderr
 
