@@ -1,5 +1,7 @@
 #include "agent/control_file.h"
 
+#include <fcntl.h>
+
 #include <sys/stat.h>
 
 #include "common/bytes.h"
@@ -55,11 +57,11 @@ Status write_placeholder_files(const std::filesystem::path& data_directory) {
 }
 
 StatusOr<PrimaryLimits> read_primary_limits(const std::filesystem::path& data_directory) {
-  ASSIGN_OR_RETURN(const std::string bytes, read_file(data_directory / "global/pg_control"));
-  if (bytes.size() < sizeof(ControlFileData)) {
-    return make_error(StatusCode::kDataLoss, "pg_control has only {} bytes", bytes.size());
-  }
-  const auto control = load_value<ControlFileData>(bytes.data());
+  // A superuser can make the file arbitrarily large.
+  ASSIGN_OR_RETURN(const auto file, open_file(data_directory / "global/pg_control", O_RDONLY));
+  ControlFileData control{};
+  RETURN_IF_ERROR(add_context(read_at(file.get(), {reinterpret_cast<char*>(&control), sizeof(control)}, 0),
+                              "pg_control"));
   return PrimaryLimits{{"max_connections", control.MaxConnections},
                        {"max_worker_processes", control.max_worker_processes},
                        {"max_prepared_transactions", control.max_prepared_xacts},

@@ -29,6 +29,8 @@ constexpr const char* kReadActivity = R"(
          count(*) FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid())";
 
 bool is_sequence(const fs::path& init_fork) {
+  // A superuser can make the file arbitrarily large.
+  if (std::error_code error; fs::file_size(init_fork, error) > kPageSize && !error) return false;
   const StatusOr<std::string> page = read_file(init_fork);
   return !page.ok() ||
          (page->size() == kPageSize && load_value<uint32_t>(page->data() + kPageSize - 8) == kSequenceMagic);
