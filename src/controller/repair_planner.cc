@@ -58,10 +58,10 @@ class GroupPlanner {
   }
 
   [[nodiscard]] std::optional<Move> plan_balancing() const {
-    if (group_.kind == GroupKind::kReplicaAgents ||
-        !std::ranges::all_of(nodes_, [&](const std::string& id) { return get_node(id).accepts_tenants(); })) {
+    if (!std::ranges::all_of(nodes_, [&](const std::string& id) { return get_node(id).accepts_tenants(); })) {
       return std::nullopt;
     }
+    if (group_.kind == GroupKind::kReplicaAgents) return plan_replica_spreading();
     for (const std::string& node_id : nodes_) {
       if (auto move = plan_relief(get_node(node_id))) return move;
     }
@@ -129,6 +129,18 @@ class GroupPlanner {
       return move;
     }
     return std::nullopt;
+  }
+
+  /// Separates replicas that share an agent because no other was live when they were placed.
+  [[nodiscard]] std::optional<Move> plan_replica_spreading() const {
+    const auto shared = std::ranges::find_if(
+        nodes_, [&](const std::string& id) { return std::ranges::count(nodes_, id) > 1; });
+    const NodeUsage* spare = shared == nodes_.end() ? nullptr : select_spare(nodes_);
+    if (spare == nullptr || spare->health.duration < options_.balance_delay) return std::nullopt;
+    Move move{
+        .old_nodes = nodes_, .new_nodes = nodes_, .reason = *shared + " runs several", .is_optional = true};
+    move.new_nodes[shared - nodes_.begin()] = spare->node.id();
+    return move;
   }
 
   /// Unlike the other groups, a configuration holds addresses.

@@ -304,6 +304,22 @@ def test_drained_agent_gives_up_its_primary_and_replica(cluster):
     load.check_durability()
 
 
+def test_replicas_separate_again_after_their_agent_returns(new_cluster):
+    def wait_for_replicas(*expected):
+        def list_agents():
+            return sorted(replica["agent"] for replica in new_cluster.get_tenant()["replicas"])
+
+        wait_until(lambda: list_agents() == list(expected), f"replicas on {expected}")
+
+    new_cluster.start(node_options={"controller.balance_delay": "1s"})
+    new_cluster.run("tenant", "set", "main", "--replicas=2")
+    wait_for_replicas("agent-1", "agent-2")
+    new_cluster.kill_node("agent-2")
+    wait_for_replicas("agent-1", "agent-1")
+    new_cluster.start_node("agent-2")
+    wait_for_replicas("agent-1", "agent-2")
+
+
 def test_full_agent_leaves_the_start_to_another_candidate(new_cluster):
     new_cluster.start(node_options={"agent.max_computes": 2})
     for name in ("second", "third", "fourth"):

@@ -1,12 +1,12 @@
 """A compute's reads while page servers fail."""
 
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import psycopg
 import pytest
 
-from support.computes import connect_to_compute
+from support.computes import connect_to_compute, wait_for_event
 from support.processes import freeze_tree, resume_processes
 from support.storage import (
     MINIMAL_CACHE_SETTINGS,
@@ -88,6 +88,20 @@ def test_read_error_names_unreachable_pageservers(cluster, connection):
     assert "pageserver-1: no reply" in error.value.diag.message_detail
     connection.execute("RESET baton.pageserver_timeout")
     assert get_value(connection, SUM_QUERY) == EXPECTED_SUM
+
+
+def test_time_in_which_the_backend_is_frozen_does_not_count_as_a_timeout(cluster, connection):
+    connection.execute("SET baton.pageserver_timeout = '2s'")
+    with ThreadPoolExecutor(1) as pool, cluster.connect(connection.info.dbname, admin=True) as observer:
+        wait_for_event(observer, connection, "ClientRead")
+        with freeze_pageservers(cluster):
+            result = pool.submit(get_value, connection, SUM_QUERY)
+            wait_for_event(observer, connection, "DataFileRead")
+            backend = freeze_tree(connection.info.backend_pid)
+            time.sleep(2.5)  # The duration of the fault.
+            resume_processes(backend)
+            assert not wait([result], timeout=0.2).done
+        assert result.result() == EXPECTED_SUM
 
 
 def test_read_waits_for_restart_of_every_pageserver(cluster, connection):

@@ -24,6 +24,8 @@ using Clock = PageServerClient::Clock;
 
 /// A wait longer than this also checks the postmaster, the routes and the timeout.
 constexpr auto kSlowCallDuration = std::chrono::milliseconds(40);
+/// A longer step means that this process was frozen, which is no fault of the page servers.
+constexpr auto kMaxStepDuration = std::chrono::milliseconds(200);
 
 /// The call of the latest execute_call, which an error may have abandoned.
 CallId single_call_id = 0;
@@ -104,7 +106,8 @@ void fill_position(proto::ReadPosition& message, ReadPosition position) {
 }
 
 bool await_call(CallId id, const ForkId& fork) {
-  const auto start_time = Clock::now();
+  auto step_time = Clock::now();
+  Clock::duration elapsed{};
   while (true) {
     pgstat_report_wait_start(WAIT_EVENT_DATA_FILE_READ);
     const CallState state = get_pageserver_client().advance_call(id);
@@ -113,7 +116,9 @@ bool await_call(CallId id, const ForkId& fork) {
     if (state == CallState::kSucceeded) record_page_wait(Clock::now() - start_time);
     if (state != CallState::kPending) return state == CallState::kSucceeded;
 
-    if (const auto elapsed = Clock::now() - start_time; elapsed >= kSlowCallDuration) {
+    const auto now = Clock::now();
+    elapsed += std::min<Clock::duration>(now - std::exchange(step_time, now), kMaxStepDuration);
+    if (elapsed >= kSlowCallDuration) {
       if (has_timed_out(elapsed)) {
         raise_call_error(id, fork, "no page server answered within baton.pageserver_timeout");
       }
