@@ -106,7 +106,8 @@ void fill_position(proto::ReadPosition& message, ReadPosition position) {
 }
 
 bool await_call(CallId id, const ForkId& fork) {
-  auto step_time = Clock::now();
+  const auto start_time = Clock::now();
+  auto step_time = start_time;
   Clock::duration elapsed{};
   while (true) {
     pgstat_report_wait_start(WAIT_EVENT_DATA_FILE_READ);
