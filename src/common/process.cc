@@ -11,6 +11,7 @@
 #include <array>
 #include <cerrno>
 #include <csignal>
+#include <tuple>
 
 namespace baton {
 namespace {
@@ -33,7 +34,7 @@ int execute_child(const ProcessOptions& options, int null_descriptor, pid_t pare
   for (int target = 0; target < 3; ++target) {
     if (dup2(descriptors[target], target) < 0) return errno;
   }
-  if (close_range(3, ~0U, 0) != 0 || setsid() < 0) return errno;
+  if (close_range(3, ~0U, CLOSE_RANGE_CLOEXEC) != 0 || setsid() < 0) return errno;
   if (!options.working_directory.empty() && chdir(options.working_directory.c_str()) != 0) return errno;
   // glibc's wrappers would change the credentials of the parent's threads too.
   if (options.user &&
@@ -67,20 +68,28 @@ StatusOr<Process> spawn_process(const ProcessOptions& options) {
   std::vector<char*> environment =
       options.environment ? make_pointer_array(*options.environment) : std::vector<char*>();
   const pid_t parent_pid = getpid();
+  // The child's errno comes through a pipe, because ThreadSanitizer replaces vfork with fork.
+  std::array<int, 2> error_pipe = {};
+  if (pipe2(error_pipe.data(), O_CLOEXEC) != 0) return make_errno_error(errno, "cannot create a pipe");
+  const FileDescriptor error_reader(error_pipe[0]);
 
   // The child shares this memory until exec, so no signal handler may run in it.
   sigset_t all_signals;
   sigset_t previous_signals;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  volatile int error_number = 0;
   const pid_t pid = vfork();
   if (pid == 0) {
-    error_number = execute_child(options, null_file.get(), parent_pid, arguments.data(),
-                                 options.environment ? environment.data() : environ);
+    const int error_writer = fcntl(error_pipe[1], F_DUPFD_CLOEXEC, 3);
+    const int child_error_number = execute_child(options, null_file.get(), parent_pid, arguments.data(),
+                                                 options.environment ? environment.data() : environ);
+    std::ignore = write(error_writer, &child_error_number, sizeof(child_error_number));
     _exit(127);
   }
-  if (pid < 0) error_number = errno;
+  int error_number = pid < 0 ? errno : 0;
+  close(error_pipe[1]);
+  // Reads nothing once exec has closed the child's end.
+  std::ignore = read(error_reader.get(), &error_number, sizeof(error_number));
   pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
 
   Process process{.pid = pid};
