@@ -74,7 +74,7 @@ void RelayLoop::add_session(SessionSetup setup) {
   ++session_count_;
   registry_.add_session();
   {
-    const absl::MutexLock lock(&mutex_);
+    const std::lock_guard lock(mutex_);
     new_sessions_.push_back(std::move(setup));
   }
   has_new_sessions_ = true;
@@ -82,7 +82,7 @@ void RelayLoop::add_session(SessionSetup setup) {
 }
 
 void RelayLoop::abandon_timeline(TimelineId timeline) {
-  const absl::MutexLock lock(&mutex_);
+  const std::lock_guard lock(mutex_);
   if (!abandoned_timelines_.insert(timeline).second) return;
   has_new_sessions_ = true;
   poller_.wake_up();
@@ -108,7 +108,7 @@ void RelayLoop::adopt_new_sessions() {
   has_new_sessions_ = false;
   std::vector<SessionSetup> setups;
   {
-    const absl::MutexLock lock(&mutex_);
+    const std::lock_guard lock(mutex_);
     setups.swap(new_sessions_);
   }
   for (SessionSetup& setup : setups) adopt_session(std::move(setup));
@@ -116,7 +116,7 @@ void RelayLoop::adopt_new_sessions() {
 }
 
 void RelayLoop::end_abandoned_sessions() {
-  const absl::MutexLock lock(&mutex_);
+  const std::lock_guard lock(mutex_);
   if (abandoned_timelines_.empty()) return;
   for (const auto& [entry, owner] : entries_) {
     if (entry->session.is_terminating() || !abandoned_timelines_.contains(entry->session.get_timeline()))

@@ -2,11 +2,11 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
-#include <absl/synchronization/mutex.h>
 
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <set>
 #include <vector>
 
@@ -87,10 +87,10 @@ class RelayLoop {
   std::atomic<size_t> session_count_ = 0;
   std::atomic<DrainPhase> drain_phase_ = DrainPhase::kNone;
   std::atomic<bool> has_new_sessions_ = false;
-  absl::Mutex mutex_;
+  std::mutex mutex_;
   /// Bounded by max_connections.
-  std::vector<SessionSetup> new_sessions_ ABSL_GUARDED_BY(mutex_);
-  std::set<TimelineId> abandoned_timelines_ ABSL_GUARDED_BY(mutex_);
+  std::vector<SessionSetup> new_sessions_;
+  std::set<TimelineId> abandoned_timelines_;
 };
 
 }  // namespace baton::proxy

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <absl/base/thread_annotations.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/synchronization/mutex.h>
 
 #include <atomic>
+#include <mutex>
 #include <optional>
 #include <string>
 
@@ -32,15 +31,15 @@ class SessionRegistry {
   [[nodiscard]] size_t get_session_count() const { return session_count_; }
 
   void add_cancel_key(uint64_t cancel_key, ComputeLocation compute) {
-    const absl::MutexLock lock(&mutex_);
+    const std::lock_guard lock(mutex_);
     computes_[cancel_key] = std::move(compute);
   }
   void remove_cancel_key(uint64_t cancel_key) {
-    const absl::MutexLock lock(&mutex_);
+    const std::lock_guard lock(mutex_);
     computes_.erase(cancel_key);
   }
   [[nodiscard]] std::optional<ComputeLocation> find_compute(uint64_t cancel_key) const {
-    const absl::MutexLock lock(&mutex_);
+    const std::lock_guard lock(mutex_);
     const auto entry = computes_.find(cancel_key);
     return entry == computes_.end() ? std::nullopt : std::optional(entry->second);
   }
@@ -49,8 +48,8 @@ class SessionRegistry {
   std::atomic<size_t> session_count_ = 0;
   prometheus::Gauge& session_gauge_ =
       metrics::get_gauge("baton_proxy_sessions", "Connections relayed to computes.");
-  mutable absl::Mutex mutex_;
-  absl::flat_hash_map<uint64_t, ComputeLocation> computes_ ABSL_GUARDED_BY(mutex_);
+  mutable std::mutex mutex_;
+  absl::flat_hash_map<uint64_t, ComputeLocation> computes_;
 };
 
 }  // namespace baton::proxy
