@@ -1,5 +1,7 @@
 #include "pageserver/remote/family.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <set>
 
@@ -18,7 +20,7 @@ std::string get_member_key(TimelineId family, const ShardKey& member) {
 }
 
 StatusOr<std::set<ShardKey>> list_members(ObjectStore& objects, TimelineId family,
-                                          const std::string& member_prefix = {}) {
+                                          const std::string& member_prefix) {
   const std::string prefix = get_family_prefix(family);
   ASSIGN_OR_RETURN(const auto listing, objects.list(prefix + member_prefix));
   std::set<ShardKey> members;
@@ -39,6 +41,24 @@ StatusOr<std::optional<proto::Manifest>> read_member_manifest(ObjectStore& objec
   }
   if (stored->manifest.state() == proto::Manifest::DELETED) return std::nullopt;
   return std::move(stored->manifest);
+}
+
+/// Visits the manifest of each ACTIVE member whose name starts with `member_prefix`. A member may pass what
+/// it needs to a new member and then drop it, so the listing is repeated until it shows no unvisited member.
+Status visit_member_manifests(ObjectStore& objects, TimelineId family, const std::string& member_prefix,
+                              absl::FunctionRef<void(const proto::Manifest&)> visit) {
+  std::set<ShardKey> visited_members;
+  for (bool has_new_member = true; has_new_member;) {
+    has_new_member = false;
+    ASSIGN_OR_RETURN(const std::set<ShardKey> members, list_members(objects, family, member_prefix));
+    for (const ShardKey& member : members) {
+      if (!visited_members.insert(member).second) continue;
+      has_new_member = true;
+      ASSIGN_OR_RETURN(const auto manifest, read_member_manifest(objects, member));
+      if (manifest) visit(*manifest);
+    }
+  }
+  return OkStatus();
 }
 
 StatusOr<std::vector<std::string>> list_layers(ObjectStore& objects, const ShardKey& member) {
@@ -84,21 +104,11 @@ StatusOr<StoredManifest> join_family(ObjectStore& objects, TimelineId family, co
 }
 
 Status remove_unreferenced_objects(ObjectStore& objects, TimelineId family, std::vector<std::string> keys) {
-  // A member may pass a reference to a new member and drop its own, so the listing is repeated until
-  // it shows no unchecked member.
-  std::set<ShardKey> checked_members;
-  for (bool has_new_member = true; has_new_member && !keys.empty();) {
-    has_new_member = false;
-    ASSIGN_OR_RETURN(const std::set<ShardKey> members, list_members(objects, family));
-    for (const ShardKey& member : members) {
-      if (!checked_members.insert(member).second) continue;
-      has_new_member = true;
-      ASSIGN_OR_RETURN(const auto manifest, read_member_manifest(objects, member));
-      if (!manifest) continue;
-      const auto referenced_keys = get_layer_keys(*manifest);
-      std::erase_if(keys, [&](const std::string& key) { return referenced_keys.contains(key); });
-    }
-  }
+  if (keys.empty()) return OkStatus();
+  RETURN_IF_ERROR(visit_member_manifests(objects, family, {}, [&](const proto::Manifest& manifest) {
+    const auto referenced_keys = get_layer_keys(manifest);
+    std::erase_if(keys, [&](const std::string& key) { return referenced_keys.contains(key); });
+  }));
   return keys.empty() ? OkStatus() : objects.remove(keys);
 }
 
@@ -143,12 +153,11 @@ Status delete_shards(ObjectStore& objects, TimelineId timeline, std::optional<ui
 }
 
 StatusOr<Lsn> find_reclaimed_lsn(ObjectStore& objects, TimelineId family, TimelineId timeline) {
-  ASSIGN_OR_RETURN(const auto members, list_members(objects, family, fmt::format("{}/", timeline)));
   std::optional<uint64_t> reclaimed_lsn;
-  for (const ShardKey& member : members) {
-    ASSIGN_OR_RETURN(const auto manifest, read_member_manifest(objects, member));
-    if (manifest) reclaimed_lsn = std::min(reclaimed_lsn.value_or(UINT64_MAX), manifest->reclaimed_lsn());
-  }
+  RETURN_IF_ERROR(visit_member_manifests(
+      objects, family, fmt::format("{}/", timeline), [&](const proto::Manifest& manifest) {
+        reclaimed_lsn = std::min(reclaimed_lsn.value_or(UINT64_MAX), manifest.reclaimed_lsn());
+      }));
   return Lsn(reclaimed_lsn.value_or(0));
 }
 

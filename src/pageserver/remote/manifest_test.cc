@@ -234,5 +234,38 @@ TEST_F(ManifestTest, SplitShardsShareFilesUntilBothHaveRewrittenThem) {
   EXPECT_THAT(list_objects(to_string(kKey) + "/"), IsEmpty());
 }
 
+/// Runs `interleave` once, after a listing was taken and before its caller receives it.
+class InterleavingStore : public object_store::MemoryStore {
+ public:
+  StatusOr<std::vector<object_store::ObjectInfo>> list(const std::string& prefix,
+                                                       const std::string& start_after,
+                                                       size_t max_count) override {
+    auto listing = MemoryStore::list(prefix, start_after, max_count);
+    if (interleave) std::exchange(interleave, nullptr)();
+    return listing;
+  }
+
+  std::function<void()> interleave;
+};
+
+TEST(ReclaimedLsnTest, CoversAShardThatASplitCreatesAfterTheListing) {
+  constexpr ShardKey kParent{TimelineId(0xa), {}};
+  InterleavingStore objects;
+  StoredManifest parent = get_value(join_family(objects, kParent.timeline, kParent));
+  parent.manifest.set_state(proto::Manifest::ACTIVE);
+  parent.manifest.add_runs()->set_is_base(true);
+  const auto set_reclaimed_lsn = [&](uint64_t lsn) {
+    parent.manifest.set_reclaimed_lsn(lsn);
+    parent = get_value(write_manifest(objects, to_string(kParent), parent.manifest, parent.etag));
+  };
+  set_reclaimed_lsn(100);
+  objects.interleave = [&] {
+    EXPECT_OK(create_split_shard(objects, {kParent.timeline, {0, 2}}));
+    set_reclaimed_lsn(200);
+  };
+
+  EXPECT_EQ(get_value(find_reclaimed_lsn(objects, kParent.timeline, kParent.timeline)), Lsn(100));
+}
+
 }  // namespace
 }  // namespace baton::pageserver
