@@ -1,4 +1,7 @@
-"""Cluster fixtures. A failed test's report ends with the last lines of each node's log."""
+"""Cluster fixtures. A failed test's report ends with the last lines of each node's log.
+
+A sanitizer report in any node's log fails the fixture's teardown.
+"""
 
 import os
 import tempfile
@@ -7,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from support.cluster import Cluster
+from support.sanitizers import check_sanitizer_reports
 
 LOG_TAIL_LINE_COUNT = 25
 running_clusters = []
@@ -18,10 +22,14 @@ def manage_cluster():
     running_clusters.append(cluster)
     yield cluster
     running_clusters.remove(cluster)
+    cluster.stop_if_configured()
     if log_directory := os.environ.get("BATON_TEST_LOG_DIRECTORY"):
         cluster.copy_logs(Path(log_directory) / cluster.host)
-    cluster.destroy()
-    parent_directory.cleanup()
+    try:
+        check_sanitizer_reports(cluster.directory / "logs")
+    finally:
+        cluster.destroy()
+        parent_directory.cleanup()
 
 
 @pytest.fixture

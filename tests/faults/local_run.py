@@ -8,6 +8,7 @@ from faults.deployment import Deployment
 from faults.network import LoopbackNetwork, NamespaceNetwork, find_missing_privilege
 from faults.recorder import record_clients, save_final_state
 from faults.schedule import FINAL_ROUND, SCENARIOS, FaultRunner, generate_rounds, get_node_counts, parse_rounds
+from support.sanitizers import check_sanitizer_reports
 
 PAUSE_SECONDS = 1.5  # Undisturbed load before each round.
 
@@ -43,3 +44,4 @@ def run_local_cluster(arguments, load):
             save_final_state(target, directory)
     finally:
         deployment.stop()
+        check_sanitizer_reports(deployment.directory / "logs")

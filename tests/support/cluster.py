@@ -49,10 +49,13 @@ class Cluster:
     def stop(self):
         self.run("down")
 
-    def destroy(self):
-        """Stops every node, frozen or not, and deletes the directory."""
+    def stop_if_configured(self):
+        """Stops every node, frozen or not, also after a failed start."""
         if (self.directory / "cluster.toml").exists():
             self.run("down", check=False)
+
+    def destroy(self):
+        self.stop_if_configured()
         shutil.rmtree(self.directory, ignore_errors=True)
 
     def get_status(self):
