@@ -90,6 +90,20 @@ StatusOr<StoredManifest> write_manifest(ObjectStore& objects, const std::string&
   return StoredManifest{std::move(manifest), std::move(new_etag)};
 }
 
+Status check_conditional_writes(ObjectStore& objects, const std::string& key) {
+  RETURN_IF_ERROR(objects.put(key, ""));
+  for (const auto& etag : {std::optional<std::string>(), std::optional(fmt::format("\"{:032x}\"", 0))}) {
+    const Status status = objects.put_conditionally(key, std::to_string(generate_random_id()), etag).status();
+    if (status.ok()) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "object storage ignores the header {}, so it cannot fence page servers",
+                        etag ? "If-Match" : "If-None-Match");
+    }
+    if (!absl::IsFailedPrecondition(status)) return status;
+  }
+  return OkStatus();
+}
+
 StatusOr<StoredManifest> acquire_manifest(ObjectStore& objects, const ShardKey& key, uint64_t owner_epoch) {
   ASSIGN_OR_RETURN(StoredManifest stored, read_active_manifest(objects, key));
   if (stored.manifest.owner_epoch() > owner_epoch) {

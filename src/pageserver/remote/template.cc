@@ -53,6 +53,8 @@ StatusOr<StoredManifest> TenantTemplate::create_template() {
 StatusOr<proto::RunInfo> TenantTemplate::get_run() {
   const std::lock_guard lock(mutex_);
   if (run_) return *run_;
+  RETURN_IF_ERROR(
+      check_conditional_writes(storage_.layers.get_objects(), get_template_prefix() + "/condition-check"));
   auto stored = read_manifest(storage_.layers.get_objects(), get_template_prefix());
   if (absl::IsNotFound(stored.status())) {
     spdlog::info("creating {}", get_template_prefix());
