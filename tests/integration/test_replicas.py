@@ -68,6 +68,18 @@ def test_new_connection_sees_every_earlier_commit(tenant):
             assert replica.execute("SELECT value, pg_is_in_recovery() FROM counter").fetchall() == [(expected, True)]
 
 
+def test_new_replica_admits_connections_when_no_record_follows_its_checkpoint(tenant):
+    # Without these rows, the agent writes no WAL in the next term.
+    with tenant.connect(admin=True, dbname="postgres", options=f"-c baton.tenant={tenant.name}") as primary:
+        wait_until(lambda: get_value(primary, "SELECT to_regclass('baton_agent.saved_state')"), "the agent's table")
+        primary.execute("DELETE FROM baton_agent.saved_state")
+        primary.execute("VACUUM FREEZE")
+    tenant.crash_primary()
+    tenant.replace_replica()
+
+    assert get_value(tenant.connect(replica=True), "SELECT pg_is_in_recovery()")
+
+
 def test_session_position_carries_in_both_directions(tenant):
     primary, replica = tenant.connect(), tenant.connect(replica=True)
     primary.execute("CREATE TABLE counter AS SELECT 0 AS value")
