@@ -152,7 +152,12 @@ Status Acceptor::install_history(const TermHistory& history) {
     return make_error(StatusCode::kInvalidArgument, "the history starts at {}, but the log starts at {}",
                       Lsn(history[0].start_lsn()), start_lsn);
   }
-  const Lsn end_lsn = std::clamp(find_divergence_lsn(metadata_.history(), history), start_lsn, end_lsn_);
+  Lsn common_lsn = find_divergence_lsn(metadata_.history(), history);
+  // A later writer has inherited this log's committed WAL, even if compaction has hidden the common term.
+  if (common_lsn == Lsn() && get_last_term(history) > get_history_term() && is_compacted(history)) {
+    common_lsn = get_commit_lsn();
+  }
+  const Lsn end_lsn = std::clamp(common_lsn, start_lsn, end_lsn_);
   if (end_lsn < get_commit_lsn()) {
     return make_error(StatusCode::kFailedPrecondition,
                       "the history of term {} would truncate the log to {}, below commit_lsn={}",

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "consensus/term_history.h"
+
 namespace baton::consensus {
 namespace {
 
@@ -11,7 +13,8 @@ constexpr Duration kRetransmissionTimeout = 500ms;
 
 }  // namespace
 
-Election::Election(ElectionParameters parameters) : view_(std::move(parameters.configuration)) {
+Election::Election(ElectionParameters parameters)
+    : retained_term_count_(parameters.retained_term_count), view_(std::move(parameters.configuration)) {
   request_.set_timeline(parameters.timeline.value);
   request_.set_nonce(parameters.nonce);
   request_.set_term(std::max(parameters.known_term, parameters.replaces_term).value + 1);
@@ -91,6 +94,8 @@ proto::AttachRequest Election::make_attach_request(const std::string& agent_id) 
   proto::TermStart& term_start = *attach.add_history();
   term_start.set_term(request_.term());
   term_start.set_start_lsn(donor->flush_lsn());
+  if (attach.history_size() > 2 * retained_term_count_)
+    compact_history(*attach.mutable_history(), Lsn(donor->commit_lsn()), retained_term_count_);
   attach.mutable_writer()->set_term(request_.term());
   attach.mutable_writer()->set_phase(proto::Writer::STARTING);
   attach.mutable_writer()->set_agent_id(agent_id);

@@ -20,6 +20,8 @@ struct ElectionParameters {
   Term known_term;
   /// A live holder of a term up to this one may be deposed.
   Term replaces_term;
+  /// A history longer than twice this count is compacted to it. Every resume of a tenant adds a term.
+  int retained_term_count = 32;
 };
 
 /// One attempt to win a term. A pre-vote comes first, so that an attempt that cannot succeed changes no
@@ -64,6 +66,7 @@ class Election {
   void start_round();
   void count_answers();
 
+  int retained_term_count_;
   Phase phase_ = Phase::kPreVote;
   proto::VoteRequest request_;
   /// Holds, for each voter that answered in this round, the state that came with its answer.

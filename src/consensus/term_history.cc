@@ -15,7 +15,8 @@ Status validate_history(const TermHistory& history) {
   if (history.empty()) return make_error(StatusCode::kInvalidArgument, "the term history is empty");
   const proto::TermStart* previous = &proto::TermStart::default_instance();
   for (const proto::TermStart& entry : history) {
-    if (entry.term() <= previous->term() || entry.start_lsn() < previous->start_lsn()) {
+    const bool is_summary = is_compacted(history) && &entry == &history[0];
+    if ((entry.term() <= previous->term() && !is_summary) || entry.start_lsn() < previous->start_lsn()) {
       return make_error(StatusCode::kInvalidArgument,
                         "the term history has term={} start_lsn={} after term={} start_lsn={}", entry.term(),
                         Lsn(entry.start_lsn()), previous->term(), Lsn(previous->start_lsn()));
@@ -24,6 +25,24 @@ Status validate_history(const TermHistory& history) {
   }
   return OkStatus();
 }
+
+void compact_history(TermHistory& history, Lsn commit_lsn, int retained_count) {
+  BATON_CHECK(retained_count > 0);
+  TermHistory entries;
+  int committed_count = 0;
+  for (int index = 0; index < history.size(); ++index) {
+    if (get_term_end_lsn(history, index) == Lsn(history[index].start_lsn())) continue;
+    *entries.Add() = history[index];
+    committed_count += Lsn(history[index].start_lsn()) < commit_lsn ? 1 : 0;
+  }
+  if (committed_count > retained_count) {
+    entries[0].set_term(0);
+    entries.DeleteSubrange(1, committed_count - retained_count - 1);
+  }
+  history = std::move(entries);
+}
+
+bool is_compacted(const TermHistory& history) { return history.size() > 1 && history[0].term() == 0; }
 
 Term get_last_term(const TermHistory& history) {
   return history.empty() ? Term() : Term(history.rbegin()->term());
@@ -39,7 +58,7 @@ LogPosition get_log_position(const TermHistory& history, Lsn flush_lsn) {
 Lsn find_divergence_lsn(const TermHistory& left, const TermHistory& right) {
   int left_index = left.size() - 1;
   int right_index = right.size() - 1;
-  while (left_index >= 0 && right_index >= 0) {
+  while (left_index >= 0 && right_index >= 0 && left[left_index].term() != 0) {
     if (left[left_index].term() == right[right_index].term()) {
       return std::min(get_term_end_lsn(left, left_index), get_term_end_lsn(right, right_index));
     }

@@ -9,7 +9,8 @@
 namespace baton::consensus {
 
 /// The terms of a log in increasing order, each with the position of its first byte. Only the winner of
-/// an election makes a history, so its last term identifies it.
+/// an election makes a history, so its last term identifies it. A compacted history begins with an entry
+/// of term 0, which stands for committed WAL of forgotten terms.
 using TermHistory = google::protobuf::RepeatedPtrField<proto::TermStart>;
 
 inline constexpr Lsn kMaxLsn{UINT64_MAX};
@@ -25,6 +26,14 @@ struct LogPosition {
 /// Returns InvalidArgument unless `history` is not empty, its terms increase and its positions do not
 /// decrease.
 Status validate_history(const TermHistory& history);
+
+/// Drops the entries of terms without WAL, and all but the last `retained_count` of those that have WAL
+/// below `commit_lsn`. That position must be committed in this history.
+///
+/// Some retained term has a committed byte, so a quorum has reached the start of that term or a later one,
+/// and outranks in every election each log that ends in the forgotten range.
+void compact_history(TermHistory& history, Lsn commit_lsn, int retained_count);
+bool is_compacted(const TermHistory& history);
 
 /// Returns 0 for an empty history.
 Term get_last_term(const TermHistory& history);

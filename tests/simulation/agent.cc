@@ -101,7 +101,8 @@ void Agent::reconcile() {
                                       .configuration = get_view().get_configuration(),
                                       .nonce = world_.random() | 1,
                                       .known_term = consensus::get_highest_term(get_view()),
-                                      .replaces_term = decision->replaces_term},
+                                      .replaces_term = decision->replaces_term,
+                                      .retained_term_count = decision->replaces_term.value % 4 == 3 ? 32 : 1},
                                      id_, decision->start_timeout, now);
     starting_ = &terms_.emplace_back(*this, std::move(sequence), [this] { schedule_reconcile(); });
     world_.handle_election_event();

@@ -19,7 +19,7 @@ std::map<uint64_t, uint64_t> list_authors(const consensus::TermHistory& history,
 
 void Checker::record_election(const consensus::TermHistory& history) {
   const Term term(history.rbegin()->term());
-  if (!terms_.emplace(term, TermRecord{history}).second) {
+  if (!terms_.emplace(term, TermRecord{expand_history(history)}).second) {
     return report_violation(fmt::format("P2: term {} has two winners", term));
   }
   for (auto earlier = terms_.begin(); earlier->first < term; ++earlier)
@@ -76,8 +76,15 @@ void Checker::report_violation(std::string description) {
 
 bool Checker::contains_commits(const consensus::TermHistory& history, Lsn end_lsn) const {
   if (commit_lsn_ == kStartLsn) return true;
-  return end_lsn >= commit_lsn_ &&
-         list_authors(history, commit_lsn_) == list_authors(terms_.at(commit_term_).history, commit_lsn_);
+  return end_lsn >= commit_lsn_ && list_authors(expand_history(history), commit_lsn_) ==
+                                       list_authors(terms_.at(commit_term_).history, commit_lsn_);
+}
+
+consensus::TermHistory Checker::expand_history(const consensus::TermHistory& history) const {
+  if (!consensus::is_compacted(history)) return history;
+  consensus::TermHistory expanded = terms_.at(Term(history[1].term())).history;
+  expanded.Add(history.begin() + 2, history.end());
+  return expanded;
 }
 
 void Checker::check_inheritance(Term earlier_term, Term later_term) {

@@ -42,6 +42,8 @@ class Checker {
     Lsn commit_lsn = kStartLsn;
   };
 
+  /// Restores the terms that compaction has dropped.
+  [[nodiscard]] consensus::TermHistory expand_history(const consensus::TermHistory& history) const;
   void check_inheritance(Term earlier_term, Term later_term);
 
   std::map<Term, TermRecord> terms_;
