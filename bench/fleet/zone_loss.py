@@ -13,7 +13,8 @@ from urllib.parse import urlsplit
 
 from commands import Fleet, Report, make_parser, run_program, summarize_values, write_url_file
 
-WARMUP_SECONDS = 5
+WARMUP_SECONDS = 8
+SETUP_OPTIONS = ("--warmup=0", "--setup-concurrency=64")
 
 
 def select_proxy(url: str, index: int, lost_hosts: set[str]) -> str:
@@ -52,13 +53,13 @@ def main() -> None:
     lost_nodes = [node for node in fleet.get_status()["nodes"] if node["zone"] == arguments.zone]
     lost_hosts = {node["address"].rpartition(":")[0] for node in lost_nodes if node["role"] == "proxy"}
     urls = [select_proxy(url, index, lost_hosts) for index, url in enumerate(arguments.url_file.read_text().split())]
-    fleet.run_load(urls, "--create-tables", "--warmup=0", "--seconds=0", "--setup-concurrency=64")
+    fleet.run_load(urls, "--create-tables", "--seconds=0", *SETUP_OPTIONS)
     options = [
         f"--{name.replace('_', '-')}={vars(arguments)[name]}" for name in ("seconds", "tenant_rate", "zipf_rate")
     ]
 
     with write_url_file(urls) as path, ThreadPoolExecutor(1) as pool:
-        load = pool.submit(run_program, fleet.bin_directory / "fleet_load", path, "--setup-concurrency=64", *options)
+        load = pool.submit(run_program, fleet.bin_directory / "fleet_load", path, *SETUP_OPTIONS, *options)
         time.sleep(WARMUP_SECONDS)
         before = fleet.get_status()
         print("loaded", flush=True)

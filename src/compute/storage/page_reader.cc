@@ -20,6 +20,7 @@ namespace {
 constexpr uint32_t kMaxRequestBlocks = 32;
 constexpr size_t kMaxQueuedRequests = 128;
 constexpr size_t kMaxQueuedBlocks = 512;
+constexpr uint64_t kColdStartBudgetBlocks = 2048;
 
 struct PageRequest {
   ForkId fork;
@@ -141,8 +142,17 @@ class RequestBatcher {
   PageRequest request_;
 };
 
+/// Returns the aligned group around `block` until the compute has used its budget for a cold start. The
+/// first connection and statements otherwise take one round trip for each of about 200 pages.
+BlockRange plan_cold_read(BlockNumber block) {
+  const auto group_blocks = static_cast<uint32_t>(storage_settings.cold_read_blocks);
+  if (group_blocks == 0 || storage.shared->counters.pages_prefetched >= kColdStartBudgetBlocks) return {};
+  return {block - block % group_blocks, group_blocks};
+}
+
 void read_ahead(const ForkId& fork, BlockRange read) {
-  const BlockRange range = readahead_planner.plan_readahead(fork, read, storage_settings.readahead_blocks);
+  BlockRange range = readahead_planner.plan_readahead(fork, read, storage_settings.readahead_blocks);
+  if (range.count == 0) range = plan_cold_read(read.first);
   if (range.count == 0) return;
   const auto size = storage.size_cache->find_size(fork);
   const uint32_t end = std::min(range.first + range.count, size ? size->block_count : InvalidBlockNumber);

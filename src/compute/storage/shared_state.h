@@ -14,6 +14,7 @@ namespace baton::compute {
 struct StorageSettings {
   int size_cache_entries = 16384;
   int readahead_blocks = 128;
+  int cold_read_blocks = 8;
   int pageserver_timeout_ms = 20000;
   int file_cache_blocks = 0;
   bool verify_pages = false;

@@ -31,6 +31,9 @@ void define_settings() {
   DefineCustomIntVariable("baton.readahead_blocks", "Maximum distance of requests ahead of a scan.", nullptr,
                           &settings.readahead_blocks, settings.readahead_blocks, 0, 256, PGC_USERSET,
                           GUC_UNIT_BLOCKS, nullptr, nullptr, nullptr);
+  DefineCustomIntVariable("baton.cold_read_blocks", "Size of the group that a new compute requests per miss.", nullptr,
+                          &settings.cold_read_blocks, settings.cold_read_blocks, 0, 32, PGC_SIGHUP,
+                          GUC_UNIT_BLOCKS, nullptr, nullptr, nullptr);
   DefineCustomIntVariable("baton.pageserver_timeout", "Time after which a read without a reply fails.",
                           "0 disables the timeout.", &settings.pageserver_timeout_ms,
                           settings.pageserver_timeout_ms, 0, INT_MAX, PGC_USERSET, GUC_UNIT_MS, nullptr,
