@@ -109,9 +109,10 @@ class WalSearch {
                  !(co_await fetch_wal(keeper.address(), known_lsn)).ok()) {
         add_source(keeper.id(), state->flush_lsn(), fmt::format("unusable: lacks the WAL at {}", known_lsn));
       } else {
-        add_source(
-            keeper.id(), state->flush_lsn(),
-            fmt::format("term {}; committed up to {}", state->last_log_term(), Lsn(state->commit_lsn())));
+        add_source(keeper.id(), state->flush_lsn(),
+                   fmt::format("{}term {}; committed up to {}",
+                               state->status() == proto::LogState::ACTIVE ? "" : "recovering; ",
+                               state->last_log_term(), Lsn(state->commit_lsn())));
         result_.committed_lsn = std::max(result_.committed_lsn, Lsn(state->commit_lsn()));
         if (get_donor_rank(*state) > get_donor_rank(donor_)) {
           donor_ = *state;
