@@ -48,3 +48,11 @@ The page has no build step and no library. Searching filters the whole list in m
 An overview lists every log of every keeper on that keeper's event loop, so it is shared by all open pages, and a
 tenant's page asks only its own nodes. It skips the page servers of a suspended tenant, because the status request
 attaches the shard.
+
+Measured with 3,000 suspended tenants on three keepers, on 32 cores at a load average of about 150: an overview is
+679 kB and takes 170 to 280 ms, the first page appears after 1.2 s, and a tenant's document takes 4 ms. In the browser
+a refresh takes 22 ms and a search 11 ms. A keeper's `/metrics` has 99 lines and takes 2 ms. The effect of an open
+overview on commit latency is unmeasured.
+
+The first version showed a lag for computes. The screenshot had the primary 25 kB *behind* its keepers, because its
+sample is up to a second old; computes now show only their position.

@@ -62,7 +62,7 @@ void add_console_routes(node::Node& node) {
     const http::Response response{
         200, {{"content-type", content_types.at(std::filesystem::path(name).extension())}}, content};
     node.http_routes[name == "index.html" ? "/" : "/" + name] = [response](const http::Fields&) {
-      return response;
+      return StatusOr<http::Response>(response);
     };
   }
   const auto console = std::make_shared<Console>(node);

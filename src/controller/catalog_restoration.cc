@@ -195,6 +195,7 @@ class Restoration {
     tenant.set_start_lsn(log.start_lsn);
     tenant.set_credentials_version(log.credentials_version + 1);
     std::vector<catalog::NodePtr> nodes;
+    nodes.reserve(nodes_.size());
     for (const auto& [id, record] : nodes_) nodes.push_back(std::make_shared<proto::NodeRecord>(record));
     Inventory inventory(nodes, [this](const std::string& id) { return cluster_.monitor.get_health(id); });
     CO_RETURN_IF_ERROR(place_tenant(inventory, shard_count, tenant));
@@ -229,6 +230,7 @@ class Restoration {
     identity.set_id(copy_.catalog_id());
     identity.set_restore_count(copy_.restore_count() + 1);
     std::vector<Task<Status>> writes;
+    writes.reserve(nodes_.size() + copy_.tenants_size());
     for (const auto& [id, record] : nodes_) writes.push_back(restore_node(record));
     for (TenantRecord& tenant : *copy_.mutable_tenants()) {
       for (proto::ShardPlacement& shard : *tenant.mutable_shards())
