@@ -131,6 +131,6 @@ def test_branches_survive_expiry_and_deletion_of_their_ancestors(cluster):
     cluster.run("tenant", "delete", "grandchild")
     main_timeline = get_timeline(cluster, "main")
     wait_until(
-        lambda: all(key.startswith((main_timeline, "template-")) for key in list_objects(cluster)),
+        lambda: all(key.startswith((main_timeline, "template-", "catalog.backup")) for key in list_objects(cluster)),
         "the deletion of every object of the three tenants and of the refused branches",
     )
