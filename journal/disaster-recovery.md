@@ -18,10 +18,11 @@ An outdated record is dangerous, not only inconvenient:
 - A new etcd counts revisions from 1, so the copy of a node that was down would look newest at the next loss.
   Copies are ordered by `(restore_count, revision)`.
 
-Two existing faults appeared when etcd and another disk are lost together. A controller with an empty disk marked the
-empty etcd as a new catalog; it now looks for the backup first. And a keeper with an empty disk read "no tenants",
-concluded that it had all its logs, and would then have counted as a founding member of every restored log, with
-nothing in it. With one lagging peer, that is a quorum without acknowledged commits. It now waits for the identity.
+Reading the code for the case that etcd and another disk are lost together gave two guards. A controller with an empty
+disk would have marked the empty etcd as a new catalog; it now looks for the backup first. And a keeper with an empty
+disk read "no tenants" and concluded that it had all its logs, which lets it join a restored log as a founding member;
+it now waits for the identity. The guess that this alone loses commits was not confirmed: the test for it passes
+without the guard too, presumably because the peers' markers expose the empty disk. The guard stays for peers that lack one.
 
 Restoring 3,000 tenants took 6.7 s on 32 cores at a load average of about 150.
 
@@ -39,5 +40,6 @@ overwritten it, and the sources have no common term history to decide that.
 
 Nothing can fence a majority that is unreachable, so the old writer is cut off from clients instead. Relying on the
 term check was not enough: if the keepers return while the writer's agent is frozen, an open session has a quorum
-again until the tombstones arrive. Proxies therefore end the sessions of a record's `former_timelines`, and the command
+again until the tombstones arrive, and without the following the test has such a write acknowledged.
+Proxies therefore end the sessions of a record's `former_timelines`, and the command
 waits for every proxy and agent to confirm and names those that do not.

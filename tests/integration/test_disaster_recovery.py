@@ -104,13 +104,13 @@ def test_catalog_is_rebuilt_from_keepers_and_an_outdated_backup(cluster):
 
 def test_keeper_that_lost_its_disk_along_with_etcd_does_not_count_as_new(cluster):
     with WriteLoad(cluster.get_url()) as load:
-        cluster.stop_node("keeper-3")
         load.wait_for_progress()
     cluster.stop_node("keeper-2")
     for node_id in ("etcd-1", "keeper-1"):
         cluster.kill_node(node_id, wipe=True)
-    start_nodes(cluster, ["etcd-1", "keeper-1", "keeper-3"])
+    start_nodes(cluster, ["etcd-1", "keeper-1"])
     cluster.run("catalog", "restore", "--skip-unreachable")
+    # keeper-1 and keeper-3 must form no quorum: a commit may be only on keeper-2.
     with pytest.raises(psycopg.OperationalError, match="no quorum"):
         cluster.connect()
     cluster.start_node("keeper-2")
