@@ -1,0 +1,84 @@
+"""Formats measurements as a Markdown table and as an SVG plot."""
+
+import math
+from collections import defaultdict
+from statistics import median
+
+from comparison.cases import QUANTILES, Measurement
+
+COLORS = ["#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9"]
+PANEL_WIDTH, PANEL_HEIGHT, MARGIN = 260, 280, 60
+# The latency axis is logarithmic, from 0.1 ms to 10 s.
+MIN_EXPONENT, MAX_EXPONENT = -1, 4
+
+
+def group_measurements(measurements: list[Measurement]) -> dict[str, dict[str, list[Measurement]]]:
+    """Returns the runs by case, then by system."""
+    groups: dict[str, dict[str, list[Measurement]]] = defaultdict(lambda: defaultdict(list))
+    for measurement in measurements:
+        groups[measurement.case][measurement.system].append(measurement)
+    return groups
+
+
+def format_number(value: float) -> str:
+    return f"{value:,.0f}" if value >= 100 else f"{value:.1f}" if value >= 10 else f"{value:.2f}"
+
+
+def format_range(values: list[float]) -> str:
+    if not values:
+        return ""
+    return f"{format_number(median(values))} ({format_number(min(values))}–{format_number(max(values))})"
+
+
+def format_table(measurements: list[Measurement]) -> str:
+    """Each cell has the median and the range of the rounds."""
+    columns = [(kind, name) for kind in ("write", "read") for name in ("p50_ms", "p99_ms")]
+    headings = ["Case", "System", "Transactions/s", *(f"{kind.title()} {name[:3]}, ms" for kind, name in columns)]
+    rows = [[*headings, "Highest steal"], ["---"] * (len(headings) + 1)]
+    for case_name, systems in group_measurements(measurements).items():
+        for system_name, runs in systems.items():
+            label = system_name if all(run.is_correct for run in runs) else f"{system_name} (WRONG RESULT)"
+            row = [case_name, label, format_range([run.per_second for run in runs])]
+            for kind, name in columns:
+                row.append(format_range([run.latencies[kind][name] for run in runs if kind in run.latencies]))
+            rows.append([*row, f"{max(run.steal_percent for run in runs):.0f}%"])
+    return "\n".join(f"| {' | '.join(row)} |" for row in rows)
+
+
+def get_y_coordinate(latency_ms: float) -> float:
+    exponent = min(math.log10(max(latency_ms, 10**MIN_EXPONENT)), MAX_EXPONENT)
+    return MARGIN + PANEL_HEIGHT * (MAX_EXPONENT - exponent) / (MAX_EXPONENT - MIN_EXPONENT)
+
+
+def render_panel(case_name: str, systems: dict[str, list[Measurement]]) -> list[str]:
+    """Draws one line per run through its write latency quantiles."""
+    elements = [f'<text y="{MARGIN - 15}" font-weight="bold">{case_name}: write latency, ms</text>']
+    for exponent in range(MIN_EXPONENT, MAX_EXPONENT + 1):
+        y = get_y_coordinate(10**exponent)
+        elements.append(f'<path d="M0 {y}H{PANEL_WIDTH}" stroke="#ddd"/>')
+        elements.append(f'<text x="-5" y="{y + 4}" text-anchor="end">{10 ** exponent:g}</text>')
+    x_coordinates = {name: PANEL_WIDTH * (index + 0.5) / len(QUANTILES) for index, name in enumerate(QUANTILES)}
+    for name, x in x_coordinates.items():
+        label = f"p{100 * QUANTILES[name]:g}"
+        elements.append(f'<text x="{x}" y="{MARGIN + PANEL_HEIGHT + 18}" text-anchor="middle">{label}</text>')
+    for index, (system_name, runs) in enumerate(systems.items()):
+        color = COLORS[index % len(COLORS)]
+        elements.append(f'<text y="{MARGIN + PANEL_HEIGHT + 40 + 15 * index}" fill="{color}">{system_name}</text>')
+        for run in runs:
+            points = [f"{x},{get_y_coordinate(run.latencies['write'][name]):.1f}" for name, x in x_coordinates.items()]
+            elements.append(f'<polyline points="{" ".join(points)}" fill="none" stroke="{color}" stroke-width="2"/>')
+    return elements
+
+
+def render_plot(measurements: list[Measurement]) -> str:
+    groups = group_measurements(measurements)
+    width = MARGIN + len(groups) * (PANEL_WIDTH + MARGIN)
+    height = 2 * MARGIN + PANEL_HEIGHT + 15 * len({measurement.system for measurement in measurements})
+    elements = [
+        f'<svg xmlns="http://www.w3.org/2000/svg" width="{width}" height="{height}" font-family="sans-serif"'
+        ' font-size="12"><rect width="100%" height="100%" fill="white"/>'
+    ]
+    for index, (case_name, systems) in enumerate(groups.items()):
+        elements.append(f'<g transform="translate({MARGIN + index * (PANEL_WIDTH + MARGIN)})">')
+        elements += [*render_panel(case_name, systems), "</g>"]
+    return "\n".join([*elements, "</svg>\n"])
