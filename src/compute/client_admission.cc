@@ -1,6 +1,9 @@
 #include "compute/client_admission.h"
 
+#include <arpa/inet.h>
+
 #include <algorithm>
+#include <cstring>
 #include <string_view>
 
 #include "common/crypto.h"
@@ -12,6 +15,7 @@
 extern "C" {
 #include "libpq/auth.h"
 #include "nodes/pg_list.h"
+#include "postmaster/postmaster.h"
 #include "utils/builtins.h"
 #include "utils/pg_lsn.h"
 }
@@ -71,8 +75,33 @@ void adopt_channel_binding(Port* port) {
   scram_certificate_hash = hash;
 }
 
+void store_address(SockAddr& target, const char* host, int port_number) {
+  sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(port_number)};
+  if (inet_pton(AF_INET, host, &address.sin_addr) != 1 || address.sin_addr.s_addr == INADDR_ANY) {
+    address.sin_addr.s_addr = htonl(INADDR_LOOPBACK);
+  }
+  std::memcpy(&target.addr, &address, sizeof(address));
+  target.salen = sizeof(address);
+}
+
+/// A proxy's Unix socket replaces a loopback connection, and appears as one to pg_hba.conf,
+/// inet_server_port() and pg_stat_activity.
+void present_as_loopback(Port* port) {
+  if (port->laddr.addr.ss_family != AF_UNIX) return;
+  store_address(port->laddr, ListenAddresses, PostPortNumber);
+  store_address(port->raddr, "127.0.0.1", 0);
+  // PostgreSQL would otherwise try to read and set these options on the socket.
+  port->default_keepalives_idle = port->default_keepalives_interval = port->default_keepalives_count = -1;
+  port->default_tcp_user_timeout = -1;
+  port->keepalives_idle = tcp_keepalives_idle;
+  port->keepalives_interval = tcp_keepalives_interval;
+  port->keepalives_count = tcp_keepalives_count;
+  port->tcp_user_timeout = tcp_user_timeout;
+}
+
 void admit_client(Port* port) {
   check_proxy_token(port);
+  present_as_loopback(port);
   adopt_channel_binding(port);
   const char* lsn_text = take_parameter(port, "baton.min_replay_lsn");
   const char* timeout_text = take_parameter(port, kTimeoutParameter);

@@ -1,4 +1,6 @@
+#include "common/local_socket.h"
 #include "compute/client_admission.h"
+#include "compute/huge_pages.h"
 #include "compute/log/backpressure.h"
 #include "compute/log/id_durability.h"
 #include "compute/log/proposer_worker.h"
@@ -15,11 +17,24 @@
 
 #include "compute/postgres_api.h"
 
+extern "C" {
+#include "postmaster/postmaster.h"
+}
+
 namespace baton::compute {
 namespace {
 
+/// The sandbox forbids Unix sockets, so this one is opened first.
+void open_local_listener() {
+  StatusOr<FileDescriptor> listener =
+      listen_on_local_socket({ListenAddresses, static_cast<uint16_t>(PostPortNumber)});
+  if (!listener.ok()) ereport(FATAL, errmsg("%s", std::string(listener.status().message()).c_str()));
+  ExtraListenSocket = listener->release();
+}
+
 void init_compute() {
   load_spec();
+  open_local_listener();
   enter_sandbox();
   init_start_gate();
   // One term has one set of processes: after a crash there is no local WAL to recover from.
@@ -51,7 +66,11 @@ PG_MODULE_MAGIC;
 
 // CREATE EXTENSION also loads this library into servers that are no computes, which stay unmodified.
 void _PG_init() {  // NOLINT(bugprone-reserved-identifier): PostgreSQL prescribes the name.
-  if (process_shared_preload_libraries_in_progress) baton::compute::init_compute();
+  if (process_shared_preload_libraries_in_progress) {
+    baton::compute::init_compute();
+    // It comes last, because its worker is the one to omit when max_worker_processes is exhausted.
+    baton::compute::init_huge_pages();
+  }
 }
 
 }  // extern "C"

@@ -13,6 +13,11 @@
 
 namespace baton::consensus {
 
+/// For how long after sending an answered ping a proxy may omit further pings to that keeper.
+inline constexpr Duration kReadLease = 20ms;
+/// A writer admits no client for this long after its election, which outlasts every proxy's read_lease.
+inline constexpr Duration kReadLeaseWait = kReadLease * 5 / 4;
+
 /// Returns whether `view` shows that the writer of `term` can never pass a term check again.
 bool is_term_fenced(const QuorumView& view, Term term);
 
@@ -97,6 +102,9 @@ class TermCheck {
   void ping_all_keepers(TimePoint now);
   /// Sets the minimum time between two rounds of pings. A longer one lets more requests share a round.
   void set_round_interval(Duration interval) { round_interval_ = interval; }
+
+  /// Tells that the last round sent no message, so that the next one need not wait for the interval.
+  void allow_next_round() { next_round_time_ = TimePoint(); }
 
   /// Returns the voters that have not confirmed `ticket`.
   [[nodiscard]] std::vector<std::string> list_missing_keepers(const Primary& primary, uint64_t ticket) const;

@@ -6,7 +6,7 @@
 #include <boost/asio/as_tuple.hpp>
 #include <boost/asio/ip/tcp.hpp>
 
-#include "common/address.h"
+#include "common/local_socket.h"
 #include "rpc/tls_session.h"
 
 namespace baton::proxy {
@@ -54,6 +54,13 @@ AsyncSocket::~AsyncSocket() {
 std::unique_ptr<Transport> AsyncSocket::release_transport() {
   descriptor_->release();
   return std::move(transport_);
+}
+
+std::optional<AsyncSocket> AsyncSocket::connect_locally(const Executor& executor, std::string_view address) {
+  const StatusOr<HostPort> parsed = parse_address(address);
+  std::optional<FileDescriptor> socket = parsed.ok() ? connect_local_socket(*parsed) : std::nullopt;
+  if (!socket) return std::nullopt;
+  return AsyncSocket(executor, *std::move(socket), kComputeKeepaliveIdleSeconds);
 }
 
 Task<StatusOr<AsyncSocket>> AsyncSocket::connect(std::string address, TimelineId timeline,

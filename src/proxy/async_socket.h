@@ -2,6 +2,7 @@
 
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "proxy/pg_protocol.h"
@@ -43,6 +44,8 @@ class AsyncSocket {
   /// limit of this machine prevents it.
   static Task<StatusOr<AsyncSocket>> connect(std::string address, TimelineId timeline,
                                              const rpc::ClusterSecret* secret, Deadline deadline);
+  /// Connects to the Unix socket of the compute at `address`, if it has one.
+  static std::optional<AsyncSocket> connect_locally(const Executor& executor, std::string_view address);
 
   /// Returns the next byte of an unencrypted connection without consuming it.
   Task<StatusOr<char>> peek_byte(Deadline deadline);

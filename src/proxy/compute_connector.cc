@@ -209,14 +209,21 @@ Task<StatusOr<SessionSetup>> ComputeConnector::try_replica(Request* request) {
   co_return make_error(StatusCode::kUnavailable, "cannot use the replica at {}: {}", address, setup.status());
 }
 
+Task<StatusOr<AsyncSocket>> ComputeConnector::connect_socket(std::string address, TimelineId timeline,
+                                                             Deadline deadline) {
+  if (options_.has_local_sockets) {
+    if (auto socket = AsyncSocket::connect_locally(node_.executor, address)) co_return *std::move(socket);
+  }
+  co_return co_await AsyncSocket::connect(std::move(address), timeline, &node_.secret, deadline);
+}
+
 Task<StatusOr<SessionSetup>> ComputeConnector::open_compute(Request* request, std::string address, Term term,
                                                             Parameters parameters, Deadline deadline) {
   const TimelineId timeline(request->tenant->timeline());
   parameters.emplace_back(kProxyTokenParameter, node_.secret.get_proxy_token(timeline, term));
   if (const std::string hash = request->client->get_channel_binding(); !hash.empty())
     parameters.emplace_back(kChannelBindingParameter, encode_hex(hash));
-  CO_ASSIGN_OR_RETURN(AsyncSocket compute,
-                      co_await AsyncSocket::connect(address, timeline, &node_.secret, deadline));
+  CO_ASSIGN_OR_RETURN(AsyncSocket compute, co_await connect_socket(address, timeline, deadline));
   CO_RETURN_IF_ERROR(
       co_await compute.write_bytes(encode_startup_packet(request->packet.parameters, parameters), deadline));
   CO_ASSIGN_OR_RETURN(Message reply, co_await compute.read_message(deadline));

@@ -45,6 +45,7 @@ class ComputeConnector {
   Task<StatusOr<SessionSetup>> try_replica(Request* request);
   Task<StatusOr<SessionSetup>> open_compute(Request* request, std::string address, Term term,
                                             Parameters parameters, Deadline deadline);
+  Task<StatusOr<AsyncSocket>> connect_socket(std::string address, TimelineId timeline, Deadline deadline);
   Task<Status> authenticate_before_resume(Request* request, proto::LoginVerifiers logins);
 
   /// Abandons an attempt when its primary is replaced, and reports it while it is slow.

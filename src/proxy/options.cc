@@ -21,7 +21,9 @@ Duration read_duration(Settings& settings, const std::string& key, Duration defa
 
 Options read_options(Settings& settings) {
   // Fewer loops batch better and send fewer pings; see journal/proxy-relay.md.
-  const int64_t default_thread_count = std::clamp<int64_t>(std::thread::hardware_concurrency() / 6, 1, 8);
+  const int64_t default_thread_count = std::clamp<int64_t>(std::thread::hardware_concurrency() / 4, 1, 8);
+  // On a small machine, polling would take the core that a backend needs.
+  const Duration default_busy_poll_time = std::thread::hardware_concurrency() >= 16 ? 50us : 0us;
   Options options{
       .primary_listen = node::read_address(settings, "primary_listen"),
       .replica_listen = node::read_address(settings, "replica_listen"),
@@ -37,6 +39,9 @@ Options read_options(Settings& settings) {
       .startup_timeout = read_duration(settings, "startup_timeout", 30s, 100ms, 1h),
       .drain_timeout = read_duration(settings, "drain_timeout", 10s, 0s, 12s),
       .max_ping_interval = read_duration(settings, "max_ping_interval", 200us, 0s, 10ms),
+      .busy_poll_time = read_duration(settings, "busy_poll", default_busy_poll_time, 0s, 10ms),
+      .has_local_sockets = settings.get_boolean("local_sockets", true),
+      .has_read_lease = settings.get_boolean("read_lease", false),
   };
   if (options.tls_certificate_file.empty() != options.tls_key_file.empty()) {
     settings.reject(options.tls_key_file.empty() ? "tls_certificate_file" : "tls_key_file",

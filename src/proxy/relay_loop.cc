@@ -16,7 +16,9 @@ constexpr Duration kCloseTimeout = 1s;
 constexpr Duration kSuspicionTime = 700ms;
 /// Each further active session lengthens the interval between rounds of pings by this much.
 constexpr Duration kPingIntervalPerSession = 10us;
-constexpr uint32_t kSocketEvents = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET;
+/// A loop is busy after a tick with this many turns of its sessions; a request takes two or three.
+constexpr size_t kBusyRelayCount = 400;
+constexpr uint32_t kSocketEvents = EPOLLIN | EPOLLRDHUP | EPOLLET;
 
 bool is_writer_silent(const consensus::TermCheck::Primary& primary) {
   return primary.get_view().has_quorum([](const proto::LogState& state) { return state.is_writer_silent(); });
@@ -29,13 +31,28 @@ struct RelayLoop::Entry {
     SocketListener(Entry& owner, bool is_client_socket) : entry(owner), is_client(is_client_socket) {}
 
     void handle_events(uint32_t events) override {
-      Transport* transport = is_client ? &entry.session.get_client() : entry.session.get_compute();
-      if (transport != nullptr) transport->handle_events(events);
+      if (Transport* transport = get_transport()) transport->handle_events(events);
       entry.loop.schedule_entry(entry);
+    }
+
+    /// Watches for EPOLLOUT only while the socket is full: a Unix socket reports it after each read of its
+    /// peer.
+    void update_events() {
+      const Transport* transport = get_transport();
+      if (transport == nullptr || is_watching_output != transport->is_writable()) return;
+      is_watching_output = !is_watching_output;
+      const Status status = entry.loop.poller_.modify_descriptor(
+          transport->get_descriptor(), kSocketEvents | (is_watching_output ? uint32_t{EPOLLOUT} : 0), *this);
+      entry.is_expired |= !status.ok();
+    }
+
+    [[nodiscard]] Transport* get_transport() const {
+      return is_client ? &entry.session.get_client() : entry.session.get_compute();
     }
 
     Entry& entry;
     bool is_client;
+    bool is_watching_output = false;
   };
 
   Entry(RelayLoop& owner, SessionSetup setup, Group* primary_group)
@@ -64,7 +81,7 @@ RelayLoop::RelayLoop(Options options, rpc::Credential credential, SessionRegistr
     : options_(std::move(options)),
       registry_(registry),
       suspect_primary_(std::move(suspect_primary)),
-      keepers_(poller_, now_, std::move(credential),
+      keepers_(poller_, now_, std::move(credential), options_,
                [this](const auto& primary) { handle_progress(primary); }),
       scratch_(kScratchBytes) {}
 
@@ -96,12 +113,20 @@ void RelayLoop::run() {
     now_ = Clock::now();
     if (now_ >= last_tick_time_ + kTickInterval) run_tick();
     const TimePoint wake_up_time = std::min(keepers_.flush(), last_tick_time_ + kTickInterval);
-    poller_.wait_for_events(scheduled_entries_.empty() ? wake_up_time - now_ : Duration::zero());
-    now_ = Clock::now();
+    wait_for_events(scheduled_entries_.empty() ? wake_up_time : now_);
     poller_.dispatch_events();
+    keepers_.answer_elided_pings();
     if (has_new_sessions_) adopt_new_sessions();
     relay_scheduled_entries();
   }
+}
+
+void RelayLoop::wait_for_events(TimePoint deadline) {
+  const TimePoint sleep_time = now_ + (is_busy_ ? options_.busy_poll_time : Duration::zero());
+  do {
+    poller_.wait_for_events(now_ < sleep_time ? Duration::zero() : deadline - now_);
+    now_ = Clock::now();
+  } while (!poller_.has_events() && now_ < deadline);
 }
 
 void RelayLoop::adopt_new_sessions() {
@@ -151,6 +176,7 @@ void RelayLoop::schedule_entry(Entry& entry) {
 
 void RelayLoop::relay_scheduled_entries() {
   running_entries_.swap(scheduled_entries_);
+  relay_count_ += running_entries_.size();
   for (Entry* entry : running_entries_) relay_entry(*entry);
   running_entries_.clear();
 }
@@ -167,6 +193,8 @@ void RelayLoop::relay_entry(Entry& entry) {
       has_more_work = true;
     }
   }
+  entry.client_listener.update_events();
+  entry.compute_listener.update_events();
   if (session.is_finished() || entry.is_expired) return remove_entry(entry);
   if (has_more_work) schedule_entry(entry);
   if (session.has_held_replies() && !std::exchange(entry.is_waiting, true)) {
@@ -207,6 +235,8 @@ void RelayLoop::run_tick() {
     keepers_.get_term_check().remove_primary(*group->first);
     groups_.erase(group++);
   }
+  is_busy_ = std::exchange(relay_count_, 0) >= kBusyRelayCount;
+  keepers_.set_busy(is_busy_);
   keepers_.probe_keepers();
 
   int64_t active_count = 0;

@@ -55,6 +55,8 @@ class RelayLoop {
     Duration outage_time{};
   };
 
+  /// Updates now_.
+  void wait_for_events(TimePoint deadline);
   void adopt_new_sessions();
   void adopt_session(SessionSetup setup);
   void end_abandoned_sessions();
@@ -83,6 +85,8 @@ class RelayLoop {
   absl::node_hash_map<const consensus::TermCheck::Primary*, Group> groups_;
   std::vector<Entry*> scheduled_entries_;
   std::vector<Entry*> running_entries_;
+  size_t relay_count_ = 0;
+  bool is_busy_ = false;
 
   std::atomic<size_t> session_count_ = 0;
   std::atomic<DrainPhase> drain_phase_ = DrainPhase::kNone;

@@ -38,6 +38,7 @@ class Transport {
   size_t write(std::string_view data);
 
   [[nodiscard]] bool can_read() const { return (is_readable_ || has_buffered_input_) && !has_input_ended_; }
+  [[nodiscard]] bool is_writable() const { return is_writable_; }
   [[nodiscard]] bool has_input_ended() const { return has_input_ended_; }
   /// Whether a write failed or the connection was reset. Input that arrived earlier can still be read.
   [[nodiscard]] bool has_failed() const { return has_failed_; }

@@ -5,6 +5,7 @@
 
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/write.hpp>
+#include <cstring>
 
 #include "common/address.h"
 #include "protocol/common.pb.h"
@@ -69,11 +70,15 @@ struct Connection::PendingCall {
   std::optional<Status> result;
 };
 
-Connection::Connection(tcp::socket socket, std::shared_ptr<const Router> router, size_t max_frame_bytes)
+Connection::Connection(StreamSocket socket, std::shared_ptr<const Router> router, size_t max_frame_bytes)
     : socket_(std::move(socket)), router_(std::move(router)), reader_(max_frame_bytes) {
   error_code error;
-  const tcp::endpoint peer = socket_.remote_endpoint(error);
-  peer_address_ = to_string(HostPort{peer.address().to_string(), peer.port()});
+  const auto peer = socket_.remote_endpoint(error);
+  is_local_ = peer.protocol().family() == AF_UNIX;
+  if (is_local_) return;
+  tcp::endpoint endpoint;
+  std::memcpy(endpoint.data(), peer.data(), std::min(peer.size(), endpoint.capacity()));
+  peer_address_ = to_string(HostPort{endpoint.address().to_string(), endpoint.port()});
 }
 
 Task<StatusOr<ConnectionPtr>> Connection::connect(std::string address, Credential credential,
@@ -87,7 +92,7 @@ Task<StatusOr<ConnectionPtr>> Connection::connect(std::string address, Credentia
   co_return connection;
 }
 
-ConnectionPtr Connection::accept(tcp::socket socket, const ClusterSecret& secret,
+ConnectionPtr Connection::accept(StreamSocket socket, const ClusterSecret& secret,
                                  std::shared_ptr<const Router> router) {
   configure_socket(socket.native_handle());
   auto connection = std::make_shared<Connection>(std::move(socket), std::move(router), kMaxHandshakeBytes);
@@ -105,7 +110,8 @@ ConnectionPtr Connection::accept(tcp::socket socket, const ClusterSecret& secret
 
 bool Connection::is_peer_remote() const {
   error_code error;
-  return requires_encryption(socket_.remote_endpoint(error).data());
+  const auto peer = socket_.remote_endpoint(error);
+  return error || requires_encryption(peer.data());
 }
 
 void Connection::start_read() {

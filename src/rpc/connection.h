@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <boost/asio/generic/stream_protocol.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <functional>
 #include <memory>
@@ -16,6 +17,9 @@
 namespace baton::rpc {
 
 class Router;
+
+/// A TCP or Unix socket.
+using StreamSocket = asio::generic::stream_protocol::socket;
 
 /// Opens a TCP connection to "host:port" on the caller's event loop and applies configure_socket.
 Task<StatusOr<asio::ip::tcp::socket>> connect_socket(std::string address, Duration timeout);
@@ -36,7 +40,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
                                                              Duration timeout,
                                                              std::shared_ptr<const Router> router = {});
   /// Serves an accepted socket until it closes.
-  static std::shared_ptr<Connection> accept(asio::ip::tcp::socket socket, const ClusterSecret& secret,
+  static std::shared_ptr<Connection> accept(StreamSocket socket, const ClusterSecret& secret,
                                             std::shared_ptr<const Router> router);
 
   /// Queues a notification; does nothing once the connection is closed.
@@ -71,6 +75,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void close(const Status& reason);
   void add_close_handler(std::function<void(const Status&)> handler);
 
+  /// Whether this is a Unix socket.
+  [[nodiscard]] bool is_local() const { return is_local_; }
   [[nodiscard]] bool is_open() const { return close_reason_.ok(); }
   [[nodiscard]] size_t get_pending_output_bytes() const {
     return plaintext_.size() + output_.size() + output_in_flight_.size();
@@ -82,7 +88,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   [[nodiscard]] const std::string& get_peer_address() const { return peer_address_; }
   [[nodiscard]] Executor get_executor() { return socket_.get_executor(); }
 
-  Connection(asio::ip::tcp::socket socket, std::shared_ptr<const Router> router, size_t max_frame_bytes);
+  Connection(StreamSocket socket, std::shared_ptr<const Router> router, size_t max_frame_bytes);
 
  private:
   struct PendingCall;
@@ -98,9 +104,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void complete_call(const Frame& frame);
   void schedule_flush();
 
-  asio::ip::tcp::socket socket_;
+  StreamSocket socket_;
   std::shared_ptr<const Router> router_;
-  std::string peer_address_;
+  std::string peer_address_ = "a local process";
+  bool is_local_ = false;
   /// Set until the peer's handshake has been verified.
   std::optional<ClusterSecret> handshake_secret_;
   TimelineId peer_timeline_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <atomic>
+#include <boost/asio/local/stream_protocol.hpp>
 #include <boost/asio/redirect_error.hpp>
 
 #include "common/address.h"
@@ -24,11 +25,14 @@ StatusOr<tcp::acceptor> open_listener(const Executor& executor, std::string_view
   }
 }
 
-Task<> accept_sockets(std::shared_ptr<tcp::acceptor> listener, std::vector<Executor> executors,
-                      std::function<void(tcp::socket)> handle_socket) {
+namespace {
+
+template <class Acceptor, class Handler>
+Task<> run_accept_loop(std::shared_ptr<Acceptor> listener, std::vector<Executor> executors,
+                       Handler handle_socket) {
   for (size_t index = 0; listener->is_open(); ++index) {
     const Executor& executor = executors[index % executors.size()];
-    tcp::socket socket(executor);
+    typename Acceptor::protocol_type::socket socket(executor);
     boost::system::error_code error;
     co_await listener->async_accept(socket, asio::redirect_error(asio::use_awaitable, error));
     if (!error) {
@@ -41,24 +45,37 @@ Task<> accept_sockets(std::shared_ptr<tcp::acceptor> listener, std::vector<Execu
   }
 }
 
+}  // namespace
+
+Task<> accept_sockets(std::shared_ptr<tcp::acceptor> listener, std::vector<Executor> executors,
+                      std::function<void(tcp::socket)> handle_socket) {
+  return run_accept_loop(std::move(listener), std::move(executors), std::move(handle_socket));
+}
+
 Task<> serve(std::shared_ptr<tcp::acceptor> listener, std::vector<Executor> executors, ClusterSecret secret,
-             std::shared_ptr<const Router> router, size_t max_connection_count) {
+             std::shared_ptr<const Router> router, size_t max_connection_count,
+             FileDescriptor local_listener) {
   const auto count = std::make_shared<std::atomic<size_t>>();
-  return accept_sockets(
-      std::move(listener), std::move(executors),
-      [secret = std::move(secret), router = std::move(router), count,
-       max_connection_count](tcp::socket socket) {
-        const ConnectionPtr connection = Connection::accept(std::move(socket), secret, router);
-        connection->add_close_handler([count](const Status&) { --*count; });
-        if (++*count <= max_connection_count) return;
-        const Status refusal = make_error(
-            StatusCode::kUnavailable, "the node has reached max_rpc_connections={}", max_connection_count);
-        metrics::get_counter("baton_rpc_refused_connections_total", "Connections beyond max_rpc_connections.")
-            .Increment();
-        connection->queue_error(0, refusal);
-        connection->flush();
-        connection->close(refusal);
-      });
+  const auto handle_socket = [secret = std::move(secret), router = std::move(router), count,
+                              max_connection_count](StreamSocket socket) {
+    const ConnectionPtr connection = Connection::accept(std::move(socket), secret, router);
+    connection->add_close_handler([count](const Status&) { --*count; });
+    if (++*count <= max_connection_count) return;
+    const Status refusal = make_error(StatusCode::kUnavailable, "the node has reached max_rpc_connections={}",
+                                      max_connection_count);
+    metrics::get_counter("baton_rpc_refused_connections_total", "Connections beyond max_rpc_connections.")
+        .Increment();
+    connection->queue_error(0, refusal);
+    connection->flush();
+    connection->close(refusal);
+  };
+  if (local_listener.is_open()) {
+    using Protocol = asio::local::stream_protocol;
+    auto acceptor =
+        std::make_shared<Protocol::acceptor>(listener->get_executor(), Protocol(), local_listener.release());
+    spawn(listener->get_executor(), run_accept_loop(std::move(acceptor), executors, handle_socket));
+  }
+  return run_accept_loop(std::move(listener), std::move(executors), handle_socket);
 }
 
 }  // namespace baton::rpc

@@ -28,6 +28,7 @@ void move_output(BIO* source, std::string& output) {
 }  // namespace
 
 bool requires_encryption(const sockaddr* peer) {
+  if (peer->sa_family == AF_UNIX) return false;
   if (peer->sa_family == AF_INET) {
     return ntohl(reinterpret_cast<const sockaddr_in*>(peer)->sin_addr.s_addr) >> 24 != IN_LOOPBACKNET;
   }

@@ -1,6 +1,8 @@
 """A replaced primary never answers: every kind of reply waits for the term check."""
 
 import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 import psycopg
@@ -9,6 +11,7 @@ from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from support.libpq_requests import flush_requests, has_result, read_error, read_result, send_query
 from support.processes import freeze_tree, resume_processes, send_signal
+from support.waiting import wait_until
 
 READ = "SELECT value FROM register"
 
@@ -107,3 +110,46 @@ def test_reads_continue_whichever_keeper_is_frozen(register_cluster):
             for _ in range(200):
                 assert connection.execute(READ).fetchall() == [(1,)]
             resume_processes(frozen_keeper)
+
+
+class BusyReader:
+    """Reads in a loop, which makes its relay thread busy enough to elide pings."""
+
+    def __init__(self, url):
+        self.url = url
+        self.read_count = 0
+        self.is_value_replaced = threading.Event()
+
+    def read_until_error(self):
+        with psycopg.connect(self.url, autocommit=True) as connection, pytest.raises(psycopg.OperationalError):
+            while True:
+                was_value_replaced = self.is_value_replaced.is_set()
+                assert connection.execute(READ).fetchall() == [(1,)]
+                assert not was_value_replaced, "the replaced primary answered a read"
+                self.read_count += 1
+
+
+@pytest.mark.parametrize("proxy_setting", ["local_sockets=true", "local_sockets=false", "read_lease=true"])
+def test_busy_readers_get_no_answer_from_a_running_replaced_primary(new_cluster, proxy_setting):
+    cluster = new_cluster
+    cluster.start("--node-option", f"proxy.{proxy_setting}", "--node-option", "proxy.relay_threads=1")
+    cluster.query("CREATE TABLE register AS SELECT 1 AS value")
+    tenant = cluster.wait_for_primary()
+    children = psutil.Process(tenant["primary"]["pid"]).children()
+    proposers = [child for child in children if "baton proposer" in " ".join(child.cmdline())]
+    readers = [BusyReader(cluster.get_url()) for _ in range(4)]
+    with ThreadPoolExecutor(len(readers)) as pool:
+        futures = [pool.submit(reader.read_until_error) for reader in readers]
+        wait_until(lambda: all(reader.read_count > 500 for reader in readers), "the readers are busy")
+        # Without its proposer and its agent, the compute answers reads and never learns of its replacement.
+        frozen_processes = freeze_node(cluster, tenant["primary"]["agent"]) + proposers
+        send_signal(proposers, signal.SIGSTOP)
+        try:
+            cluster.wait_for_primary(above_term=tenant["term"])
+            cluster.query("UPDATE register SET value = 2")
+        finally:
+            for reader in readers:
+                reader.is_value_replaced.set()
+        for future in futures:
+            future.result()
+    resume_processes(frozen_processes)
