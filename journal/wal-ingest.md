@@ -38,10 +38,12 @@ Later runs gave 1,226 and 1,761. The profile is now flat: no function has more t
 | 64 MiB logical message | under 1 MiB (`decoder_test.cc`) |
 | 500 MB value, on a cluster | peak RSS: page server 237 MB, keeper 279 MB, proxy 29 MB |
 | 800 MB transaction, on a cluster | 604 MB, 295 MB, 27 MB |
+| 5 GB transaction, on a cluster in tmpfs | 615 MB, 339 MB, 29 MB |
 | 10,000 tables, on a cluster | 313 MB, 68 MB, 27 MB |
+| 1,000 connections, on a cluster | 82 MB, 31 MB, 54 MB |
 
-The cluster figures are single runs of `tests/integration/test_large_inputs.py`. Its 5 GB transaction has not been
-run, for lack of disk space. Commit and prepare records are buffered whole, up to PostgreSQL's limit of 1 GB.
+The cluster figures are single runs of `tests/integration/test_large_inputs.py`.
+Commit and prepare records are buffered whole, up to PostgreSQL's limit of 1 GB.
 
 ## Not done
 

@@ -1,6 +1,7 @@
 #include "consensus/quorum.h"
 
 #include <absl/container/inlined_vector.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <functional>
@@ -123,6 +124,16 @@ bool QuorumView::has_quorum(absl::FunctionRef<bool(const proto::LogState&)> pred
     const proto::LogState* state = find_counting_state(keeper_id);
     return state != nullptr && predicate(*state);
   });
+}
+
+std::string describe_missing_quorum(const QuorumView& view) {
+  std::vector<std::string> causes;
+  for (const auto& keeper : list_keepers(view.get_configuration())) {
+    if (view.find_counting_state(keeper.id()) != nullptr) continue;
+    causes.push_back(keeper.id() +
+                     (view.find_state(keeper.id()) == nullptr ? " is unreachable" : " is recovering"));
+  }
+  return fmt::format("no quorum of keepers: {}", fmt::join(causes, ", "));
 }
 
 const proto::Writer* find_latest_writer(const QuorumView& view) {

@@ -66,4 +66,7 @@ class QuorumView {
 /// Returns the most advanced description of the writer of the highest term, or null.
 const proto::Writer* find_latest_writer(const QuorumView& view);
 
+/// Returns an error message that names each keeper that does not count, and why.
+std::string describe_missing_quorum(const QuorumView& view);
+
 }  // namespace baton::consensus

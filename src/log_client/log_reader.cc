@@ -32,16 +32,6 @@ Task<> query_keeper(rpc::Client* client, std::shared_ptr<StateQuery> query, prot
   query->changed.notify_all();
 }
 
-Status make_quorum_error(const consensus::QuorumView& view) {
-  std::vector<std::string> missing;
-  for (const auto& keeper : consensus::list_keepers(view.get_configuration())) {
-    if (view.find_counting_state(keeper.id()) != nullptr) continue;
-    missing.push_back(keeper.id() +
-                      (view.find_state(keeper.id()) == nullptr ? " is unreachable" : " is recovering"));
-  }
-  return make_error(StatusCode::kUnavailable, "no quorum of keepers: {}", fmt::join(missing, ", "));
-}
-
 Task<> send_progress(rpc::Client* client, std::string address, proto::ReaderProgress progress) {
   const auto connection = co_await client->get_connection(std::move(address), kReplyTimeout);
   if (connection.ok() && (*connection)->get_pending_output_bytes() < kMiB) (*connection)->send(progress);
@@ -62,7 +52,7 @@ Task<StatusOr<std::vector<proto::LogState>>> read_quorum_states(rpc::Client* cli
       spawn(client->get_executor(), query_keeper(client, query, keeper, timeline, deadline - Clock::now()));
     }
     if (query->pending_count == 0 || !co_await query->changed.wait(deadline))
-      co_return make_quorum_error(query->view);
+      co_return absl::UnavailableError(describe_missing_quorum(query->view));
   }
   std::vector<proto::LogState> states;
   for (const auto& [keeper_id, state] : query->view.get_states()) {

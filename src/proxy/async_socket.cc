@@ -23,19 +23,6 @@ void cancel_wait(const std::shared_ptr<asio::posix::stream_descriptor>& descript
 
 Status make_closed_error() { return absl::UnavailableError("the connection was refused or closed"); }
 
-Task<StatusOr<asio::ip::tcp::endpoint>> resolve_address(std::string address) {
-  CO_ASSIGN_OR_RETURN(const HostPort parsed, parse_address(address));
-  boost::system::error_code parse_error;
-  const asio::ip::address numeric_host = asio::ip::make_address(parsed.host, parse_error);
-  if (!parse_error) co_return asio::ip::tcp::endpoint(numeric_host, parsed.port);
-  asio::ip::tcp::resolver resolver(co_await asio::this_coro::executor);
-  const auto [error, results] =
-      co_await resolver.async_resolve(parsed.host, std::to_string(parsed.port), kAsTuple);
-  if (error)
-    co_return make_error(StatusCode::kUnavailable, "cannot resolve {}: {}", parsed.host, error.message());
-  co_return results.begin()->endpoint();
-}
-
 }  // namespace
 
 void AbandonSignal::abandon() {
@@ -65,7 +52,7 @@ std::optional<AsyncSocket> AsyncSocket::connect_locally(const Executor& executor
 
 Task<StatusOr<AsyncSocket>> AsyncSocket::connect(std::string address, TimelineId timeline,
                                                  const rpc::ClusterSecret* secret, Deadline deadline) {
-  CO_ASSIGN_OR_RETURN(const auto endpoint, co_await resolve_address(address));
+  CO_ASSIGN_OR_RETURN(const auto endpoint, co_await rpc::resolve_address(address));
   FileDescriptor descriptor(
       socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!descriptor.is_open() ||

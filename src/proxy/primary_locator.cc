@@ -16,16 +16,6 @@ constexpr Duration kUnreachableTimeout = 4s;
 /// Keeps proxies that reach different agents from swapping a tenant back and forth.
 constexpr Duration kMinSwapInterval = 30s;
 
-std::string describe_missing_quorum(const consensus::QuorumView& view) {
-  std::vector<std::string> causes;
-  for (const auto& keeper : consensus::list_keepers(view.get_configuration())) {
-    if (view.find_counting_state(keeper.id()) != nullptr) continue;
-    causes.push_back(keeper.id() +
-                     (view.find_state(keeper.id()) == nullptr ? " is unreachable" : " is recovering"));
-  }
-  return fmt::format("no quorum of keepers: {}", fmt::join(causes, ", "));
-}
-
 }  // namespace
 
 PrimaryLocator::PrimaryLocator(node::Node& node)

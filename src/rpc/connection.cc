@@ -29,6 +29,8 @@ void clear_buffer(std::string& buffer) {
   if (buffer.capacity() > kRetainedOutputBytes) buffer.shrink_to_fit();
 }
 
+}  // namespace
+
 Task<StatusOr<tcp::endpoint>> resolve_address(std::string address) {
   CO_ASSIGN_OR_RETURN(const HostPort peer, parse_address(address));
   error_code error;
@@ -42,8 +44,6 @@ Task<StatusOr<tcp::endpoint>> resolve_address(std::string address) {
     co_return make_error(StatusCode::kUnavailable, "cannot resolve {}: {}", peer.host, error.message());
   co_return results.begin()->endpoint();
 }
-
-}  // namespace
 
 Task<StatusOr<tcp::socket>> connect_socket(std::string address, Duration timeout) {
   const TimePoint deadline = Clock::now() + timeout;

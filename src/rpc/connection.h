@@ -21,6 +21,9 @@ class Router;
 /// A TCP or Unix socket.
 using StreamSocket = asio::generic::stream_protocol::socket;
 
+/// Resolves "host:port" without blocking the caller's event loop.
+Task<StatusOr<asio::ip::tcp::endpoint>> resolve_address(std::string address);
+
 /// Opens a TCP connection to "host:port" on the caller's event loop and applies configure_socket.
 Task<StatusOr<asio::ip::tcp::socket>> connect_socket(std::string address, Duration timeout);
 

@@ -1,19 +1,24 @@
-"""Large values, transactions and catalogs survive a swap, with bounded memory on every node.
+"""Large values, transactions, catalogs and connection counts survive a swap, with bounded memory on every node.
 
-BATON_TEST_FULL_SIZE=1 selects a 500 MB value, a 5 GB transaction and 10,000 tables. The transaction then needs
-about 25 GB of disk. `pytest -s` prints each node's peak memory.
+BATON_TEST_FULL_SIZE=1 selects a 500 MB value, a 5 GB transaction, 10,000 tables and 1,000 connections. The
+transaction then needs about 25 GB of disk. `pytest -s` prints each node's peak memory.
 """
 
+import contextlib
 import hashlib
 import os
 import re
+import resource
 import time
 from pathlib import Path
+
+import psycopg
 
 IS_FULL_SIZE = os.environ.get("BATON_TEST_FULL_SIZE") == "1"
 VALUE_MEGABYTES = 500 if IS_FULL_SIZE else 50
 TRANSACTION_MEGABYTES = int(os.environ.get("BATON_TEST_TRANSACTION_MEGABYTES", 5000 if IS_FULL_SIZE else 150))
 TABLE_COUNT = 10_000 if IS_FULL_SIZE else 1_000
+CONNECTION_COUNT = 1_000 if IS_FULL_SIZE else 200
 # The proxy holds no message, so its limit is below the full-size value.
 MEMORY_LIMIT_MEGABYTES = {"proxy": 100, "agent": 100, "keeper": 500, "pageserver": 1000}
 
@@ -77,4 +82,20 @@ def test_many_tables(cluster):
         for index in range(TABLE_COUNT):
             expected = [] if index % 10 == 0 else [(index,)]
             assert connection.execute(f"SELECT id FROM table{index} WHERE id = {index}").fetchall() == expected
+    check_peak_memory(cluster)
+
+
+def test_many_connections(cluster):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    cluster.create_tenant("crowded", settings={"max_connections": CONNECTION_COUNT + 20, "shared_buffers": "128MB"})
+    url = cluster.get_url("crowded")
+    cluster.query("CREATE TABLE visits (id int PRIMARY KEY)", name="crowded")
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(psycopg.connect(url)) for _ in range(CONNECTION_COUNT)]
+        for index, connection in enumerate(connections):
+            connection.execute("INSERT INTO visits VALUES (%s)", (index,))
+
+    cluster.swap("crowded")
+
+    assert cluster.query("SELECT count(*) FROM visits", name="crowded") == [(CONNECTION_COUNT,)]
     check_peak_memory(cluster)
