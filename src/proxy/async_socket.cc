@@ -7,6 +7,7 @@
 #include <boost/asio/ip/tcp.hpp>
 
 #include "common/local_socket.h"
+#include "rpc/connection.h"
 #include "rpc/tls_session.h"
 
 namespace baton::proxy {
