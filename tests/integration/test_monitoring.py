@@ -148,6 +148,7 @@ def test_swap_events_need_no_control_plane_and_outlive_their_agent(cluster):
     for node_id in ("etcd-1", "controller-1"):
         cluster.start_node(node_id)
     event_file = cluster.directory / "data/controller-1/events/1"
+    wait_until(event_file.exists, "the controller's event file")
     wait_until(lambda: all(event["description"].encode() in event_file.read_bytes() for event in events), "the copy")
     cluster.stop()
     for agent_id in ("agent-1", "agent-2"):
