@@ -1,6 +1,6 @@
-foreach(name ingest read)
+foreach(name ingest load read)
   add_executable(pageserver_${name}_bench ${name}_bench.cc)
-  target_link_libraries(pageserver_${name}_bench PRIVATE baton_pageserver baton_wal_testing)
+  target_link_libraries(pageserver_${name}_bench PRIVATE baton_pageserver baton_wal_testing libpq)
   set_target_properties(pageserver_${name}_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
   if(NOT BATON_SANITIZERS)
     target_link_libraries(pageserver_${name}_bench PRIVATE PkgConfig::jemalloc)

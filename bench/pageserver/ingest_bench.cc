@@ -4,6 +4,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "bench_support.h"
 #include "pageserver/store/compaction.h"
 #include "pageserver/store/postgres_redo.h"
 
@@ -51,12 +52,6 @@ DO $$ BEGIN FOR step IN 1..70000 LOOP
 END LOOP; END $$;
 
 )";
-
-template <class Value>
-Value get_value(StatusOr<Value> result) {
-  BATON_CHECK(result.ok(), "{}", result.status());
-  return *std::move(result);
-}
 
 /// Adds the time of `function` to `seconds`.
 void measure(double& seconds, const std::function<void()>& function) {

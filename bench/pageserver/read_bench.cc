@@ -8,10 +8,10 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
-#include <ctime>
 #include <random>
 #include <thread>
 
+#include "bench_support.h"
 #include "common/page_key.h"
 #include "protocol/pageserver.pb.h"
 #include "rpc/channel.h"
@@ -23,12 +23,6 @@ namespace asio = boost::asio;
 
 constexpr Duration kRoundDuration = 2s;
 constexpr size_t kRequestBytes = 80;
-
-template <class Value>
-Value get_value(StatusOr<Value> result) {
-  BATON_CHECK(result.ok(), "{}", result.status());
-  return *std::move(result);
-}
 
 void wait_for_input(int descriptor, int timeout_ms) {
   pollfd entry{descriptor, POLLIN, 0};
@@ -76,8 +70,8 @@ class PageClient {
   explicit PageClient(char** arguments)
       : channel_(get_value(rpc::Channel::connect(
             arguments[1], get_value(rpc::ClusterSecret::load(arguments[2])).get_cluster_credential()))),
-        block_count_(std::stoul(arguments[8])) {
-    BATON_CHECK(clock_getcpuclockid(std::stoi(arguments[3]), &server_clock_) == 0);
+        block_count_(std::stoul(arguments[8])),
+        server_pid_(std::stoi(arguments[3])) {
     request_.set_timeline(get_value(parse_timeline_id(arguments[4])).value);
     request_.mutable_position()->set_request_lsn(get_value(parse_lsn(arguments[5])).value);
     request_.mutable_position()->set_not_modified_since(request_.position().request_lsn());
@@ -111,28 +105,22 @@ class PageClient {
   double measure_pages_per_core(uint32_t page_count) {
     constexpr int kPipelineDepth = 4;
     for (int count = 0; count < kPipelineDepth; ++count) send_request(page_count);
-    const double start_seconds = get_server_seconds();
+    const double start_seconds = get_cpu_seconds(server_pid_);
     double total_page_count = 0;
     measure_median([&] {
       receive_reply();
       send_request(page_count);
       total_page_count += page_count;
     });
-    const double seconds = get_server_seconds() - start_seconds;
+    const double seconds = get_cpu_seconds(server_pid_) - start_seconds;
     for (int count = 0; count < kPipelineDepth; ++count) receive_reply();
     return total_page_count / seconds;
   }
 
  private:
-  [[nodiscard]] double get_server_seconds() const {
-    timespec time{};
-    clock_gettime(server_clock_, &time);
-    return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
-  }
-
   rpc::Channel channel_;
   uint32_t block_count_;
-  clockid_t server_clock_{};
+  pid_t server_pid_;
   proto::GetPagesRequest request_;
   std::mt19937 random_{std::random_device()()};
 };

@@ -3,17 +3,15 @@
 
 import argparse
 import shutil
-import signal
 import sys
-import tempfile
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
 import scenarios
-from local_cluster import TENANT, LocalCluster
 from recording import Recording, check_history
 from report import print_report
+from storage_cluster import TENANT, LocalCluster, make_parser, start_cluster
 from update_load import UpdateLoad
 
 MIB = 2**20
@@ -35,32 +33,21 @@ SCENARIOS = {
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser = make_parser(__doc__)
     parser.add_argument("scenario", choices=SCENARIOS)
     parser.add_argument("--output", type=Path, required=True, help="a new directory for samples, history and logs")
-    parser.add_argument("--baton", type=Path, default=Path(__file__).parents[2] / "build/release/bin/baton")
-    parser.add_argument("--data-parent", type=Path, default=Path("/tmp"), help="where the cluster's data goes")
-    parser.add_argument("--host", default="127.0.0.1", help="concurrent runs need distinct loopback addresses")
-    parser.add_argument("--base-port", type=int, default=26000)
     parser.add_argument("--max-disk-gb", type=float, required=True, help="the run stops if its data exceeds this")
     parser.add_argument("--minutes", type=float, help="duration of the main phase, if not the scenario's")
     parser.add_argument("--retention", help="the tenant's retention, if not the scenario's")
     parser.add_argument("--write-mb-per-second", type=float, default=40)
     parser.add_argument("--data-mb", type=int, default=1024, help="incompressible data; the table is twice as large")
     parser.add_argument("--shared-buffers", default="128MB")
-    parser.add_argument("--node-option", action="append", default=[], metavar="ROLE.KEY=VALUE")
     return parser.parse_args()
 
 
-def run_scenario(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
-    scenario = SCENARIOS[arguments.scenario]
-    node_options = arguments.node_option
-    if scenario.cache_fraction:
-        node_options = [f"pageserver.cache_size={int(arguments.data_mb * scenario.cache_fraction)}MB", *node_options]
-    address = [f"--host={arguments.host}", f"--base-port={arguments.base_port}"]
-    cluster.run("up", *address, *(f"--node-option={option}" for option in node_options))
-    settings = [f"--set=shared_buffers={arguments.shared_buffers}", "--set=max_prepared_transactions=100"]
-    cluster.run("tenant", "create", TENANT, f"--retention={arguments.retention or scenario.retention}", *settings)
+def run_scenario(cluster: LocalCluster, scenario: Scenario, arguments: argparse.Namespace) -> None:
+    settings = [f"shared_buffers={arguments.shared_buffers}", "max_prepared_transactions=100", *arguments.set]
+    cluster.create_tenant(settings, f"--retention={arguments.retention or scenario.retention}")
     load = UpdateLoad(cluster.get_url(), arguments.data_mb * MIB, arguments.write_mb_per_second * 1e6)
     load.create_table()
     cluster.run("tenant", "flush", TENANT)
@@ -72,14 +59,13 @@ def run_scenario(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
 def main() -> int:
     arguments = parse_arguments()
     arguments.output.mkdir(parents=True)
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    with tempfile.TemporaryDirectory(prefix="storage-endurance-", dir=arguments.data_parent) as directory:
-        Path(directory).chmod(0o755)
-        cluster = LocalCluster(arguments.baton, Path(directory) / "cluster")
+    scenario = SCENARIOS[arguments.scenario]
+    if scenario.cache_fraction:
+        arguments.node_option.insert(0, f"pageserver.cache_size={int(arguments.data_mb * scenario.cache_fraction)}MB")
+    with start_cluster(arguments) as cluster:
         try:
-            run_scenario(cluster, arguments)
+            run_scenario(cluster, scenario, arguments)
         finally:
-            cluster.run("down")
             shutil.copytree(cluster.directory / "logs", arguments.output / "logs")
     return 0 if all([print_report(arguments.output), check_history(arguments.output)]) else 1
 

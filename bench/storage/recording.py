@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
 
-from local_cluster import TENANT, LocalCluster
+from storage_cluster import REPOSITORY, TENANT, LocalCluster
 from update_load import UpdateLoad
 
 SAMPLE_INTERVAL_SECONDS = 5
@@ -21,7 +21,7 @@ POLL_INTERVAL_SECONDS = 0.1
 WAIT_TIMEOUT_SECONDS = 600
 CHECKER_THINK_MS = 200
 CHECKER_COMMAND = [sys.executable, "-m", "faults"]
-CHECKER_ENVIRONMENT = {**os.environ, "PYTHONPATH": str(Path(__file__).resolve().parents[2] / "tests")}
+CHECKER_ENVIRONMENT = {**os.environ, "PYTHONPATH": str(REPOSITORY / "tests")}
 
 Item = TypeVar("Item")
 
@@ -113,6 +113,9 @@ class Recording:
                 with self.load.run_clients():
                     yield
                     self.start_phase("verification")
+                # A new primary has to read every page from a page server.
+                with self.record_fault("swap", "the command succeeded"):
+                    self.cluster.run("tenant", "swap", TENANT)
                 self.load.verify_table()
                 self.record_sample()
             finally:

@@ -6,7 +6,7 @@ import time
 import psutil
 import psycopg
 
-from local_cluster import TENANT, get_directory_usage
+from storage_cluster import TENANT, get_directory_usage
 from recording import Recording
 
 SWAP_COUNT = 6

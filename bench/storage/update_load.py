@@ -18,7 +18,7 @@ WRITER_COUNT = 8
 READS_PER_SECOND = 5
 POOL_BYTES = 16 * 2**20
 MAX_SCHEDULE_LAG_SECONDS = 1
-# The history checker's long transactions would prevent pruning in its own database.
+# The history checker's snapshots would delay pruning further in its own database.
 DATABASE = "update_load"
 
 CREATE_TABLE = """CREATE TABLE item (id int PRIMARY KEY, version int NOT NULL, payload bytea STORAGE PLAIN NOT NULL)

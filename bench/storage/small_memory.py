@@ -1,0 +1,36 @@
+#!/usr/bin/env python3
+"""Saturates each system with the parcel workload on initial data four times its shared_buffers."""
+
+import json
+import os
+
+from storage_cluster import POSTGRES_DIRECTORY, WORKLOAD_DIRECTORY, load_parcels, make_parser, run_program
+from systems import start_system
+
+# A parcel's row and index entry.
+PARCEL_BYTES = 190
+
+
+def main() -> None:
+    parser = make_parser(__doc__)
+    parser.add_argument("systems", nargs="+", choices=["baton", "peer", "ceiling"], help="run in this order")
+    parser.add_argument("--parcels", type=int, default=5_000_000)
+    parser.add_argument("--seconds", type=int, default=15)
+    parser.add_argument("--clients", type=int, default=128)
+    arguments = parser.parse_args()
+    settings = [f"shared_buffers={arguments.parcels * PARCEL_BYTES // 4 // 2**20}MB"]
+    environment = {**os.environ, "PATH": f"{POSTGRES_DIRECTORY}:{os.environ['PATH']}"}
+    flags = [f"--{name}={getattr(arguments, name)}" for name in ("parcels", "seconds", "clients")]
+    for name in arguments.systems:
+        with start_system(name, arguments, settings) as system:
+            load_parcels(system.url, arguments.parcels)
+            result = json.loads(run_program(WORKLOAD_DIRECTORY / "run", system.url, "--rate=0", *flags, env=environment))
+        write, read = result["write"], result["read"]
+        print(
+            f"{name}: {write['per_s'] + read['per_s']} transactions/s,"
+            f" write p99 {write['p99_ms']} ms, read p99 {read['p99_ms']} ms"
+        )
+
+
+if __name__ == "__main__":
+    main()
