@@ -2,6 +2,7 @@
 // provides the flags, and on standard input the timeline and the URL of each tenant. The tenants are
 // branches of one source, so a block of `parcel` has the same content in all of them.
 
+#include <absl/container/flat_hash_map.h>
 #include <libpq-fe.h>
 #include <poll.h>
 
@@ -13,6 +14,7 @@
 #include <thread>
 
 #include "bench_support.h"
+#include "common/bytes.h"
 #include "common/checksum.h"
 #include "common/page_key.h"
 #include "protocol/pageserver.pb.h"
@@ -36,19 +38,22 @@ std::string query_value(PGconn* connection, const char* statement) {
 /// Commits a small update every kCommitInterval.
 struct Tenant {
   Tenant(const std::string& timeline_text, const std::string& url)
-      : timeline(get_value(parse_timeline_id(timeline_text))), connection(PQconnectdb(url.c_str()), PQfinish) {
+      : timeline(get_value(parse_timeline_id(timeline_text))),
+        connection(PQconnectdb(url.c_str()), PQfinish) {
     commit_update();
     start_lsn = commit_lsn;
   }
 
   void commit_update() {
-    commit_lsn = std::stoull(query_value(
-        connection.get(), "UPDATE counter SET value = value + 1 RETURNING pg_current_wal_insert_lsn() - '0/0'"));
+    commit_lsn = std::stoull(
+        query_value(connection.get(),
+                    "UPDATE counter SET value = value + 1 RETURNING pg_current_wal_insert_lsn() - '0/0'"));
   }
 
   void start_writer(Duration delay) {
     writer = std::jthread([this, delay](const std::stop_token& stop) {
-      for (std::this_thread::sleep_for(delay); !stop.stop_requested(); std::this_thread::sleep_for(kCommitInterval))
+      for (std::this_thread::sleep_for(delay); !stop.stop_requested();
+           std::this_thread::sleep_for(kCommitInterval))
         commit_update();
     });
   }
@@ -86,8 +91,8 @@ class ClientGroup {
  public:
   ClientGroup(Workload& workload, size_t thread_index) : workload_(workload) {
     for (size_t index = thread_index; index < workload.tenants.size(); index += kThreadCount) {
-      clients_.push_back(
-          {&workload.tenants[index], get_value(rpc::Channel::connect(workload.address, workload.credential))});
+      clients_.push_back({&workload.tenants[index],
+                          get_value(rpc::Channel::connect(workload.address, workload.credential))});
     }
     *request_.mutable_fork() = workload.fork;
     request_.add_blocks(0);
@@ -100,10 +105,12 @@ class ClientGroup {
       if (workload_.rate == 0) {
         due_time = Clock::now();
         for (Client& client : clients_) {
-          while (due_time < end_time && client.outstanding_count < kMaxOutstandingCount) queue_request(client, due_time);
+          while (due_time < end_time && client.outstanding_count < kMaxOutstandingCount)
+            queue_request(client, due_time);
         }
       } else {
-        for (; due_time < std::min(Clock::now(), end_time); due_time += Duration(1s) * kThreadCount / workload_.rate)
+        for (; due_time < std::min(Clock::now(), end_time);
+             due_time += Duration(1s) * kThreadCount / workload_.rate)
           queue_request(clients_[random_() % clients_.size()], due_time);
       }
       exchange_frames();
@@ -124,7 +131,8 @@ class ClientGroup {
   };
 
   void queue_request(Client& client, TimePoint due_time) {
-    const Call call{due_time, static_cast<uint32_t>(random_() % workload_.page_checksums.size()), random_() % 3 == 0};
+    const Call call{due_time, static_cast<uint32_t>(random_() % workload_.page_checksums.size()),
+                    random_() % 3 == 0};
     const Tenant& tenant = *client.tenant;
     const uint64_t lsn = call.is_future ? tenant.get_future_lsn() : tenant.commit_lsn.load();
     request_.set_timeline(tenant.timeline.value);
@@ -165,7 +173,8 @@ class ClientGroup {
     BATON_CHECK(frame.payload.size() == kPageSize && load_value<uint64_t>(frame.payload.data()) != 0 &&
                     (expected == 0 || expected == checksum),
                 "block={} is empty or differs between replies", call.block);
-    results_.latencies_ms[call.is_future].push_back(static_cast<float>(to_seconds(Clock::now() - call.due_time) * 1e3));
+    results_.latencies_ms[call.is_future].push_back(
+        static_cast<float>(to_seconds(Clock::now() - call.due_time) * 1e3));
   }
 
   Workload& workload_;
@@ -213,11 +222,12 @@ void run_clients(Workload& workload, pid_t server_pid) {
       std::ranges::copy(results.latencies_ms[is_future], std::back_inserter(latencies));
     std::ranges::sort(latencies);
     page_count += latencies.size();
-    fmt::print("{} p50 {:.2f} p99 {:.2f} ms; ", is_future ? "future" : "replayed", latencies.at(latencies.size() / 2),
-               latencies.at(latencies.size() * 99 / 100));
+    fmt::print("{} p50 {:.2f} p99 {:.2f} ms; ", is_future ? "future" : "replayed",
+               latencies.at(latencies.size() / 2), latencies.at(latencies.size() * 99 / 100));
   }
-  fmt::print("{:.0f} pages/s, {} retryable errors, {:.1f} server cores\n", static_cast<double>(page_count) / seconds,
-             error_count, (get_cpu_seconds(server_pid) - start_cpu_seconds) / seconds);
+  fmt::print("{:.0f} pages/s, {} retryable errors, {:.1f} server cores\n",
+             static_cast<double>(page_count) / seconds, error_count,
+             (get_cpu_seconds(server_pid) - start_cpu_seconds) / seconds);
 }
 
 }  // namespace

@@ -1,19 +1,9 @@
-#!/usr/bin/env python3
+#!/usr/bin/python3
 """Loads one page server with the single-page requests of many tenants, a third at positions not yet replayed."""
 
-import os
 from concurrent.futures import ThreadPoolExecutor
 
-from storage_cluster import (
-    POSTGRES_DIRECTORY,
-    PROGRAM_DIRECTORY,
-    TENANT,
-    WORKLOAD_DIRECTORY,
-    make_parser,
-    run_program,
-    run_psql,
-    start_cluster,
-)
+from storage_cluster import PROGRAM_DIRECTORY, TENANT, make_parser, run_parcel_workload, run_program, start_cluster
 
 PARCEL_COUNT = 1_000_000
 PAGESERVER = "pageserver-1"
@@ -29,9 +19,8 @@ def main() -> None:
         cluster.create_tenant(["shared_buffers=256MB", *arguments.set])
         # Pages then consist of an image or an initial record, and a few updates.
         flags = ["--load", f"--parcels={PARCEL_COUNT}", "--rate=50000", "--read-weight=0", "--seconds=1", "--warmup=1"]
-        environment = {**os.environ, "PATH": f"{POSTGRES_DIRECTORY}:{os.environ['PATH']}"}
-        run_program(WORKLOAD_DIRECTORY / "run", cluster.get_url(), *flags, env=environment)
-        run_psql(cluster.get_url(), "-c", "CREATE TABLE counter AS SELECT 0 AS value")
+        run_parcel_workload(cluster.get_url(), *flags)
+        cluster.run("psql", TENANT, "-c", "CREATE TABLE counter AS SELECT 0 AS value")
         cluster.run("tenant", "flush", TENANT)
 
         def create_branch(name: str) -> str:

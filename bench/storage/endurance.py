@@ -1,4 +1,4 @@
-#!/usr/bin/env python3
+#!/usr/bin/python3
 """Runs a long storage scenario under load with the history checker. See README.md."""
 
 import argparse

@@ -1,4 +1,4 @@
-#!/usr/bin/env python3
+#!/usr/bin/python3
 """Times bulk operations on one table, in seconds, and checks their results."""
 
 import contextlib

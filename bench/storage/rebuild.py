@@ -1,4 +1,4 @@
-#!/usr/bin/env python3
+#!/usr/bin/python3
 """Compares write p99 under the parcel workload before and while a keeper with an empty disk catches up."""
 
 import shutil
@@ -8,7 +8,14 @@ import time
 
 import psutil
 
-from storage_cluster import PROGRAM_DIRECTORY, WORKLOAD_DIRECTORY, LocalCluster, load_parcels, make_parser, start_cluster
+from storage_cluster import (
+    PROGRAM_DIRECTORY,
+    WORKLOAD_DIRECTORY,
+    LocalCluster,
+    load_parcels,
+    make_parser,
+    start_cluster,
+)
 
 KEEPER = "keeper-1"
 PARCEL_COUNT = 5_000_000

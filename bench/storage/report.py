@@ -1,4 +1,4 @@
-#!/usr/bin/env python3
+#!/usr/bin/python3
 """Summarizes the output directory of endurance.py, also while it runs. Fails after a wrong result."""
 
 import collections
@@ -62,7 +62,9 @@ def print_recovery_rate(samples: list[Any], recovery_seconds: float) -> None:
     first_sample, last_sample = samples[indexes[0] - 1], samples[indexes[-1]]
     backlog_mb = (last_sample["commit_lsn"] - first_sample["commit_lsn"]) / 1e6
     factor = (last_sample["time"] - first_sample["time"]) / recovery_seconds
-    print(f"Recovered {backlog_mb:.0f} MB at {backlog_mb / recovery_seconds:.0f} MB/s, {factor:.0f} times the write rate")
+    print(
+        f"Recovered {backlog_mb:.0f} MB at {backlog_mb / recovery_seconds:.0f} MB/s, {factor:.0f} times the write rate"
+    )
 
 
 def print_report(output_directory: Path) -> bool:

@@ -1,10 +1,7 @@
-#!/usr/bin/env python3
+#!/usr/bin/python3
 """Saturates each system with the parcel workload on initial data four times its shared_buffers."""
 
-import json
-import os
-
-from storage_cluster import POSTGRES_DIRECTORY, WORKLOAD_DIRECTORY, load_parcels, make_parser, run_program
+from storage_cluster import load_parcels, make_parser, run_parcel_workload
 from systems import start_system
 
 # A parcel's row and index entry.
@@ -19,12 +16,11 @@ def main() -> None:
     parser.add_argument("--clients", type=int, default=128)
     arguments = parser.parse_args()
     settings = [f"shared_buffers={arguments.parcels * PARCEL_BYTES // 4 // 2**20}MB"]
-    environment = {**os.environ, "PATH": f"{POSTGRES_DIRECTORY}:{os.environ['PATH']}"}
     flags = [f"--{name}={getattr(arguments, name)}" for name in ("parcels", "seconds", "clients")]
     for name in arguments.systems:
         with start_system(name, arguments, settings) as system:
             load_parcels(system.url, arguments.parcels)
-            result = json.loads(run_program(WORKLOAD_DIRECTORY / "run", system.url, "--rate=0", *flags, env=environment))
+            result = run_parcel_workload(system.url, "--rate=0", *flags)
         write, read = result["write"], result["read"]
         print(
             f"{name}: {write['per_s'] + read['per_s']} transactions/s,"

@@ -35,6 +35,11 @@ def load_parcels(url: str, parcel_count: int) -> None:
     run_psql(url, "-v", f"parcel_count={parcel_count}", "-v", "seed=0.5", "-f", WORKLOAD_DIRECTORY / "schema.sql")
 
 
+def run_parcel_workload(url: str, *flags: str) -> Any:
+    environment = {**os.environ, "PATH": f"{POSTGRES_DIRECTORY}:{os.environ['PATH']}"}
+    return json.loads(run_program(WORKLOAD_DIRECTORY / "run", url, *flags, env=environment))
+
+
 def get_directory_usage(directory: Path, excluded_names: frozenset[str] = frozenset()) -> tuple[int, int]:
     """Returns the allocated bytes and the number of the files below directory."""
     size_bytes = file_count = 0
@@ -106,7 +111,9 @@ def start_cluster(arguments: argparse.Namespace, *up_arguments: str) -> Iterator
         cluster = LocalCluster(arguments.baton, directory / "cluster")
         node_options = [f"--node-option={option}" for option in arguments.node_option]
         try:
-            cluster.run("up", "--host", arguments.host, "--base-port", arguments.base_port, *up_arguments, *node_options)
+            cluster.run(
+                "up", "--host", arguments.host, "--base-port", arguments.base_port, *up_arguments, *node_options
+            )
             yield cluster
         finally:
             cluster.run("down")

@@ -1,0 +1,71 @@
+#!/usr/bin/python3
+"""Runs the keeper benchmark beside the disk's own bandwidth, or the page read benchmark."""
+
+import argparse
+import json
+import tempfile
+import time
+
+from storage_cluster import (
+    PROGRAM_DIRECTORY,
+    REPOSITORY,
+    LocalCluster,
+    make_parser,
+    run_parcel_workload,
+    run_program,
+    start_cluster,
+)
+
+DD_BLOCK_BYTES, DD_BLOCK_COUNT = 8 * 2**20, 256
+
+
+def measure_disk_bandwidth(cluster: LocalCluster) -> float:
+    """Returns the MB/s of synced direct writes over an existing file."""
+    path = cluster.directory / "dd"
+    flags = [f"of={path}", f"bs={DD_BLOCK_BYTES}", f"count={DD_BLOCK_COUNT}", "oflag=direct,dsync", "conv=notrunc"]
+    for _ in range(2):
+        start_time = time.monotonic()
+        run_program("dd", "if=/dev/zero", *flags, "status=none")
+    seconds = time.monotonic() - start_time
+    path.unlink()
+    return DD_BLOCK_BYTES * DD_BLOCK_COUNT / seconds / 1e6
+
+
+def measure_keeper(arguments: argparse.Namespace) -> None:
+    # Object storage must not share the keeper's disk.
+    with tempfile.TemporaryDirectory(prefix="storage-bench-", dir="/dev/shm") as blob_directory:
+        arguments.node_option.append(f"blob.data_dir={blob_directory}")
+        with start_cluster(arguments) as cluster:
+            flags = [
+                f"--address={cluster.get_node('keeper-1')['address']}",
+                f"--secret_file={cluster.directory}/secret",
+            ]
+
+            def run_appends(*load_flags: str) -> dict[str, float]:
+                return dict(json.loads(run_program(PROGRAM_DIRECTORY / "keeper_bench", *flags, *load_flags)))
+
+            for log_count in (1, 1000):
+                result = run_appends(f"--logs={log_count}", "--seconds=8")
+                print(f"{log_count} logs: p50 {result['p50_us']} us, p99 {result['p99_us']} us", end="; ")
+            result = run_appends("--rate=0", "--frame_bytes=524288", "--seconds=5")
+            print(f"bulk {result['mb_per_s']:.0f} MB/s; dd {measure_disk_bandwidth(cluster):.0f} MB/s")
+
+
+def measure_page_reads(arguments: argparse.Namespace) -> None:
+    with start_cluster(arguments) as cluster:
+        flags = ["--load", "--parcels=1000000", "--rate=10000", "--read-weight=0", "--seconds=3", "--warmup=1"]
+        run_parcel_workload(cluster.run("tenant", "url", "main"), *flags)
+        for relation in ("parcel", "parcel_pkey", "scan_event"):
+            output = run_program(REPOSITORY / "bench/pageserver/read", cluster.directory, relation)
+            print(f"{relation}: {output.splitlines()[-1]}")
+
+
+def main() -> None:
+    parser = make_parser(__doc__)
+    parser.add_argument("role", choices=["keeper", "pageserver"])
+    arguments = parser.parse_args()
+    (measure_keeper if arguments.role == "keeper" else measure_page_reads)(arguments)
+
+
+if __name__ == "__main__":
+    main()
