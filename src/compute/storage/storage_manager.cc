@@ -19,6 +19,7 @@
 
 extern "C" {
 #include "access/gist.h"
+#include "access/nbtree.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_control.h"
 #include "commands/tablespace.h"
@@ -74,11 +75,35 @@ void extend_fork(const ForkId& fork, BlockNumber block_count) {
   }
 }
 
-/// PostgreSQL does not log the free space map, so it is logged when it leaves shared buffers.
-Lsn log_free_space_page(const ForkId& fork, BlockNumber block, const void* page) {
+/// Returns whether `page` is a B-tree leaf whose unlogged LP_DEAD hints are worth an image. Without them,
+/// each lookup of a frequently updated row reads the heap page of every dead version until the next vacuum.
+bool has_many_dead_items(Page page) {
+  constexpr int kMinDeadItemCount = 16;
+  if (PageIsNew(page) || PageGetSpecialSize(page) != sizeof(BTPageOpaqueData)) return false;
+  const BTPageOpaqueData* opaque = BTPageGetOpaque(page);
+  // Hash and GiST pages have their page identifier in place of the cycle id.
+  if (opaque->btpo_cycleid > MAX_BT_CYCLE_ID || !P_ISLEAF(opaque) || !P_HAS_GARBAGE(opaque)) return false;
+  int dead_count = 0;
+  for (OffsetNumber offset = FirstOffsetNumber; offset <= PageGetMaxOffsetNumber(page); ++offset) {
+    ItemId item = PageGetItemId(page, offset);
+    if (!ItemIdIsDead(item)) continue;
+    auto* tuple = reinterpret_cast<IndexTuple>(PageGetItem(page, item));
+    dead_count += BTreeTupleIsPosting(tuple) ? BTreeTupleGetNPosting(tuple) : 1;
+  }
+  return dead_count >= kMinDeadItemCount;
+}
+
+/// Logs what PostgreSQL does not, as a page leaves shared buffers: the free space map, and B-tree hints.
+/// Returns the LSN of the page's last change.
+Lsn log_unlogged_changes(const ForkId& fork, BlockNumber block, const void* page) {
+  const bool has_hints = fork.fork == MAIN_FORKNUM && !AmCheckpointerProcess() && !needs_spill(fork, page) &&
+                         has_many_dead_items(static_cast<Page>(const_cast<void*>(page)));
+  if (storage.is_replica || (fork.fork != FSM_FORKNUM && !has_hints)) return get_page_lsn(page);
   PGAlignedBlock copy;
   std::memcpy(copy.data, page, BLCKSZ);
-  return log_block(fork, block, copy.data, REGBUF_FORCE_IMAGE);
+  // Only a further hint sets the flag again, so the same hints are not logged at each eviction.
+  if (has_hints) BTPageGetOpaque(copy.data)->btpo_flags &= ~BTP_HAS_GARBAGE;
+  return log_block(fork, block, copy.data, REGBUF_FORCE_IMAGE | (has_hints ? REGBUF_STANDARD : 0));
 }
 
 /// Makes a later read return `page`, whose last change is logged at `lsn` unless it needs spilling.
@@ -181,8 +206,7 @@ void write_blocks(SMgrRelation relation, ForkNumber fork_number, BlockNumber fir
   for (BlockNumber index = 0; index < block_count; ++index) {
     const BlockNumber block = first_block + index;
     const void* page = pages[index];
-    const bool needs_image = fork_number == FSM_FORKNUM && !storage.is_replica;
-    store_page(fork, block, page, needs_image ? log_free_space_page(fork, block, page) : get_page_lsn(page));
+    store_page(fork, block, page, log_unlogged_changes(fork, block, page));
     if (storage_settings.verify_pages && fork_number != FSM_FORKNUM && !needs_spill(fork, page)) {
       verify_page(fork, block, page);
     }
