@@ -222,6 +222,40 @@ def test_truncated_pages_stay_empty(connect, kept_row_count):
     assert get_value(connection, f"SELECT count(*) FROM pg_check_visible('{table}')") == 0
 
 
+def test_dead_index_entries_stay_marked_after_eviction(connect):
+    connection = connect()
+    connection.execute("CREATE TABLE hot_row (id int PRIMARY KEY, version int UNIQUE, payload text STORAGE PLAIN)")
+    connection.execute("INSERT INTO hot_row VALUES (1, 0, repeat('x', 1500))")
+    connection.execute("DO $$ BEGIN FOR step IN 1..1500 LOOP UPDATE hot_row SET version = step; END LOOP; END $$")
+    connection.execute("SET enable_seqscan = off; SET enable_bitmapscan = off")
+
+    def count_lookup_reads():
+        evict_pages(connection, "hot_row", "hot_row_pkey")
+        statement = "EXPLAIN (ANALYZE, BUFFERS, FORMAT JSON) SELECT version FROM hot_row WHERE id = 1"
+        return get_value(connection, statement)[0]["Plan"]["Shared Read Blocks"]
+
+    assert count_lookup_reads() > 250
+    assert count_lookup_reads() < 30
+    connection.execute("CREATE EXTENSION IF NOT EXISTS amcheck; UPDATE hot_row SET version = -1")
+    evict_pages(connection, "hot_row", "hot_row_pkey")
+    connection.execute("SELECT bt_index_parent_check('hot_row_pkey', true)")
+    assert connection.execute("SELECT version FROM hot_row WHERE id = 1").fetchall() == [(-1,)]
+
+
+def test_parallel_scan_fetches_each_page_once(connect):
+    connection = connect()
+    connection.execute("CREATE TABLE wide AS SELECT id, repeat('x', 1000) FROM generate_series(1, 50000) id")
+    connection.execute("ALTER TABLE wide SET (parallel_workers = 2); SET parallel_setup_cost = 0")
+    page_count = get_value(connection, "SELECT pg_relation_size('wide') / 8192")
+    assert "Gather" in str(connection.execute("EXPLAIN SELECT sum(id) FROM wide").fetchall())
+    evict_pages(connection, "wide")
+    prefetched_count = get_storage_statistics(connection)["pages_prefetched"]
+
+    assert get_value(connection, "SELECT sum(id) FROM wide") == 50000 * 50001 // 2
+
+    assert 0.8 < (get_storage_statistics(connection)["pages_prefetched"] - prefetched_count) / page_count < 1.02
+
+
 def test_sequence_skips_no_value_after_eviction(connect):
     connection = connect()
     connection.execute("CREATE SEQUENCE counter")

@@ -220,6 +220,7 @@ void read_pages(const ForkId& fork, BlockRange blocks, void* const* buffers) {
 }
 
 void prefetch_pages(const ForkId& fork, BlockRange blocks) {
+  if (blocks.count > MAX_IO_COMBINE_LIMIT) return readahead_planner.announce_scan(fork, blocks);
   RequestBatcher batcher(fork, true);
   for (uint32_t index = 0; index < blocks.count; ++index) batcher.add_block(blocks.first + index);
   batcher.send_request();

@@ -11,7 +11,8 @@ namespace baton::compute {
 /// May raise an error; the abandoned requests then remain as prefetches.
 void read_pages(const ForkId& fork, BlockRange blocks, void* const* buffers);
 
-/// Requests `blocks` without waiting for a page server or for a WAL flush.
+/// Requests `blocks` without waiting for a page server or for a WAL flush. A range beyond PostgreSQL's
+/// largest read is the chunk of a parallel scan, and only directs the readahead.
 void prefetch_pages(const ForkId& fork, BlockRange blocks);
 
 /// Releases the memory of prefetched pages.

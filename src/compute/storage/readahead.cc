@@ -13,7 +13,7 @@ constexpr uint64_t kMinScanBlocks = 4;
 
 BlockRange ReadaheadPlanner::plan_readahead(const ForkId& fork, BlockRange read, uint32_t max_distance) {
   auto* scan = std::ranges::find_if(scans_, [&](const Scan& candidate) {
-    return candidate.fork == fork && read.first >= candidate.next_block &&
+    return candidate.fork == fork && read.first >= candidate.next_block && read.first < candidate.end_block &&
            read.first <= std::max(candidate.next_block + kMaxGapBlocks, candidate.requested_end);
   });
   const bool is_continuation = scan != scans_.end();
@@ -29,10 +29,19 @@ BlockRange ReadaheadPlanner::plan_readahead(const ForkId& fork, BlockRange read,
   // Refilling by a quarter of the distance or more keeps requests large.
   const uint64_t distance = std::min<uint64_t>(2 * scan->read_block_count, max_distance);
   const uint64_t first = std::max(scan->requested_end, scan->next_block);
-  const uint64_t end = std::min<uint64_t>(scan->next_block + distance, UINT32_MAX);
-  if (end <= first || (end - first) * 4 < distance) return {};
+  const uint64_t end = std::min<uint64_t>(scan->next_block + distance, scan->end_block);
+  if (end <= first || (end < scan->end_block && (end - first) * 4 < distance)) return {};
   scan->requested_end = end;
   return {static_cast<uint32_t>(first), static_cast<uint32_t>(end - first)};
+}
+
+void ReadaheadPlanner::announce_scan(const ForkId& fork, BlockRange blocks) {
+  *std::ranges::min_element(scans_, {}, &Scan::last_use) = {
+      .fork = fork,
+      .next_block = blocks.first,
+      .read_block_count = blocks.count,
+      .last_use = ++read_count_,
+      .end_block = uint64_t{blocks.first} + blocks.count};
 }
 
 }  // namespace baton::compute

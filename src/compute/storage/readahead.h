@@ -21,6 +21,8 @@ class ReadaheadPlanner {
   /// Records a read and returns the blocks to request ahead of it, often none. The distance grows with the
   /// length of the scan, up to `max_distance` blocks.
   BlockRange plan_readahead(const ForkId& fork, BlockRange read, uint32_t max_distance);
+  /// Starts a scan that will read exactly `blocks`: it needs no detection, and its readahead ends with them.
+  void announce_scan(const ForkId& fork, BlockRange blocks);
 
  private:
   struct Scan {
@@ -29,6 +31,7 @@ class ReadaheadPlanner {
     uint64_t requested_end = 0;
     uint64_t read_block_count = 0;
     uint64_t last_use = 0;
+    uint64_t end_block = UINT32_MAX;
   };
 
   std::array<Scan, 8> scans_;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <utility>
 
 namespace baton::compute {
 namespace {
@@ -36,6 +37,20 @@ TEST(ReadaheadPlannerTest, RequestsEachBlockOfInterleavedScanOnceInLargeRanges) 
   }
   EXPECT_GE(requested_end, 10000);
   EXPECT_LT(range_count, 10000 / 25);
+}
+
+TEST(ReadaheadPlannerTest, RequestsExactlyTheAnnouncedBlocks) {
+  ReadaheadPlanner planner;
+  for (const uint32_t first : {1000, 1500, 4000}) {
+    planner.announce_scan(kTable, {first, 500});
+    uint32_t requested_end = first + 10;
+    for (uint32_t block = first; block < first + 500; block += 10) {
+      ASSERT_GE(requested_end, block + 10);
+      const BlockRange range = planner.plan_readahead(kTable, {block, 10}, 128);
+      if (range.count > 0) ASSERT_EQ(range.first, std::exchange(requested_end, range.first + range.count));
+    }
+    EXPECT_EQ(requested_end, first + 500);
+  }
 }
 
 TEST(ReadaheadPlannerTest, ZeroDistanceDisablesReadahead) {
