@@ -1,5 +1,6 @@
 """Writers are throttled and then rejected when the log cannot drain; readers are not."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -7,6 +8,8 @@ import pytest
 from psycopg import errors
 
 from support.computes import wait_for_event
+from support.page_store import SMALL_CACHE_SETTINGS, repeat_in_background
+from support.processes import freeze_tree, resume_processes
 from support.storage import freeze_pageservers, get_value
 from support.waiting import wait_until
 
@@ -67,3 +70,33 @@ def test_writer_is_throttled_only_when_no_page_server_keeps_up(cluster):
                 wait_for_event(observer, writer, "WalWrite")
                 assert not result.done()
             assert not isinstance(result.exception(), psycopg.Error)
+
+
+def test_bulk_load_that_outruns_ingest_slows_down_and_fails_no_read(cluster):
+    cluster.create_tenant("loading", settings={**SMALL_CACHE_SETTINGS, "baton.max_ingest_lag": "8MB"})
+    pids = [node["pid"] for node in cluster.list_nodes("pageserver")]
+    wait_events, row_counts = set(), []
+
+    def stall_pageservers():
+        processes = [process for pid in pids for process in freeze_tree(pid)]
+        time.sleep(0.8)
+        resume_processes(processes)
+        time.sleep(0.2)
+
+    with cluster.connect("loading") as writer, cluster.connect("loading") as reader, ThreadPoolExecutor() as executor:
+        writer.execute("CREATE TABLE filler (payload text)")
+        writer.execute(INSERT_MEGABYTE)
+        observer = cluster.connect("loading")
+        statement = (
+            f"SELECT wait_event FROM pg_stat_activity WHERE pid = {get_value(writer, 'SELECT pg_backend_pid()')}"
+        )
+        with observer, repeat_in_background(lambda: wait_events.add(get_value(observer, statement))):
+            with repeat_in_background(stall_pageservers):
+                load = executor.submit(writer.execute, INSERT_MEGABYTE.replace("(1, 1000)", "(1, 80000)"))
+                # The scan includes the newest pages, which the page servers have yet to ingest.
+                while not load.done():
+                    row_counts.append(get_value(reader, "SELECT count(*) FROM filler"))
+        load.result()
+
+    assert "WalWrite" in wait_events
+    assert row_counts[0] == 1000 and set(row_counts) <= {1000, 81000}
