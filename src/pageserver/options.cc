@@ -27,7 +27,7 @@ Options Options::read(Settings& settings) {
   options.idle_timeout = settings.get_duration("idle_timeout", options.idle_timeout);
   options.deletion_delay = settings.get_duration("deletion_delay", options.deletion_delay);
   options.read_wait_timeout = settings.get_duration("read_wait_timeout", options.read_wait_timeout);
-  options.serving_thread_count = get_thread_count("serving_threads", 4);
+  options.serving_thread_count = get_thread_count("serving_threads", 2);
   options.ingest_thread_count = get_thread_count("ingest_threads", 8);
   options.compaction_thread_count = get_thread_count("compaction_threads", 8);
   options.postgres_user = settings.get_string("postgres_user", options.postgres_user);
