@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Compares write p99 under the parcel workload before and while a keeper with an empty disk catches up."""
 
+import contextlib
 import shutil
 import subprocess
 import sys
@@ -18,9 +19,8 @@ from storage_cluster import (
 )
 
 KEEPER = "keeper-1"
-PARCEL_COUNT = 5_000_000
-CLIENT_COUNT, THREAD_COUNT = 128, 8
-WARMUP_SECONDS, BASELINE_SECONDS = 10, 8
+PROCESS_COUNT, CLIENTS_PER_PROCESS = 8, 16
+WARMUP_SECONDS, BASELINE_SECONDS = 5, 5
 # A shorter rebuild is observed for this long, so that its p99 has enough samples.
 MIN_WINDOW_SECONDS = 2
 
@@ -36,8 +36,9 @@ def observe_load(seconds: float) -> Interval:
 def rebuild_keeper(cluster: LocalCluster, label: str) -> dict[str, Interval]:
     intervals = {f"{label}: before": observe_load(BASELINE_SECONDS)}
     psutil.Process(cluster.get_node(KEEPER)["pid"]).kill()
+    time.sleep(0.2)
     shutil.rmtree(cluster.get_data_directory(KEEPER))
-    time.sleep(1)
+    time.sleep(0.5)
     intervals[f"{label}: down"] = observe_load(MIN_WINDOW_SECONDS)
     start_time = time.monotonic()
     cluster.run("node", "start", KEEPER)
@@ -58,23 +59,28 @@ def print_latencies(name: str, interval: Interval, writes: list[list[float]]) ->
 def main() -> None:
     parser = make_parser(__doc__)
     parser.add_argument("--rate", type=int, default=75_000, help="transactions/s, a fifth of them writes")
+    parser.add_argument("--parcels", type=int, default=5_000_000)
     arguments = parser.parse_args()
     with start_cluster(arguments) as cluster:
         cluster.create_tenant(arguments.set)
         url = cluster.get_url() + "?sslmode=disable"
-        load_parcels(url, PARCEL_COUNT)
-        values = (url, WORKLOAD_DIRECTORY, PARCEL_COUNT, arguments.rate, CLIENT_COUNT, THREAD_COUNT)
+        load_parcels(url, arguments.parcels)
+        values = (url, WORKLOAD_DIRECTORY, arguments.parcels, arguments.rate // PROCESS_COUNT, CLIENTS_PER_PROCESS)
         command = [str(PROGRAM_DIRECTORY / "parcel_load"), *map(str, values)]
-        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as load:
+        with contextlib.ExitStack() as stack:
+            loads = [
+                stack.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
+                for _ in range(PROCESS_COUNT)
+            ]
             time.sleep(WARMUP_SECONDS)
             intervals = rebuild_keeper(cluster, "uploaded")
             # WAL that is not in object storage has to be copied from the peers.
             cluster.run("blob", "fault", "--outage")
             time.sleep(BASELINE_SECONDS)
             intervals |= rebuild_keeper(cluster, "outage")
-            writes = [list(map(float, line.split())) for line in load.communicate()[0].splitlines()]
-    if load.returncode != 0 or any(end == 0 for _, end in writes):
-        sys.exit(f"a write failed: parcel_load exited with status {load.returncode}")
+            writes = [list(map(float, line.split())) for load in loads for line in load.communicate()[0].splitlines()]
+    if any(load.returncode for load in loads) or any(end == 0 for _, end in writes):
+        sys.exit(f"a write failed: exit_statuses={[load.returncode for load in loads]}")
     for name, interval in intervals.items():
         print_latencies(name, interval, writes)
 

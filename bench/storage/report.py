@@ -70,6 +70,8 @@ def print_recovery_rate(samples: list[Any], recovery_seconds: float) -> None:
 def print_report(output_directory: Path) -> bool:
     """Returns whether every result was right, and no request failed outside a swap."""
     samples = read_records(output_directory / "samples.jsonl")
+    if len(samples) < 2:
+        sys.exit(f"output_directory={output_directory} has fewer than 2 samples")
     print_intervals(samples)
     for figure in read_records(output_directory / "figures.jsonl"):
         print(f"{figure['name']}={figure['value']:.2f}")

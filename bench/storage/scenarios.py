@@ -11,7 +11,7 @@ from recording import Recording
 
 SWAP_COUNT = 6
 # The phases before and after the fault, as a fraction of its duration.
-MARGIN_FRACTION = 0.1
+MARGIN_FRACTION = 0.025
 
 
 def run_pageserver_stop(recording: Recording, seconds: float) -> None:

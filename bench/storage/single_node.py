@@ -16,7 +16,7 @@ from storage_cluster import (
     start_cluster,
 )
 
-DD_BLOCK_BYTES, DD_BLOCK_COUNT = 8 * 2**20, 256
+DD_BLOCK_BYTES, DD_BLOCK_COUNT = 8 * 2**20, 128
 
 
 def measure_disk_bandwidth(cluster: LocalCluster) -> float:
@@ -34,7 +34,8 @@ def measure_disk_bandwidth(cluster: LocalCluster) -> float:
 def measure_keeper(arguments: argparse.Namespace) -> None:
     # Object storage must not share the keeper's disk.
     with tempfile.TemporaryDirectory(prefix="storage-bench-", dir="/dev/shm") as blob_directory:
-        arguments.node_option.append(f"blob.data_dir={blob_directory}")
+        # A log is limited to its share of each batch for 10 s after another one, such as tenant main's, has written.
+        arguments.node_option += [f"blob.data_dir={blob_directory}", "keeper.max_batch_share=0"]
         with start_cluster(arguments) as cluster:
             flags = [
                 f"--address={cluster.get_node('keeper-1')['address']}",
@@ -44,11 +45,12 @@ def measure_keeper(arguments: argparse.Namespace) -> None:
             def run_appends(*load_flags: str) -> dict[str, float]:
                 return dict(json.loads(run_program(PROGRAM_DIRECTORY / "keeper_bench", *flags, *load_flags)))
 
+            result = run_appends("--rate=0", "--frame_bytes=131072", "--seconds=4")
+            print(f"bulk {result['mb_per_s']:.0f} MB/s; dd {measure_disk_bandwidth(cluster):.0f} MB/s", end="")
             for log_count in (1, 1000):
-                result = run_appends(f"--logs={log_count}", "--seconds=8")
-                print(f"{log_count} logs: p50 {result['p50_us']} us, p99 {result['p99_us']} us", end="; ")
-            result = run_appends("--rate=0", "--frame_bytes=524288", "--seconds=5")
-            print(f"bulk {result['mb_per_s']:.0f} MB/s; dd {measure_disk_bandwidth(cluster):.0f} MB/s")
+                result = run_appends(f"--logs={log_count}", "--seconds=4")
+                print(f"; {log_count} logs: p50 {result['p50_us']} us, p99 {result['p99_us']} us", end="")
+            print()
 
 
 def measure_page_reads(arguments: argparse.Namespace) -> None:

@@ -54,8 +54,8 @@ def start_baton(arguments: argparse.Namespace, settings: list[str]) -> Iterator[
 
 @contextlib.contextmanager
 def start_stock(arguments: argparse.Namespace, settings: list[str], mode: str) -> Iterator[System]:
-    path = f"{STOCK_DIRECTORY}:{os.environ['PATH']}"
-    environment = {**os.environ, "PATH": path, "PEER_PORT": str(arguments.base_port)}
+    path = f"{STOCK_DIRECTORY}:{os.environ['PATH']}:/usr/sbin"
+    environment = {**os.environ, "PATH": path, "PEER_PORT": str(arguments.base_port), "PEER_WAL_MB": "2500"}
     as_postgres = ["setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups"] * (os.geteuid() == 0)
     with make_data_directory(arguments) as parent:
         directory = parent / mode
