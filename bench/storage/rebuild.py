@@ -52,6 +52,8 @@ def rebuild_keeper(cluster: LocalCluster, label: str) -> dict[str, Interval]:
 
 def print_latencies(name: str, interval: Interval, writes: list[list[float]]) -> None:
     latencies = sorted((end - start) * 1000 for start, end in writes if interval[0] <= start < interval[1])
+    if latencies[0] < 0:
+        sys.exit(f"{name}: a write was not acknowledged")
     p50, p99 = (latencies[int(len(latencies) * rank)] for rank in (0.5, 0.99))
     print(f"{name}: {len(latencies) / (interval[1] - interval[0]):.0f} writes/s, p50 {p50:.2f} ms, p99 {p99:.2f} ms")
 
@@ -79,8 +81,8 @@ def main() -> None:
             time.sleep(BASELINE_SECONDS)
             intervals |= rebuild_keeper(cluster, "outage")
             writes = [list(map(float, line.split())) for load in loads for line in load.communicate()[0].splitlines()]
-    if any(load.returncode for load in loads) or any(end == 0 for _, end in writes):
-        sys.exit(f"a write failed: exit_statuses={[load.returncode for load in loads]}")
+    if any(load.returncode for load in loads):
+        sys.exit(f"parcel_load failed: exit_statuses={[load.returncode for load in loads]}")
     for name, interval in intervals.items():
         print_latencies(name, interval, writes)
 
