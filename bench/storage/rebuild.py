@@ -42,7 +42,7 @@ def rebuild_keeper(cluster: LocalCluster, label: str) -> dict[str, Interval]:
     intervals[f"{label}: down"] = observe_load(MIN_WINDOW_SECONDS)
     start_time = time.monotonic()
     cluster.run("node", "start", KEEPER)
-    while cluster.get_node(KEEPER)["state"] != "up":
+    while not cluster.is_up(KEEPER):
         time.sleep(0.2)
     print(f"{label}: rebuilt in {time.monotonic() - start_time:.1f} s")
     intervals[f"{label}: rebuild"] = start_time, max(time.monotonic(), start_time + MIN_WINDOW_SECONDS)

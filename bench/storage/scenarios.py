@@ -32,7 +32,7 @@ def run_pageserver_stop(recording: Recording, seconds: float) -> None:
             lambda: get_directory_usage(layer_directory, old_layers)[0] >= recording.load.get_data_bytes(),
             f"{owner} to cache the data again",
         )
-        recording.wait_until(lambda: cluster.get_node(owner)["state"] == "up", f"{owner} to be up")
+        recording.wait_until(lambda: cluster.is_up(owner), f"{owner} to be up")
     recording.record_figure("recovery_seconds", time.monotonic() - start_time)
     recording.start_phase("after")
     recording.sleep(seconds * MARGIN_FRACTION)

@@ -65,6 +65,9 @@ class LocalCluster:
     def get_node(self, node_id: str) -> Any:
         return next(node for node in self.get_status()["nodes"] if node["id"] == node_id)
 
+    def is_up(self, node_id: str) -> bool:
+        return bool(self.get_node(node_id)["state"] == "up")
+
     def get_tenant(self) -> Any:
         return next(tenant for tenant in self.get_status()["tenants"] if tenant["name"] == TENANT)
 

@@ -7,6 +7,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
@@ -28,7 +29,7 @@ INSERT = f"INSERT INTO item SELECT id, 0, {ROW_PAYLOAD} FROM generate_series(%(f
 UPDATE = f"UPDATE item SET version = %(version)s, payload = {ROW_PAYLOAD} WHERE id BETWEEN %(first)s AND %(last)s"
 SELECT = "SELECT version, payload FROM item WHERE id BETWEEN %(first)s AND %(last)s ORDER BY id"
 
-Connection = psycopg.Connection[tuple[int, bytes]]
+Connection = psycopg.Connection[Any]
 
 
 class UpdateLoad:
