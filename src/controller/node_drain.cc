@@ -72,6 +72,10 @@ Task<StatusOr<proto::DrainProgress>> drain_node(Cluster* cluster, proto::DrainNo
   CO_RETURN_IF_ERROR(co_await cluster->refresh_catalog());
   const catalog::NodePtr record = cluster->node.catalog->find_node(node_id);
   if (!record) co_return make_error(StatusCode::kNotFound, "node {:?} is not registered", node_id);
+  // The monitor notices a node that was just stopped only at its next probe.
+  const TimePoint stop_deadline = Clock::now() + 1s;
+  while (request.unregister() && cluster->is_live(node_id) && Clock::now() < stop_deadline)
+    co_await sleep_for(50ms);
   if (request.unregister() && cluster->is_live(node_id)) {
     co_return make_error(StatusCode::kFailedPrecondition,
                          "cannot unregister {}: it is running; drain and stop it first", node_id);

@@ -162,7 +162,6 @@ def test_drained_node_can_be_removed(new_cluster, role):
             assert node_id not in [*drained["keepers"], *drained["pageservers"], drained["primary"]["agent"]]
         assert new_cluster.run("node", "drain", node_id, "--unregister", check=False).returncode == 1
         new_cluster.kill_node(node_id, wipe=True)
-        wait_for_log_line(new_cluster, "controller-1", f"{node_id} is unreachable")
         new_cluster.run("node", "drain", node_id, "--unregister")
         load.wait_for_progress()
 
