@@ -48,6 +48,7 @@ struct CatalogCache::Implementation {
   std::atomic<int64_t> revision = 0;
   std::atomic<uint64_t> catalog_id = 0;
   std::atomic<uint32_t> restore_count = 0;
+  std::atomic<int64_t> tenant_revision = 0;
   std::atomic<bool> is_loaded = false;
 
   std::mutex refresh_mutex;
@@ -100,6 +101,7 @@ struct CatalogCache::Implementation {
     for (const auto& tenant : records.tenants()) {
       set_tenant(tenant.name(), std::make_shared<proto::TenantRecord>(tenant));
     }
+    if (records.tenant_revision() != 0) tenant_revision = records.tenant_revision();
     if (records.restore_count() <= restore_count) return;
     // The revision of the lost etcd must never be seen with the new count.
     revision = 0;
@@ -121,6 +123,7 @@ struct CatalogCache::Implementation {
     auto removed_nodes = nodes;
     for (const auto& node : snapshot.nodes()) removed_nodes.erase(node.node().id());
     for (const auto& [id, node] : removed_nodes) set_node(id, nullptr);
+    tenant_revision = snapshot.tenant_revision();
     store_records(snapshot);
     finish_update(snapshot.revision());
   }
@@ -129,14 +132,36 @@ struct CatalogCache::Implementation {
     if (catalog_id == 0 || catalog_id == other_id) return OkStatus();
     return make_error(StatusCode::kFailedPrecondition,
                       "etcd has catalog_id={:x} but {} has catalog_id={:x}: etcd lost its data or belongs to "
-                      "another cluster",
+                      "another cluster; see `baton catalog restore`",
                       other_id, cache_file.string(), catalog_id.load());
+  }
+
+  /// Removes the identity from an etcd that was restored from an older copy. Every node and command then
+  /// treats it as one that lost its data.
+  Status reject_older_catalog(const proto::CatalogSnapshot& snapshot) const {
+    const auto remove_identity = [&](std::optional<proto::CatalogIdentity>& identity) {
+      if (identity && identity->restore_count() == snapshot.restore_count()) identity.reset();
+      return OkStatus();
+    };
+    RETURN_IF_ERROR(modify_record<proto::CatalogIdentity>(*etcd, kIdentityKey, remove_identity).status());
+    return make_error(StatusCode::kFailedPrecondition,
+                      "etcd has tenant_revision={} but {} has tenant_revision={}: etcd lost its data, "
+                      "probably to an older copy; run `baton catalog restore`",
+                      snapshot.tenant_revision(), cache_file.string(), tenant_revision.load());
   }
 
   /// Requires refresh_mutex.
   Status load_all_records() {
+    // The read is linearizable, so only a rollback makes it older than what was known before it.
+    std::unique_lock lock(update_mutex);
+    const proto::CatalogSnapshot known = get_header();
+    lock.unlock();
     ASSIGN_OR_RETURN(const proto::CatalogSnapshot snapshot, read_catalog(*etcd));
-    const std::lock_guard lock(update_mutex);
+    if (snapshot.catalog_id() != 0 && snapshot.catalog_id() == known.catalog_id() &&
+        get_tenant_version(snapshot) < get_tenant_version(known)) {
+      return reject_older_catalog(snapshot);
+    }
+    lock.lock();
     if (is_synchronized && snapshot.revision() <= revision) return OkStatus();
     RETURN_IF_ERROR(check_catalog_id(snapshot.catalog_id()));
     replace_records(snapshot);
@@ -162,7 +187,8 @@ struct CatalogCache::Implementation {
     ASSIGN_OR_RETURN(const proto::CatalogSnapshot records, decode_catalog(range));
     const std::lock_guard lock(update_mutex);
     if (range.revision <= revision) return true;
-    size_t key_count = tenants_by_name.size() + nodes.size() + (catalog_id != 0 ? 1 : 0);
+    size_t key_count = tenants_by_name.size() + nodes.size() + (catalog_id != 0 ? 1 : 0) +
+                       (tenant_revision != 0 || records.tenant_revision() != 0 ? 1 : 0);
     for (const auto& tenant : records.tenants()) key_count += tenants_by_name.contains(tenant.name()) ? 0 : 1;
     for (const auto& node : records.nodes()) key_count += nodes.contains(node.node().id()) ? 0 : 1;
     if (key_count != range.key_count || records.catalog_id() != 0) return false;
@@ -254,6 +280,7 @@ struct CatalogCache::Implementation {
     proto::CatalogSnapshot header;
     header.set_restore_count(restore_count);
     header.set_revision(revision);
+    header.set_tenant_revision(tenant_revision);
     header.set_catalog_id(catalog_id);
     return header;
   }

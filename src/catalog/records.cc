@@ -24,6 +24,7 @@ StatusOr<proto::CatalogSnapshot> decode_catalog(const KeyRange& range) {
     if (entry.key.starts_with(kTenantPrefix)) record = snapshot.add_tenants();
     if (entry.key.starts_with(kNodePrefix)) record = snapshot.add_nodes();
     if (entry.key == kIdentityKey) record = &identity;
+    if (entry.key == kLastTenantChangeKey) snapshot.set_tenant_revision(entry.revision);
     if (record != nullptr)
       RETURN_IF_ERROR(add_context(decode_stored_message(entry.value, *record), entry.key));
   }

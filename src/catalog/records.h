@@ -16,6 +16,9 @@ inline constexpr const char* kCatalogPrefix = "/baton/v1/catalog/";
 /// EtcdClient writes this key together with any key under kCatalogPrefix, so its revision is the catalog's.
 inline constexpr const char* kLastChangeKey = "/baton/v1/last_catalog_change";
 inline constexpr const char* kIdentityKey = "/baton/v1/catalog/identity";
+/// EtcdClient writes this key together with any key under kTenantPrefix. Its revision exposes an etcd that
+/// was restored from an older copy, however many nodes have registered there since.
+inline constexpr const char* kLastTenantChangeKey = "/baton/v1/catalog/last_tenant_change";
 inline constexpr const char* kNodePrefix = "/baton/v1/catalog/nodes/";
 inline constexpr const char* kTenantPrefix = "/baton/v1/catalog/tenants/";
 
@@ -64,9 +67,16 @@ Status register_node(EtcdClient& etcd, const proto::NodeRecord& record);
 /// Decodes entries under kCatalogPrefix. Keys that a later version added are ignored.
 StatusOr<proto::CatalogSnapshot> decode_catalog(const KeyRange& range);
 
+/// Orders copies of one catalog by the age of their tenant records.
+inline std::pair<uint32_t, int64_t> get_tenant_version(const proto::CatalogSnapshot& snapshot) {
+  return {snapshot.restore_count(), snapshot.tenant_revision()};
+}
+
+using Version = std::pair<std::pair<uint32_t, int64_t>, int64_t>;
+
 /// Orders copies of one catalog by age.
-inline std::pair<uint32_t, int64_t> get_version(const proto::CatalogSnapshot& snapshot) {
-  return {snapshot.restore_count(), snapshot.revision()};
+inline Version get_version(const proto::CatalogSnapshot& snapshot) {
+  return {get_tenant_version(snapshot), snapshot.revision()};
 }
 
 /// Reads the whole catalog at one revision.

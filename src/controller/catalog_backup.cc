@@ -63,7 +63,7 @@ Task<> back_up_catalog(Cluster* cluster, const LeaderElection* election) {
     spdlog::warn("the catalog is not backed up, because this controller has no object_store settings");
     co_return;
   }
-  std::pair<uint32_t, int64_t> saved_version;
+  catalog::Version saved_version;
   for (bool has_failed = false;; co_await sleep_for(kBackupInterval)) {
     const proto::CatalogSnapshot header = node.catalog->get_header();
     if (!election->is_leader() || header.catalog_id() == 0 || catalog::get_version(header) == saved_version)

@@ -29,8 +29,11 @@ class Restoration {
   explicit Restoration(Cluster& cluster) : cluster_(cluster), client_(*cluster.node.client) {}
 
   Task<StatusOr<proto::CatalogRestoration>> run(bool skips_unreachable_keepers) {
-    CO_ASSIGN_OR_RETURN(const proto::CatalogSnapshot stored,
-                        co_await cluster_.call_etcd(catalog::read_catalog));
+    CO_ASSIGN_OR_RETURN(const catalog::KeyRange range,
+                        co_await cluster_.call_etcd([](catalog::EtcdClient& etcd) {
+                          return etcd.get_prefix(catalog::kCatalogPrefix);
+                        }));
+    CO_ASSIGN_OR_RETURN(const proto::CatalogSnapshot stored, catalog::decode_catalog(range));
     if (stored.catalog_id() != 0) {
       co_return make_error(StatusCode::kFailedPrecondition,
                            "etcd holds a catalog with {} tenants; a restoration needs an empty etcd",
@@ -42,6 +45,7 @@ class Restoration {
     for (TenantRecord& tenant : *copy_.mutable_tenants()) co_await correct_tenant(&tenant);
     for (const auto& [timeline, log] : logs_)
       CO_RETURN_IF_ERROR(co_await adopt_log(TimelineId(timeline), log));
+    CO_RETURN_IF_ERROR(co_await remove_tenant_records(&range));
     CO_RETURN_IF_ERROR(co_await write_records());
     co_return result_;
   }
@@ -205,7 +209,18 @@ class Restoration {
     co_return OkStatus();
   }
 
-  /// A key that exists stems from an interrupted restoration or from a node's registration.
+  /// They stem from an older copy of etcd's data or from an interrupted restoration.
+  Task<Status> remove_tenant_records(const catalog::KeyRange* range) {
+    return cluster_.call_etcd([range](catalog::EtcdClient& etcd) -> Status {
+      for (const catalog::KeyValue& entry : range->entries) {
+        if (entry.key.starts_with(catalog::kTenantPrefix))
+          RETURN_IF_ERROR(etcd.remove(entry.key, entry.revision));
+      }
+      return OkStatus();
+    });
+  }
+
+  /// A key that exists stems from a concurrent restoration.
   Task<Status> create_key(std::string key, std::string value) {
     const Status status = co_await cluster_.call_etcd(
         [&](catalog::EtcdClient& etcd) { return etcd.put(key, value, 0).status(); });

@@ -23,6 +23,7 @@ Task<Status> Cluster::refresh_catalog() {
 }
 
 Task<StatusOr<proto::TenantRecord>> Cluster::read_active_tenant(std::string name) {
+  if (!node.catalog->is_current()) CO_RETURN_IF_ERROR(co_await refresh_catalog());
   CO_ASSIGN_OR_RETURN(auto current, co_await call_etcd([&](catalog::EtcdClient& etcd) {
                         return catalog::read_record<proto::TenantRecord>(etcd, catalog::get_tenant_key(name));
                       }));
@@ -33,6 +34,8 @@ Task<StatusOr<proto::TenantRecord>> Cluster::read_active_tenant(std::string name
 
 Task<StatusOr<OptionalTenant>> Cluster::modify_tenant(std::string name,
                                                       std::function<Status(OptionalTenant&)> modify) {
+  // A write to an etcd that was rolled back would make its records look current.
+  if (!node.catalog->is_current()) CO_RETURN_IF_ERROR(co_await refresh_catalog());
   co_return co_await call_etcd([&](catalog::EtcdClient& etcd) {
     return catalog::modify_record<proto::TenantRecord>(etcd, catalog::get_tenant_key(name), modify);
   });

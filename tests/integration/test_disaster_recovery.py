@@ -51,6 +51,7 @@ def test_catalog_is_restored_while_tenants_serve(cluster):
             cluster.kill_node("etcd-1", wipe=True)
             cluster.start_node("etcd-1")
             assert "lost its data" in cluster.run("tenant", "create", "depot", check=False).stderr
+            assert "lost its data" in cluster.run("tenant", "flush", "depot", check=False).stderr
             assert "Restored 2 tenants and 10 nodes" in cluster.run("catalog", "restore").stdout
             assert cluster.run("tenant", "list", "--json").stdout == expected_tenants
             load.wait_for_progress()
@@ -61,6 +62,32 @@ def test_catalog_is_restored_while_tenants_serve(cluster):
         cluster.start_node("keeper-1")
         cluster.wait_until_up("keeper-1")
     load.check_durability()
+
+
+@pytest.mark.parametrize("is_cluster_stopped", [False, True])
+def test_older_copy_of_etcd_loses_no_tenant(cluster, is_cluster_stopped):
+    etcd_directory, copy_directory = cluster.directory / "data/etcd-1", cluster.directory / "data/etcd-1.copy"
+    cluster.create_tenant("deleted")
+    cluster.stop_node("etcd-1")
+    shutil.copytree(etcd_directory, copy_directory)
+    cluster.start_node("etcd-1")
+    cluster.run("tenant", "delete", "deleted")
+    cluster.run("tenant", "set", "main", "work_mem=7MB")
+    cluster.create_tenant("newer")
+    expected_tenants = cluster.run("tenant", "list", "--json").stdout
+    with WriteLoad(cluster.get_url("newer")) as load:
+        load.wait_for_progress()
+    cluster.stop() if is_cluster_stopped else cluster.stop_node("etcd-1")
+    shutil.rmtree(etcd_directory)
+    copy_directory.rename(etcd_directory)
+
+    cluster.run("up")
+    assert "lost its data" in cluster.run("tenant", "set", "main", "work_mem=9MB", check=False).stderr
+    assert list_tenant_names(cluster) == ["main", "newer"]
+    load.check_durability()
+    cluster.run("catalog", "restore")
+    assert cluster.run("tenant", "list", "--json").stdout == expected_tenants
+    cluster.run("tenant", "flush", "newer")
 
 
 def test_catalog_is_rebuilt_from_keepers_and_an_outdated_backup(cluster):
