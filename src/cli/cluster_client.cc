@@ -40,7 +40,7 @@ std::vector<NodeProcess> ClusterClient::list_local_nodes() const {
 
 StatusOr<proto::CatalogSnapshot> ClusterClient::load_catalog() {
   const std::filesystem::path copy_path = directory_ / "catalog.cache";
-  catalog::EtcdClient etcd = make_etcd_client(900ms);
+  catalog::EtcdClient etcd = make_etcd_client(600ms);
   auto snapshot = catalog::read_catalog(etcd);
   // An etcd without an identity is new or has lost its data.
   if (snapshot.ok() && snapshot->catalog_id() != 0) {

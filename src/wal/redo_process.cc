@@ -36,6 +36,7 @@ StatusOr<std::unique_ptr<RedoProcess>> RedoProcess::start(const PostgresRuntime&
   ProcessOptions options = runtime.make_options("postgres", {"--baton-redo"}, "/");
   options.input_descriptor = options.output_descriptor = child_socket.get();
   options.error_descriptor = STDERR_FILENO;
+  options.parent_death_signal = SIGKILL;  // A stopped process would never see the socket close.
   ASSIGN_OR_RETURN(Process process, spawn_process(options));
   return std::unique_ptr<RedoProcess>(new RedoProcess(std::move(process), std::move(socket)));
 }

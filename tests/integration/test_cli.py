@@ -120,8 +120,13 @@ def test_malformed_configuration_names_the_file_and_line(tmp_path):
 
 
 def test_status_answers_in_time_and_down_stops_frozen_nodes(cluster):
+    # Reading a hash index after a swap makes a page server start a redo process.
+    cluster.query("CREATE TABLE item (id int); CREATE INDEX ON item USING hash (id); INSERT INTO item VALUES (1)")
+    cluster.swap("main")
+    cluster.query("INSERT INTO item VALUES (1)")
     nodes = cluster.get_status()["nodes"]
     processes = [process for node in nodes for process in list_process_tree(node["pid"])]
+    assert any("--baton-redo" in process.cmdline() for process in processes if is_running(process))
     frozen_processes = [process for node in nodes for process in freeze_tree(node["pid"])]
     start_time = time.monotonic()
     status = cluster.get_status()
