@@ -38,8 +38,9 @@ void DiskFaults::wipe_disk(SimulatedHost& host) {
 
 void DiskFaults::restore_snapshot(SimulatedHost& host) {
   const auto snapshot = snapshots_.find(host.get_machine_index());
-  if (snapshot == snapshots_.end() || is_corrupt(host) || may_lose_majority_) return;
+  if (snapshot == snapshots_.end() || is_corrupt(host)) return;
   const bool is_undetectable = passes_witness(host, read_end_marker(snapshot->second));
+  if (!allows_rollback(!is_undetectable)) return;
   // Such a copy of a clean shutdown counts without its peers even with strict recovery.
   if ((is_undetectable && host.witness_marker->is_clean_shutdown()) || !begin_loss(host)) return;
   const bool is_file_copy = world_.pick_event(2);
@@ -56,19 +57,25 @@ void DiskFaults::restore_snapshot(SimulatedHost& host) {
 
 void DiskFaults::corrupt_journal(SimulatedHost& host) {
   auto& segments = host.storage.segments;
-  if (segments.empty() || may_lose_majority_) return;
+  if (segments.empty()) return;
   std::string& segment =
       std::next(segments.begin(), static_cast<ptrdiff_t>(world_.pick_index(segments.size())))->second;
   const size_t offset = segment.find_first_not_of('\0', world_.pick_index(segment.size()));
-  if (offset == std::string::npos || !begin_loss(host)) return;
+  if (offset == std::string::npos) return;
+  const std::optional<Marker> intact_marker = read_end_marker(host.storage);
+  char& byte = segment[offset + world_.pick_index(std::min<size_t>(256, segment.size() - offset))];
+  byte ^= 1;
+  // Damage to the last batch looks like a torn write, which makes it a rollback by one batch.
+  const std::optional<Marker> marker = read_end_marker(host.storage);
+  const bool is_undetectable = marker != intact_marker && passes_witness(host, marker);
+  if (!allows_rollback(!is_undetectable) || !begin_loss(host)) {
+    byte ^= 1;
+    return;
+  }
   world_.record_event("fault_corruption", host.get_machine_index(), offset);
   corrupt_hosts_.insert(&host);
   snapshots_.erase(host.get_machine_index());
-  const std::optional<Marker> intact_marker = read_end_marker(host.storage);
-  segment[offset + world_.pick_index(std::min<size_t>(256, segment.size() - offset))] ^= 1;
-  // Damage to the last batch looks like a torn write, which makes it a rollback by one batch.
-  const std::optional<Marker> marker = read_end_marker(host.storage);
-  if (marker != intact_marker && passes_witness(host, marker)) require_strict_recovery(host);
+  if (is_undetectable) require_strict_recovery(host);
 }
 
 bool DiskFaults::begin_loss(SimulatedHost& host) {

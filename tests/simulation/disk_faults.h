@@ -9,9 +9,12 @@ namespace baton::simulation {
 /// Damages keeper disks, and holds the simulation's two assumptions about them (README.md).
 class DiskFaults {
  public:
-  /// Unless `may_lose_majority` is set, a fault is skipped while another keeper is lost. If it is set,
-  /// disks are only wiped, which is the one loss that is evident without a witness.
-  DiskFaults(World& world, bool may_lose_majority) : world_(world), may_lose_majority_(may_lose_majority) {}
+  /// In most schedules a fault is skipped while another keeper is lost. The others may lose a majority, but
+  /// only in ways that are evident: empty disks, and with a reachable witness whatever it can detect.
+  explicit DiskFaults(World& world)
+      : world_(world),
+        may_lose_majority_(world.pick_event(16)),
+        needs_witness_(may_lose_majority_ && world.pick_event(2)) {}
 
   void take_snapshot(SimulatedHost& host) {
     snapshots_.insert_or_assign(host.get_machine_index(), host.storage);
@@ -23,17 +26,23 @@ class DiskFaults {
   void corrupt_journal(SimulatedHost& host);
 
   [[nodiscard]] bool is_corrupt(const SimulatedHost& host) const { return corrupt_hosts_.contains(&host); }
+  /// Whether the schedule must have no outage of the witness.
+  [[nodiscard]] bool needs_witness() const { return needs_witness_; }
   /// Whether two keepers were lost at the same time, after which the log may refuse writes forever.
   [[nodiscard]] bool has_lost_majority() const { return has_lost_majority_; }
 
  private:
   /// Returns whether `host` may be damaged, and then counts it as lost.
   bool begin_loss(SimulatedHost& host);
+  [[nodiscard]] bool allows_rollback(bool is_detectable) const {
+    return !may_lose_majority_ || (needs_witness_ && is_detectable);
+  }
   bool has_recovered(SimulatedHost& host);
   void require_strict_recovery(SimulatedHost& host);
 
   World& world_;
   bool may_lose_majority_;
+  bool needs_witness_;
   bool has_lost_majority_ = false;
   SimulatedHost* lost_host_ = nullptr;
   /// Corruption can stay latent, so these keepers count as lost until their disk is wiped.

@@ -13,7 +13,7 @@ FaultInjector::FaultInjector(World& world, Nodes& nodes, TimePoint end_time, Sim
       nodes_(nodes),
       end_time_(end_time),
       single_keeper_(single_keeper),
-      disks_(world, world.pick_event(16)),
+      disks_(world),
       max_gap_(world.pick_duration(50ms, 1s)),
       min_duration_(world.pick_duration(2ms, 100ms)) {
   using Self = FaultInjector;
@@ -222,6 +222,7 @@ void FaultInjector::roll_back_disk() {
 void FaultInjector::corrupt_disk() { disks_.corrupt_journal(pick_keeper()); }
 
 void FaultInjector::interrupt_witness() {
+  if (disks_.needs_witness()) return;
   SimulatedHost& host = pick_keeper();
   const bool is_global = world_.pick_event(2);
   world_.record_event("fault_witness_outage", host.get_machine_index(), is_global ? 1 : 0);
