@@ -55,14 +55,14 @@ def check_request_durations(history, transactions):
             request = dataclasses.replace(request, start=previous_reply_time)  # It was queued in a pipeline until then.
         reply_times[request.session] = request.end
         limit = WAIT_LIMIT_SECONDS + REQUEST_ALLOWANCE_SECONDS
-        if request.end - request.start <= limit or request.session == "final":
+        if (request.end - request.start <= limit and request.error != CLIENT_TIMEOUT) or request.session == "final":
             continue
         uses_replica = request.is_replica and request.kind != "connect"
         stalls = [f for f in history.faults if request.proxy in f.stalled_proxies or uses_replica and f.stalls_replicas]
         if get_overlap(request, [fault for fault in history.faults if fault.has_no_pageserver]):
             limit += PAGESERVER_TIMEOUT_SECONDS
         duration = request.end - request.start - get_overlap(request, stalls)
-        if duration > limit or (request.error == CLIENT_TIMEOUT and not stalls):
+        if duration > limit or (request.error == CLIENT_TIMEOUT and not get_overlap(request, stalls)):
             yield Violation("P4.hang", f"duration={duration:.1f} s exceeds limit={limit} s: {request.describe()}")
 
 

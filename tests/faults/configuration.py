@@ -48,7 +48,7 @@ def write_configuration(directory, hosts, node_options):
 
 def get_role_settings(role, host, blob_host, bucket):
     object_store = {"endpoint": f"http://{blob_host}:{S3_PORT}", "allow_unencrypted": True, **bucket}
-    if role in ("keeper", "pageserver"):
+    if role in ("keeper", "pageserver", "controller"):
         return {f"object_store.{key}": value for key, value in object_store.items()}
     if role == "proxy":
         listeners = {"primary_listen": f"{host}:{PRIMARY_PORT}", "replica_listen": f"{host}:{REPLICA_PORT}"}

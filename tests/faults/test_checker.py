@@ -4,7 +4,7 @@ import pytest
 
 from faults.check_liveness import check_faults
 from faults.checker import check_directory, find_violations
-from faults.history import Fault, History, RecordWriter, Request, read_requests
+from faults.history import CLIENT_TIMEOUT, Fault, History, RecordWriter, Request, read_requests
 
 
 class HistoryBuilder:
@@ -279,6 +279,12 @@ def test_pipelined_request_is_timed_from_the_previous_reply(history):
     second_request = history.add("begin", 3.001, "s", duration=14)
     assert history.get_rules() == set()
     second_request.end += 6
+    assert history.get_rules() == {"P4.hang"}
+
+
+def test_reports_pipeline_that_reaches_the_client_timeout(history):
+    history.add("begin", 3, "s", duration=7)
+    history.add("begin", 3.001, "s", duration=14, error=CLIENT_TIMEOUT)
     assert history.get_rules() == {"P4.hang"}
 
 
