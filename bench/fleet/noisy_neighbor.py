@@ -20,7 +20,7 @@ INSERT INTO bulk_:client_id SELECT id, repeat('x', 1000) FROM generate_series(1,
 @contextlib.contextmanager
 def run_bulk_load(pgbench: str, url: str, client_count: int) -> Iterator[None]:
     command = [pgbench, "-n", "-f-", "-T3600", f"-c{client_count}", url]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as process:
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, text=True) as process:
         assert process.stdin is not None
         process.stdin.write(BULK_SCRIPT)
         process.stdin.close()

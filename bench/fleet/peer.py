@@ -21,6 +21,7 @@ SERVER_SETTINGS = [
     "unix_socket_directories=''",
     "max_connections=300",
     "wal_compression=lz4",
+    "wal_keep_size=64MB",  # The checkpoint of one base backup would remove the WAL of the other.
 ]
 HAPROXY_HEADER = (
     "global\n maxconn 4000\ndefaults\n mode tcp\n timeout client 30m\n timeout server 30m\n timeout connect 4s\n"
