@@ -5,6 +5,7 @@ Prints one JSON object per step.
 """
 
 import json
+import os
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -31,11 +32,13 @@ def count_primaries(fleet: Fleet) -> int:
 def read_process_usage(pid: int) -> dict[str, float]:
     process = Path(f"/proc/{pid}")
     fields = dict(line.split(":", 1) for line in (process / "status").read_text().splitlines())
+    targets = [os.path.basename(os.path.realpath(path)) for path in (process / "fd").iterdir()]
     return {
         "anonymous_kib": int(fields["RssAnon"].split()[0]),
         "threads": int(fields["Threads"]),
-        "descriptors": len(list((process / "fd").iterdir())),
-        "cpu_ms": sum(int(path.read_text().split()[0]) for path in process.glob("task/*/schedstat")) / 1e6,
+        "sockets": sum(target.startswith("socket:") for target in targets),
+        "files": sum(not target.startswith("socket:") for target in targets),
+        "cpu_ms": sum(map(int, (process / "stat").read_text().split()[13:15])) * 1000 / os.sysconf("SC_CLK_TCK"),
     }
 
 
