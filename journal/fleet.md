@@ -1,0 +1,50 @@
+# Zone loss and scale
+
+## The outage after a zone loss is mostly cold reads
+
+The first run, with 306 lost computes, had outages of up to 8.7 s. The guess was that agents queued too many starts. Their
+logs showed otherwise: nearly every new primary was ready 2.9 s after the cut. The rest was the first connection and the
+first statement, which read about 300 pages, mostly one per round trip; under load a round trip took 11 ms there.
+
+A new compute now requests the aligned group around each miss, until it has prefetched 16 MB.
+
+| Group | First connection and write, one tenant, 3 ms round trip | Pages prefetched |
+| --- | --- | --- |
+| None | 430 to 512 ms | |
+| 8 pages | 331 to 393 ms | 754 |
+| 16 pages | 349 to 407 ms | 1,276 |
+
+With 8, the longest outages of the next runs were 6.4 and 4.7 s; the runs were not alternated. It multiplies a cold
+compute's page traffic by 2.5, in requests that page servers shed first. A list of the catalog pages that every
+connection needs would be more exact, and is untried.
+
+In that first run one checked tenant completed no read for 12.5 s, although it wrote again after 7.1 s. Its reads took
+up to 7 s each. The likely cause is that they visit the dead versions of hot rows one page at a time.
+
+Three candidates per tenant suffice to spread the load: ties in placement are broken by the timeline's hash, and a
+second candidate takes a tenant that the first still has queued. Of 300 computes each of 20 agents got 8 to 20. About 1%
+of the tenants need a second term, because two candidates split the votes of the two surviving keepers.
+
+## `status` reported running nodes as down
+
+With 399 nodes it listed 55 as up. The machines' OpenSSL configuration prefers P-384, which has no fast implementation
+there: 4 ms per handshake, on one thread, against a timeout of 1 s. RPC now asks for X25519, and the command takes 0.44 s.
+
+## Scaling
+
+Commits per machine fall from 1,160 at 3 machines to 850 at 9 and 640 at 99, with the processors saturated, mostly by the
+kernel and the network's tunnel. At 3 machines a third of the messages stay on the machine. At 99 none does, and a proxy
+pings up to 12 keepers instead of 3, so fewer messages share a packet. No shared component was saturated. A commit of a
+lightly loaded tenant costs three appends, three commit notifications, three pings and the replies to all of them.
+Untried: notifying only the keepers that have a waiting reader, and placing tenants in cells of a few machines.
+
+## Term histories
+
+A history has one entry per term, and each resume is a term: up to 288 a day for one tenant. The winner of an election
+now compacts a history of more than 64 entries (`consensus/term_history.h`).
+
+- Keeping the first entry and dropping the middle is wrong: a keeper that stopped in the first term would take its
+  uncommitted tail for common WAL. The summary entry has term 0, which matches no term.
+- A keeper that shares no term with a later compacted history keeps exactly its committed WAL.
+
+The simulation compacts to one term. It passes 2,500 schedules of 20 s, and finds a planted violation of either rule.
