@@ -256,6 +256,25 @@ def test_parallel_scan_fetches_each_page_once(connect):
     assert 0.8 < (get_storage_statistics(connection)["pages_prefetched"] - prefetched_count) / page_count < 1.02
 
 
+def test_file_cache_starts_after_many_random_reads_and_follows_updates(tenant_cluster, connect):
+    tenant_cluster.create_tenant("thrashing", settings={"shared_buffers": "4MB", "autovacuum": "off"})
+    connection = connect("thrashing")
+    connection.execute("CREATE TABLE item (id int PRIMARY KEY, version int, payload text) WITH (fillfactor = 20)")
+    connection.execute("INSERT INTO item SELECT id, 0, repeat('x', 1000) FROM generate_series(0, 2999) id")
+    sum_versions = (
+        "SELECT sum((SELECT version FROM item WHERE id = step * 997 %% 3000)) FROM generate_series(1, %s) step"
+    )
+
+    assert get_value(connection, sum_versions, [6000]) == 0
+    assert get_storage_statistics(connection)["file_cache_hits"] == 0
+    assert get_value(connection, sum_versions, [36_000]) == 0
+    connection.execute("UPDATE item SET version = 1")
+    hit_count = get_storage_statistics(connection)["file_cache_hits"]
+
+    assert get_value(connection, sum_versions, [6000]) == 6000
+    assert get_storage_statistics(connection)["file_cache_hits"] > hit_count + 3000
+
+
 def test_sequence_skips_no_value_after_eviction(connect):
     connection = connect()
     connection.execute("CREATE SEQUENCE counter")

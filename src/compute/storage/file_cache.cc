@@ -1,11 +1,13 @@
 #include "compute/storage/file_cache.h"
 
 #include <fcntl.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 
 #include "common/checksum.h"
+#include "common/units.h"
 #include "compute/storage/shared_state.h"
 // clang-format off
 #include "compute/storage/postgres_storage_api.h"
@@ -21,6 +23,14 @@ namespace {
 constexpr const char* kFileName = "baton.cache";
 constexpr int kLockCount = 256;
 constexpr size_t kWayCount = 16;
+/// The automatic size, as a multiple of shared buffers.
+constexpr size_t kAutomaticSizeFactor = 8;
+/// The automatic cache starts after this many random reads, or twice the number of shared buffers. A compute
+/// whose working set fits in memory never writes the file.
+constexpr int64_t kMinActivationReadCount = 32 * 1024;
+/// It refuses new pages below this much available disk space, or a fifth of a smaller file system.
+constexpr uint64_t kMinAvailableBytes = 8 * kGiB;
+constexpr uint32_t kSpaceCheckInterval = 256;
 
 /// Describes the page at the same index of the file. It is free while `fork.relation` is 0.
 struct Entry {
@@ -42,8 +52,25 @@ using Generations = std::array<std::atomic<uint32_t>, 4096>;
 Bucket* buckets = nullptr;
 Generations* generations = nullptr;
 LWLockPadded* locks = nullptr;
+/// Never reset. Until it is set the cache is empty, so a write has nothing to invalidate.
+std::atomic<bool>* is_activated = nullptr;
 
-size_t get_bucket_count() { return storage_settings.file_cache_blocks / kWayCount; }
+bool is_automatic() { return storage_settings.file_cache_blocks < 0; }
+
+size_t get_bucket_count() {
+  return (is_automatic() ? kAutomaticSizeFactor * NBuffers : storage_settings.file_cache_blocks) / kWayCount;
+}
+
+bool is_active() { return buckets != nullptr && (!is_automatic() || *is_activated); }
+
+bool try_activate() {
+  if (buckets == nullptr) return false;
+  const StorageCounters& counters = storage.shared->counters;
+  const auto random_read_count = static_cast<int64_t>(counters.pages_read - counters.pages_prefetched);
+  if (random_read_count < std::max(int64_t{2} * NBuffers, kMinActivationReadCount)) return false;
+  *is_activated = true;
+  return true;
+}
 
 std::atomic<uint32_t>& get_generation(const ForkId& fork) {
   return (*generations)[fork.get_main_fork().compute_hash() % generations->size()];
@@ -57,6 +84,17 @@ int get_descriptor() {
     if (descriptor >= 0) posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
   }
   return descriptor;
+}
+
+bool has_disk_space() {
+  static uint32_t call_count = 0;
+  static bool has_space = false;
+  if (struct statvfs disk{}; call_count++ % kSpaceCheckInterval == 0) {
+    has_space =
+        fstatvfs(get_descriptor(), &disk) == 0 &&
+        disk.f_bavail * disk.f_frsize >= std::min(kMinAvailableBytes, disk.f_blocks * disk.f_frsize / 5);
+  }
+  return has_space;
 }
 
 uint32_t compute_page_checksum(const void* page) {
@@ -118,15 +156,16 @@ void init_file_cache() {
   if (get_bucket_count() == 0) return;
   register_zeroed_memory("baton file cache", &buckets, get_bucket_count());
   register_zeroed_memory("baton file cache generations", &generations);
+  register_zeroed_memory("baton file cache activation", &is_activated);
   register_locks("BatonFileCache", &locks, kLockCount);
 }
 
 bool is_page_cached(const ForkId& fork, uint32_t block) {
-  return buckets && LockedBucket(fork, block, LW_SHARED).find_valid_entry();
+  return is_active() && LockedBucket(fork, block, LW_SHARED).find_valid_entry();
 }
 
 bool read_cached_page(const ForkId& fork, uint32_t block, void* page) {
-  if (!buckets) return false;
+  if (!is_active()) return false;
   const LockedBucket bucket(fork, block, LW_SHARED);
   Entry* entry = bucket.find_valid_entry();
   if (!entry || pread(get_descriptor(), page, kPageSize, bucket.get_offset(*entry)) != kPageSize ||
@@ -139,7 +178,7 @@ bool read_cached_page(const ForkId& fork, uint32_t block, void* page) {
 }
 
 void cache_page(const ForkId& fork, uint32_t block, const void* page, Lsn lsn) {
-  if (!buckets) return;
+  if (!is_active() && !try_activate()) return;
   // Other processes may set hint bits in a page that is being written.
   PGAlignedBlock copy;
   std::memcpy(copy.data, page, kPageSize);
@@ -150,6 +189,7 @@ void cache_page(const ForkId& fork, uint32_t block, const void* page, Lsn lsn) {
   Entry* entry = bucket.find_entry();
   if (entry) entry->fork = {};
   if (storage.shared->last_written_lsns.get_page_lsn(fork, block) > lsn) return;
+  if (!entry && is_automatic() && !has_disk_space()) return;
   if (!entry) entry = &bucket.choose_victim();
   const bool is_written =
       pwrite(get_descriptor(), copy.data, kPageSize, bucket.get_offset(*entry)) == kPageSize;
@@ -160,7 +200,7 @@ void cache_page(const ForkId& fork, uint32_t block, const void* page, Lsn lsn) {
 }
 
 void invalidate_cached_page(const ForkId& fork, uint32_t block) {
-  if (!buckets) return;
+  if (!is_active()) return;
   const LockedBucket bucket(fork, block, LW_EXCLUSIVE);
   if (Entry* entry = bucket.find_entry()) entry->fork = {};
 }

@@ -9,7 +9,7 @@
 // A cache of pages in one local file of baton.file_cache_size, between shared buffers and the page servers.
 // Every page write must replace or invalidate the entry, after it has raised the last-written LSN. No
 // function raises an error: a failed read or write and a wrong checksum are misses. All are no-ops while the
-// size is 0.
+// size is 0, and with the automatic size -1 until random reads show that shared buffers are too small.
 
 namespace baton::compute {
 

@@ -16,7 +16,7 @@ struct StorageSettings {
   int readahead_blocks = 128;
   int cold_read_blocks = 8;
   int pageserver_timeout_ms = 20000;
-  int file_cache_blocks = 0;
+  int file_cache_blocks = -1;
   bool verify_pages = false;
 };
 inline StorageSettings storage_settings;

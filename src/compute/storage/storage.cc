@@ -31,19 +31,16 @@ void define_settings() {
   DefineCustomIntVariable("baton.readahead_blocks", "Maximum distance of requests ahead of a scan.", nullptr,
                           &settings.readahead_blocks, settings.readahead_blocks, 0, 256, PGC_USERSET,
                           GUC_UNIT_BLOCKS, nullptr, nullptr, nullptr);
-  DefineCustomIntVariable("baton.cold_read_blocks", "Size of the group that a new compute requests per miss.", nullptr,
-                          &settings.cold_read_blocks, settings.cold_read_blocks, 0, 32, PGC_SIGHUP,
+  DefineCustomIntVariable("baton.cold_read_blocks", "Size of the group that a new compute requests per miss.",
+                          nullptr, &settings.cold_read_blocks, settings.cold_read_blocks, 0, 32, PGC_SIGHUP,
                           GUC_UNIT_BLOCKS, nullptr, nullptr, nullptr);
   DefineCustomIntVariable("baton.pageserver_timeout", "Time after which a read without a reply fails.",
                           "0 disables the timeout.", &settings.pageserver_timeout_ms,
                           settings.pageserver_timeout_ms, 0, INT_MAX, PGC_USERSET, GUC_UNIT_MS, nullptr,
                           nullptr, nullptr);
-  // Doubles or triples point reads when the working set exceeds shared_buffers. Off because its random writes
-  // can delay a keeper's syncs on a shared disk, and spare memory does more as shared_buffers. Turn it on
-  // where computes have a local SSD of their own (journal/compute-storage.md).
   DefineCustomIntVariable("baton.file_cache_size", "Size of the local file that caches pages.", nullptr,
-                          &settings.file_cache_blocks, settings.file_cache_blocks, 0, INT_MAX, PGC_POSTMASTER,
-                          GUC_UNIT_BLOCKS, nullptr, nullptr, nullptr);
+                          &settings.file_cache_blocks, settings.file_cache_blocks, -1, INT_MAX,
+                          PGC_POSTMASTER, GUC_UNIT_BLOCKS, nullptr, nullptr, nullptr);
   // Detects page state that the WAL does not carry. Off because every page write then waits for the page
   // server's replay; turn it on to test a new index type or PostgreSQL version (journal/compute-storage.md).
   DefineCustomBoolVariable("baton.verify_pages", "Compares written pages with the page server's.", nullptr,
