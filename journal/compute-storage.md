@@ -51,6 +51,20 @@ A table of 260 MB with `shared_buffers=32MB`, one process, three alternating run
 Beyond 32 the differences are noise on loopback. 128 blocks are the default because 1 MB in flight covers
 1 GB/s at a round trip of 1 ms (extrapolated).
 
+### Parallel scans
+
+A parallel worker takes a 2,048th of the table at a time: 64 blocks of 1 GB. Readahead ran into the chunks of the
+other workers, and restarted in each chunk. Chunks now have up to 512 blocks and are announced, and readahead ends with
+them. PostgreSQL's read stream was not used for this, because a scan's buffer ring limits it to 32 blocks.
+
+## Hints of dead index entries
+
+`LP_DEAD` hints are not logged, so an eviction lost them. Once a hot row's dead versions exceeded `shared_buffers`,
+every lookup read all of them: 605 pages after 3,000 updates. The file cache would hide that only where it is on, and
+logging every hinted page would bring back full-page writes. A leaf is logged at its eviction if it has 16 dead
+entries and a new one. `BTP_HAS_GARBAGE`, which current B-trees set but no longer rely on, marks "new": the image has
+it cleared. An image that followed an in-place truncation's record would extend the index again, hence patch 17.
+
 ## File cache
 
 pgbench at scale 20 (300 MB) with `shared_buffers=32MB`, three alternating runs of 4 s, in transactions/s:
