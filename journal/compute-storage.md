@@ -75,10 +75,14 @@ pgbench at scale 20 (300 MB) with `shared_buffers=32MB`, three alternating runs 
 | `-S -c8` | 19,150, 11,851, 12,346 | 35,396, 38,632, 16,037 |
 | `-N -c8` | 3,487, 2,921, 1,073 | 3,987, 3,316, 1,078 |
 
-It stays off by default. These hits came from the kernel's page cache, and that memory would do more as
-`shared_buffers`. Writes gain little, and they are the target. Every evicted page also becomes a random write to a
-disk that a keeper may share; the effect of that on commit latency was not measured. Checkpoints only invalidate
-entries, so that they cause no I/O.
+These hits came from the kernel's page cache, as a stock server's do. The cache was off at first, because every evicted
+page becomes a random write to a disk that a keeper may share, also for a tenant that never reads it again. The parcel
+workload on four times `shared_buffers` then ran at 5,494, 5,837 and 4,686 transactions/s without it and at 7,831,
+6,091 and 6,831 with it (32 clients, load average 170), and write p99 was no worse.
+
+So it now starts by itself, once random reads exceed twice `shared_buffers`. Scans and prewarming are prefetched and do
+not count. Admitting a page on its second miss was the alternative: it needs an entry for every miss, and never
+caches a new row before its second read. Checkpoints only invalidate entries, so that they cause no I/O.
 
 ## Spill files
 
