@@ -23,7 +23,7 @@ Options read_options(Settings& settings) {
   // Fewer loops batch better and send fewer pings; see journal/proxy-relay.md.
   const int64_t default_thread_count = std::clamp<int64_t>(std::thread::hardware_concurrency() / 4, 1, 8);
   // On a small machine, polling would take the core that a backend needs.
-  const Duration default_busy_poll_time = std::thread::hardware_concurrency() >= 16 ? 50us : 0us;
+  const Duration default_busy_poll_time = std::thread::hardware_concurrency() >= 16 ? 300us : 0us;
   Options options{
       .primary_listen = node::read_address(settings, "primary_listen"),
       .replica_listen = node::read_address(settings, "replica_listen"),
