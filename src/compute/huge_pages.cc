@@ -2,7 +2,6 @@
 
 #include <link.h>
 #include <sys/mman.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -13,7 +12,6 @@
 #include "compute/postgres_api.h"
 
 extern "C" {
-#include "access/xact.h"
 #include "postmaster/bgworker.h"
 #include "storage/buf_internals.h"
 #include "storage/latch.h"
@@ -34,11 +32,6 @@ constexpr size_t kLookaheadBytes = 64 * kMiB;
 constexpr Duration kIdleInterval = 1s;
 constexpr Duration kGrowthInterval = 100ms;
 constexpr int kMaxAttemptCount = 5;
-constexpr uint64_t kBusyBackendTransactionCount = 500;
-constexpr size_t kMaxCollapsedHeapBytes = 4 * kMiB;
-
-uintptr_t heap_start = 0;
-uint64_t transaction_count = 0;
 
 void sleep_for(Duration duration) {
   WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, to_milliseconds(duration),
@@ -67,19 +60,6 @@ int collapse_code(dl_phdr_info* object, size_t /*size_bytes*/, void* /*argument*
     collapse_range(TYPEALIGN(kHugePageBytes, start), start + segment.p_memsz);
   }
   return 1;
-}
-
-/// Extends the heap to a multiple of kHugePageBytes and returns its end. malloc skips the padding.
-uintptr_t align_heap_end() {
-  const auto end = reinterpret_cast<uintptr_t>(sbrk(0));
-  sbrk(static_cast<intptr_t>(TYPEALIGN(kHugePageBytes, end) - end));
-  return TYPEALIGN(kHugePageBytes, end);
-}
-
-/// A backend finds the TLB cold after each context switch, and its caches span hundreds of small pages.
-void collapse_heap_when_busy(XactEvent event, void* /*argument*/) {
-  if (event != XACT_EVENT_PRE_COMMIT || ++transaction_count != kBusyBackendTransactionCount) return;
-  collapse_range(heap_start, std::min(align_heap_end(), heap_start + kMaxCollapsedHeapBytes));
 }
 
 /// PostgreSQL takes buffers into use in index order. Returns the count that it has taken, at least
@@ -129,8 +109,6 @@ extern "C" PGDLLEXPORT void baton_collapse_huge_pages(Datum /*argument*/) {
 
 void init_huge_pages() {
   if (huge_pages == HUGE_PAGES_OFF || size_t{BLCKSZ} * NBuffers <= kMinUsedBytes) return;
-  heap_start = align_heap_end();
-  RegisterXactCallback(collapse_heap_when_busy, nullptr);
   BackgroundWorker worker = {
       .bgw_name = "baton huge pages",
       .bgw_type = "baton huge pages",

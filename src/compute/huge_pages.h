@@ -2,7 +2,7 @@
 
 namespace baton::compute {
 
-/// Backs a busy compute's shared memory and code, and the heaps of its busy backends, with transparent huge
+/// Backs a busy compute's shared memory and code with transparent huge
 /// pages, unless huge_pages=off. Call it from _PG_init.
 ///
 /// With small pages, each backend takes a page fault for each buffer that it touches first, and the first

@@ -33,7 +33,4 @@ def test_used_buffers_move_to_huge_pages_and_keep_their_content(new_cluster):
             return read_huge_shared_memory_mib(pid) >= 64
 
         wait_until(has_huge_pages, "the backend maps huge pages")
-        # The backend collapses its own heap during these transactions.
-        for index in range(600):
-            assert connection.execute("SELECT %s::int", [index]).fetchone() == (index,)
         assert read_huge_shared_memory_mib(pid) < 400
