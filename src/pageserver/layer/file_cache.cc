@@ -115,6 +115,11 @@ Status FileCache::write(CachedFile& file, std::string_view bytes, uint64_t offse
 Status FileCache::try_write(CachedFile& file, std::string_view bytes, uint64_t offset) {
   ASSIGN_OR_RETURN(const DescriptorPtr descriptor, open_with_flags(file, O_RDWR | O_CREAT));
   Status status = write_at(descriptor->get(), bytes, offset);
+  // One chunk is in writeback at a time. A whole file at once would delay the syncs of a keeper on this disk.
+  if (status.ok() &&
+      sync_file_range(descriptor->get(), 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE) != 0) {
+    status = make_errno_error(errno, "cannot write a layer file");
+  }
   const std::lock_guard lock(file.mutex_);
   struct stat attributes{};
   // No links remain if the file was evicted during the write.
