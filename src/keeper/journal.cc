@@ -30,6 +30,12 @@ bool Journal::has_space(uint64_t size_bytes, bool may_use_reserve) const {
          end_segment_id + (may_use_reserve ? 0 : 1) <= segments_.get_last_segment_id();
 }
 
+uint64_t Journal::get_available_bytes() const {
+  const bool has_reserve = tail_segment_id_ < segments_.get_last_segment_id();
+  return segments_.get_available_bytes() +
+         (has_reserve ? options_.segment_bytes - std::min(tail_offset_, options_.segment_bytes) : 0);
+}
+
 void Journal::append(const Record& record) {
   const uint64_t record_bytes = kRecordHeaderBytes + record.payload.size();
   get_open_batch(record_bytes).builder.add_record(record);

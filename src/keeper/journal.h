@@ -30,6 +30,9 @@ class Journal {
   /// Returns whether `size_bytes` of WAL fit into the write queue and into the prepared segments, less
   /// one that is reserved for votes and for trimming unless `may_use_reserve` is set.
   [[nodiscard]] bool has_space(uint64_t size_bytes, bool may_use_reserve = false) const;
+  /// Returns how much more the journal can grow, the rest of its current segment included, without the
+  /// reserve.
+  [[nodiscard]] uint64_t get_available_bytes() const;
   /// Copies `record`. If no segment is ready for it, it and all later records wait for one.
   void append(const Record& record);
   /// Runs `action` once every record appended so far is durable, which may be at once.

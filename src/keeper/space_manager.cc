@@ -37,8 +37,7 @@ float SpaceManager::get_quota_usage(const Log& log) const {
   const Journal& journal = store_.get_journal();
   const auto quota_bytes =
       static_cast<double>(log.quota_bytes != 0 ? log.quota_bytes : options_.default_log_quota_bytes);
-  const double share_bytes =
-      kDiskShareFactor * static_cast<double>(journal.get_segments().get_available_bytes());
+  const double share_bytes = kDiskShareFactor * static_cast<double>(journal.get_available_bytes());
   const double usage = backlog_bytes / std::max(1.0, std::min(quota_bytes, share_bytes));
   const bool is_full = journal.get_segments().is_full() && !journal.has_space(0);
   return static_cast<float>(std::clamp(usage, is_full ? 1.0 : 0.0, 2.0));
