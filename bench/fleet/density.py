@@ -90,13 +90,14 @@ def print_step(name: str, result: object) -> None:
 def main() -> None:
     parser = make_parser(__doc__)
     parser.add_argument("--tenants", type=int, default=3000)
+    parser.add_argument("--prefix", default="tenant", help="start of the tenants' names")
     parser.add_argument("--active", type=int, default=300)
     parser.add_argument("--zipf-rate", type=int, default=2000, help="writes/s of the active tenants together")
     parser.add_argument("--seconds", type=int, default=40, help="duration of the active tenants' load")
     parser.add_argument("--settle-seconds", type=int, default=75, help="time for page servers to detach idle shards")
     arguments = parser.parse_args()
     fleet = Fleet(arguments.dir, arguments.bin_dir)
-    names = [f"tenant{index}" for index in range(arguments.tenants)]
+    names = [f"{arguments.prefix}{index}" for index in range(arguments.tenants)]
     print_step("empty_cluster", measure_idle_usage(fleet))
     primary_count = count_primaries(fleet)
 

@@ -50,21 +50,21 @@ struct fmt::formatter<absl::Status> : fmt::formatter<absl::string_view> {
 };
 
 /// Aborts on a programmer error, in release builds too. Takes an optional format and its arguments.
-#define BATON_CHECK(condition, ...)                                                                   \
-  do {                                                                                                \
-    if (!(condition)) [[unlikely]] {                                                                  \
+#define BATON_CHECK(condition, ...)                                                                          \
+  do {                                                                                                       \
+    if (!(condition)) [[unlikely]] {                                                                         \
       ::baton::abort_on_failed_check(#condition, __FILE__, __LINE__ __VA_OPT__(, fmt::format(__VA_ARGS__))); \
-    }                                                                                                 \
+    }                                                                                                        \
   } while (false)
 
 // NOLINTBEGIN(bugprone-macro-parentheses): the arguments are keywords and declarations.
 #define BATON_CONCATENATE_TOKENS(left, right) left##right
 #define BATON_CONCATENATE(left, right) BATON_CONCATENATE_TOKENS(left, right)
-#define BATON_PROPAGATE(return_keyword, ...)                                       \
-  do {                                                                             \
+#define BATON_PROPAGATE(return_keyword, ...)                                            \
+  do {                                                                                  \
     if (::absl::Status baton_status = (__VA_ARGS__); !baton_status.ok()) [[unlikely]] { \
-      return_keyword baton_status;                                                 \
-    }                                                                              \
+      return_keyword baton_status;                                                      \
+    }                                                                                   \
   } while (false)
 #define BATON_ASSIGN_OR_PROPAGATE(return_keyword, result, target, ...) \
   auto result = (__VA_ARGS__);                                         \

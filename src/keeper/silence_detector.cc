@@ -37,8 +37,8 @@ void SilenceDetector::tick(TimePoint now) {
   std::vector<Log*> silent_logs;
   for (const auto& [timeline, log] : monitored_logs_) {
     if (stall > Duration::zero()) {
-      log->silence_time = std::max(log->silence_time, std::min(log->silence_time + stall,
-                                                               now + options_.silence_timeout));
+      log->silence_time =
+          std::max(log->silence_time, std::min(log->silence_time + stall, now + options_.silence_timeout));
     }
     if (now >= log->silence_time) silent_logs.push_back(log);
   }

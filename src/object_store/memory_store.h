@@ -48,7 +48,8 @@ class MemoryStore : public ObjectStore {
     ASSIGN_OR_RETURN(const auto lock, begin_request());
     std::vector<ObjectInfo> listing;
     auto object = start_after < prefix ? objects_.lower_bound(prefix) : objects_.upper_bound(start_after);
-    for (; object != objects_.end() && object->first.starts_with(prefix) && listing.size() < max_count; ++object) {
+    for (; object != objects_.end() && object->first.starts_with(prefix) && listing.size() < max_count;
+         ++object) {
       listing.push_back({object->first, object->second.content.size()});
     }
     return listing;

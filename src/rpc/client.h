@@ -25,8 +25,10 @@ class Client {
     const TimePoint deadline = Clock::now() + timeout;
     CO_ASSIGN_OR_RETURN(const ConnectionPtr connection, co_await get_connection(std::move(address), timeout));
     const uint64_t frame_count = connection->get_received_frame_count();
-    auto response = co_await connection->call_with_payload<Reply>(std::move(request), deadline - Clock::now());
-    if (absl::IsDeadlineExceeded(response.status()) && connection->get_received_frame_count() == frame_count) {
+    auto response =
+        co_await connection->call_with_payload<Reply>(std::move(request), deadline - Clock::now());
+    if (absl::IsDeadlineExceeded(response.status()) &&
+        connection->get_received_frame_count() == frame_count) {
       connection->close(response.status());
     }
     co_return response;

@@ -64,8 +64,9 @@ class Router {
       bool is_allowed = peer_timeline == TimelineId();
       if constexpr (kAccess == Access::kTimeline) is_allowed |= peer_timeline.value == message.timeline();
       if (!is_allowed) {
-        return make_error(StatusCode::kPermissionDenied, "the credential of timeline {} does not permit this {}",
-                          peer_timeline, Message::descriptor()->name());
+        return make_error(StatusCode::kPermissionDenied,
+                          "the credential of timeline {} does not permit this {}", peer_timeline,
+                          Message::descriptor()->name());
       }
       handler(responder, std::move(message), frame.payload);
       return OkStatus();
@@ -76,16 +77,17 @@ class Router {
   /// for each request and sends its result.
   template <class Request, Access kAccess = Access::kCluster, class Handler>
   void add_async_handler(Handler handler) {
-    add_handler<Request, kAccess>(
-        [handler = std::move(handler)](const Responder& responder, Request&& request, std::string_view) {
-          spawn(responder.get_connection()->get_executor(), send_result(responder, handler(std::move(request))));
-        });
+    add_handler<Request, kAccess>([handler = std::move(handler)](const Responder& responder,
+                                                                 Request&& request, std::string_view) {
+      spawn(responder.get_connection()->get_executor(), send_result(responder, handler(std::move(request))));
+    });
   }
 
   Status dispatch(const Responder& responder, const Frame& frame) const {
     const auto handler = handlers_.find(frame.type);
     if (handler == handlers_.end()) {
-      return make_error(StatusCode::kUnimplemented, "this node does not handle message type {:#x}", frame.type);
+      return make_error(StatusCode::kUnimplemented, "this node does not handle message type {:#x}",
+                        frame.type);
     }
     return handler->second(responder, frame);
   }

@@ -40,7 +40,8 @@ class VersionSink {
 
 /// Returns the kRelationSize key of the fork that contains `page`.
 inline PageKey get_size_key(const PageKey& page) {
-  return {KeyKind::kRelationSize, page.tablespace, page.database, page.relation, static_cast<uint32_t>(page.kind)};
+  return {KeyKind::kRelationSize, page.tablespace, page.database, page.relation,
+          static_cast<uint32_t>(page.kind)};
 }
 
 /// Decodes the image of a kRelationSize key: a little-endian block count, or no bytes for a dropped fork.

@@ -83,14 +83,16 @@ def test_configure_writes_nothing_if_a_setting_is_invalid(new_cluster):
 
 
 def test_suspended_tenants_hold_no_descriptor_or_thread(new_cluster):
+    """The first round also opens what each thread keeps, which depends on the core count, not on the tenants."""
     tenant_count = 45
     new_cluster.start(node_options={"pageserver.idle_timeout": "1s"})
     sizes = (f"--tenants={tenant_count}", "--active=15", "--zipf-rate=100", "--seconds=10", "--settle-seconds=5")
-    output = run_program(*make_command("density.py", new_cluster, *sizes)).stdout
-    steps = {name: result for line in output.splitlines() for name, result in json.loads(line).items()}
+    for prefix in ("first", "second"):
+        output = run_program(*make_command("density.py", new_cluster, f"--prefix={prefix}", *sizes)).stdout
+        steps = {name: result for line in output.splitlines() for name, result in json.loads(line).items()}
+        assert steps["write_error_count"] == 0
+        assert steps["load"]["is_correct"] and steps["load"]["error_count"] == 0
 
-    assert steps["write_error_count"] == 0
-    assert steps["load"]["is_correct"] and steps["load"]["error_count"] == 0
     for role in ("keeper", "pageserver", "agent", "proxy"):
         # A page server pools a connection to object storage for each of its transfer threads.
         for resource in ("files", "threads") if role == "pageserver" else ("files", "threads", "sockets"):

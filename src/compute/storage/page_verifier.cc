@@ -117,11 +117,12 @@ void verify_page(const ForkId& fork, uint32_t block, const void* page) {
   const auto [local_byte, remote_byte] = std::ranges::mismatch(local.data, remote.data);
   if (local_byte == std::end(local.data)) return;
   ++storage.shared->counters.page_mismatches;
-  ereport(LOG, errmsg("page mismatch in block %u of %s", block, get_fork_path(fork)),
-          errdetail("%s page: local_lsn=%s remote_lsn=%s offset=%d local_byte=%02X remote_byte=%02X",
-                    RmgrTable[get_resource_manager(local.data)].rm_name, to_string(lsn).c_str(),
-                    to_string(Lsn(PageGetLSN(remote.data))).c_str(), static_cast<int>(local_byte - local.data),
-                    static_cast<uint8_t>(*local_byte), static_cast<uint8_t>(*remote_byte)));
+  ereport(
+      LOG, errmsg("page mismatch in block %u of %s", block, get_fork_path(fork)),
+      errdetail("%s page: local_lsn=%s remote_lsn=%s offset=%d local_byte=%02X remote_byte=%02X",
+                RmgrTable[get_resource_manager(local.data)].rm_name, to_string(lsn).c_str(),
+                to_string(Lsn(PageGetLSN(remote.data))).c_str(), static_cast<int>(local_byte - local.data),
+                static_cast<uint8_t>(*local_byte), static_cast<uint8_t>(*remote_byte)));
 }
 
 }  // namespace baton::compute

@@ -13,7 +13,7 @@
 namespace baton::pageserver {
 namespace {
 
-constexpr uint32_t kHistoryExpirySweepCount = 30;
+constexpr uint32_t kIdleSweepCount = 30;
 constexpr uint64_t kStatBlockBytes = 512;
 
 /// Evictions free a tenth of the cache at once, which amortizes sorting its files.
@@ -200,8 +200,9 @@ void FileCache::close_excess_files() {
   size_t open_file_count = 0;
   const std::vector<FilePtr> files = list_least_recent_first();
   for (const FilePtr& file : std::views::reverse(files)) {
-    if (++file->unused_sweep_count_ > kHistoryExpirySweepCount && file->is_history_) evict(*file);
+    if (++file->unused_sweep_count_ > kIdleSweepCount && file->is_history_) evict(*file);
     const std::lock_guard lock(file->mutex_);
+    if (file->unused_sweep_count_ > kIdleSweepCount) file->descriptor_.reset();
     if (file->descriptor_ && ++open_file_count > limits_.open_file_count) file->descriptor_.reset();
     if (file->index_) index_bytes += file->index_->get_memory_bytes();
     if (index_bytes > limits_.index_bytes) file->index_.reset();
