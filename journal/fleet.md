@@ -14,12 +14,14 @@ A new compute now requests the aligned group around each miss, until it has pref
 | 8 pages | 331 to 393 ms | 754 |
 | 16 pages | 349 to 407 ms | 1,276 |
 
-With 8, the longest outages of the next runs were 6.4 and 4.7 s; the runs were not alternated. It multiplies a cold
+With 8, the longest outages of the next runs were 6.4, 4.7 and 4.6 s; the runs were not alternated, and the last
+also had the faster handshakes below. It multiplies a cold
 compute's page traffic by 2.5, in requests that page servers shed first. A list of the catalog pages that every
 connection needs would be more exact, and is untried.
 
 In that first run one checked tenant completed no read for 12.5 s, although it wrote again after 7.1 s. Its reads took
-up to 7 s each. The likely cause is that they visit the dead versions of hot rows one page at a time.
+up to 7 s each. The likely cause is that they visit the dead versions of hot rows one page at a time. It did
+not recur in the three later runs, with 39 checked tenants, of which 10 were swapped.
 
 Three candidates per tenant suffice to spread the load: ties in placement are broken by the timeline's hash, and a
 second candidate takes a tenant that the first still has queued. Of 300 computes each of 20 agents got 8 to 20. About 1%
@@ -34,7 +36,7 @@ there: 4 ms per handshake, on one thread, against a timeout of 1 s. RPC now asks
 
 Commits per machine fall from 1,160 at 3 machines to 850 at 9 and 640 at 99, with the processors saturated, mostly by the
 kernel and the network's tunnel. At 3 machines a third of the messages stay on the machine. At 99 none does, and a proxy
-pings up to 12 keepers instead of 3, so fewer messages share a packet. No shared component was saturated. A commit of a
+pings up to 12 keepers instead of 3, so fewer messages share a packet. A commit of a
 lightly loaded tenant costs three appends, three commit notifications, three pings and the replies to all of them.
 Untried: notifying only the keepers that have a waiting reader, and placing tenants in cells of a few machines.
 
