@@ -14,7 +14,7 @@ Unlogged data is found in the data directory, because a catalog query would need
 A table's main fork grows with its first row. A sequence changes only in shared buffers, so any unlogged sequence
 prevents suspension.
 
-A resumption, from the client's connect to its first result on a loaded machine, took 105 to 139 ms with 128 MB of
+On an idle machine a resumption takes 176 ms with 4 GB of shared buffers. Earlier, from the client's connect to its first result on a loaded machine, it took 105 to 139 ms with 128 MB of
 shared buffers and 195 to 480 ms with 4 GB (four runs each, before `wal_buffers` shrank).
 
 ## Counters that die with the compute

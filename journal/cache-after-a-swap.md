@@ -1,0 +1,55 @@
+# The cache after a swap
+
+Target: write p99 within twice its normal value 5 s after a compute is lost at the peak. **It is missed.**
+Figures are from `bench/failover/run` on an idle 32-core virtual machine unless marked.
+
+## Problem
+
+The first write is acknowledged 0.15 s after a crash, but the new primary has 128 new backends and no pages. The hot
+set is about 130,000 pages, which uniform reads touch within seconds, each with a synchronous request. The load is an
+open loop, so whatever is not served queues up, and a warm primary drains only 0.15 to 0.25 s of backlog per second.
+Recovering within 5 s therefore allows about 1 s of backlog. The cold start builds 2 s.
+
+## Options
+
+| Option | Highest write p99 after a crash at 75,000/s | Steady cost |
+| --- | --- | --- |
+| Demand reads only | 2.27, 1.98, 2.65 s, still rising after 4 to 5 s | None |
+| Prewarming from a list of hot pages (default) | 2.09, 1.93 s, level after 3 s; a third run had a backlog before the crash | One small transaction per 10 s |
+| Warm standby | Not built; see below | A second cache, and 43 µs of replay per write (busy machine): 0.65 cores at the peak |
+
+Prewarming stops the backlog's growth sooner, but its gain in the maximum is within the spread of the runs. It stays on
+because it costs almost nothing. These runs did not record how many pages the workers loaded.
+
+The upper bound of a warm standby was measured by terminating all backends of a primary that keeps its cache
+(`reconnect`). Writes paused for 0.02 to 0.04 s, and in two of three runs an existing backlog kept shrinking through it.
+With 0.15 s for the election, such a standby would be normal again after about 1 s (extrapolated). **A warm standby is the
+only option that can meet the target on this hardware.** It needs a replica that follows the primary's list of hot pages,
+and a promotion into a new term without a restart, which the rule of one fresh postmaster per term does not allow today.
+
+## Profile
+
+Cores in use after a crash with prewarming, before huge pages and Unix sockets, when the peak was not yet held:
+
+| Seconds after the crash | Total | PostgreSQL | Page server reads | Page faults, in any process |
+| --- | --- | --- | --- | --- |
+| Before | 19.7 | 10.5 | | 1.1 |
+| 0 to 0.5 | 10.9 | 2.6 | 1.7 | 1.3 |
+| 0.5 to 2 | 17.2 | 8.0 | 3.0 | 1.8 |
+| 2 to 5 | 20.1 | 11.3 | 0.6 | 2.0 |
+
+The machine is not out of CPU. 128 synchronous clients sustain 75,000/s only below 1.7 ms per transaction, and cold
+catalog caches and up to four page misses in a row exceed that. Untried: more workers, and loading pages before the
+election of a planned swap.
+
+## Design of the list
+
+Usage counts do not separate hot pages from append-only ones: three inserts and one failed attempt give a page of
+`scan_event` nearly the count of a page of `parcel`. The list therefore takes every page that was used twice and orders
+relations by size, and the workers slow down after 1.5 s. Workers connect to the database and lock each relation, because
+a page loaded during a truncation could otherwise outlive it.
+
+## A wrong measurement
+
+The first client ran 8 threads in one process. It showed outages of 0.5 to 0.65 s, and 0.7 s of latency even for
+`reconnect`: during SCRAM the threads spent 3.6 cores on one lock in OpenSSL. With 8 processes the outage is 0.15 s.
