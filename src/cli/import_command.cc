@@ -160,7 +160,7 @@ Status import_tenant(ClusterClient& cluster, const ImportOptions& options) {
                    cluster.call_role<proto::TenantRecord>("controller", creation, kControllerTimeout));
   fmt::print(stderr, "importing {} into tenant {}\n", *size, options.name);
 
-  const Status status = copy_database(cluster, tenant, options);
+  Status status = copy_database(cluster, tenant, options);
   if (status.ok()) return status;
   proto::DeleteTenantRequest deletion;
   deletion.set_name(options.name);

@@ -55,7 +55,7 @@ void copy_changed_files(const fs::path& source, const fs::path& target) {
 /// Brings a world-readable copy of `source` up to date.
 StatusOr<fs::path> update_public_copy(const fs::path& source) {
   const fs::path parent = "/var/cache/baton";
-  const fs::path copy = parent / ("postgres-" + encode_hex(compute_sha256(source.string())).substr(0, 16));
+  fs::path copy = parent / ("postgres-" + encode_hex(compute_sha256(source.string())).substr(0, 16));
   RETURN_IF_ERROR(make_directories(copy));
   ASSIGN_OR_RETURN(const auto lock, open_file(copy, O_RDONLY));
   TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_EX));

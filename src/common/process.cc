@@ -78,6 +78,7 @@ StatusOr<Process> spawn_process(const ProcessOptions& options) {
   sigset_t previous_signals;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  // NOLINTNEXTLINE(bugprone-unsafe-functions): posix_spawn cannot change the user or set a death signal.
   const pid_t pid = vfork();
   if (pid == 0) {
     const int error_writer = fcntl(error_pipe[1], F_DUPFD_CLOEXEC, 3);
