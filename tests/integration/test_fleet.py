@@ -94,6 +94,5 @@ def test_suspended_tenants_hold_no_descriptor_or_thread(new_cluster):
         assert steps["load"]["is_correct"] and steps["load"]["error_count"] == 0
 
     for role in ("keeper", "pageserver", "agent", "proxy"):
-        # A page server pools a connection to object storage for each of its transfer threads.
-        for resource in ("files", "threads") if role == "pageserver" else ("files", "threads", "sockets"):
+        for resource in ("files", "threads", "sockets"):
             assert steps["suspended_cluster"][role][resource] - steps["empty_cluster"][role][resource] < tenant_count
