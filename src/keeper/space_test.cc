@@ -177,6 +177,19 @@ TEST_F(SpaceTest, DiskQuotaStopsLargeTenantsAndLeavesSpaceForSmallOne) {
   EXPECT_LE(hosts[0].storage.get_used_bytes(), 16 * kMiB);
 }
 
+TEST_F(SpaceTest, DiskOfFiveSegmentsLeavesSpaceForSmallTenant) {
+  change_options(
+      [](Options& options) { options.disk_quota_bytes = kIdleSegmentCount * options.segment_bytes; });
+  cluster.object_store->has_outage = true;
+  create_log(TimelineId(100));
+  SimulatedWriter& large_writer = elect_writer(TimelineId(100));
+  write_within_quota(large_writer, 100);
+  ASSERT_GE(get_quota_usage(large_writer), 1);
+
+  EXPECT_TRUE(commit_frames(writer_, 1));
+  EXPECT_LT(get_quota_usage(writer_), 0.8);
+}
+
 TEST_F(SpaceTest, FullDiskAllowsElectionsAndTrimmingAndResumesUnattended) {
   cluster.object_store->has_outage = true;
   for (SimulatedHost& host : hosts) host.storage.capacity_bytes = 3 * kMiB;
