@@ -3,6 +3,15 @@
 #include <cstdio>
 #include <cstdlib>
 
+#if __has_feature(thread_sanitizer)
+/// Replaces the definition in Debian's uninstrumented Abseil, whose atomic decrement ThreadSanitizer cannot
+/// see. It would report a race between the deallocation and every other thread that has read the Status.
+void absl::Status::UnrefNonInlined(uintptr_t rep) {
+  status_internal::StatusRep* const shared_state = RepToPointer(rep);
+  if (shared_state->ref.fetch_sub(1, std::memory_order_acq_rel) == 1) delete shared_state;
+}
+#endif
+
 namespace baton {
 
 Status make_errno_error(int error_number, std::string_view operation) {
