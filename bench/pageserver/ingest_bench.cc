@@ -118,7 +118,7 @@ void run_benchmark(int round_count) {
   BATON_CHECK(cache.load({}).ok());
   LayerStore layers(cache, nullptr);
   ValueCache values(0);
-  PostgresRedo redo(wal::get_test_runtime());
+  PostgresRedo redo(wal::get_test_runtime(), 30s);
   wal::TestTimeline timeline(directory);
   for (const auto& [name, script] :
        {std::pair("small records", kSmallRecordScript), {"wide rows", kWideRowScript}}) {

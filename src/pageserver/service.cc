@@ -17,8 +17,9 @@ class PageServer final : public node::Service {
     if (!node.object_store)
       return make_error(StatusCode::kInvalidArgument, "a page server needs object storage");
     ASSIGN_OR_RETURN(const PostgresRuntime runtime, PostgresRuntime::open(options_.postgres_user));
-    context_ = std::make_unique<Context>(options_, node.data_directory, node.object_store,
-                                         std::make_unique<PostgresRedo>(runtime));
+    context_ = std::make_unique<Context>(
+        options_, node.data_directory, node.object_store,
+        std::make_unique<PostgresRedo>(runtime, std::max<Duration>(options_.idle_timeout, 1s)));
     context_->node_id = node.get_id();
     context_->zone = node.record.node().zone();
     template_ = std::make_unique<TenantTemplate>(context_->storage, runtime, node.data_directory / "initdb");

@@ -42,7 +42,8 @@ Status apply_natively(const PageKey& key, std::span<const Version> records, Page
 }  // namespace
 
 struct PageRebuilder::Implementation {
-  explicit Implementation(PostgresRuntime runtime) : processes(std::move(runtime)) {}
+  Implementation(PostgresRuntime runtime, Duration idle_timeout)
+      : processes(std::move(runtime), idle_timeout) {}
 
   Status rebuild_page(TimelineId timeline, const PageKey& key, std::span<const Version> versions,
                       PageBytes page) {
@@ -61,8 +62,8 @@ struct PageRebuilder::Implementation {
   RedoProcessPool processes;
 };
 
-PageRebuilder::PageRebuilder(PostgresRuntime runtime)
-    : implementation_(std::make_unique<Implementation>(std::move(runtime))) {}
+PageRebuilder::PageRebuilder(PostgresRuntime runtime, Duration idle_timeout)
+    : implementation_(std::make_unique<Implementation>(std::move(runtime), idle_timeout)) {}
 
 PageRebuilder::~PageRebuilder() = default;
 

@@ -4,15 +4,16 @@
 #include <span>
 
 #include "common/postgres_runtime.h"
+#include "common/units.h"
 #include "wal/version.h"
 
 namespace baton::wal {
 
 /// Rebuilds pages from versions. Thread-safe. Records without native redo block the calling thread on a
-/// PostgreSQL redo process, which is started on demand, serves one timeline and exits when idle.
+/// PostgreSQL redo process, which is started on demand, serves one timeline and exits after `idle_timeout`.
 class PageRebuilder {
  public:
-  explicit PageRebuilder(PostgresRuntime runtime);
+  explicit PageRebuilder(PostgresRuntime runtime, Duration idle_timeout = 30s);
   ~PageRebuilder();
 
   /// `versions` are in LSN order, and only the first is not a kRecord. Not for kRelationSize keys.

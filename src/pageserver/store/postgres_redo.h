@@ -7,7 +7,8 @@ namespace baton::pageserver {
 
 class PostgresRedo final : public Redo {
  public:
-  explicit PostgresRedo(PostgresRuntime runtime) : rebuilder_(std::move(runtime)) {}
+  PostgresRedo(PostgresRuntime runtime, Duration idle_timeout)
+      : rebuilder_(std::move(runtime), idle_timeout) {}
 
   Status rebuild_page(TimelineId timeline, const PageKey& key, std::span<const Version> versions,
                       std::span<char, kPageSize> page) override {
