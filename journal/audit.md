@@ -1,0 +1,62 @@
+# Audit against outside contracts, and sanitizers
+
+The code was read beside PostgreSQL 17.12's source and the documented behavior of S3, etcd and Linux, by someone who
+had written none of it. The question for each part was how it could give a wrong answer or lose data.
+
+## Defects found and fixed
+
+| Defect | Effect | Found by | Test |
+| --- | --- | --- | --- |
+| `find_reclaimed_lsn` listed a timeline's shards once | A deleter that paused after the listing missed a shard that a split then created, and deleted WAL that the shard had yet to ingest. Layer deletion already repeated the listing | Reading | `ReclaimedLsnTest` |
+| Nothing checked that the store enforces `If-Match` and `If-None-Match` | On an S3 server that ignores them, two owners could write one manifest and delete each other's layers | Reading | `ConditionCheckTest` |
+| A replica published its position only once `InRedo` was set, which takes a record after the checkpoint | A replica that started at the end of an idle log refused every connection with `57P03` until the primary wrote WAL | The wraparound test, by accident: it silences the agent's periodic writes, which had hidden this | `test_replicas.py` |
+| A keeper's available space fell in whole segments | On a disk of five segments it reached 0 before the large tenant was stopped, so every tenant got `53100` | `test_full_file_system` failed in 2 of 3 runs | `SpaceTest` |
+| Redo processes ignored the page server's `idle_timeout` | They outlived their shards by up to 45 s, with two descriptors each | Listing the descriptors that `test_fleet.py` counts | none of its own |
+
+Wrong guess: wraparound was the main suspect, and has no defect. `test_wraparound.py` injects records that move the
+counters in three steps, then takes transaction ids, multixact ids and member offsets past 2^32 with a prepared
+transaction, crashes, replicas, a branch and PostgreSQL's own truncation. Consuming the ids instead would need about
+four million reservations, each with a flush.
+
+## Sanitizers
+
+Neither ASan, UBSan nor TSan found a defect in the product. Nothing is suppressed. Three changes make TSan usable with
+Debian's uninstrumented libraries:
+
+- The proxy uses `std::mutex` instead of `absl::Mutex`.
+- `spawn_process` reports a failed `exec` through a pipe, because TSan turns `vfork` into `fork`.
+- A TSan build defines `absl::Status::UnrefNonInlined` itself. A suppression by that name failed: the function ends in a
+  tail call to `operator delete`, so it is absent from the report's stack.
+
+Two reports came from the procedure. A rebase during a build mixed two layouts of `keeper::Log`, which UBSan reported
+as an invalid vptr. A release build during a fault run relinked `baton.so`, which all presets share, and clients got
+`58P01`.
+
+PostgreSQL and its modules, and so all of `src/compute` outside its unit tests, are not instrumented.
+
+## Checked and found right
+
+| Area | What was checked |
+| --- | --- |
+| Transaction ids | `observe_xid` and reservations across an epoch; `CLOG_ZEROPAGE` of page 0; commit log pages from before the last wraparound in an archive; two-phase file names; `oldestXid` only advances; the epoch of replica feedback |
+| Multixacts | The next multixact's offset, id 0 and offset 0 against `RecordNewMultiXact` and `TrimMultiXact`; records out of order and ids that were assigned but never logged; the last, short member segment; skipped truncations |
+| Relations | Relation number collisions after an OID wraparound; the order of `log_smgrcreate` and the first page for each caller; images after a drop or a truncation; unlogged relations in `CREATE DATABASE`; each caller of `visibilitymap_clear` |
+| Last-written LSNs | Prefetches of a page that is dirty or spilled; a batch's shared `not_modified_since`; the size cache's slow reply; activation of the file cache during a write |
+| Replica redo | A reader that races with a skipped block; a slot collision with the record in replay; growth of the startup process's cached sizes |
+| B-tree hint images | They are logged under the content lock; replicas ignore `LP_DEAD`; no caller reads a buffer between `XLogBeginInsert` and `XLogInsert` in the GIN and `log_newpage_range` paths |
+| Proxy | Syncs during `COPY FROM`, stray and pipelined `CopyDone`, and messages skipped after an error all count toward `08007`; protocol negotiation; repeated start-up parameters |
+| S3 | A lost reply to a conditional PUT; 404 for `If-Match`; 409; short and truncated listing pages; per-key errors in a batch deletion; range replies. An empty ETag would drop a signed header, so the write fails instead of becoming unconditional |
+| etcd | Each watch starts from a full read; compaction; a frozen or leaderless member; `count` ignores `min_mod_revision`; a repeated compare-and-swap. No lease is used, and no safety rule depends on the controllers' election |
+| Files | Short reads and writes; a failed `fdatasync` stops the keeper and is never repeated; the unsynced tail and renames after a kill; layers are verified before upload. io_uring is not used |
+| Deletion | Orphans across generations; two members that unlink one layer; a deleted ancestor; a stale owner; delayed split and retire requests; a branch's clipped runs in merges and base runs; the template's race |
+
+## Known and left
+
+- A process that caches a relation's persistence and handles no invalidation (the background writer, until the next
+  checkpoint) would treat an unlogged relation as permanent if it got the number of a permanent one that was dropped
+  less than 30 s earlier. That needs an OID wraparound that lands on that number.
+- As in PostgreSQL, a relation created by a transaction that was running at a crash is never removed. Swaps make that
+  more frequent, and it costs only space.
+- etcd 3.4 can omit a deletion from a watch that resumes exactly at the compacted revision. Here the watcher would have
+  to lag by a whole compaction interval.
+- The condition check runs when a page server creates its first tenant, so it misses a later change of the store.
