@@ -59,3 +59,12 @@ Random pages of the parcel workload after a flush, from the kernel's page cache.
 
 A single page takes 1.7 to 2.1 bare round trips, which **misses the target**. The figure includes the client's
 framing and checksum, which the bare exchange lacks, and `epoll` instead of a blocking read on the server.
+
+## Scans
+
+Each page of a scan decoded its own blocks, although a block of `COPY` records covers two pages and a block of vacuum
+records about a hundred. A chain now reuses a buffer that holds the block it needs. Page server CPU time per page of a
+loaded and vacuumed table fell from 13, 15 and 12 µs to 6, 8 and 9 µs (load average 190, not alternated).
+
+On an idle 32-core machine, before this change, small records reached 186 to 190 MB/s through sealing, and wide rows 605
+to 678. A single page took 1.3 bare round trips there, because waking an idle core made those 103 to 110 µs.

@@ -58,9 +58,27 @@ struct ViewReader::Chain {
   /// Records that every version above `lsn` has been seen.
   void skip_to(Lsn lsn) { max_lsn = std::min(max_lsn, lsn); }
 
-  std::string& allocate_block() {
-    return block_count++ < blocks.size() ? blocks[block_count - 1] : blocks.emplace_back();
+  /// Adjacent pages are often in the same blocks, so a buffer that an earlier chain filled is reused as it
+  /// is.
+  StatusOr<std::string_view> read_block(LayerStore& store, const Layer& layer, const LayerIndex& index,
+                                        size_t block_index, IoMode mode) {
+    Block& block = block_count++ < blocks.size() ? blocks[block_count - 1] : blocks.emplace_back();
+    if (block.content.empty() || block.layer_id != layer.info.id() || block.index != block_index) {
+      block.content = {};
+      ASSIGN_OR_RETURN(block.content, store.read_block(layer, index, block_index, mode, block.buffer));
+      block.layer_id = layer.info.id();
+      block.index = block_index;
+    }
+    return block.content;
   }
+
+  struct Block {
+    uint64_t layer_id = 0;
+    size_t index = 0;
+    std::string buffer;
+    /// Within `buffer`; empty after a failed read.
+    std::string_view content;
+  };
 
   PageKey key;
   uint64_t key_hash = 0;
@@ -72,7 +90,7 @@ struct ViewReader::Chain {
   std::vector<Version> versions;
   std::optional<ValueCache::Validity> cached;
   std::string cached_value;
-  std::deque<std::string> blocks;
+  std::deque<Block> blocks;
   size_t block_count = 0;
   size_t layer_count = 0;
 };
@@ -100,7 +118,7 @@ Status ViewReader::collect_from_layer(const LayerPtr& layer, Chain& chain) {
 
   for (size_t block_index = index.find_block(chain.key, chain.max_lsn); block_index < index.get_block_count();
        ++block_index) {
-    const auto block = storage_.layers.read_block(*layer, index, block_index, mode_, chain.allocate_block());
+    const auto block = chain.read_block(storage_.layers, *layer, index, block_index, mode_);
     if (!block.ok()) return handle_layer_error(block.status(), {layer, *found_index, block_index}, chain);
     BlockCursor cursor(*block);
     while (cursor.advance()) {
