@@ -32,6 +32,10 @@ Two reports came from the procedure. A rebase during a build mixed two layouts o
 as an invalid vptr. A release build during a fault run relinked `baton.so`, which all presets share, and clients got
 `58P01`.
 
+One ASan run of the `rebuild` scenario failed at a load average of 240 on 32 cores: for 15 s `baton status` named no
+primary, while clients were served. A timeout of the instrumented CLI is the likely cause, but is not proven. The next
+run passed.
+
 PostgreSQL and its modules, and so all of `src/compute` outside its unit tests, are not instrumented.
 
 ## Checked and found right

@@ -93,7 +93,7 @@ StatusOr<StoredManifest> write_manifest(ObjectStore& objects, const std::string&
 Status check_conditional_writes(ObjectStore& objects, const std::string& key) {
   RETURN_IF_ERROR(objects.put(key, ""));
   for (const auto& etag : {std::optional<std::string>(), std::optional(fmt::format("\"{:032x}\"", 0))}) {
-    const Status status = objects.put_conditionally(key, std::to_string(generate_random_id()), etag).status();
+    Status status = objects.put_conditionally(key, std::to_string(generate_random_id()), etag).status();
     if (status.ok()) {
       return make_error(StatusCode::kFailedPrecondition,
                         "object storage ignores the header {}, so it cannot fence page servers",
