@@ -58,7 +58,8 @@ PostgreSQL and its modules, and so all of `src/compute` outside its unit tests, 
 
 - A process that caches a relation's persistence and handles no invalidation (the background writer, until the next
   checkpoint) would treat an unlogged relation as permanent if it got the number of a permanent one that was dropped
-  less than 30 s earlier. That needs an OID wraparound that lands on that number.
+  less than 30 s earlier. That needs an OID wraparound that lands on that number. Since this
+  finding, every write looks the persistence up again; the case itself has no test.
 - As in PostgreSQL, a relation created by a transaction that was running at a crash is never removed. Swaps make that
   more frequent, and it costs only space.
 - etcd 3.4 can omit a deletion from a watch that resumes exactly at the compacted revision. Here the watcher would have

@@ -201,6 +201,9 @@ void read_blocks(SMgrRelation relation, ForkNumber fork, BlockNumber block, void
 
 void write_blocks(SMgrRelation relation, ForkNumber fork_number, BlockNumber first_block, const void** pages,
                   BlockNumber block_count, bool skip_fsync) {
+  // A process that evicts a buffer may not have handled the invalidation of a dropped relation whose
+  // number this one reuses.
+  relation->smgr_persistence = 0;
   if (is_local(relation)) return mdwritev(relation, fork_number, first_block, pages, block_count, skip_fsync);
   const ForkId fork = make_fork_id(relation, fork_number);
   for (BlockNumber index = 0; index < block_count; ++index) {
