@@ -37,6 +37,9 @@ StatusOr<uint64_t> ParameterValidator::validate_settings(const proto::TenantReco
   const std::lock_guard lock(mutex_);
   if (!has_data_directory_) RETURN_IF_ERROR(add_context(create_data_directory(), "cannot validate settings"));
   catalog::Parameters parameters = catalog::get_effective_parameters(tenant);
+  // The extension opens its Unix socket while it loads, which would collide with other controllers'
+  // validations.
+  parameters["listen_addresses"] = "";
 
   // A library only warns about an invalid value, and -C would suppress that warning.
   const std::string libraries = parameters["shared_preload_libraries"] + "," + kSentinelLibrary;
