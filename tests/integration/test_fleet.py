@@ -83,16 +83,19 @@ def test_configure_writes_nothing_if_a_setting_is_invalid(new_cluster):
 
 
 def test_suspended_tenants_hold_no_descriptor_or_thread(new_cluster):
-    """The first round also opens what each thread keeps, which depends on the core count, not on the tenants."""
+    """Two rounds let one descriptor per tenant exceed what threads and pools keep, which depends on the core count."""
     tenant_count = 45
     new_cluster.start(node_options={"pageserver.idle_timeout": "1s"})
     sizes = (f"--tenants={tenant_count}", "--active=15", "--zipf-rate=100", "--seconds=10", "--settle-seconds=5")
+    rounds = []
     for prefix in ("first", "second"):
         output = run_program(*make_command("density.py", new_cluster, f"--prefix={prefix}", *sizes)).stdout
         steps = {name: result for line in output.splitlines() for name, result in json.loads(line).items()}
         assert steps["write_error_count"] == 0
         assert steps["load"]["is_correct"] and steps["load"]["error_count"] == 0
+        rounds.append(steps)
 
+    empty_cluster, suspended_cluster = rounds[0]["empty_cluster"], rounds[-1]["suspended_cluster"]
     for role in ("keeper", "pageserver", "agent", "proxy"):
         for resource in ("files", "threads", "sockets"):
-            assert steps["suspended_cluster"][role][resource] - steps["empty_cluster"][role][resource] < tenant_count
+            assert suspended_cluster[role][resource] - empty_cluster[role][resource] < len(rounds) * tenant_count
