@@ -72,6 +72,12 @@ bool DiskVerifier::is_verdict_imminent() const {
          environment_.get_time() < start_time_ + options_.unverified_timeout;
 }
 
+bool DiskVerifier::is_verdict_pending() const {
+  const bool is_copy = store_.get_state().storage_identity() != storage_identity_;
+  return !is_verdict_known_ && (is_copy || !has_reported_failure_) &&
+         environment_.get_time() < start_time_ + options_.unverified_timeout;
+}
+
 void DiskVerifier::run_next_step() {
   if (is_request_running_ || step_ == Step::kStopped || environment_.get_time() < next_request_time_) return;
   if (step_ == Step::kReadMarker) return read_marker();

@@ -38,6 +38,8 @@ class DiskVerifier {
   [[nodiscard]] bool has_all_logs() const { return is_verdict_known_ && store_.get_state().has_all_logs(); }
   /// Whether has_all_logs is about to become true, unless the witness is down or contradicts the disk.
   [[nodiscard]] bool is_verdict_imminent() const;
+  /// Whether the witness may still answer within `unverified_timeout`. Only a copy waits for a retry.
+  [[nodiscard]] bool is_verdict_pending() const;
 
  private:
   enum class Step { kReadMarker, kWriteFirstMarker, kListTenants, kPublishMarkers, kStopped };

@@ -133,7 +133,7 @@ void PeerPoller::handle_reply(Peer& peer, const proto::PollPeerRequest& request,
 proto::PeerLogState PeerPoller::make_state(const Log& log) const {
   proto::PeerLogState state;
   *state.mutable_metadata() = log.durable_metadata;
-  state.mutable_metadata()->set_is_stale(log.acceptor.get_metadata().is_stale());
+  state.mutable_metadata()->set_is_stale(may_be_stale(log));
   // A recovery that has just finished may have raised the term, and a higher one is always safe to adopt.
   state.mutable_metadata()->set_term(log.acceptor.get_term().value);
   state.set_is_active(log.is_active());

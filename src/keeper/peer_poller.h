@@ -26,6 +26,10 @@ class PeerPoller {
   void poll(const Log& log, const proto::NodeAddress& peer);
   void handle_request(const proto::PollPeerRequest& request, ReplyHandler<proto::PollPeerReply> handler);
   void tick();
+  /// Whether `log` is stale, or the witness may yet show that it is.
+  [[nodiscard]] bool may_be_stale(const Log& log) const {
+    return log.acceptor.get_metadata().is_stale() || (!log.is_active() && verifier_.is_verdict_pending());
+  }
 
  private:
   struct Peer {

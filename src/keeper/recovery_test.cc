@@ -285,6 +285,20 @@ TEST_F(RecoveryTest, TwoEmptyDisksRefuseToCount) {
   EXPECT_FALSE(commit_frames(writer_, 1, 1000, 30s));
 }
 
+TEST_F(RecoveryTest, OlderCopyAndEmptyDiskRefuseToCountWhileWitnessIsSlow) {
+  ASSERT_TRUE(commit_frames(writer_, 5));
+  hosts[2].kill();
+  roll_back_keeper_behind_commit(1s);
+  hosts[0].storage.identity = "copy";
+  hosts[1].wipe();
+  hosts[0].has_witness_outage = true;
+  for (const size_t index : {2, 1, 0}) hosts[index].start();
+  cluster.run_for(1s);
+  hosts[0].has_witness_outage = false;
+  EXPECT_FALSE(wait_until_active(0, 30s));
+  EXPECT_FALSE(wait_until_active(1, 1s));
+}
+
 TEST_F(RecoveryTest, KeeperThatMissedCreationCountsWithoutThirdKeeper) {
   hosts[2].kill();
   create_log(TimelineId(77));

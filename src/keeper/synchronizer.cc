@@ -213,8 +213,9 @@ void Synchronizer::adopt_peer_positions(Sync& sync) {
 void Synchronizer::check_recovery(Sync& sync) {
   Log& log = *sync.log;
   if (log.is_active() || log.checkpoint_segment_id == 0) return;
-  if (auto target =
-          consensus::find_recovery_target(options_.keeper_id, log.acceptor.get_metadata(), sync.peers)) {
+  proto::LogMetadata metadata = log.acceptor.get_metadata();
+  metadata.set_is_stale(poller_.may_be_stale(log));
+  if (auto target = consensus::find_recovery_target(options_.keeper_id, metadata, sync.peers)) {
     log.confirmed_incarnation = store_.get_incarnation(options_.keeper_id);
     // Each target suffices by itself. The lowest does not move with new commits or vanish with a peer.
     if (!sync.target || target->position < sync.target->position) sync.target = target;
