@@ -45,7 +45,8 @@ StatusOr<FileDescriptor> claim_data_directory(const Node& node) {
                                            node.secret.derive_secret("cluster id").substr(0, 16));
   const std::filesystem::path path = node.data_directory / "node.identity";
   const auto stored_identity = read_file(path);
-  if (absl::IsNotFound(stored_identity.status())) {
+  // A power loss empties the file if it was restored from a copy without a sync.
+  if (absl::IsNotFound(stored_identity.status()) || (stored_identity.ok() && stored_identity->empty())) {
     RETURN_IF_ERROR(write_file_atomically(path, identity));
   } else if (stored_identity != StatusOr<std::string>(identity)) {
     RETURN_IF_ERROR(stored_identity.status());

@@ -97,6 +97,13 @@ def test_node_refuses_a_data_directory_in_use(shared_cluster):
     assert "locked by another process" in result.stderr
 
 
+def test_node_starts_with_an_empty_identity_file(cluster):
+    cluster.kill_node("keeper-1")
+    (cluster.directory / "data/keeper-1/node.identity").write_text("")
+    cluster.start_node("keeper-1")
+    cluster.wait_until_up("keeper-1")
+
+
 def test_up_with_a_port_in_use_creates_nothing(new_cluster):
     with socket.create_server((new_cluster.host, new_cluster.base_port + 1)):
         result = new_cluster.run("up", "--host", new_cluster.host, "--base-port", new_cluster.base_port, check=False)
