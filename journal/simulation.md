@@ -58,22 +58,31 @@ One million schedules with 1 s of faults each (`simulate --seconds 1`, seeds 0 t
 | Seeds | Code | Failures |
 | --- | --- | --- |
 | 0 to 599,999 | With fixes 1, 2, 3 and 5 | 422456: bug 4 |
-| 600,000 to 999,999 | With all five fixes | 631982 and 889361: the open finding below |
+| 600,000 to 999,999 | With all five fixes | 631982 and 889361: the forgotten vote below |
 
 4,000 schedules with 20 s of faults passed before fix 4. The longest recovery of a passing schedule took 9.96 s before
 that fix and 9.48 s after it. Later changes to the code change what a seed does.
 
-### Open: a forgotten vote depends on the clock
+All million were then run again on commit `b29f96e`, which has the fix below: **none failed,** and the longest recovery
+took 9.74 s. Term-history compaction and the witness check for two lost keepers came later; they have had only
+shorter runs.
 
-Both remaining failures are the second limit in `src/keeper/README.md`. A keeper votes in an incarnation that no peer
+### A forgotten vote depended on the clock
+
+The keeper's documentation had listed this as a limit. A keeper votes in an incarnation that no peer
 has stored, loses its disk, and recovers from its peers during a witness outage. The simulated wall clock never
 advances, so its new incarnation can be lower, and the forgotten vote still completes an election. In seed 631982 one
 term had two winners; the keepers refused the second one's attach. Both seeds pass with an advancing clock. The clock
 stays stopped in the simulation, because no promise should depend on it.
 
-Neither remedy has been tried. An empty disk could wait for the witness, which delays recovery while etcd is down and
+Two remedies were rejected. An empty disk could wait for the witness, which delays recovery while etcd is down and
 does not cover a rollback. Or a keeper could count only once a quorum has stored its incarnation, which costs a round
 trip at each start and is not possible for a log that is created while its peers are down.
+
+The fix needs no order between the two incarnations. Until a quorum of peers has stored its incarnation, a keeper's states
+list its disk's lineage, and a state stops counting once another keeper names an incarnation outside that list. Both
+seeds failed on the commit before and pass with it. The cost is liveness in one rare case: a peer that knows only an
+incarnation of a lost disk disqualifies the keeper until the two have exchanged a poll.
 
 `plant_bugs.py` found all 20 of its bugs, each within 6,000 schedules (before fix 4). Three more were tried and are left to unit tests:
 
