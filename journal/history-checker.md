@@ -56,7 +56,7 @@ clients. A power loss dropped unsynced writes and closed no connection.
 | 2 | The same | 189,000 | 44,600 | 5.2 s | Passed |
 | 3, with TLS to computes and etcd | 12 in 335 s: packet loss and reordering, a slow disk, three power losses of all keepers (one during recovery), clock jumps of a day, power loss of the cluster with one keeper's machine destroyed, its rebuild on an empty machine, then power loss of another keeper | 177,000 | 42,700 | 4.6 s | One report, mistake 3; the same record passes the corrected rule |
 
-That is 19 minutes of scripted faults. Random faults and full disks have not been run on separate machines.
+That is 19 minutes of scripted faults.
 
 ## The checker's own mistakes
 
@@ -71,3 +71,61 @@ That is 19 minutes of scripted faults. Random faults and full disks have not bee
 5. An unsigned S3 request never showed an injected error, so object storage faults seemed to have no effect. The probe is
    now signed.
 6. Transactions whose `PREPARE` was interrupted stayed prepared until the end, and blocked vacuum. Clients now commit them.
+
+## Second reader's review of changed tests
+
+| Change | Verdict |
+| --- | --- |
+| Unique tokens (mistake 1) | As strict. The same commit accepts `42704` for a `PREPARE` that was never acknowledged; a lost acknowledged one still fails |
+| Client keepalives (mistake 2) | As strict. A live or frozen proxy's kernel answers the probes, so they end only waits on a machine that lost the connection |
+| Pipelined requests timed from the previous reply (mistake 3) | Right, since the server starts each statement only then. It left a gap: a pipeline that reached the client's 60 s timeout within 12 s of a reply passed. That is now a hang |
+| Suspended tenants' descriptors, second round only (`test_fleet.py`) | Less strict: the round ended up to 21 sockets and 3 files below its start, which would hide one descriptor per tenant. It now compares both rounds with the empty cluster |
+| Two lost keepers in the simulation | Less strict, and it hid a bug; see [simulation.md](simulation.md) |
+
+## An outside user's check
+
+A second reader tried the documented commands, flags, exit statuses, SQL functions and SQLSTATEs with psql, psycopg and
+pgbench: intact, copied and deleted directories of every role; killed and stopped postmasters, agents and whole clusters;
+quotas; branches; 1 and 5 keepers; private, long and spaced paths; an ordinary user; and 2 cores, where swaps under load
+took 1.3 to 2.6 s. `deployment.md` and the rolling restart were not tried.
+
+| Mismatch | State |
+| --- | --- |
+| An older copy of etcd's directory silently removed the tenants created since | Fixed: caches compare the last tenant change. Comparing etcd's revision would not do, since witness markers and registrations soon raise it |
+| Without etcd's data, `tenant flush` and `delete` said that the tenant does not exist | Fixed |
+| `down` left stopped redo processes | Fixed |
+| `node drain --unregister` failed directly after `node stop` | Fixed |
+| `status` took 3.1 s with etcd and other nodes frozen, at a load average of 125 | Its timeouts now total 2.1 s instead of 2.4 s |
+| etcd logged a warning per request | Fixed |
+| After an older copy of the blob service's directory, `tenant flush` did not return within 120 s | A stated limit |
+| etcd exits on a full disk; `branch --at` accepts a future time; `--set` accepts a fixed parameter's own value | Documented |
+| With `--keepers 5` a tenant still has three, so it tolerates one failure; psycopg 3.1.7 shows no SQLSTATE for `57P01` or `08007` | Already documented |
+
+## The repeated check
+
+**One machine, on loopback with Unix sockets, without partitions.** Seed 41 (420 s, 68 faults, 372,000 requests) and
+seed 42 (330 s, 57 faults, 314,000 requests) passed; the longest write gap was 2.5 s. Both preceded the keeper's witness fix.
+
+**Separate machines.** Nine of 2 cores and one for the clients, 2 ms apart. Twelve tenants were recorded, four with
+replicas and two sharded, beside 16 to 24 idle ones. A seeded schedule drew a round every 20 s, combining kills, freezes,
+wiped, restored and full disks, partitions, packet loss, power loss (twice of every server), clock jumps of up to a day,
+and outages of object storage and the control plane. The same schedule ran twice, 10 minutes each. **Neither run passed,
+and only the second could be checked, so the intended 30 minutes were not reached.**
+
+Run 1 restored keeper disks with `cp` and no sync. Later power losses emptied their `node.identity`, and the keepers then
+refused to start. The run went on to wipe the third, so there was no final content. A node now treats an empty identity
+file as absent; run 2 did not have that fix, and synced each restored disk.
+
+Run 2 had 144 faults, 590,000 requests, 162,000 commits, 118 terms and 400 requests to fenced computes. No rule of P1, P2,
+P3 or P5 was violated. The longest write gap was 7.0 s, and the slowest `status` took 2.4 s. There were 38 reports:
+
+| Count | Rule | Cause | State |
+| --- | --- | --- | --- |
+| 35 | `errors.undocumented` | `53100` on an agent with a full disk; the 18 that were read are `PREPARE TRANSACTION` writing `pg_twophase/`. No such transaction took effect | Open, and a stated limit. The agent does not hand its primaries over |
+| 2 | `P4.not_repaired` | etcd exits when its disk is full; the keeper on that disk continued | A stated limit |
+| 1 | `P4.hang` | A full scan with 2MB of buffers succeeded after 19 s, while other writes of the tenant continued. The previous scan took 5 s. It began during 10% packet loss, probably on its compute's machine | Open; the cause is not established |
+
+Two faults of the run itself remain. The checker's cancel requests have no timeout, so three that met a proxy's power loss
+kept the recorder from exiting after its clients had finished; the final content was read separately. And the last wipe
+came just after the clients had stopped, though before that read. `tenant swap` also failed three times, with a clear
+error, because it chose a partitioned agent and tried no other.

@@ -45,9 +45,18 @@ Each has a unit test of its scenario.
 
 **A wrong guess.** The schedules that lose two keepers at first allowed any kind of loss, expecting a refusal rather
 than a wrong log. Three of 300,000 lost a commit: a rollback that the witness cannot see, a second lost disk and a
-lagging third keeper. Both copies of the commit were gone, which exceeds P1's minority, so those schedules now only
-wipe disks. Where the rollback is a file-level copy, the keeper does know of it, and recovery could refuse to count a
-copy as intact while another voter is stale. That is not implemented.
+lagging third keeper. Both copies of the commit were gone, which exceeds P1's minority, so those schedules were
+narrowed to wiped disks. Where the rollback is a file-level copy, the keeper does know of it, and recovery could refuse
+to count a copy as intact while another voter is stale. That is not implemented.
+
+**Second reader's verdict: the narrowing was too wide.** The manual promised a refusal for any two empty, corrupt or
+older disks. It now excludes a rollback that the witness cannot see, and half of those schedules again corrupt and roll
+back disks in every way that it can see. With every schedule in that mode, seed 26050 lost a commit: a rolled-back keeper
+answered its peers as intact before the witness's verdict arrived, and an empty and a lagging keeper recovered from it.
+A keeper now counts as stale in that rule until it has read the witness
+(`RecoveryTest.OlderCopyAndEmptyDiskRefuseToCountWhileWitnessIsSlow`). Waiting 2 s for an unreachable witness in every
+case failed the test of a restart without etcd, so only a file-level copy waits for a retry. After the fix, 106,000
+schedules in that mode (17,693 with two lost keepers) had no safety violation, and 40,000 of the usual mix passed.
 
 ## Results
 
@@ -98,3 +107,6 @@ Most schedules recover within a few seconds, but delays add up. In the one that 
 change removed the only keeper that had the elected, uncommitted tail. The term then waits out its 4 s start timeout,
 the keepers wait 1.2 s for silence, and a split vote costs another 1.2 s. Abandoning a term whose tail stops advancing
 would shorten this; it has not been tried.
+
+**Open: this can exceed P4's 10 s.** One of the 106,000 schedules above had the same cause, with the start timeout doubled
+to 8 s by an earlier failed term. After the silence timeout and a split vote there was no primary at 10 s.
