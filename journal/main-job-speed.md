@@ -76,3 +76,39 @@ The experiments' switches were never on the main branch.
 Without any journal I/O, write p50 fell from 2.9 to 2.0 ms and throughput rose by about 12% (one run each). A commit
 has eight wake-ups in series: proposer, keeper loop, journal thread three times, keeper loop, proposer, backend. On an idle
 machine they and the disk add 0.6 ms to the ceiling's 0.28 ms.
+
+## Earlier comparisons
+
+The comparison in `docs/performance.md` (commit 1219962) supersedes these parcel figures. It is less favorable than
+either: 1.3 times the peer's throughput instead of 1.4 to 1.7, and a write p99 at the peak of 47 and 63 ms instead of 14.
+
+### In alternation, on a contended host
+
+Median and range of three rounds. **The hypervisor withheld 10 to 33% of the CPU time in 25 of the 27 parcel runs,** so
+no system held even half the peak in those, and the latencies at fixed rates measure only a backlog. Every result was correct.
+
+| Transactions/s | Baton | Peer | Ceiling |
+| --- | --- | --- | --- |
+| Half the peak (37,500 offered) | 28,700 (25,500–37,700) | 18,300 (15,500–31,400) | 26,300 (26,300–38,400) |
+| The peak (75,000 offered) | 27,000 (23,000–75,500) | 23,500 (10,400–32,300) | 27,200 (22,400–40,400) |
+| Saturated | 31,100 (25,100–35,500) | 18,300 (18,200–22,000) | 26,000 (18,400–30,200) |
+| Saturated: write p99, ms | 28 (27–31) | 43 (40–44) | 17 (16–30) |
+| Saturated: read p99, ms | 10 (10–12) | 16 (14–17) | 14 (12–24) |
+| One connection, commits | 514 (473–648) | 460 (324–487) | |
+| Connections with SCRAM, one client | 53 (42–62) | 54 (47–71) | |
+| Transfers of six statements, 128 clients | 4,070 (2,680–10,390) | 3,800 (2,590–5,800) | |
+| One hot row, 32 clients | 448 (399–1,146) | 454 (358–911) | |
+| Job queue, 32 clients | 4,140 (3,280–6,940) | 3,470 (3,110–6,870) | |
+
+### Without alternation, on a quiet host
+
+These runs lasted 2 to 4 s and did not alternate with other systems.
+
+| Measure | Baton | For comparison, on other machines |
+| --- | --- | --- |
+| Saturated, transactions/s | 99,600 and 105,200; 80,600 at 9% steal | `baseline`: 56,900 to 72,600. Ceiling: 96,000 to 98,000 at 7% steal |
+| The peak: write p50 / p99, read p50 / p99, ms (one run) | 2.6 / 14.1, 0.53 / 9.2 | `baseline`: not held. Ceiling: 1.5 / 11.9, 1.1 / 9.5 at 7% steal |
+| Half the peak, the same (one run) | 1.5 / 14.0, 0.38 / 2.2 | `baseline`: 1.9 / 5.2, 0.65 / 2.1 in its best run. Ceiling: 0.74 / 1.7, 0.60 / 1.4 |
+| One connection: commit p50, ms | 0.86 | Ceiling: 0.28 |
+
+The write p99 at half the peak is worse than the baseline's best run, and is unexplained; compaction after the load is a suspect.
