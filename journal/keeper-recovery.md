@@ -38,3 +38,10 @@ code repairs WAL that fails its checksum.
 
 A corrupt journal is set aside as a whole instead of being replayed up to the damage. The keeper is stale either way, and
 has to copy only what is not in object storage.
+
+## Uploads by a keeper that is still copying
+
+`test_far_behind_keeper_rejoins_the_quorum_during_an_object_storage_outage` failed once in a full test run. After the
+outage, the keeper that had skipped WAL ranked first and uploaded each piece as it copied it, at `catch_up_rate`. That
+counted as progress, so the peer with all the WAL never took over. Twelve concurrent runs failed 6 times. An upload that
+ends at a gap now waits longer than any peer's takeover delay, and none of twelve failed.

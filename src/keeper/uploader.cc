@@ -132,6 +132,12 @@ bool Uploader::start_upload(Backlog& backlog) {
                                                                   get_upload_bytes(log))};
   // This keeper skipped that WAL; a peer uploads it, or this one does once it has copied it.
   if (range.end_lsn == range.start_lsn) return false;
+  // Uploading each piece as it is copied would keep a peer that has all the WAL from taking over.
+  const bool ends_at_gap =
+      range.end_lsn < log.readable_lsn && WalReader::find_read_end(log, {range.end_lsn, log.readable_lsn},
+                                                                   get_upload_bytes(log)) == range.end_lsn;
+  const Duration last_rank_delay = log.acceptor.get_configuration().members_size() * kTakeoverDelay;
+  if (ends_at_gap && environment_.get_time() < backlog.progress_time + last_rank_delay) return false;
   log.has_taken_over_uploads = true;
   last_started_timeline_ = log.timeline;
   backlog.next_lsn = range.end_lsn;
