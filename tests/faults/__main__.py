@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from faults.checker import check_directory
-from faults.recorder import Target, record_clients, save_final_state
+from faults.recorder import Target, record_clients, save_final_states
 
 
 def parse_arguments():
@@ -27,6 +27,13 @@ def parse_arguments():
         help="only record against this tenant, until --seconds or SIGTERM; replaces its schema history_check",
     )
     mode.add_argument("--check", type=Path, metavar="DIRECTORY", help="only check a recorded history")
+    parser.add_argument(
+        "--intermittent",
+        action="append",
+        default=[],
+        metavar="TENANT",
+        help="with --record: this tenant's clients disconnect periodically, so that it is suspended",
+    )
     parser.add_argument("--seconds", type=float, default=120, help="duration of random faults or of --record")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--output", type=Path, help="a new directory for the history and logs (default: temporary)")
@@ -36,6 +43,10 @@ def parse_arguments():
     arguments = parser.parse_args()
     if arguments.record and not arguments.output:
         parser.error("--record needs --output")
+    if arguments.think_ms < 0 or arguments.processes < 1:
+        parser.error(
+            f"--think-ms={arguments.think_ms} must be at least 0, and --processes={arguments.processes} at least 1"
+        )
     if arguments.output and arguments.output.exists() and any(arguments.output.iterdir()):
         parser.error(f"--output={arguments.output} is not empty")
     return arguments
@@ -50,7 +61,10 @@ def main():
     print(f"seed={arguments.seed} output={directory} time={time.monotonic():.3f} unix_time={time.time():.3f}")
     load = (directory, arguments.seed, arguments.processes, arguments.think_ms / 1000)
     if arguments.record:
-        record_external_cluster([Target(*urls) for urls in arguments.record], load, arguments.seconds)
+        targets = [Target(*urls) for urls in arguments.record]
+        for target in targets:
+            target.is_intermittent = target.get_tenant() in arguments.intermittent
+        record_external_cluster(targets, load, arguments.seconds)
         return 0
 
     from faults.local_run import run_local_cluster  # --record and --check work without psutil and a build.
@@ -70,8 +84,7 @@ def record_external_cluster(targets, load, seconds):
     signal.signal(signal.SIGTERM, lambda *_: stop_event.set())
     with record_clients(targets, *load):
         stop_event.wait(seconds)
-    for target in targets:
-        save_final_state(target, load[0])
+    save_final_states(targets, load[0])
 
 
 if __name__ == "__main__":

@@ -48,7 +48,7 @@ def freeze_primary(injector):
 @register_fault("compute", (0, 1))
 def swap_primary(injector):
     injector.expect_swap()
-    injector.deployment.swap(injector.tenant["name"])
+    injector.commands.swap_primary(injector.tenant["name"])
     injector.add_evidence("tenant swap returned")
 
 
@@ -224,6 +224,12 @@ def flush_tenant(injector):
     """Lets the keepers trim, so that later faults make nodes read from object storage."""
     injector.deployment.run("tenant", "flush", injector.tenant["name"], timeout=60)
     injector.add_evidence("tenant flush returned")
+
+
+@register_fault("branch", (0, 1))
+def branch_tenant(injector):
+    injector.commands.read_branch(injector.tenant["name"], is_at_lsn=injector.random.random() < 0.5)
+    injector.add_evidence("the branch was read")
 
 
 @register_fault("control", (4, 8))

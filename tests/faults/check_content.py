@@ -82,6 +82,14 @@ def check_outcomes(history, transactions):
             yield Violation("P5.wrong_outcome", f"the final pg_xact_status={status} for {transaction.describe()}")
 
 
+def check_token_reuse(history, transactions):
+    """P5: no transaction can take a resolved token, and the error tells the outcome."""
+    for request in history.requests:
+        if request.kind == "reuse_token" and request.error in (None, "23505", "55000"):
+            if request.error != ("23505" if transactions[request.token].is_committed else "55000"):
+                yield Violation("P5.reused_token", f"{request.describe()} for {transactions[request.token].describe()}")
+
+
 def find_duplicates(values):
     return [value for value, count in collections.Counter(values).items() if count > 1]
 

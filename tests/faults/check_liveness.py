@@ -2,7 +2,7 @@
 
 import dataclasses
 
-from faults.history import CLIENT_TIMEOUT, UNKNOWN_OUTCOME_ERRORS, Violation
+from faults.history import CLIENT_TIMEOUT, COMMAND_KINDS, UNKNOWN_OUTCOME_ERRORS, Violation
 
 RECOVERY_LIMIT_SECONDS = 10
 WAIT_LIMIT_SECONDS = 10
@@ -28,7 +28,10 @@ def get_overlap(request, faults):
 
 def is_expected_error(request, history, transactions):
     if request.error == "53100":
-        return get_overlap(request, [f for f in history.faults if history.tenant in f.over_quota_tenants]) > 0
+        quota_faults = [fault for fault in history.faults if history.tenant in fault.over_quota_tenants]
+        return request.kind not in ("read", "audit") and get_overlap(request, quota_faults) > 0
+    if request.kind == "reuse_token" and request.error in ("23505", "55000"):
+        return True
     if request.error == "58030":
         return get_overlap(request, [f for f in history.faults if f.has_no_pageserver or f.stalls_replicas]) > 0
     if request.error == "40001":  # A recovery conflict.
@@ -41,7 +44,7 @@ def is_expected_error(request, history, transactions):
 
 
 def check_errors(history, transactions):
-    """Clients get only documented errors: 53100 only at the quota, 58030 only without a page server."""
+    """Clients get only documented errors: 53100 only for writes at the quota, 58030 only without a page server."""
     for request in history.requests:
         if request.error and not is_expected_error(request, history, transactions):
             yield Violation("errors.undocumented", request.describe())
@@ -50,7 +53,7 @@ def check_errors(history, transactions):
 def check_request_durations(history, transactions):
     """No request outlasts the wait limit, not counting the time in which its own proxy or replica is stalled."""
     reply_times = {}
-    for request in history.requests:
+    for request in (request for request in history.requests if request.kind not in COMMAND_KINDS):
         if (previous_reply_time := reply_times.get(request.session, 0)) > request.start:
             request = dataclasses.replace(request, start=previous_reply_time)  # It was queued in a pipeline until then.
         reply_times[request.session] = request.end
@@ -107,8 +110,17 @@ def check_availability(history, transactions):
     for fault in history.faults:
         for request in history.requests if fault.has_no_quorum else ():
             is_inside = fault.active_start < request.start and request.end < fault.active_end
-            if is_inside and (is_acknowledged_write(request) or is_successful_read(request)):
+            if is_inside and request.session_term and not request.error:
                 yield Violation("P4.no_quorum", f"{request.describe()} succeeded during {fault.name}")
+
+
+def check_stable_terms(history, transactions):
+    """P4: a fault that leaves a compute its keeper quorum and a page server replaces no primary."""
+    for fault in history.faults:
+        if history.tenant in fault.stable_tenants:
+            terms = {r.term for r in history.requests if r.term and fault.start < r.start and r.end < fault.end}
+            if len(terms) > 1:
+                yield Violation("P4.needless_swap", f"{fault.name} at time={fault.start:.3f} had terms={sorted(terms)}")
 
 
 def check_coverage(history, transactions):

@@ -32,7 +32,7 @@ def sort_by_end(requests):
 def index_terms(history):
     terms = RunningMaximum()
     for request in sort_by_end(history.requests):
-        terms.add(request.term or 0, request)
+        terms.add(terms.get_before(request.start)[0] + 1 if request.kind == "swap" else request.term or 0, request)
     return terms
 
 
@@ -64,7 +64,7 @@ def check_primary_order(history, transactions):
     requests = [request for request in history.requests if not request.is_replica]
     versions = index_versions(requests, transactions)
     for request in requests:
-        if request.has_old_snapshot:
+        if request.has_old_snapshot or request.kind == "branch":
             continue
         is_write = request.kind == "write"
         observed = request.get_versions() or (transactions[request.token].final_versions if is_write else {})

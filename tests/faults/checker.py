@@ -2,7 +2,7 @@
 
 import collections
 
-from faults import check_content, check_liveness, check_order
+from faults import check_commands, check_content, check_liveness, check_order
 from faults.history import Violation, list_tenants, read_faults, read_history
 from faults.transactions import index_transactions
 
@@ -11,6 +11,7 @@ CHECKS = [
     check_content.check_write_results,
     check_content.check_read_results,
     check_content.check_outcomes,
+    check_content.check_token_reuse,
     check_content.check_uniqueness,
     check_order.check_terms,
     check_order.check_primary_order,
@@ -18,7 +19,10 @@ CHECKS = [
     check_liveness.check_errors,
     check_liveness.check_request_durations,
     check_liveness.check_availability,
+    check_liveness.check_stable_terms,
     check_liveness.check_coverage,
+    check_commands.check_status_durations,
+    check_commands.check_branches,
 ]
 PRINTED_VIOLATIONS_PER_RULE = 3
 

@@ -21,7 +21,7 @@ class SharedState:
         self.recent_keys = collections.deque([schema.HOT_KEY_COUNT], maxlen=2000)
         self.recent_writes = collections.deque(maxlen=200)
         self.interrupted_writes = collections.deque(maxlen=200)
-        self.session_position = None  # (token, LSN)
+        self.positions = collections.deque(maxlen=2)  # (LSN, [[key, version]] that its session had seen)
 
     def sleep(self, seconds):
         """Returns whether the caller's session should end."""
@@ -59,7 +59,7 @@ class Client:
 
     def repeat_actions(self, weights, count):
         for action in self.random.choices(list(weights), list(weights.values()), k=count):
-            if self.shared.sleep(self.random.expovariate(1 / self.shared.think_seconds)):
+            if self.shared.sleep(self.random.expovariate(1) * self.shared.think_seconds):
                 return
             action()
             if self.session.is_in_transaction() and self.session.execute("rollback", "ROLLBACK").error:
@@ -95,6 +95,22 @@ class Client:
         pause()
         self.read(first_read.keys, has_old_snapshot=True)
 
+    def read_bulk(self):
+        self.read([schema.BULK_KEY])
+
+    def publish_position(self, request):
+        """Offers other sessions a position that must cover the versions of a successful request."""
+        if not request.error:
+            position = self.session.execute("get_lsn", schema.SELECT_POSITION)
+            if not position.error:
+                self.shared.positions.append((position.value, [row[:2] for row in request.rows]))
+
+    def read_at_position(self):
+        if self.shared.positions:
+            lsn, versions = self.random.choice(self.shared.positions)
+            self.session.execute("wait_for_lsn", f"SELECT FROM baton.wait_for_lsn('{lsn}')", value=versions)
+            self.read()
+
     def audit(self):
         self.session.execute("audit", schema.AUDIT)
 
@@ -105,7 +121,8 @@ class Client:
         token, keys = self.make_token(), self.choose_write_keys() if keys is None else keys
         fields = {"token": token, "keys": keys, "is_autocommit": is_autocommit}
         try:
-            request = self.session.execute("write", schema.format_write(token, keys), cancel_delay, **fields)
+            statement = schema.format_write(token, keys, self.random)
+            request = self.session.execute("write", statement, cancel_delay, **fields)
         except SessionClosed:
             self.shared.interrupted_writes.append((token, None))
             raise
@@ -145,7 +162,8 @@ class MixedClient(Client):
             self.write: 15,
             self.write_in_transaction: 8,
             self.write_pipeline: 4,
-            self.write_and_publish_position: 2,
+            lambda: self.publish_position(self.write()): 2,
+            self.read_at_position: 2,
             lambda: self.write(cancel_delay=self.random.expovariate(500)): 3,
             lambda: self.write_in_transaction(ending="rollback"): 3,
             lambda: self.write_in_transaction(keys=[]): 2,  # A commit without other WAL, unless it is tagged.
@@ -163,17 +181,11 @@ class MixedClient(Client):
             token, keys, read_keys = self.make_token(), self.choose_write_keys(), self.choose_read_keys()
             requests.append(self.session.make_request("write", token=token, keys=keys, is_autocommit=True))
             requests.append(self.session.make_request("read", keys=read_keys))
-            statements += [schema.format_write(token, keys), schema.format_read(read_keys, False)]
+            statements += [schema.format_write(token, keys, self.random), schema.format_read(read_keys, False)]
         try:
             self.session.execute_pipeline(requests, statements)
         finally:
             self.shared.interrupted_writes.extend((r.token, r.xid) for r in requests if r.token and r.error)
-
-    def write_and_publish_position(self):
-        if not (write := self.write()).error:
-            position = self.session.execute("get_lsn", schema.format_value_query("baton.get_session_lsn()"))
-            if not position.error:
-                self.shared.session_position = (write.token, position.value)
 
     def advance_prepared_transaction(self):
         """Prepares a transaction, or commits the previous one, which may be of an earlier term or never prepared."""
@@ -201,7 +213,26 @@ class MixedClient(Client):
         if token.startswith("tagged-"):
             if self.random.random() < 0.3:
                 self.begin()  # The verdict must survive the caller's rollback.
-            self.session.execute("get_outcome", schema.format_value_query(f"baton.get_outcome('{token}')"), token=token)
+            statement = schema.format_value_query(f"baton.get_outcome('{token}')")
+            if not self.session.execute("get_outcome", statement, token=token).error and self.random.random() < 0.3:
+                self.reuse_token(token)
+
+    def reuse_token(self, token):
+        """Tags a transaction with a resolved token, which must fail. The caller rolls back."""
+        if self.session.is_in_transaction() or self.begin():
+            self.session.execute("reuse_token", f"SELECT FROM baton.tag_transaction('{token}')", token=token)
+
+
+class BulkClient(Client):
+    """Replaces, rewrites and reads a whole table, which creates, truncates and drops relation files."""
+
+    def use_session(self):
+        weights = {lambda: self.write([schema.BULK_KEY]): 3, self.read_bulk: 3, self.run_maintenance: 1}
+        while not self.shared.sleep(self.random.uniform(0, 2)):
+            self.repeat_actions(weights, 1)
+
+    def run_maintenance(self):
+        self.session.execute("maintenance", self.random.choice(schema.MAINTENANCE_STATEMENTS))
 
 
 class IdleClient(Client):
@@ -230,11 +261,13 @@ class ReplicaClient(Client):
     settings = ""
 
     def use_session(self):
-        weights = {self.read: 20, self.read_twice: 1, self.read_at_position: 3, self.audit: 0.05}
+        weights = {
+            self.read: 20,
+            self.read_twice: 1,
+            self.read_at_position: 3,
+            lambda: self.publish_position(self.read()): 2,
+            self.read_bulk: 0.3,
+            self.audit: 0.05,
+        }
         self.read()
         self.repeat_actions(weights, self.random.choice([1, 5, 20, 100]))
-
-    def read_at_position(self):
-        if position := self.shared.session_position:
-            self.session.execute("wait_for_lsn", f"SELECT FROM baton.wait_for_lsn('{position[1]}')", token=position[0])
-            self.read()

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 CONNECTION_LOST = "lost"
 CLIENT_TIMEOUT = "timeout"
 UNKNOWN_OUTCOME_ERRORS = {"08007", CONNECTION_LOST, CLIENT_TIMEOUT}
+COMMAND_KINDS = {"status", "swap", "branch"}  # Commands of the CLI; every other kind is a request through a proxy.
 
 
 @dataclass(slots=True)
@@ -54,6 +55,7 @@ class Fault:
     targets: list = field(default_factory=list)
     evidence: str = None  # The observed effect. A fault without one fails the run.
     fenced_tenants: list = field(default_factory=list)  # The clients must see a later term of each.
+    stable_tenants: list = field(default_factory=list)  # No primary of these may be replaced.
     is_outage: bool = False  # The preconditions of P4 do not hold.
     has_no_quorum: bool = False
     has_no_pageserver: bool = False

@@ -21,8 +21,8 @@ table_counter = itertools.count()
 class Injector:
     """Applies one fault, which may consist of several primitives, and fills in its record."""
 
-    def __init__(self, name, deployment, generator, tenant):
-        self.deployment, self.random, self.tenant = deployment, generator, tenant
+    def __init__(self, name, deployment, commands, generator, tenant):
+        self.deployment, self.commands, self.random, self.tenant = deployment, commands, generator, tenant
         self.fault = Fault(name, time.monotonic())
         self.repairs = contextlib.ExitStack()
 

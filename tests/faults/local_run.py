@@ -6,7 +6,7 @@ import time
 from faults.catalog import FAULT_TYPES
 from faults.deployment import Deployment
 from faults.network import LoopbackNetwork, NamespaceNetwork, find_missing_privilege
-from faults.recorder import record_clients, save_final_state
+from faults.recorder import record_clients, save_final_states
 from faults.schedule import FINAL_ROUND, SCENARIOS, FaultRunner, generate_rounds, get_node_counts, parse_rounds
 from support.sanitizers import check_sanitizer_reports
 
@@ -40,8 +40,7 @@ def run_local_cluster(arguments, load):
                 time.sleep(PAUSE_SECONDS)
                 runner.run_round([FINAL_ROUND])
                 time.sleep(PAUSE_SECONDS)
-        for target in targets:
-            save_final_state(target, directory)
+        save_final_states(targets, directory)
     finally:
         deployment.stop()
         check_sanitizer_reports(deployment.directory / "logs")

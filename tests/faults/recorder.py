@@ -13,7 +13,7 @@ import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from faults import schema
-from faults.clients import IdleClient, MixedClient, ProbeClient, ReplicaClient, SharedState
+from faults.clients import BulkClient, IdleClient, MixedClient, ProbeClient, ReplicaClient, SharedState
 from faults.history import RecordWriter, Request, read_requests
 
 FINAL_READ_TIMEOUT_SECONDS = 120
@@ -59,6 +59,7 @@ def run_clients(target, directory, process_index, seed, think_seconds, stop_conn
     writer = RecordWriter(directory / f"{target.get_tenant()}.{process_index}.requests.jsonl")
     shared = SharedState(writer, stop_event, think_seconds)
     placements = [(client_type, proxy) for client_type in CLIENT_TYPES for proxy in split_url(target.url)]
+    placements.append((BulkClient, random.Random(f"{seed}-{target.get_tenant()}").choice(split_url(target.url))))
     if target.replica_url:
         placements += [(ReplicaClient, proxy) for proxy in split_url(target.replica_url)]
     with concurrent.futures.ThreadPoolExecutor(len(placements)) as executor:
@@ -120,6 +121,9 @@ def read_final_state(target, requests, writer):
             request.value = connection.execute("SELECT baton.get_outcome(%s)", [token]).fetchone()[0]
             request.end = time.monotonic()
             writer.append(request)
+        request = Request("read", "final", time.monotonic(), keys=[schema.BULK_KEY])
+        request.rows, request.end = connection.execute("SELECT read_bulk()").fetchone()[0], time.monotonic()
+        writer.append(request)
         statuses = "SELECT xid, pg_xact_status(xid::text::xid8) FROM unnest(%s::bigint[]) xid"
         return {
             "entries": connection.execute(schema.SELECT_ENTRIES).fetchall(),
@@ -143,3 +147,8 @@ def save_final_state(target, directory):
             if not isinstance(error, psycopg.OperationalError):
                 return
             time.sleep(1)
+
+
+def save_final_states(targets, directory):
+    with concurrent.futures.ThreadPoolExecutor(len(targets)) as executor:
+        list(executor.map(lambda target: save_final_state(target, directory), targets))

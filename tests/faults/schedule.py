@@ -4,8 +4,11 @@ import contextlib
 import subprocess
 import time
 
+import psycopg
+
 from faults.catalog import EXCLUSIVE, FAULT_TYPES
-from faults.history import RecordWriter, Request
+from faults.commands import CommandRecorder
+from faults.history import RecordWriter
 from faults.injector import Injector
 
 DEFAULT_NODE_COUNTS = {"etcd": 1, "blob": 1, "keeper": 3, "pageserver": 2, "agent": 3, "proxy": 2, "controller": 1}
@@ -24,7 +27,7 @@ SCENARIOS = {
     "control_plane": "kill_control_plane+kill_primary freeze_control_plane+freeze_proxy_with_agent "
     "kill_control_plane+kill_keeper+kill_agent kill_cluster kill_control_plane+kill_pageserver+kill_primary",
     "pageservers": "stop_pageserver+kill_primary flush_tenant freeze_pageserver+kill_replicas "
-    "restore_pageserver+swap_primary corrupt_pageservers kill_pageserver+freeze_primary",
+    "restore_pageserver+swap_primary corrupt_pageservers kill_pageserver+branch_tenant+freeze_primary",
     "object_storage": "degrade_object_storage+kill_pageserver+kill_primary stop_object_storage+kill_keeper+kill_agent "
     "exhaust_quota",
     "rebuild": "flush_tenant wipe_keeper drain_keeper kill_keeper+kill_primary drain_pageserver drain_agent "
@@ -32,7 +35,12 @@ SCENARIOS = {
 }
 SPARE_NODE_COUNTS = {"drain_keeper": {"keeper": 4}, "drain_pageserver": {"pageserver": 3}, "drain_agent": {"agent": 4}}
 # These need object storage or the controller, so a random round omits the groups that would block them.
-CONFLICTS = {"flush_tenant": {"blob", "control"}, "stop_object_storage": {"pageserver"}, "swap_primary": {"control"}}
+CONFLICTS = {
+    "flush_tenant": {"blob", "control"},
+    "branch_tenant": {"blob", "control"},
+    "stop_object_storage": {"pageserver"},
+    "swap_primary": {"control"},
+}
 
 
 def parse_rounds(text):
@@ -53,6 +61,10 @@ def can_combine(name, other_name):
     return group != other_group and EXCLUSIVE not in (group, other_group) and not has_conflict
 
 
+def may_replace_primaries(names):
+    return any(FAULT_TYPES[n].group in ("compute", EXCLUSIVE) or FAULT_TYPES[n].needs_partitions for n in names)
+
+
 def generate_rounds(generator, seconds, can_partition):
     names = [n for n, t in FAULT_TYPES.items() if t.is_repeatable and (can_partition or not t.needs_partitions)]
     deadline = time.monotonic() + seconds
@@ -69,14 +81,11 @@ class FaultRunner:
     def __init__(self, deployment, directory, generator, tenants):
         self.deployment, self.random, self.tenants = deployment, generator, tenants
         self.fault_writer = RecordWriter(directory / "faults.jsonl")
-        self.status_writers = {name: RecordWriter(directory / f"{name}.status.requests.jsonl") for name in tenants}
+        self.commands = CommandRecorder(lambda *arguments: deployment.run(*arguments).stdout, directory, tenants)
+        self.previous_names = []
 
     def get_tenant(self, name):
-        """Records the term too: `baton status` must report only terms whose predecessors are fenced."""
-        start = time.monotonic()
-        tenant = self.deployment.get_tenant(name)
-        self.status_writers[name].append(Request("status", "status", start, time.monotonic(), term=tenant["term"]))
-        return tenant
+        return next(tenant for tenant in self.commands.get_status()["tenants"] if tenant["name"] == name)
 
     def wait_for_swap(self, tenant, timeout):
         deadline = time.monotonic() + timeout
@@ -90,24 +99,27 @@ class FaultRunner:
         try:
             self.inject_and_repair(names, tenant_name, injectors)
             self.deployment.wait_until_repaired()
-        except (AssertionError, subprocess.TimeoutExpired) as error:
+        except (AssertionError, subprocess.TimeoutExpired, psycopg.Error) as error:
             failure = str(error)
         for injector in injectors:
             fault = injector.fault
             fault.failure = failure
+            if not may_replace_primaries(self.previous_names + names):  # A swap can follow its cause by seconds.
+                fault.stable_tenants = self.tenants
             fault.end = fault.end or time.monotonic()
             fault.active_start, fault.active_end = fault.active_start or fault.end, fault.active_end or fault.end
             if fault.over_quota_tenants:  # Writes resume once the backlog is uploaded.
                 fault.end += 5
             self.fault_writer.append(fault)
         assert injectors, failure
+        self.previous_names = names
         return failure is None
 
     def inject_and_repair(self, names, tenant_name, injectors):
         with contextlib.ExitStack() as repairs:
             for name in names:
                 tenant = self.deployment.wait_for_primary(tenant_name, timeout=SWAP_TIMEOUT_SECONDS)
-                injectors.append(injector := Injector(name, self.deployment, self.random, tenant))
+                injectors.append(injector := Injector(name, self.deployment, self.commands, self.random, tenant))
                 repairs.callback(repair_fault, injector)
                 FAULT_TYPES[name].inject(injector)
                 injector.fault.active_start = time.monotonic()

@@ -75,7 +75,7 @@ class Session:
             with self.translate_errors():
                 self.pgconn.send_query(statement.encode())
                 if cancel_delay is not None:
-                    threading.Timer(cancel_delay, send_cancel, [self.pgconn.get_cancel()]).start()
+                    schedule_cancel(self.pgconn.get_cancel(), cancel_delay)
                 while result := self.read_result(request):
                     if result.status == ExecStatus.COPY_OUT:
                         self.read_copy(request)
@@ -155,6 +155,13 @@ class Session:
             store_payload(request, message[message.index("{") : -1])
         else:
             request.error, request.message = sqlstate, message
+
+
+def schedule_cancel(cancel, delay):
+    """PQcancel has no timeout. It runs in a daemon thread, so that a lost proxy cannot block the recorder's exit."""
+    timer = threading.Timer(delay, send_cancel, [cancel])
+    timer.daemon = True
+    timer.start()
 
 
 def send_cancel(cancel):

@@ -4,7 +4,7 @@ import pytest
 
 from faults.check_liveness import check_faults
 from faults.checker import check_directory, find_violations
-from faults.history import CLIENT_TIMEOUT, Fault, History, RecordWriter, Request, read_requests
+from faults.history import CLIENT_TIMEOUT, COMMAND_KINDS, Fault, History, RecordWriter, Request, read_requests
 
 
 class HistoryBuilder:
@@ -17,7 +17,7 @@ class HistoryBuilder:
         self.probe(0, 0.9)
 
     def add(self, kind, start, session=None, duration=0.01, term=1, **fields):
-        if not fields.get("is_replica") and kind not in ("connect", "status"):
+        if not fields.get("is_replica") and kind not in ("connect", *COMMAND_KINDS):
             fields["session_term"] = term
         fields["term"] = None if fields.get("error") or fields.get("is_replica") else term
         request = Request(kind, session or str(len(self.requests)), start, start + duration, "proxy", **fields)
@@ -198,7 +198,7 @@ def test_replica_session_may_lag_but_not_go_backward(history):
 
 def test_reports_replica_behind_wait_for_lsn(history):
     history.connect_replica(1.5, "s")
-    history.add("wait_for_lsn", 3, "s", is_replica=True, token="b")
+    history.add("wait_for_lsn", 3, "s", is_replica=True, value=[[0, 2], [1, 2]])
     history.read(3.1, {0: (1, "a")}, session="s", is_replica=True)
     assert history.get_rules() == {"P3.session_backward"}
 
@@ -299,6 +299,71 @@ def test_reports_slow_recovery_unless_there_is_an_outage(history):
 def test_reports_success_without_quorum(history):
     history.add_fault(1.5, 3, is_outage=True, has_no_quorum=True)
     assert history.get_rules() == {"P4.no_quorum"}
+
+
+def test_reports_any_reply_without_quorum(history):
+    history.add_fault(2.5, 3.5, is_outage=True, has_no_quorum=True)
+    history.add("nextval", 3, value=1000)
+    assert history.get_rules() == {"P4.no_quorum"}
+
+
+def test_reports_read_that_fails_at_the_quota(history):
+    history.add_fault(2.5, 3.5, over_quota_tenants=["main"])
+    history.add("read", 3, error="53100")
+    assert history.get_rules() == {"errors.undocumented"}
+
+
+def test_reports_primary_behind_the_position_of_a_replica(history):
+    history.write(3, "c", {0: 3}, error="08007")
+    history.add("wait_for_lsn", 4, value=[[0, 3]])
+    history.read(4.1, {0: (2, "b")})
+    assert history.get_rules() == {"P3.stale_read"}
+
+
+@pytest.mark.parametrize(
+    "is_applied, error, is_correct",
+    [(True, "23505", True), (False, "55000", True), (True, None, False), (False, None, False), (True, "55000", False)],
+)
+def test_resolved_token_must_be_refused_with_its_outcome(history, is_applied, error, is_correct):
+    history.write(3, "c", {0: 3}, is_applied, error="08007")
+    history.add("reuse_token", 4, token="c", error=error)
+    assert history.get_rules() == (set() if is_correct else {"P5.reused_token"})
+
+
+def test_reports_previous_term_after_a_swap_command(history):
+    history.add("swap", 3, term=None)
+    read = history.read(4, {0: (2, "b")}, term=2)
+    assert history.get_rules() == set()
+    read.term = read.session_term = 1
+    assert history.get_rules() == {"P2.stale_term"}
+
+
+def test_reports_swap_without_a_cause(history):
+    history.add_fault(1.5, 5, stable_tenants=["main"])
+    assert history.get_rules() == set()
+    history.probe(3, 4, term=2)
+    assert history.get_rules() == {"P4.needless_swap"}
+
+
+def test_reports_slow_status(history):
+    history.add("status", 0.5, duration=3.1)
+    assert history.get_rules() == {"status.slow"}
+
+
+@pytest.mark.parametrize(
+    "rows, rules",
+    [
+        ([[0, 1, "a", True], [1, 1, "a", True]], set()),
+        ([], {"branch.missing_commit"}),
+        ([[0, 2, "b", True], [1, 2, "b", True]], {"branch.later_commit"}),
+        ([[0, 1, "a", False], [1, 1, "a", True]], {"branch.content"}),
+        ([[0, 1, "unknown", True], [1, 1, "a", True]], {"branch.content"}),
+        ([[0, 1, "a", True]], {"branch.content", "branch.missing_commit"}),
+    ],
+)
+def test_branch_has_exactly_the_commits_before_its_point(history, rows, rules):
+    history.add("branch", 1.5, term=None, rows=[*rows, [9, 9, "probe-9", True]])
+    assert history.get_rules() == rules
 
 
 def test_reports_too_few_operations(history):

@@ -49,7 +49,9 @@ def get_committed_versions(request, transactions):
         return {}
     if request.kind == "read" or (request.kind == "write" and request.is_autocommit):
         return request.get_versions()
-    if request.kind in ("commit", "commit_prepared", "wait_for_lsn") or request.value == "committed":
+    if request.kind == "wait_for_lsn":
+        return dict(request.value)
+    if request.kind in ("commit", "commit_prepared") or request.value == "committed":
         transaction = transactions[request.token]
         return transaction.write.get_versions() or transaction.final_versions
     return {}
