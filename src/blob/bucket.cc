@@ -6,6 +6,7 @@
 
 #include <climits>
 
+#include "common/background_io.h"
 #include "common/bytes.h"
 #include "common/checksum.h"
 #include "common/crypto.h"
@@ -128,6 +129,8 @@ StatusOr<OpenObject> Bucket::open_object(const std::string& key) {
   if (metadata->etag().empty())
     return make_error(StatusCode::kDataLoss, "the file of object {} is damaged", key);
   ASSIGN_OR_RETURN(FileDescriptor file, open_file(get_object_path(key), O_RDONLY));
+  // Readahead issues requests of several megabytes, which delay the syncs of a keeper on this disk.
+  posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
   return OpenObject{std::move(file), *metadata};
 }
 
@@ -140,7 +143,7 @@ std::optional<Bucket::Entry> Bucket::find_lower_bound(const std::string& key) co
 Status Bucket::remove_object(const std::string& key) {
   const std::lock_guard key_lock(get_key_mutex(key));
   if (!find_metadata(key)) return OkStatus();
-  RETURN_IF_ERROR(remove_tree(get_object_path(key)));
+  RETURN_IF_ERROR(remove_file_in_steps(get_object_path(key)));
   const std::lock_guard index_lock(index_mutex_);
   index_.erase(key);
   return OkStatus();

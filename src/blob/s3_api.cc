@@ -9,6 +9,7 @@
 #include "blob/authentication.h"
 #include "blob/listing.h"
 #include "blob/s3_error.h"
+#include "common/background_io.h"
 #include "common/checksum.h"
 #include "object_store/object_store.h"
 #include "object_store/signature.h"
@@ -20,7 +21,7 @@ namespace {
 using http::get_field;
 using object_store::ByteRange;
 
-constexpr uint64_t kUploadChunkBytes = kMiB;
+constexpr uint64_t kUploadChunkBytes = kBackgroundRequestBytes;
 constexpr uint64_t kMaxDeleteBodyBytes = 2 * kMiB;
 constexpr Duration kStragglerDelay = 1s;
 
