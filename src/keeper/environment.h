@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -36,14 +37,16 @@ class JournalStorage {
   virtual StatusOr<std::vector<uint64_t>> list_segments() = 0;
   /// Returns fewer bytes at the end of the file.
   virtual StatusOr<std::string> read(uint64_t segment_id, uint64_t offset, uint64_t size_bytes) = 0;
-  /// The address and size of `data` and `offset` are multiples of kBlockBytes. Until `sync` returns, a
-  /// power loss keeps any subset of the sectors. One thread at a time calls `write` and `sync`.
+  /// The data is durable on return; until then, a power loss keeps any subset of the sectors. The address and
+  /// size of `data` and `offset` are multiples of kBlockBytes. One thread at a time calls `write` and `sync`.
   virtual Status write(uint64_t segment_id, uint64_t offset, std::string_view data) = 0;
+  /// Makes durable what a killed process has written.
   virtual Status sync(uint64_t segment_id) = 0;
 
   /// These three are durable when they return. A full disk is ResourceExhausted and leaves no file.
-  /// `should_fill` also writes zeros, so that later syncs need no file system metadata.
-  virtual Status create_segment(uint64_t segment_id, uint64_t size_bytes, bool should_fill) = 0;
+  /// Zeros are written while `should_fill` is set, so that later writes change no file system metadata.
+  virtual Status create_segment(uint64_t segment_id, uint64_t size_bytes,
+                                const std::atomic<bool>& should_fill) = 0;
   virtual Status rename_segment(uint64_t segment_id, uint64_t new_segment_id) = 0;
   virtual Status remove_segment(uint64_t segment_id) = 0;
 
@@ -72,7 +75,8 @@ class ControlPlane {
   virtual StatusOr<std::vector<proto::TenantRecord>> list_tenants() = 0;
 };
 
-/// Background work of one kind never waits for work of another kind.
+/// Background work of one kind never waits for work of another kind. Work of kind kJournalWrite runs and
+/// finishes sequentially, in the order of submission.
 enum class WorkKind { kJournalWrite, kSegmentFile, kJournalRead, kUpload, kArchiveRead, kControlPlane };
 
 /// One thread calls the keeper, these methods and their callbacks. No callback runs inside the call that

@@ -9,6 +9,7 @@
 #include <charconv>
 #include <cstring>
 
+#include "common/background_io.h"
 #include "keeper/journal_format.h"
 #include "runtime/metrics.h"
 
@@ -18,15 +19,14 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kSegmentExtension = ".segment";
-/// Small enough that a commit does not queue long behind it.
-constexpr uint64_t kFillBytes = 256 * kKiB;
+constexpr uint64_t kFillBytes = kBackgroundRequestBytes;
 
 Status check_result(int result, std::string_view operation, const fs::path& path) {
   return result == 0 ? OkStatus()
                      : make_errno_error(errno, fmt::format("cannot {} {}", operation, path.string()));
 }
 
-Status allocate_file(const fs::path& path, uint64_t size_bytes, bool should_fill) {
+Status allocate_file(const fs::path& path, uint64_t size_bytes, const std::atomic<bool>& should_fill) {
   ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_WRONLY | O_CREAT | O_TRUNC | O_DIRECT));
   RETURN_IF_ERROR(
       check_result(::fallocate(file.get(), 0, 0, static_cast<off_t>(size_bytes)), "allocate", path));
@@ -87,20 +87,20 @@ StatusOr<std::string> FileStorage::read(uint64_t segment_id, uint64_t offset, ui
 }
 
 Status FileStorage::write(uint64_t segment_id, uint64_t offset, std::string_view data) {
-  write_start_time_ = Clock::now();
+  const TimePoint start_time = Clock::now();
   RETURN_IF_ERROR(open_for_writing(segment_id));
   const Status status = write_at(write_file_.get(), data, offset);
+  sync_latency_.Observe(to_seconds(Clock::now() - start_time));
   return status.ok() ? status : add_context(status, get_path(segment_id).string());
 }
 
 Status FileStorage::sync(uint64_t segment_id) {
   RETURN_IF_ERROR(open_for_writing(segment_id));
-  if (::fdatasync(write_file_.get()) != 0) return check_result(-1, "sync", get_path(segment_id));
-  if (write_start_time_ != TimePoint()) sync_latency_.Observe(to_seconds(Clock::now() - write_start_time_));
-  return OkStatus();
+  return check_result(::fdatasync(write_file_.get()), "sync", get_path(segment_id));
 }
 
-Status FileStorage::create_segment(uint64_t segment_id, uint64_t size_bytes, bool should_fill) {
+Status FileStorage::create_segment(uint64_t segment_id, uint64_t size_bytes,
+                                   const std::atomic<bool>& should_fill) {
   const fs::path temporary_path = directory_ / "new.tmp";
   Status status = allocate_file(temporary_path, size_bytes, should_fill);
   if (status.ok()) status = rename_durably(temporary_path, get_path(segment_id));
@@ -115,7 +115,7 @@ Status FileStorage::rename_segment(uint64_t segment_id, uint64_t new_segment_id)
 
 Status FileStorage::remove_segment(uint64_t segment_id) {
   RETURN_IF_ERROR(remove_tree(get_summary_path(segment_id)));
-  RETURN_IF_ERROR(remove_tree(get_path(segment_id)));
+  RETURN_IF_ERROR(remove_file_in_steps(get_path(segment_id)));
   return sync_directory(directory_);
 }
 
@@ -161,7 +161,8 @@ fs::path FileStorage::get_summary_path(uint64_t segment_id) const {
 
 Status FileStorage::open_for_writing(uint64_t segment_id) {
   if (segment_id == write_segment_id_) return OkStatus();
-  ASSIGN_OR_RETURN(write_file_, open_file(get_path(segment_id), O_WRONLY | O_DIRECT));
+  // With O_DSYNC, an overwrite is one request on a disk with FUA; otherwise the kernel adds a cache flush.
+  ASSIGN_OR_RETURN(write_file_, open_file(get_path(segment_id), O_WRONLY | O_DIRECT | O_DSYNC));
   write_segment_id_ = segment_id;
   return OkStatus();
 }

@@ -18,7 +18,8 @@ class FileStorage : public JournalStorage {
   StatusOr<std::string> read(uint64_t segment_id, uint64_t offset, uint64_t size_bytes) override;
   Status write(uint64_t segment_id, uint64_t offset, std::string_view data) override;
   Status sync(uint64_t segment_id) override;
-  Status create_segment(uint64_t segment_id, uint64_t size_bytes, bool should_fill) override;
+  Status create_segment(uint64_t segment_id, uint64_t size_bytes,
+                        const std::atomic<bool>& should_fill) override;
   Status rename_segment(uint64_t segment_id, uint64_t new_segment_id) override;
   Status remove_segment(uint64_t segment_id) override;
   Status write_summary(uint64_t segment_id, std::string_view bytes) override;
@@ -39,7 +40,6 @@ class FileStorage : public JournalStorage {
   /// These belong to the thread that writes.
   FileDescriptor write_file_;
   uint64_t write_segment_id_ = 0;
-  TimePoint write_start_time_;
 };
 
 }  // namespace baton::keeper

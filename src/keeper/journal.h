@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "keeper/journal_replay.h"
@@ -13,6 +14,9 @@ namespace baton::keeper {
 /// The append-only journal that all logs of a keeper share. Records that arrive while one batch is being
 /// written form the next, so one write and one sync serve any number of logs. A record is reported only
 /// after its batch has been synced. After a failed write or sync nothing is written or reported again.
+///
+/// A batch is submitted to the writer thread while it is still open. That thread seals it when the previous
+/// batch is durable, so the disk does not wait for the keeper's thread between two batches.
 class Journal {
  public:
   struct Handlers {
@@ -39,9 +43,9 @@ class Journal {
   void run_when_durable(std::function<void()> action);
   /// Gives up the segments below `segment_id`. They are reused once the records appended so far are durable.
   void release_segments_below(uint64_t segment_id);
-  /// Writes no further batch, and runs `action` once none is being written.
+  /// Submits no further batch, and runs `action` once the submitted ones are durable.
   void stop(std::function<void()> action);
-  void tick() { segments_.tick(); }
+  void tick();
 
   /// Segments below this one may already have other content.
   [[nodiscard]] uint64_t get_first_segment_id() const { return first_segment_id_; }
@@ -53,17 +57,25 @@ class Journal {
 
  private:
   struct Batch {
-    BatchBuilder builder;
-    uint64_t segment_id = 0;
-    uint64_t offset = 0;
-    uint64_t first_segment_id = 0;
+    /// Guards `is_sealed`, and `builder` and `header` until it is set.
+    std::mutex mutex;
     bool is_sealed = false;
+    BatchBuilder builder;
+    BatchHeader header;
+    uint64_t offset = 0;
+    /// Set by the writer thread.
+    Status status;
     std::vector<std::function<void()>> actions;
   };
 
-  Batch& get_open_batch(uint64_t record_bytes);
-  void write_next_batch();
-  void finish_write();
+  /// Locks the last batch, after adding one unless the last is open and has space for `record_bytes`.
+  std::unique_lock<std::mutex> lock_open_batch(uint64_t record_bytes);
+  void add_batch(uint64_t record_bytes);
+  void submit_batches();
+  /// Runs on the writer thread.
+  void write_batch(Batch& batch);
+  void finish_batch();
+  void apply_batch(const Batch& batch);
 
   const Options& options_;
   Environment& environment_;
@@ -76,14 +88,18 @@ class Journal {
   /// The end of the last queued record.
   uint64_t tail_segment_id_;
   uint64_t tail_offset_;
-  /// Only the first one can be sealed and being written.
+  /// The batches that are not yet reported as durable. The first `submitted_count_` are submitted.
   std::deque<std::shared_ptr<Batch>> batches_;
-  std::shared_ptr<Batch> unused_batch_;
+  size_t submitted_count_ = 0;
+  uint64_t last_sequence_;
+  std::vector<std::shared_ptr<Batch>> unused_batches_;
   uint64_t queued_bytes_ = 0;
-  bool is_write_scheduled_ = false;
-  bool is_writing_ = false;
+  bool is_submission_scheduled_ = false;
   bool is_stopped_ = false;
+  /// The first error. It belongs to the writer thread.
   Status write_status_;
+  /// Of the segment `durable_segment_id_`; null if an earlier process wrote its first batch.
+  std::shared_ptr<SummaryBuilder> summary_;
   std::function<void()> stop_action_;
   Statistics statistics_;
 };

@@ -1,11 +1,9 @@
 #include "keeper/journal_replay.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <vector>
 
 #include "common/file.h"
-#include "protocol/keeper_journal.pb.h"
+#include "keeper/segment_summary.h"
 
 namespace baton::keeper {
 namespace {
@@ -51,13 +49,10 @@ class Replay {
   }
 
   /// Describes the only segment that has been read.
-  void complete_summary(proto::SegmentSummary& summary) const {
-    summary.set_journal_id(tail_.journal_id);
-    summary.set_segment_id(tail_.segment_id);
-    summary.set_first_sequence(first_read_batch_.sequence);
-    summary.set_last_sequence(tail_.sequence);
-    summary.set_first_segment_id(first_needed_segment_id_);
-    summary.set_end_offset(tail_.offset);
+  void complete_summary(SummaryBuilder& summary) const {
+    summary.add_batch(first_read_batch_, 0);
+    summary.add_batch({tail_.journal_id, tail_.segment_id, tail_.sequence, first_needed_segment_id_},
+                      tail_.offset);
   }
 
   StatusOr<JournalTail> finish(uint64_t first_segment_id, uint64_t last_segment_id) {
@@ -140,31 +135,16 @@ StatusOr<JournalTail> replay_journal(JournalStorage& storage, const RecordHandle
 }
 
 Status summarize_segment(JournalStorage& storage, uint64_t segment_id) {
-  proto::SegmentSummary summary;
-  absl::flat_hash_map<TimelineId, proto::SegmentSummary::Entry*> last_entries;
+  SummaryBuilder summary;
   const RecordHandler add_entry = [&](const Record& record, const SegmentSpan& span) {
-    proto::SegmentSummary::Entry*& entry = last_entries[record.timeline];
-    const bool is_continuation =
-        entry != nullptr && is_wal_record(record.type) &&
-        static_cast<RecordType>(entry->type()) == record.type && Lsn(entry->end_lsn()) == record.lsn &&
-        can_merge_spans({segment_id, entry->begin_offset(), entry->end_offset()}, span);
-    if (!is_continuation) {
-      entry = summary.add_entries();
-      entry->set_type(static_cast<uint32_t>(record.type));
-      entry->set_timeline(record.timeline.value);
-      entry->set_start_lsn(record.lsn.value);
-      entry->set_begin_offset(span.begin_offset);
-      if (!is_wal_record(record.type)) entry->set_payload(std::string(record.payload));
-    }
-    entry->set_end_lsn(record.end_lsn.value);
-    entry->set_end_offset(span.end_offset);
+    summary.add_record(record, span);
     return OkStatus();
   };
   ASSIGN_OR_RETURN(const std::string bytes, storage.read(segment_id, 0, UINT32_MAX));
   Replay replay(add_entry);
   RETURN_IF_ERROR(replay.read_segment(segment_id, bytes));
   replay.complete_summary(summary);
-  return storage.write_summary(segment_id, encode_stored_message(summary));
+  return storage.write_summary(segment_id, summary.encode_summary());
 }
 
 }  // namespace baton::keeper

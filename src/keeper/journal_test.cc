@@ -26,7 +26,6 @@ void write_segment(JournalStorage& storage, uint64_t segment_id, uint64_t first_
     builder.add_record({RecordType::kWal, TimelineId(1), Lsn(first_sequence + index), "payload"});
     const BatchHeader header{7, segment_id, first_sequence + index, first_segment_id};
     ASSERT_OK(storage.write(segment_id, index * kBlockBytes, builder.finish(header)));
-    ASSERT_OK(storage.sync(segment_id));
   }
 }
 

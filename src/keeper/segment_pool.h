@@ -1,10 +1,14 @@
 #pragma once
 
+#include <atomic>
+#include <deque>
 #include <functional>
+#include <memory>
 
 #include "keeper/environment.h"
 #include "keeper/journal_replay.h"
 #include "keeper/options.h"
+#include "keeper/segment_summary.h"
 
 namespace baton::keeper {
 
@@ -20,6 +24,8 @@ class SegmentPool {
   void set_current_segment(uint64_t segment_id);
   /// A batch in `segment_id` is durable, and records that no segment below `first_segment_id` is needed.
   void record_durable_batch(uint64_t segment_id, uint64_t first_segment_id);
+  /// Takes the summary of the segment that was closed last, so that this segment need not be read.
+  void add_summary(std::shared_ptr<const SummaryBuilder> summary);
   void tick();
 
   [[nodiscard]] uint64_t get_last_segment_id() const { return last_segment_id_; }
@@ -31,7 +37,8 @@ class SegmentPool {
 
  private:
   void start_next_operation();
-  void create_segment(bool should_fill);
+  void create_segment();
+  void write_summary(uint64_t segment_id);
   void run_operation(std::function<Status()> operation, std::function<void()> finish);
   [[nodiscard]] uint64_t get_spare_count() const;
 
@@ -48,7 +55,16 @@ class SegmentPool {
   uint64_t free_bytes_ = UINT64_MAX / 2;
   bool is_operation_running_ = false;
   bool is_full_ = false;
+  /// Of closed segments that have no summary file yet, oldest first.
+  std::deque<std::shared_ptr<const SummaryBuilder>> summaries_;
+  /// Clearing it stops the fill of the segment that is being created.
+  std::atomic<bool> should_fill_ = false;
+  /// Of the last fill.
+  Duration fill_duration_{};
   TimePoint segment_switch_time_;
+  /// The time between the last two segment switches.
+  Duration segment_switch_interval_ = Duration::max();
+  TimePoint next_removal_time_;
   TimePoint next_creation_time_;
   TimePoint next_measurement_time_;
 };

@@ -30,7 +30,7 @@ Status MemoryStorage::write(uint64_t segment_id, uint64_t offset, std::string_vi
     unsynced_sectors_.push_back({segment_id, sector_offset, segment->substr(sector_offset, kSectorBytes)});
   }
   segment->replace(offset, data.size(), data);
-  return OkStatus();
+  return sync(segment_id);
 }
 
 Status MemoryStorage::sync(uint64_t segment_id) {
@@ -41,7 +41,7 @@ Status MemoryStorage::sync(uint64_t segment_id) {
   return OkStatus();
 }
 
-Status MemoryStorage::create_segment(uint64_t segment_id, uint64_t size_bytes, bool) {
+Status MemoryStorage::create_segment(uint64_t segment_id, uint64_t size_bytes, const std::atomic<bool>&) {
   if (size_bytes > *get_free_bytes()) return make_error(StatusCode::kResourceExhausted, "the disk is full");
   segments[segment_id] = std::string(size_bytes, '\0');
   return OkStatus();

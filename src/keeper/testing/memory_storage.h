@@ -15,7 +15,8 @@ class MemoryStorage : public JournalStorage {
   StatusOr<std::string> read(uint64_t segment_id, uint64_t offset, uint64_t size_bytes) override;
   Status write(uint64_t segment_id, uint64_t offset, std::string_view data) override;
   Status sync(uint64_t segment_id) override;
-  Status create_segment(uint64_t segment_id, uint64_t size_bytes, bool should_fill) override;
+  Status create_segment(uint64_t segment_id, uint64_t size_bytes,
+                        const std::atomic<bool>& should_fill) override;
   Status rename_segment(uint64_t segment_id, uint64_t new_segment_id) override;
   Status remove_segment(uint64_t segment_id) override;
   Status write_summary(uint64_t segment_id, std::string_view bytes) override;
@@ -37,7 +38,7 @@ class MemoryStorage : public JournalStorage {
   uint64_t capacity_bytes = 1024 * kGiB;
   /// Change it to model a file-level copy.
   std::string identity = "original";
-  /// The next sync fails and leaves its data unsynced.
+  /// The next write or sync fails and leaves its data unsynced.
   bool should_fail_next_sync = false;
   uint64_t sync_count = 0;
   uint64_t read_bytes = 0;

@@ -25,15 +25,16 @@ void SimulatedHost::start() {
 void SimulatedHost::kill() {
   end_process();
   keeper_.reset();
-  running_write_ = nullptr;
+  queued_writes_.clear();
+  last_write_finish_time_ = {};
   connections_.clear();
   for (const auto& [connection, stream] : std::exchange(streams_, {})) stream.handle_process_end();
 }
 
 void SimulatedHost::cut_power() {
-  if (running_write_) {
+  if (is_writing()) {
     storage.should_fail_next_sync = true;
-    running_write_();
+    queued_writes_.front().work();
   }
   kill();
   storage.lose_power(cluster_.random);
@@ -92,16 +93,30 @@ uint64_t SimulatedHost::generate_random_id() { return cluster_.random() | 1; }
 std::shared_ptr<object_store::ObjectStore> SimulatedHost::get_object_store() { return cluster_.object_store; }
 
 void SimulatedHost::start_work(WorkKind kind, std::function<void()> work, std::function<void()> finish) {
-  const bool is_write = kind == WorkKind::kJournalWrite;
+  if (kind == WorkKind::kJournalWrite) {
+    queued_writes_.push_back({std::move(work), std::move(finish)});
+    if (queued_writes_.size() == 1) start_next_write();
+    return;
+  }
   const bool is_remote = kind == WorkKind::kUpload || kind == WorkKind::kArchiveRead;
-  const Duration latency = is_write ? sync_latency : is_remote ? Duration(10ms) : Duration(500us);
+  const Duration latency = is_remote ? Duration(10ms) : Duration(500us);
   // The control plane has one thread, so its requests do not overtake each other.
   const Duration jitter(kind == WorkKind::kControlPlane ? 0 : cluster_.random() % latency.count());
-  if (is_write) running_write_ = work;
   schedule((latency + jitter) / 2, [=, this] {
-    if (is_write) running_write_ = nullptr;
     work();
     schedule(latency / 4, finish);
+  });
+}
+
+void SimulatedHost::start_next_write() {
+  const Duration latency = sync_latency;
+  schedule((latency + Duration(cluster_.random() % latency.count())) / 2, [this, latency] {
+    const QueuedWrite write = std::move(queued_writes_.front());
+    queued_writes_.pop_front();
+    write.work();
+    last_write_finish_time_ = std::max(last_write_finish_time_, get_time() + latency / 4);
+    schedule(last_write_finish_time_ - get_time(), write.finish);
+    if (is_writing()) start_next_write();
   });
 }
 

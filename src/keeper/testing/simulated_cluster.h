@@ -36,7 +36,7 @@ class SimulatedHost : public SimulatedProcess, public Environment, public Contro
   void set_isolated(bool is_isolated);
 
   [[nodiscard]] bool is_running() const { return keeper_ != nullptr; }
-  [[nodiscard]] bool is_writing() const { return running_write_ != nullptr; }
+  [[nodiscard]] bool is_writing() const { return !queued_writes_.empty(); }
   [[nodiscard]] bool is_reachable() const { return is_running() && !is_isolated_; }
   [[nodiscard]] Keeper& get_keeper() { return *keeper_; }
   [[nodiscard]] const std::string& get_id() const { return options.keeper_id; }
@@ -91,14 +91,22 @@ class SimulatedHost : public SimulatedProcess, public Environment, public Contro
   uint64_t sent_message_count = 0;
 
  private:
+  struct QueuedWrite {
+    std::function<void()> work;
+    std::function<void()> finish;
+  };
+
   /// Runs `action` in `destination` as often as the network delivers the message.
   void transmit(const SimulatedProcess& source, SimulatedProcess& destination,
                 const std::function<void()>& action);
+  void start_next_write();
   void run_tick();
   Status begin_control_plane_request();
 
   std::unique_ptr<Keeper> keeper_;
-  std::function<void()> running_write_;
+  /// The first one is running.
+  std::deque<QueuedWrite> queued_writes_;
+  TimePoint last_write_finish_time_;
   std::map<ConnectionId, MessageHandler> connections_;
   std::map<ConnectionId, StreamHandlers> streams_;
   ConnectionId last_connection_id_ = 0;
