@@ -169,6 +169,22 @@ TEST_F(TermSequenceTest, CommitsTheInheritedTailBeforeItAsksForTheArchive) {
   EXPECT_EQ(advance(), Phase::kFetchingArchive);
 }
 
+TEST_F(TermSequenceTest, AbandonsTheTermWhileNoAttachedKeeperHasTheTail) {
+  attach_keeper(1, 700);
+  attach_keeper(2, 700);
+  EXPECT_EQ(advance(), Phase::kCommittingTail);
+  EXPECT_EQ(advance(kStartTime + 1s), Phase::kAbandoned);
+  EXPECT_TRUE(absl::IsAborted(sequence_.get_error()));
+}
+
+TEST_F(TermSequenceTest, WaitsForASlowCopyOnceTheDonorHasAttached) {
+  attach_keeper(1, 700);
+  attach_keeper(2, 700);
+  EXPECT_EQ(advance(), Phase::kCommittingTail);
+  attach_keeper(0, 900);
+  EXPECT_EQ(advance(kStartTime + 3s), Phase::kCommittingTail);
+}
+
 TEST_F(TermSequenceTest, StopsReplicatingOnceReady) {
   start_compute();
   EXPECT_FALSE(sequence_.is_replicating());

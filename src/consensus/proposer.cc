@@ -183,6 +183,13 @@ bool Proposer::is_commit_lsn_sent_to_quorum() const {
   });
 }
 
+bool Proposer::is_tail_available() const {
+  return std::ranges::any_of(keepers_, [&](const Keeper& keeper) {
+    return keeper.is_in_configuration && keeper.stream.is_attached &&
+           keeper.stream.flush_lsn >= term_start_lsn_;
+  });
+}
+
 bool Proposer::is_flushed_on_all_keepers() const {
   return commit_lsn_ == end_lsn_ && std::all_of(keepers_.begin(), keepers_.end(), [&](const Keeper& keeper) {
            return !keeper.is_in_configuration || keeper.stream.flush_lsn == end_lsn_;

@@ -95,6 +95,8 @@ class Proposer {
   /// Whether a quorum has stored the writer's current phase and has answered at or after `since`.
   [[nodiscard]] bool is_attached_to_quorum(TimePoint since = TimePoint::min()) const;
   [[nodiscard]] bool is_commit_lsn_sent_to_quorum() const;
+  /// Whether an attached keeper has the log up to the term's start LSN, so that the others can copy it.
+  [[nodiscard]] bool is_tail_available() const;
   /// Whether the whole log is committed and flushed on every keeper, so that none of it will be resent.
   [[nodiscard]] bool is_flushed_on_all_keepers() const;
   /// Combines the keepers' reports: the greatest ingested_lsn, the oldest replica_xmin, and the

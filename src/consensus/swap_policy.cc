@@ -77,12 +77,13 @@ void SwapPolicy::handle_start_failure(std::optional<Term> elected_term, const St
   // to report silence, which they all see at once, so it also applies from then.
   retry_jitter_ = std::chrono::milliseconds(random_() % (2 * kMinRetryDelayMs));
   retry_time_ = now + std::chrono::milliseconds(kMinRetryDelayMs) + retry_jitter_;
+  if (elected_term)
+    failed_term_ = {*elected_term, fmt::format("term {} failed to start: {}", *elected_term, cause)};
   if (absl::IsAborted(cause)) return;
   if (!elected_term) {
     retry_time_ += options_.rank_delay * std::min(++unelected_count_, kMaxRetryDelayFactor);
     return;
   }
-  failed_term_ = {*elected_term, fmt::format("term {} failed to start: {}", *elected_term, cause)};
   if (++failure_count_ > 1 || absl::IsDeadlineExceeded(cause)) {
     retry_time_ += options_.failure_backoff * std::min(failure_count_, 3U);
   }

@@ -112,6 +112,14 @@ TEST_F(SwapPolicyTest, BacksOffAndDoublesTheTimeoutAfterAStartTimesOut) {
   EXPECT_EQ(evaluate_after(400ms).value().start_timeout, 8s);
 }
 
+TEST_F(SwapPolicyTest, ReplacesItsTermWithALostTailWithoutBackoff) {
+  set_writer(4, "self", proto::Writer::STARTING);
+  policy_.handle_start_failure(Term(4), absl::AbortedError("lost tail"), now_);
+  const SwapPolicy::Decision decision = evaluate_after(150ms).value();
+  EXPECT_EQ(decision.replaces_term, Term(4));
+  EXPECT_EQ(decision.start_timeout, 4s);
+}
+
 TEST_F(SwapPolicyTest, RegainsAKeeperThatWasLeftInAHigherTerm) {
   set_writer(3, "self");
   policy_.handle_start_success(Term(3));

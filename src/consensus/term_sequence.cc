@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kElectionTimeout = 2s;
 constexpr Duration kSuspensionTimeout = 2s;
+constexpr Duration kMissingTailTimeout = 1s;
 /// Page servers ingest only what keepers know to be committed, and the start waits for them.
 constexpr ProposerOptions kProposerOptions{.commit_notification_delay = 0ms, .attach_retry_delay = 50ms};
 
@@ -26,6 +27,7 @@ bool TermSequence::advance(TimePoint now) {
     advance_election(now);
   } else if (is_replicating()) {
     advance_replication();
+    check_tail(now);
   }
   if (now >= deadline_) {
     abandon(make_error(StatusCode::kDeadlineExceeded, "timeout in phase {}", get_phase_name(phase_)));
@@ -35,7 +37,8 @@ bool TermSequence::advance(TimePoint now) {
 
 TimePoint TermSequence::get_next_deadline() const {
   if (phase_ == Phase::kElecting) return std::min(deadline_, election_.get_next_deadline());
-  return is_replicating() ? std::min(deadline_, proposer_->get_next_deadline()) : TimePoint::max();
+  return is_replicating() ? std::min({deadline_, tail_deadline_, proposer_->get_next_deadline()})
+                          : TimePoint::max();
 }
 
 void TermSequence::append_term_start(uint64_t size_bytes) {
@@ -104,6 +107,17 @@ void TermSequence::advance_replication() {
   } else if (phase_ == Phase::kSuspending && is_attached) {
     phase_ = Phase::kSuspended;
   }
+}
+
+void TermSequence::check_tail(TimePoint now) {
+  // The donor may have failed or left the configuration. The tail was not committed then, so a new
+  // election among the remaining keepers can do without it.
+  const bool is_missing = phase_ == Phase::kCommittingTail && proposer_->is_attached_to_quorum() &&
+                          !proposer_->is_tail_available();
+  tail_deadline_ = is_missing ? std::min(tail_deadline_, now + kMissingTailTimeout) : TimePoint::max();
+  if (now < tail_deadline_) return;
+  abandon(make_error(StatusCode::kAborted, "no reachable keeper has the log up to start_lsn={}",
+                     get_term_start_lsn()));
 }
 
 std::string_view get_phase_name(TermSequence::Phase phase) {

@@ -59,7 +59,8 @@ class TermSequence {
   [[nodiscard]] bool is_replicating() const {
     return is_elected() && phase_ != Phase::kReady && !is_finished();
   }
-  /// Why the term was abandoned: Aborted if another writer prevailed, DeadlineExceeded after a timeout.
+  /// Why the term was abandoned: Aborted if another writer prevailed or the inherited tail was lost,
+  /// DeadlineExceeded after a timeout.
   [[nodiscard]] const Status& get_error() const { return error_; }
   [[nodiscard]] Election& get_election() { return election_; }
 
@@ -77,11 +78,14 @@ class TermSequence {
   [[nodiscard]] proto::Writer complete_writer(proto::Writer writer, proto::Writer::Phase phase) const;
   void advance_election(TimePoint now);
   void advance_replication();
+  void check_tail(TimePoint now);
 
   Phase phase_ = Phase::kElecting;
   std::string agent_id_;
   Duration start_timeout_;
   TimePoint deadline_;
+  /// Set while a quorum is attached but no attached keeper has the inherited tail.
+  TimePoint tail_deadline_ = TimePoint::max();
   Election election_;
   std::optional<Proposer> proposer_;
   proto::Writer suspended_writer_;
