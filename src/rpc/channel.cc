@@ -13,6 +13,10 @@
 namespace baton::rpc {
 namespace {
 
+/// TCP_RTO_MAX_MS and TCP_RTO_MIN_US of Linux 6.15. Earlier kernels refuse them and keep their defaults.
+constexpr int kMaxRetransmissionTimeoutOption = 44;
+constexpr int kMinRetransmissionTimeoutOption = 45;
+
 Status make_socket_error(std::string_view operation) {
   return make_error(StatusCode::kUnavailable, "cannot {}: {}", operation, strerrordesc_np(errno));
 }
@@ -28,6 +32,9 @@ void configure_socket(int descriptor) {
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, 5);
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, 1);
   set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, 10'000);
+  // A lone request or reply has no later segment that reveals its loss, so only the timeout repairs it.
+  set_option(IPPROTO_TCP, kMinRetransmissionTimeoutOption, 20'000);
+  set_option(IPPROTO_TCP, kMaxRetransmissionTimeoutOption, 1'000);
 }
 
 StatusOr<Channel> Channel::connect(std::string_view address, const Credential& credential) {

@@ -64,7 +64,8 @@ class Channel {
   size_t sent_bytes_ = 0;
 };
 
-/// Sets TCP_NODELAY and the keepalive timeouts that detect a vanished peer within about 10 s.
+/// Sets TCP_NODELAY, retransmission timeouts of 20 ms to 1 s, and the keepalive timeouts that detect a
+/// vanished peer within about 10 s.
 void configure_socket(int descriptor);
 
 }  // namespace baton::rpc

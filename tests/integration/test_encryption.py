@@ -4,7 +4,6 @@ import contextlib
 import secrets
 import socket
 import struct
-import tempfile
 import threading
 from pathlib import Path
 
@@ -12,13 +11,12 @@ import psycopg
 import pytest
 
 from faults.configuration import PRIMARY_PORT, S3_PORT
-from faults.deployment import Deployment
-from faults.network import CLONE_NEWNET, NamespaceNetwork, call_libc, find_missing_privilege
-from faults.schedule import DEFAULT_NODE_COUNTS
+from faults.network import find_missing_privilege
 from support import rpc
 from support.cluster import BATON, run_program
 from support.computes import read_proxy_token
 from support.libpq_requests import read_error, send_query
+from support.namespaces import run_in_namespaces
 from support.waiting import wait_until
 
 ETHERNET_HEADER_BYTES = 14
@@ -29,13 +27,7 @@ pytestmark = pytest.mark.skipif(bool(find_missing_privilege()), reason="network 
 
 @pytest.fixture(scope="module")
 def deployment():
-    with contextlib.ExitStack() as stack:
-        original_namespace = stack.enter_context(open("/proc/thread-self/ns/net"))
-        stack.callback(call_libc, "setns", original_namespace.fileno(), CLONE_NEWNET)
-        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="baton-test-")))
-        cluster = Deployment(directory / "cluster", NamespaceNetwork(), {**DEFAULT_NODE_COUNTS, "etcd": 3})
-        stack.callback(cluster.stop)
-        cluster.start({})
+    with run_in_namespaces(etcd=3) as cluster:
         yield cluster
 
 

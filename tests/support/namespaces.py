@@ -1,0 +1,22 @@
+"""A cluster whose nodes each have a network namespace, so that a test can see and drop their packets."""
+
+import contextlib
+import tempfile
+from pathlib import Path
+
+from faults.deployment import Deployment
+from faults.network import CLONE_NEWNET, NamespaceNetwork, call_libc
+from faults.schedule import DEFAULT_NODE_COUNTS
+
+
+@contextlib.contextmanager
+def run_in_namespaces(**node_counts):
+    """Yields a running Deployment. Meanwhile this process is in the namespace that routes between the nodes."""
+    with contextlib.ExitStack() as stack:
+        original_namespace = stack.enter_context(open("/proc/thread-self/ns/net"))
+        stack.callback(call_libc, "setns", original_namespace.fileno(), CLONE_NEWNET)
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="baton-test-")))
+        cluster = Deployment(directory / "cluster", NamespaceNetwork(), {**DEFAULT_NODE_COUNTS, **node_counts})
+        stack.callback(cluster.stop)
+        cluster.start({})
+        yield cluster
