@@ -144,6 +144,26 @@ Status list_tenants(ClusterClient& cluster, const Arguments& arguments) {
   return OkStatus();
 }
 
+/// Asks the live candidates in turn. The request names the term to replace, so at most one swap succeeds.
+StatusOr<proto::Writer> request_primary(ClusterClient& cluster, std::vector<proto::NodeRecord> candidates,
+                                        const proto::StartPrimaryRequest& request) {
+  std::vector<std::string> errors;
+  while (!candidates.empty()) {
+    const auto agent =
+        cluster.select_live_node(candidates, errors.empty() ? "candidate agent" : "other candidate");
+    if (!agent.ok()) {
+      errors.emplace_back(agent.status().message());
+      break;
+    }
+    auto writer =
+        cluster.run(cluster.get_client().call<proto::Writer>(agent->address(), request, kSwapTimeout));
+    if (writer.ok()) return writer;
+    errors.emplace_back(writer.status().message());
+    std::erase_if(candidates, [&](const auto& candidate) { return candidate.node().id() == agent->id(); });
+  }
+  return make_error(StatusCode::kUnavailable, "{}", fmt::join(errors, "; "));
+}
+
 Status swap_primary(ClusterClient& cluster, const Arguments& arguments) {
   ASSIGN_OR_RETURN(const auto tenant, cluster.find_tenant(arguments.name));
   ASSIGN_OR_RETURN(const auto states,
@@ -164,14 +184,12 @@ Status swap_primary(ClusterClient& cluster, const Arguments& arguments) {
   }
   std::ranges::stable_partition(
       candidates, [&](const auto& agent) { return agent.node().id() != newest.writer().agent_id(); });
-  ASSIGN_OR_RETURN(const auto agent, cluster.select_live_node(candidates, "candidate agent"));
 
   proto::StartPrimaryRequest request;
   request.set_timeline(tenant.timeline());
   request.set_replaces_term(newest.term());
   request.set_reason("baton tenant swap");
-  ASSIGN_OR_RETURN(const auto writer, cluster.run(cluster.get_client().call<proto::Writer>(
-                                          agent.address(), request, kSwapTimeout)));
+  ASSIGN_OR_RETURN(const auto writer, request_primary(cluster, std::move(candidates), request));
   fmt::print("{}: term {} on {}\n", tenant.name(), writer.term(), writer.agent_id());
   return OkStatus();
 }
