@@ -31,6 +31,8 @@ struct Context {
   StartQueue start_queue;
   log_client::LogWatcher watcher;
   ComputeMonitor monitor{node};
+  /// While this is an error, the agent starts no compute and hands its primaries over.
+  Status disk_status;
   /// Set on SIGTERM.
   bool is_stopping = false;
 };

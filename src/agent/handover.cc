@@ -42,7 +42,8 @@ Task<> hand_over_primary(node::Node* node, std::shared_ptr<const Primary> primar
     // A frozen successor would cost the whole handover timeout.
     const auto status = co_await node->client->call<proto::NodeStatus>(
         successor.address(), proto::GetNodeStatusRequest(), kLivenessTimeout);
-    if (status.ok() && co_await request_takeover(node, primary, successor, reason)) co_return;
+    if (!status.ok() || !status->health_error().empty()) continue;
+    if (co_await request_takeover(node, primary, successor, reason)) co_return;
   }
 }
 

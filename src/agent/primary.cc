@@ -66,6 +66,7 @@ Task<> Primary::run(std::shared_ptr<Primary> self) {
 }
 
 Task<Status> Primary::start_term() {
+  CO_RETURN_IF_ERROR(context_.disk_status);
   CO_RETURN_IF_ERROR(co_await check_pageservers(&context_.node, tenant_, kPageserverCheckTimeout));
   record_step("pageserver_check");
   CO_RETURN_IF_ERROR(co_await admit_compute());

@@ -88,11 +88,6 @@ void ProcessReaper::reap_children() {
   for (const auto& [handle_exit, exit_status] : exits) handle_exit(describe_exit(exit_status));
 }
 
-std::vector<pid_t> list_child_processes(pid_t pid) {
-  std::ifstream file(fmt::format("/proc/{0}/task/{0}/children", pid));
-  return {std::istream_iterator<pid_t>(file), std::istream_iterator<pid_t>()};
-}
-
 char read_process_state(pid_t pid) {
   std::ifstream file(fmt::format("/proc/{}/stat", pid));
   std::string line;

@@ -47,9 +47,6 @@ class ProcessReaper {
   absl::flat_hash_map<pid_t, Child> children_;
 };
 
-/// Returns the children of the main thread of `pid`.
-std::vector<pid_t> list_child_processes(pid_t pid);
-
 /// Returns the state letter of /proc/PID/stat, such as 'R' or 'T'; 0 if there is no such process.
 char read_process_state(pid_t pid);
 

@@ -65,6 +65,7 @@ Task<> Replica::run(std::shared_ptr<Replica> self) {
 }
 
 Task<Status> Replica::start_compute() {
+  CO_RETURN_IF_ERROR(context_.disk_status);
   const TimePoint start_time = Clock::now();
   CO_ASSIGN_OR_RETURN(const auto states, co_await log_client::read_quorum_states(
                                              context_.node.client.get(), TimelineId(tenant_->timeline()),

@@ -5,6 +5,7 @@
 #include <boost/asio/as_tuple.hpp>
 #include <thread>
 
+#include "agent/disk_check.h"
 #include "agent/handover.h"
 #include "agent/memory_limit.h"
 #include "agent/pageserver_client.h"
@@ -17,6 +18,7 @@ namespace {
 constexpr Duration kStartPermitDuration = 2s;
 constexpr Duration kHousekeepingInterval = 1s;
 constexpr Duration kMemoryCheckInterval = 500ms;
+constexpr Duration kDiskCheckInterval = 250ms;
 constexpr Duration kCatalogRefreshTimeout = 1s;
 constexpr Duration kPageserverCheckTimeout = 1500ms;
 constexpr Duration kHandoverTimeout = 10s;
@@ -29,6 +31,7 @@ struct Options {
   std::string compute_user;
   uint64_t compute_memory_bytes = 0;
   uint64_t private_memory_limit_bytes = 0;
+  uint64_t min_free_disk_bytes = 0;
   size_t max_compute_count = 0;
   size_t max_concurrent_start_count = 0;
   Duration hang_timeout;
@@ -54,6 +57,7 @@ Options read_options(Settings& settings) {
   options.private_memory_limit_bytes = settings.get_size("max_private_memory", get_memory_size_bytes() / 4);
   if (options.private_memory_limit_bytes < 128 * kMiB)
     settings.reject("max_private_memory", "the minimum is 128MB");
+  options.min_free_disk_bytes = settings.get_size("min_free_disk", 16 * kMiB);
   options.max_compute_count = settings.get_integer("max_computes", 1000, 1, 65535);
   options.max_concurrent_start_count = settings.get_integer(
       "max_concurrent_starts", std::max(4U, std::thread::hardware_concurrency()), 1, 65535);
@@ -79,6 +83,7 @@ class AgentService : public node::Service {
   void collect_metrics(metrics::Snapshot& snapshot) const override {
     context_->monitor.collect_metrics(snapshot);
   }
+  [[nodiscard]] Status check_health() const override { return context_->disk_status; }
   Task<> stop() override;
 
  private:
@@ -94,6 +99,8 @@ class AgentService : public node::Service {
   [[nodiscard]] proto::ComputeList list_computes(TimelineId timeline) const;
   Task<> run_housekeeping();
   Task<> run_memory_checks();
+  Task<> run_disk_checks();
+  void update_disk_status(Status status);
 
   Options options_;
   std::unique_ptr<Context> context_;
@@ -129,11 +136,13 @@ Status AgentService::start(node::Node& node) {
       .watcher = log_client::LogWatcher(
           node.executor, node.secret.get_cluster_credential(),
           {.handle_change = handle_view_change, .handle_pong = [](const auto&, auto) {}})});
+  update_disk_status(check_disk(node.data_directory, options_.min_free_disk_bytes));
   node.record.set_capacity_bytes(options_.compute_memory_bytes);
   refresh_pool_.emplace(2);
   add_handlers(node);
   spawn(node.executor, run_housekeeping());
   spawn(node.executor, run_memory_checks());
+  spawn(node.executor, run_disk_checks());
   return OkStatus();
 }
 
@@ -297,6 +306,27 @@ Task<> AgentService::run_memory_checks() {
       }
     });
   }
+}
+
+Task<> AgentService::run_disk_checks() {
+  for (bool has_failed = false; !context_->is_stopping; co_await sleep_for(kDiskCheckInterval)) {
+    // The higher threshold for a return keeps a compute from moving back and forth.
+    const uint64_t required_bytes = options_.min_free_disk_bytes * (context_->disk_status.ok() ? 1 : 2);
+    Status status = co_await run_blocking(context_->node.blocking_executor, [&] {
+      return check_disk(context_->node.data_directory, required_bytes);
+    });
+    // One error is ignored: a query that fills the disk with temporary files fails and removes them.
+    const bool had_failed = std::exchange(has_failed, !status.ok());
+    if (status.ok() || had_failed) update_disk_status(std::move(status));
+  }
+}
+
+void AgentService::update_disk_status(Status status) {
+  if (status.ok() == context_->disk_status.ok()) return;
+  status.ok() ? spdlog::info("the disk can hold computes again")
+              : spdlog::error("cannot run computes: {}", status);
+  context_->disk_status = std::move(status);
+  schedule_update_of_all_tenants();
 }
 
 }  // namespace

@@ -248,6 +248,10 @@ std::optional<proto::Writer> TenantSupervisor::find_serving_writer(Term replaces
 }
 
 Status TenantSupervisor::check_can_elect() const {
+  if (!context_.disk_status.ok()) {
+    return make_error(StatusCode::kUnavailable, "{} cannot run computes: {}", context_.node.get_id(),
+                      context_.disk_status);
+  }
   const catalog::NodePtr agent = context_.node.catalog->find_node(context_.node.get_id());
   const bool is_draining = agent && agent->is_draining() && !list_successors(context_.node, *tenant_).empty();
   if (is_candidate() && !is_draining && !context_.is_stopping) return OkStatus();

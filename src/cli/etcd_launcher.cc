@@ -1,6 +1,11 @@
 #include "cli/etcd_launcher.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
 
 #include "common/process.h"
 #include "node/node_options.h"
@@ -14,6 +19,11 @@ namespace fs = std::filesystem;
 constexpr const char* kAuthorityFile = "tls/authority.crt";
 constexpr const char* kCertificateFile = "tls/member.crt";
 constexpr const char* kKeyFile = "tls/member.key";
+/// etcd allocates its log in segments of 64 MB, one ahead of the current one.
+constexpr uint64_t kMinAvailableBytes = 128 * kMiB;
+/// An earlier failure on a disk with free space is one that a restart does not repair, such as a used port.
+constexpr Duration kMinRunDuration = 5s;
+constexpr timespec kRestartDelay = {.tv_sec = 1};
 
 std::string read_advertised_host(Settings& settings) {
   return settings.get_string("advertise_host", node::read_address(settings, "listen").host);
@@ -30,6 +40,63 @@ Status write_identity(Settings& settings) {
   RETURN_IF_ERROR(
       write_file_atomically(directory / kCertificateFile, identity.certificate, Durability::kUnsynced));
   return write_file_atomically(directory / kKeyFile, identity.private_key, Durability::kUnsynced);
+}
+
+bool is_disk_full(const fs::path& directory) {
+  std::error_code error;
+  return fs::space(fs::exists(directory, error) ? directory : fs::absolute(directory).parent_path(), error)
+             .available < kMinAvailableBytes;
+}
+
+sigset_t make_signal_set(std::initializer_list<int> signal_numbers) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : signal_numbers) sigaddset(&signals, signal_number);
+  return signals;
+}
+
+/// Runs etcd until it exits. Returns OK if this process was asked to stop, and Aborted if a signal killed
+/// etcd. Requires that SIGTERM, SIGINT and SIGCHLD are blocked.
+Status run_member(Settings& settings, const std::vector<std::string>& arguments) {
+  RETURN_IF_ERROR(write_identity(settings));
+  ASSIGN_OR_RETURN(const Process process, spawn_process({.arguments = arguments,
+                                                         .output_descriptor = STDOUT_FILENO,
+                                                         .error_descriptor = STDERR_FILENO,
+                                                         .parent_death_signal = SIGKILL}));
+  const sigset_t signals = make_signal_set({SIGTERM, SIGINT, SIGCHLD});
+  bool is_stopping = false;
+  int wait_status = 0;
+  while (waitpid(process.pid, &wait_status, WNOHANG) == 0) {
+    if (const int signal_number = sigwaitinfo(&signals, nullptr);
+        signal_number == SIGTERM || signal_number == SIGINT) {
+      is_stopping = true;
+      kill(process.pid, SIGTERM);
+      kill(process.pid, SIGCONT);
+    }
+  }
+  if (is_stopping || wait_status == 0) return OkStatus();
+  if (WIFSIGNALED(wait_status))
+    return make_error(StatusCode::kAborted, "etcd was killed by signal {}", WTERMSIG(wait_status));
+  return make_error(StatusCode::kUnavailable, "etcd exited with status {}", WEXITSTATUS(wait_status));
+}
+
+/// etcd exits when a write fails. This starts it again once its disk has space.
+Status supervise_member(Settings& settings, const std::vector<std::string>& arguments) {
+  const fs::path directory = settings.get_required_string("data_dir");
+  const sigset_t blocked_signals = make_signal_set({SIGTERM, SIGINT, SIGCHLD});
+  pthread_sigmask(SIG_BLOCK, &blocked_signals, nullptr);
+  const sigset_t stop_signals = make_signal_set({SIGTERM, SIGINT});
+  while (true) {
+    const TimePoint start_time = Clock::now();
+    Status status = run_member(settings, arguments);
+    const bool is_repairable = is_disk_full(directory) || Clock::now() >= start_time + kMinRunDuration;
+    if (status.ok() || absl::IsAborted(status) || !is_repairable) return status;
+    spdlog::error("{}; restarting it once {} has {} MiB available", status, directory.string(),
+                  kMinAvailableBytes / kMiB);
+    do {
+      if (sigtimedwait(&stop_signals, nullptr, &kRestartDelay) > 0) return OkStatus();
+    } while (is_disk_full(directory));
+  }
 }
 
 }  // namespace
@@ -75,11 +142,10 @@ StatusOr<std::vector<std::string>> make_etcd_arguments(Settings& settings) {
 Status run_etcd(Settings& settings) {
   ASSIGN_OR_RETURN(auto arguments, make_etcd_arguments(settings));
   umask(S_IRWXG | S_IRWXO);
-  RETURN_IF_ERROR(write_identity(settings));
-  // A relocatable build carries its own etcd.
-  if (const auto bundled = get_install_directory() / "bin/etcd"; std::filesystem::exists(bundled))
-    arguments[0] = bundled;
-  return replace_process(arguments);
+  // A relocatable build carries its own etcd; otherwise env searches PATH.
+  if (const auto bundled = get_install_directory() / "bin/etcd"; fs::exists(bundled)) arguments[0] = bundled;
+  arguments.insert(arguments.begin(), "/usr/bin/env");
+  return supervise_member(settings, arguments);
 }
 
 }  // namespace baton::cli

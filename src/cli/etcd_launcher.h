@@ -10,7 +10,8 @@ namespace baton::cli {
 /// Translates the settings of `baton serve etcd` into etcd's command line.
 StatusOr<std::vector<std::string>> make_etcd_arguments(Settings& settings);
 
-/// Replaces this process with etcd. Returns only on failure.
+/// Runs etcd as a child process until SIGTERM or SIGINT, and restarts it after it has exited on a full disk.
+/// Returns an error if it is killed or cannot start.
 Status run_etcd(Settings& settings);
 
 }  // namespace baton::cli

@@ -64,7 +64,12 @@ Json describe_local_node(const proto::NodeRecord& record, const Survey& survey,
   for (const NodeProcess& local_node : local_nodes) {
     if (local_node.get_node().id != record.node().id() || !node["pid"].is_null()) continue;
     node["data_dir"] = local_node.get_data_directory();
-    if (const auto process = local_node.find_process()) node["pid"] = process->pid;
+    const auto process = local_node.find_process();
+    if (!process) continue;
+    // `baton serve etcd` supervises the etcd process, which is the one that signals should reach.
+    const auto child_pids =
+        record.role() == "etcd" ? list_child_processes(process->pid) : std::vector<pid_t>();
+    node["pid"] = child_pids.empty() ? process->pid : child_pids.front();
   }
   return node;
 }

@@ -11,6 +11,8 @@
 #include <array>
 #include <cerrno>
 #include <csignal>
+#include <fstream>
+#include <iterator>
 #include <tuple>
 
 namespace baton {
@@ -128,6 +130,11 @@ StatusOr<std::string> run_process(ProcessOptions options, std::string_view input
 Status replace_process(const std::vector<std::string>& arguments) {
   execvp(arguments[0].c_str(), make_pointer_array(arguments).data());
   return make_errno_error(errno, "cannot run " + arguments[0]);
+}
+
+std::vector<pid_t> list_child_processes(pid_t pid) {
+  std::ifstream file(fmt::format("/proc/{0}/task/{0}/children", pid));
+  return {std::istream_iterator<pid_t>(file), std::istream_iterator<pid_t>()};
 }
 
 std::filesystem::path get_install_directory() {

@@ -52,6 +52,9 @@ StatusOr<std::string> run_process(ProcessOptions options, std::string_view input
 /// Executes arguments[0], searching PATH, instead of this process. Returns only on failure.
 Status replace_process(const std::vector<std::string>& arguments);
 
+/// Returns the children of the main thread of `pid`.
+std::vector<pid_t> list_child_processes(pid_t pid);
+
 /// Returns the directory that holds bin/ and postgres/, from the path of the running executable.
 std::filesystem::path get_install_directory();
 

@@ -1,5 +1,6 @@
 #include "common/local_socket.h"
 #include "compute/client_admission.h"
+#include "compute/full_disk.h"
 #include "compute/huge_pages.h"
 #include "compute/log/backpressure.h"
 #include "compute/log/id_durability.h"
@@ -41,6 +42,7 @@ void init_compute() {
   SetConfigOption("restart_after_crash", "off", PGC_POSTMASTER, PGC_S_OVERRIDE);
   init_client_admission();
   init_unsupported_checks();
+  init_full_disk_handling();
   init_storage();
   init_statistics();
   if (get_spec().is_replica()) {

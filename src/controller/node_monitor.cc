@@ -26,7 +26,7 @@ Task<> NodeMonitor::probe_node(std::string node_id) {
   while (const catalog::NodePtr record = node_.catalog->find_node(node_id)) {
     const auto status = co_await node_.client->call<proto::NodeStatus>(
         record->node().address(), proto::GetNodeStatusRequest(), kProbeTimeout);
-    const bool is_live = status.ok() && status->id() == node_id;
+    const bool is_live = status.ok() && status->id() == node_id && status->health_error().empty();
     const TimePoint now = Clock::now();
     NodeHealth& health = health_by_id_[node_id];
     if (health.is_live == is_live) {
@@ -35,7 +35,8 @@ Task<> NodeMonitor::probe_node(std::string node_id) {
     } else {
       health = {.is_live = is_live};
       is_live ? spdlog::info("{} is reachable", node_id)
-              : spdlog::warn("{} is unreachable: {}", node_id, status.status());
+              : spdlog::warn("{} is {}: {}", node_id, status.ok() ? "unhealthy" : "unreachable",
+                             status.ok() ? status->health_error() : status.status().message());
     }
     previous_time = now;
     co_await sleep_for(kProbeInterval);

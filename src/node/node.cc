@@ -76,6 +76,7 @@ void add_common_handlers(Node& node, const Service& service) {
     status.set_pid(getpid());
     status.set_data_directory(node.data_directory);
     status.set_is_recovering(service.is_recovering());
+    status.set_health_error(std::string(service.check_health().message()));
     co_return status;
   };
   node.router->add_async_handler<proto::GetNodeStatusRequest>(

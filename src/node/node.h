@@ -67,6 +67,8 @@ class Service {
   virtual Status start(Node& node) = 0;
   /// Whether the node is running but has not yet caught up on every tenant.
   [[nodiscard]] virtual bool is_recovering() const { return false; }
+  /// While this returns an error, controllers treat the node as down.
+  [[nodiscard]] virtual Status check_health() const { return OkStatus(); }
   /// Adds the metrics that are computed for each scrape, such as those with a label per tenant.
   virtual void collect_metrics(metrics::Snapshot& /*snapshot*/) const {}
   /// Runs on SIGTERM; the process exits when it returns, or after 15 s.

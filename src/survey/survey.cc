@@ -87,6 +87,7 @@ Json describe_node(const proto::NodeRecord& record, const Survey& survey) {
   if (const auto status = survey.node_statuses.find(record.node().id());
       status != survey.node_statuses.end()) {
     node["state"] = status->second.is_recovering() ? "recovering" : "up";
+    if (!status->second.health_error().empty()) node["error"] = status->second.health_error();
     if (status->second.pid() != 0)
       node.update({{"pid", status->second.pid()}, {"data_dir", status->second.data_directory()}});
   }

@@ -10,6 +10,7 @@ import pytest
 from psycopg import errors
 
 from support.cluster import BUILD_DIRECTORY, run_program
+from support.disks import fill_disk, mount_small_disks
 from support.load import WriteLoad
 from support.processes import freeze_tree, kill_tree, resume_processes
 from support.storage import freeze_pageservers, get_value
@@ -159,31 +160,14 @@ def test_disk_quota_rejects_only_the_tenant_that_fills_it(new_cluster):
 @pytest.fixture
 def cluster_with_small_disks(cluster, tmp_path):
     """Moves each keeper to a file system of its own, and yields the cluster and the mount points."""
-    mount_points = []
-    try:
-        for node_id in KEEPER_IDS:
-            data_directory = get_data_directory(cluster, node_id)
-            cluster.stop_node(node_id)
-            shutil.move(data_directory, tmp_path / node_id)
-            data_directory.mkdir()
-            if run_program("mount", "-t", "tmpfs", "-o", "size=128m", "tmpfs", data_directory, check=False).returncode:
-                pytest.skip("mounting a file system is not permitted")
-            mount_points.append(data_directory)
-            shutil.copytree(tmp_path / node_id, data_directory, dirs_exist_ok=True)
-            cluster.start_node(node_id)
-            cluster.wait_until_up(node_id)
+    with mount_small_disks(cluster, dict.fromkeys(KEEPER_IDS, 128), tmp_path) as mount_points:
         yield cluster, mount_points
-    finally:
-        cluster.stop()
-        for mount_point in mount_points:
-            run_program("umount", mount_point)
 
 
 def test_full_file_system_crashes_nothing_and_loses_nothing(cluster_with_small_disks):
     cluster, mount_points = cluster_with_small_disks
-    for mount_point in mount_points:
-        result = run_program("dd", "if=/dev/zero", f"of={mount_point}/filler", "bs=64K", check=False)
-        assert "No space left" in result.stderr
+    for mount_point in mount_points.values():
+        fill_disk(mount_point)
     check_rejection_and_resumption(cluster)
     cluster.kill_node("keeper-1")
     cluster.start_node("keeper-1")

@@ -1,0 +1,36 @@
+#include "compute/full_disk.h"
+
+#include <algorithm>
+#include <array>
+#include <string_view>
+
+#include "compute/postgres_api.h"
+
+namespace baton::compute {
+namespace {
+
+/// The sources that write a compute's own files.
+constexpr std::array<std::string_view, 6> kSourceFileNames = {"relcache.c", "relmapper.c",   "slru.c",
+                                                              "snapmgr.c",  "spill_file.cc", "twophase.c"};
+
+emit_log_hook_type next_emit_log_hook = nullptr;
+
+bool is_own_file_error(const ErrorData& error) {
+  return error.sqlerrcode == ERRCODE_DISK_FULL && (error.elevel == ERROR || error.elevel == FATAL) &&
+         error.filename != nullptr && std::ranges::count(kSourceFileNames, error.filename) > 0;
+}
+
+void handle_message(ErrorData* error) {
+  if (MyBackendType == B_BACKEND && !proc_exit_inprogress && is_own_file_error(*error)) {
+    ereport(FATAL, errcode(ERRCODE_ADMIN_SHUTDOWN),
+            errmsg("terminating connection because the disk of the compute's machine is full"),
+            errdetail_internal("%s", error->message), errhint("Reconnect and repeat the transaction."));
+  }
+  if (next_emit_log_hook != nullptr) next_emit_log_hook(error);
+}
+
+}  // namespace
+
+void init_full_disk_handling() { next_emit_log_hook = std::exchange(emit_log_hook, handle_message); }
+
+}  // namespace baton::compute

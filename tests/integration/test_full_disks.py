@@ -1,0 +1,99 @@
+"""An agent with a full disk gives its computes up, and etcd returns once its disk has space."""
+
+import psycopg
+import pytest
+
+from support.disks import fill_disk, mount_small_disks
+from support.load import WriteLoad
+from support.waiting import wait_until
+
+RECOVERY_LIMIT_SECONDS = 10
+AGENT_IDS = ["agent-1", "agent-2"]
+
+
+@pytest.fixture
+def agent_disks(cluster, tmp_path):
+    with mount_small_disks(cluster, dict.fromkeys(AGENT_IDS, 128), tmp_path) as mount_points:
+        yield mount_points
+
+
+def get_primary_agent_id(cluster, name="main"):
+    return cluster.wait_for_primary(name)["primary"]["agent"]
+
+
+def wait_for_disk_error(cluster, agent_id, is_expected=True):
+    wait_until(lambda: ("error" in cluster.get_node(agent_id)) == is_expected, f"the disk status of {agent_id}")
+
+
+def test_agent_hands_its_primary_over_and_takes_none_until_it_has_space(cluster, agent_disks):
+    with WriteLoad(cluster.get_url()) as load:
+        tenant = cluster.wait_for_primary()
+        full_agent_id = tenant["primary"]["agent"]
+        filler_path = fill_disk(agent_disks[full_agent_id])
+        successor = cluster.wait_for_primary(above_term=tenant["term"], timeout=RECOVERY_LIMIT_SECONDS)
+        assert successor["primary"]["agent"] != full_agent_id
+
+        # The swap asks the full agent first, and then the current one.
+        cluster.swap()
+        cluster.wait_for_primary(above_term=cluster.kill_primary(), timeout=RECOVERY_LIMIT_SECONDS)
+        assert get_primary_agent_id(cluster) != full_agent_id
+        refusal = cluster.run("tenant", "swap", "main", "--agent", full_agent_id, check=False)
+        assert refusal.returncode == 1 and "MiB available" in refusal.stderr
+        load.wait_for_progress(timeout=RECOVERY_LIMIT_SECONDS)
+
+        filler_path.unlink()
+        wait_for_disk_error(cluster, full_agent_id, is_expected=False)
+        cluster.run("tenant", "swap", "main", "--agent", full_agent_id)
+        assert get_primary_agent_id(cluster) == full_agent_id
+        load.wait_for_progress()
+    load.check_durability()
+
+
+def test_replica_moves_off_a_full_disk(cluster, agent_disks):
+    cluster.run("tenant", "set", "main", "--replicas=1")
+    full_agent_id = wait_until(lambda: cluster.get_tenant()["replicas"], "a replica")[0]["agent"]
+    fill_disk(agent_disks[full_agent_id])
+    wait_until(
+        lambda: any(replica["agent"] != full_agent_id for replica in cluster.get_tenant()["replicas"]),
+        "a replica on the other agent",
+    )
+    assert cluster.query("SELECT pg_is_in_recovery()", replica=True) == [(True,)]
+
+
+def test_primary_without_a_successor_stays_and_reports_the_full_disk(cluster, agent_disks):
+    cluster.create_tenant("orders", settings={"max_prepared_transactions": 10})
+    cluster.query("CREATE TABLE item (id int)", name="orders")
+    term = cluster.wait_for_primary("orders")["term"]
+    agent_id = get_primary_agent_id(cluster, "orders")
+    (other_agent_id,) = set(AGENT_IDS) - {agent_id}
+    other_filler_path = fill_disk(agent_disks[other_agent_id])
+    wait_for_disk_error(cluster, other_agent_id)
+
+    with cluster.connect("orders") as connection, cluster.connect("orders") as preparing_connection:
+        preparing_connection.execute("BEGIN; INSERT INTO item VALUES (1)")
+        fill_disk(agent_disks[agent_id])
+        wait_for_disk_error(cluster, agent_id)
+        fill_disk(agent_disks[agent_id])
+        with pytest.raises(psycopg.OperationalError, match="disk of the compute's machine is full"):
+            preparing_connection.execute("PREPARE TRANSACTION 'first'")
+        with pytest.raises(psycopg.errors.DiskFull):
+            connection.execute("CREATE TEMPORARY TABLE scratch AS SELECT generate_series(1, 100000)")
+        assert connection.execute("INSERT INTO item VALUES (2) RETURNING baton.get_term()").fetchall() == [(term,)]
+
+    other_filler_path.unlink()
+    cluster.wait_for_primary("orders", above_term=term, timeout=RECOVERY_LIMIT_SECONDS)
+    assert cluster.query("SELECT id FROM item", name="orders") == [(2,)]
+    assert cluster.query("SELECT gid FROM pg_prepared_xacts", name="orders") == []
+
+
+def test_etcd_returns_once_its_disk_has_space(cluster, tmp_path):
+    with mount_small_disks(cluster, {"etcd-1": 320}, tmp_path) as mount_points, WriteLoad(cluster.get_url()) as load:
+        filler_path = fill_disk(mount_points["etcd-1"])
+        # The keepers' markers make etcd's database grow.
+        wait_until(lambda: "restarting it" in cluster.read_log("etcd-1"), "the exit of etcd")
+        assert cluster.get_node("etcd-1")["state"] == "down"
+        load.wait_for_progress()
+        filler_path.unlink()
+        cluster.wait_until_up("etcd-1")
+        cluster.create_tenant("later")
+        assert cluster.query("SELECT 1", name="later") == [(1,)]

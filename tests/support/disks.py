@@ -1,0 +1,40 @@
+"""Gives nodes small file systems, and fills them."""
+
+import contextlib
+import shutil
+
+import pytest
+
+from support.cluster import run_program
+
+
+@contextlib.contextmanager
+def mount_small_disks(cluster, megabytes_by_node_id, temporary_directory):
+    """Moves each node to a file system of its own, and yields the mount points by node id. Stops the cluster."""
+    mount_points = {}
+    try:
+        for node_id, megabytes in megabytes_by_node_id.items():
+            data_directory = cluster.directory / "data" / node_id
+            cluster.stop_node(node_id)
+            shutil.move(data_directory, temporary_directory / node_id)
+            data_directory.mkdir()
+            options = f"size={megabytes}m"
+            if run_program("mount", "-t", "tmpfs", "-o", options, "tmpfs", data_directory, check=False).returncode:
+                pytest.skip("mounting a file system is not permitted")
+            mount_points[node_id] = data_directory
+            shutil.copytree(temporary_directory / node_id, data_directory, dirs_exist_ok=True)
+            cluster.start_node(node_id)
+            cluster.wait_until_up(node_id)
+        yield mount_points
+    finally:
+        cluster.stop()
+        for mount_point in mount_points.values():
+            run_program("umount", "--lazy", mount_point)
+
+
+def fill_disk(mount_point):
+    """Uses all free space, and returns the path of the file that holds it."""
+    path = mount_point / "filler"
+    result = run_program("dd", "if=/dev/zero", f"of={path}", "bs=64K", "oflag=append", "conv=notrunc", check=False)
+    assert "No space left" in result.stderr
+    return path
