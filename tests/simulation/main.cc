@@ -38,6 +38,8 @@ Summary run_schedules() {
       const std::scoped_lock lock(mutex);
       ++summary.schedule_count;
       summary.max_recovery = std::max(summary.max_recovery, {result.recovery_time, seed});
+      summary.counters["recovery_over_5s"] += result.recovery_time > 5s;
+      summary.counters["recovery_over_7s"] += result.recovery_time > 7s;
       for (const auto& [name, count] : result.counters) summary.counters[name] += count;
       if (!result.violation.empty()) {
         ++summary.failure_count;
