@@ -13,7 +13,7 @@ from psycopg import errors
 
 from support.cluster import run_program
 from support.computes import crash_primary
-from support.processes import kill_tree
+from support.processes import freeze_tree, kill_tree, resume_processes
 from support.storage import get_value
 from support.waiting import wait_until
 
@@ -285,3 +285,25 @@ def test_branch_has_a_replica_and_replica_survives_each_keeper_stop(cluster):
             assert get_value(replica, "SELECT count(*) FROM events") == index + 1
             cluster.start_node(keeper["id"])
             cluster.wait_until_up(keeper["id"])
+
+
+def test_replica_whose_wal_was_deleted_is_restarted(new_cluster):
+    cluster = new_cluster
+    cluster.start(node_options={"controller.failover_timeout": "1h", "keeper.reader_retention": "0"})
+    tenant = Tenant(cluster, "orders")
+    cluster.query("CREATE TABLE item (id int, payload text)", name="orders")
+    assert cluster.query("SELECT count(*) FROM item", name="orders", replica=True) == [(0,)]
+    (replica,) = cluster.get_tenant("orders")["replicas"]
+    frozen_processes = freeze_tree(cluster.get_node(replica["agent"])["pid"])
+    try:
+        cluster.query("INSERT INTO item SELECT i, repeat('x', 1000) FROM generate_series(1, 100000) i", name="orders")
+        cluster.run("tenant", "flush", "orders")
+        deleted_paths = list(cluster.directory.glob("data/blob-1/objects/*%2Fwal%2F*"))
+        cluster.query("CHECKPOINT", name="orders", admin=True)
+        for path in deleted_paths:
+            path.unlink()
+    finally:
+        resume_processes(frozen_processes)
+    wait_until(lambda: set(tenant.get_replica_pids()) - {replica["pid"], None}, "a new replica")
+    assert "no longer exists" in cluster.read_log(replica["agent"])
+    assert cluster.query("SELECT count(*) FROM item", name="orders", replica=True) == [(100000,)]

@@ -1,6 +1,7 @@
 #include "compute/replica/wal_stream.h"
 
 #include <sys/timerfd.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -79,15 +80,12 @@ Status WalStream::handle_frame(size_t index, const rpc::Frame& frame, TimePoint 
   if (std::exchange(requested_lsns_[index], std::nullopt) != end_lsn_) return OkStatus();
   proto::ReadWalReply reply;
   if (const Status status = frame.parse(reply); !status.ok()) {
-    if (!std::exchange(is_error_logged_, true)) {
-      ereport(LOG, errmsg("cannot read WAL at %s from a keeper: %s", to_string(end_lsn_).c_str(),
-                          std::string(status.message()).c_str()));
-    }
-    if (index == keeper_index_) switch_keeper(now + kRetryDelay);
+    handle_read_error(index, status, now);
   } else if (!frame.payload.empty()) {
     output_->append(frame.payload);
     end_lsn_ = end_lsn_ + frame.payload.size();
     is_error_logged_ = false;
+    not_found_indexes_.clear();
     keeper_index_ = index;
     request_time_ = now;
     const bool is_keeper_behind =
@@ -99,7 +97,23 @@ Status WalStream::handle_frame(size_t index, const rpc::Frame& frame, TimePoint 
   return OkStatus();
 }
 
+void WalStream::handle_read_error(size_t index, const Status& error, TimePoint now) {
+  if (!std::exchange(is_error_logged_, true)) {
+    ereport(LOG, errmsg("cannot read WAL at %s from a keeper: %s", to_string(end_lsn_).c_str(),
+                        std::string(error.message()).c_str()));
+  }
+  if (absl::IsNotFound(error)) not_found_indexes_.insert(index);
+  // One keeper's answer is not enough, since a keeper that has left the configuration answers the same.
+  if (std::cmp_greater(2 * not_found_indexes_.size(), get_spec().keepers().members_size())) {
+    ereport(LOG, errmsg("stopping the replica: the WAL at %s no longer exists", to_string(end_lsn_).c_str()));
+    // The postmaster would restart this process after any status below 2.
+    _exit(2);
+  }
+  if (index == keeper_index_) switch_keeper(now + kRetryDelay);
+}
+
 void WalStream::apply_spec() {
+  not_found_indexes_.clear();
   spec_version_ = get_spec_version();
   const std::vector<proto::NodeAddress> keepers = consensus::list_keepers(get_spec().keepers());
   requested_lsns_.resize(std::max(requested_lsns_.size(), keepers.size()));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -11,7 +12,8 @@ namespace baton::compute {
 
 /// Reads committed WAL from one keeper at a time and reports the replica's progress to all of them.
 /// It never blocks. A keeper that fails, has nothing new or is slow to answer is followed by the next
-/// one, but its late answer is still accepted.
+/// one, but its late answer is still accepted. If retention has deleted the next WAL, the process exits,
+/// so that the agent starts a new replica from the latest checkpoint.
 class WalStream final : KeeperConnections::Listener {
  public:
   explicit WalStream(Lsn start_lsn);
@@ -26,6 +28,7 @@ class WalStream final : KeeperConnections::Listener {
   void handle_disconnect(size_t index) override;
   Status handle_frame(size_t index, const rpc::Frame& frame, TimePoint now) override;
 
+  void handle_read_error(size_t index, const Status& error, TimePoint now);
   void apply_spec();
   /// These two return when they next have work.
   TimePoint request_wal(TimePoint now);
@@ -43,6 +46,8 @@ class WalStream final : KeeperConnections::Listener {
   std::string* output_ = nullptr;
   /// By keeper, the start of its unanswered request.
   std::vector<std::optional<Lsn>> requested_lsns_;
+  /// The keepers that have answered that the WAL at end_lsn_ was deleted.
+  std::set<size_t> not_found_indexes_;
   size_t keeper_index_ = 0;
   /// When to send the next request or, while one is unanswered, when to try the next keeper.
   TimePoint request_time_;
