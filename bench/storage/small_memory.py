@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Saturates each system with the parcel workload on initial data four times its shared_buffers."""
+"""Runs the parcel workload on each system, on initial data four times its shared_buffers."""
 
 from storage_cluster import load_parcels, make_parser, run_parcel_workload
 from systems import start_system
@@ -13,14 +13,17 @@ def main() -> None:
     parser.add_argument("systems", nargs="+", choices=["baton", "peer", "ceiling"], help="run in this order")
     parser.add_argument("--parcels", type=int, default=5_000_000)
     parser.add_argument("--seconds", type=int, default=15)
+    parser.add_argument("--warmup", type=int, default=10, help="seconds")
     parser.add_argument("--clients", type=int, default=128)
+    parser.add_argument("--rate", type=int, default=0, help="transactions/s; 0 saturates")
+    parser.add_argument("--data-ratio", type=float, default=4, help="initial data divided by shared_buffers")
     arguments = parser.parse_args()
-    settings = [f"shared_buffers={arguments.parcels * PARCEL_BYTES // 4 // 2**20}MB"]
-    flags = [f"--{name}={getattr(arguments, name)}" for name in ("parcels", "seconds", "clients")]
+    settings = [f"shared_buffers={arguments.parcels * PARCEL_BYTES / arguments.data_ratio / 2**20:.0f}MB"]
+    flags = [f"--{name}={getattr(arguments, name)}" for name in ("parcels", "seconds", "warmup", "clients", "rate")]
     for name in arguments.systems:
         with start_system(name, arguments, settings) as system:
             load_parcels(system.url, arguments.parcels)
-            result = run_parcel_workload(system.url, "--rate=0", *flags)
+            result = run_parcel_workload(system.url, *flags)
         write, read = result["write"], result["read"]
         print(
             f"{name}: {write['per_s'] + read['per_s']} transactions/s,"

@@ -9,12 +9,11 @@
 
 #include "common/units.h"
 
-#include "compute/postgres_api.h"
+#include "compute/worker_sleep.h"
 
 extern "C" {
 #include "postmaster/bgworker.h"
 #include "storage/buf_internals.h"
-#include "storage/latch.h"
 #include "storage/pg_shmem.h"
 #include "tcop/tcopprot.h"
 }
@@ -32,13 +31,6 @@ constexpr size_t kLookaheadBytes = 64 * kMiB;
 constexpr Duration kIdleInterval = 1s;
 constexpr Duration kGrowthInterval = 100ms;
 constexpr int kMaxAttemptCount = 5;
-
-void sleep_for(Duration duration) {
-  WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, to_milliseconds(duration),
-            PG_WAIT_EXTENSION);
-  ResetLatch(MyLatch);
-  CHECK_FOR_INTERRUPTS();
-}
 
 /// A failure leaves small pages: the kernel lacks support or free huge pages, or a page stays locked.
 void collapse_range(uintptr_t start, uintptr_t end) {
@@ -87,7 +79,7 @@ extern "C" PGDLLEXPORT void baton_collapse_huge_pages(Datum /*argument*/) {
     const int previous_count = used_count;
     for (Duration interval = kGrowthInterval; (used_count = count_used_buffers(used_count)) == previous_count;
          interval = std::min(2 * interval, kIdleInterval)) {
-      sleep_for(interval);
+      sleep_in_worker(interval);
     }
   };
   while (size_t{BLCKSZ} * used_count < kMinUsedBytes) wait_for_growth();

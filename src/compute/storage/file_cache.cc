@@ -1,212 +1,196 @@
 #include "compute/storage/file_cache.h"
 
-#include <fcntl.h>
-#include <sys/statvfs.h>
-#include <unistd.h>
-
 #include <algorithm>
 
 #include "common/checksum.h"
 #include "common/units.h"
+#include "compute/storage/cache_files.h"
 #include "compute/storage/shared_state.h"
+#include "compute/storage/slot_table.h"
 // clang-format off
 #include "compute/storage/postgres_storage_api.h"
+#include "compute/worker_sleep.h"
 // clang-format on
 
 extern "C" {
-#include "storage/fd.h"
+#include "postmaster/bgworker.h"
+#include "tcop/tcopprot.h"
 }
 
 namespace baton::compute {
 namespace {
 
-constexpr const char* kFileName = "baton.cache";
-constexpr int kLockCount = 256;
-constexpr size_t kWayCount = 16;
 /// The automatic size, as a multiple of shared buffers.
-constexpr size_t kAutomaticSizeFactor = 8;
-/// The automatic cache starts after this many random reads, or twice the number of shared buffers. A compute
-/// whose working set fits in memory never writes the file.
-constexpr int64_t kMinActivationReadCount = 32 * 1024;
-/// It refuses new pages below this much available disk space, or a fifth of a smaller file system.
-constexpr uint64_t kMinAvailableBytes = 8 * kGiB;
+constexpr int64_t kAutomaticSizeFactor = 8;
+/// The automatic cache admits this many new pages per random read, and saves up at most kMaxAdmissionCount.
+constexpr int kAdmissionsPerRead = 2;
+constexpr int kMaxAdmissionCount = 256;
+/// A process measures the disk space once per this many insertions.
 constexpr uint32_t kSpaceCheckInterval = 256;
+/// A smaller cache has no worker, and leaves its writeback to the kernel.
+constexpr uint32_t kMinWorkerSlotCount = 4096;
+constexpr Duration kMaintenanceInterval = 250ms;
+/// Limits the worker's writeback to 128 MB/s, one request at a time.
+constexpr Duration kWritebackPause = 1ms;
+/// While disk space is short, the automatic cache releases this many slots at a time.
+constexpr uint32_t kShrinkSlotCount = 4096;
 
-/// Describes the page at the same index of the file. It is free while `fork.relation` is 0.
-struct Entry {
-  ForkId fork;
-  uint32_t block;
-  /// The relation's generation when the page was stored.
-  uint32_t generation;
-  uint32_t checksum;
-  std::atomic<bool> is_referenced;
+struct SharedCacheState {
+  /// Indexed by relation hash. A page is valid only in the generation in which it was stored.
+  std::array<std::atomic<uint32_t>, 4096> generations;
+  std::atomic<bool> has_worker;
+  alignas(64) std::atomic<int> admission_count;
+  std::atomic<uint32_t> last_inserted_slot;
 };
 
-struct Bucket {
-  std::array<Entry, kWayCount> entries;
-  uint32_t clock_hand;
-};
-
-using Generations = std::array<std::atomic<uint32_t>, 4096>;
-
-Bucket* buckets = nullptr;
-Generations* generations = nullptr;
-LWLockPadded* locks = nullptr;
-/// Never reset. Until it is set the cache is empty, so a write has nothing to invalidate.
-std::atomic<bool>* is_activated = nullptr;
+/// Both are null if the size is 0.
+SharedCacheState* state = nullptr;
+SlotTable* slots = nullptr;
 
 bool is_automatic() { return storage_settings.file_cache_blocks < 0; }
 
-size_t get_bucket_count() {
-  return (is_automatic() ? kAutomaticSizeFactor * NBuffers : storage_settings.file_cache_blocks) / kWayCount;
-}
-
-bool is_active() { return buckets != nullptr && (!is_automatic() || *is_activated); }
-
-bool try_activate() {
-  if (buckets == nullptr) return false;
-  const StorageCounters& counters = storage.shared->counters;
-  const auto random_read_count = static_cast<int64_t>(counters.pages_read - counters.pages_prefetched);
-  if (random_read_count < std::max(int64_t{2} * NBuffers, kMinActivationReadCount)) return false;
-  *is_activated = true;
-  return true;
+uint32_t get_slot_count() {
+  return is_automatic() ? std::min<int64_t>(kAutomaticSizeFactor * NBuffers, INT32_MAX)
+                        : storage_settings.file_cache_blocks;
 }
 
 std::atomic<uint32_t>& get_generation(const ForkId& fork) {
-  return (*generations)[fork.get_main_fork().compute_hash() % generations->size()];
-}
-
-int get_descriptor() {
-  static int descriptor = -1;
-  if (descriptor < 0) {
-    descriptor = BasicOpenFile(kFileName, O_RDWR | O_CREAT | O_CLOEXEC);
-    // Neighbours in the file are unrelated pages.
-    if (descriptor >= 0) posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
-  }
-  return descriptor;
-}
-
-bool has_disk_space() {
-  static uint32_t call_count = 0;
-  static bool has_space = false;
-  if (struct statvfs disk{}; call_count++ % kSpaceCheckInterval == 0) {
-    has_space =
-        fstatvfs(get_descriptor(), &disk) == 0 &&
-        disk.f_bavail * disk.f_frsize >= std::min(kMinAvailableBytes, disk.f_blocks * disk.f_frsize / 5);
-  }
-  return has_space;
+  return state->generations[fork.get_main_fork().compute_hash() % state->generations.size()];
 }
 
 uint32_t compute_page_checksum(const void* page) {
   return compute_crc32c({static_cast<const char*>(page), kPageSize});
 }
 
-/// Locks the bucket of one page, also during file I/O.
-class LockedBucket {
- public:
-  LockedBucket(const ForkId& fork, uint32_t block, LWLockMode mode)
-      : fork_(fork), block_(block), index_(fork.compute_hash(block) % get_bucket_count()) {
-    LWLockAcquire(get_lock(), mode);
-  }
-  LockedBucket(const LockedBucket&) = delete;
-  ~LockedBucket() { LWLockRelease(get_lock()); }
+std::optional<SlotTable::Match> find_page(const PageId& page) {
+  const auto match = slots ? slots->find_page(page) : std::nullopt;
+  return match && match->content.generation == get_generation(page.fork) ? match : std::nullopt;
+}
 
-  /// Returns the page's entry of any generation, or nullptr.
-  [[nodiscard]] Entry* find_entry() const {
-    for (Entry& entry : buckets[index_].entries) {
-      if (entry.block == block_ && entry.fork == fork_) return &entry;
-    }
-    return nullptr;
-  }
+bool has_disk_space() {
+  static uint32_t call_count = 0;
+  static bool has_space = false;
+  if (call_count++ % kSpaceCheckInterval == 0) has_space = measure_disk_space() == DiskSpace::kAmple;
+  return has_space;
+}
 
-  [[nodiscard]] Entry* find_valid_entry() const {
-    Entry* entry = find_entry();
-    return entry && is_valid(*entry) ? entry : nullptr;
-  }
+void start_worker() {
+  if (state->has_worker.exchange(true)) return;
+  BackgroundWorker worker = {.bgw_name = "baton file cache",
+                             .bgw_type = "baton file cache",
+                             .bgw_flags = BGWORKER_SHMEM_ACCESS | BGWORKER_BACKEND_DATABASE_CONNECTION,
+                             .bgw_start_time = BgWorkerStart_ConsistentState,
+                             .bgw_restart_time = 1,
+                             .bgw_library_name = "baton",
+                             .bgw_function_name = "baton_maintain_file_cache"};
+  state->has_worker = RegisterDynamicBackgroundWorker(&worker, nullptr);
+}
 
-  /// A page that is read only once, as by a scan, is replaced before any page that had a hit.
-  Entry& choose_victim() {
-    Bucket& bucket = buckets[index_];
-    auto* free_entry = std::ranges::find_if_not(bucket.entries, is_valid);
-    if (free_entry != bucket.entries.end()) return *free_entry;
-    while (true) {
-      Entry& entry = bucket.entries[bucket.clock_hand++ % kWayCount];
-      if (!entry.is_referenced.exchange(false, std::memory_order_relaxed)) return entry;
-    }
-  }
+std::optional<uint32_t> admit_page(const PageId& page, bool is_from_ring) {
+  if (is_automatic() && (is_from_ring || state->admission_count <= 0)) return std::nullopt;
+  if (is_automatic()) --state->admission_count;
+  const auto slot_index = slots->begin_insertion(page, !is_automatic() || has_disk_space());
+  if (!slot_index) return std::nullopt;
+  state->last_inserted_slot = *slot_index;
+  if ((*slot_index + 1) % kMinWorkerSlotCount == 0) start_worker();
+  return slot_index;
+}
 
-  [[nodiscard]] off_t get_offset(const Entry& entry) const {
-    return static_cast<off_t>((index_ * kWayCount + (&entry - buckets[index_].entries.data())) * kPageSize);
-  }
+void store_page(const PageId& page, Page bytes, bool is_from_ring) {
+  std::optional<uint32_t> slot_index = slots->begin_rewrite(page);
+  if (!slot_index) slot_index = admit_page(page, is_from_ring);
+  if (!slot_index) return;
+  // A hint bit that another process sets meanwhile makes the checksum wrong, which costs a miss.
+  const SlotTable::Content content{PageGetLSN(bytes), get_generation(page.fork),
+                                   compute_page_checksum(bytes)};
+  slots->finish_write(*slot_index, write_slot(*slot_index, bytes) ? std::optional(content) : std::nullopt);
+}
 
- private:
-  static bool is_valid(const Entry& entry) {
-    return entry.fork.relation != 0 && entry.generation == get_generation(entry.fork);
-  }
-  [[nodiscard]] LWLock* get_lock() const { return &locks[index_ % kLockCount].lock; }
+/// Only the evicting process stores the page, and its pin delays a drop or truncation of the relation.
+void handle_eviction(BufferDesc* buffer, bool is_from_ring) {
+  if ((pg_atomic_read_u32(&buffer->state) & BM_PERMANENT) == 0) return;
+  const BufferTag& tag = buffer->tag;
+  const PageId page{make_fork_id(BufTagGetRelFileLocator(&tag), tag.forkNum), tag.blockNum};
+  LWLock* content_lock = BufferDescriptorGetContentLock(buffer);
+  if (find_page(page) || !LWLockConditionalAcquire(content_lock, LW_SHARED)) return;
+  store_page(page, BufferGetPage(BufferDescriptorGetBuffer(buffer)), is_from_ring);
+  LWLockRelease(content_lock);
+}
 
-  ForkId fork_;
-  uint32_t block_;
-  size_t index_;
-};
+void release_disk_space() {
+  const uint32_t used_count = slots->get_used_count();
+  if (!is_automatic() || used_count == 0 || measure_disk_space() != DiskSpace::kBelowHalfReserve) return;
+  const uint32_t new_count = used_count - std::min(used_count, kShrinkSlotCount);
+  slots->shrink_to(new_count);
+  state->last_inserted_slot = 0;
+  truncate_cache_files(new_count);
+}
 
 }  // namespace
 
-void init_file_cache() {
-  if (get_bucket_count() == 0) return;
-  register_zeroed_memory("baton file cache", &buckets, get_bucket_count());
-  register_zeroed_memory("baton file cache generations", &generations);
-  register_zeroed_memory("baton file cache activation", &is_activated);
-  register_locks("BatonFileCache", &locks, kLockCount);
+/// Writes new slots to the disk in small requests. The kernel would write 30 s of them in one burst, and a
+/// keeper's journal on the same disk would wait behind it.
+extern "C" PGDLLEXPORT void baton_maintain_file_cache(Datum /*argument*/) {
+  pqsignal(SIGTERM, die);
+  BackgroundWorkerUnblockSignals();
+  // A process that pg_stat_activity does not list would prevent the tenant's suspension.
+  BackgroundWorkerInitializeConnection(nullptr, nullptr, 0);
+  for (uint32_t stripe_index = 0;;) {
+    release_disk_space();
+    if (stripe_index * kStripeSlotCount >= slots->get_used_count()) stripe_index = 0;
+    if (stripe_index == state->last_inserted_slot / kStripeSlotCount) {
+      sleep_in_worker(kMaintenanceInterval);
+      continue;
+    }
+    for (uint32_t file_index = 0; file_index < kCacheFileCount; ++file_index) {
+      write_back_stripe(stripe_index, file_index);
+      sleep_in_worker(kWritebackPause);
+    }
+    ++stripe_index;
+  }
 }
 
-bool is_page_cached(const ForkId& fork, uint32_t block) {
-  return is_active() && LockedBucket(fork, block, LW_SHARED).find_valid_entry();
+void init_file_cache() {
+  if (get_slot_count() == 0) return;
+  register_zeroed_memory("baton file cache", &state);
+  register_shared_memory(
+      "baton file cache slots", [] { return SlotTable::get_memory_bytes(get_slot_count()); },
+      [](std::span<char> memory) { slots = new SlotTable(memory.data(), get_slot_count()); });
+  buffer_eviction_hook = handle_eviction;
 }
+
+bool is_page_cached(const ForkId& fork, uint32_t block) { return find_page({fork, block}).has_value(); }
 
 bool read_cached_page(const ForkId& fork, uint32_t block, void* page) {
-  if (!is_active()) return false;
-  const LockedBucket bucket(fork, block, LW_SHARED);
-  Entry* entry = bucket.find_valid_entry();
-  if (!entry || pread(get_descriptor(), page, kPageSize, bucket.get_offset(*entry)) != kPageSize ||
-      compute_page_checksum(page) != entry->checksum) {
+  const std::optional<SlotTable::Match> match = find_page({fork, block});
+  if (!match) return false;
+  if (!read_slot(match->slot_index, page) || !slots->confirm_read(*match) ||
+      compute_page_checksum(page) != match->content.checksum) {
+    slots->invalidate_page({fork, block});
     return false;
   }
-  entry->is_referenced.store(true, std::memory_order_relaxed);
   ++storage.shared->counters.file_cache_hits;
+  record_random_read();
   return true;
 }
 
-void cache_page(const ForkId& fork, uint32_t block, const void* page, Lsn lsn) {
-  if (!is_active() && !try_activate()) return;
-  // Other processes may set hint bits in a page that is being written.
-  PGAlignedBlock copy;
-  std::memcpy(copy.data, page, kPageSize);
-  const uint32_t checksum = compute_page_checksum(copy.data);
-
-  LockedBucket bucket(fork, block, LW_EXCLUSIVE);
-  const uint32_t generation = get_generation(fork);
-  Entry* entry = bucket.find_entry();
-  if (entry) entry->fork = {};
-  if (storage.shared->last_written_lsns.get_page_lsn(fork, block) > lsn) return;
-  if (!entry && is_automatic() && !has_disk_space()) return;
-  if (!entry) entry = &bucket.choose_victim();
-  const bool is_written =
-      pwrite(get_descriptor(), copy.data, kPageSize, bucket.get_offset(*entry)) == kPageSize;
-  entry->fork = is_written ? fork : ForkId();
-  entry->block = block;
-  entry->generation = generation;
-  entry->checksum = checksum;
+void record_random_read() {
+  if (state && state->admission_count < kMaxAdmissionCount) state->admission_count += kAdmissionsPerRead;
 }
 
 void invalidate_cached_page(const ForkId& fork, uint32_t block) {
-  if (!is_active()) return;
-  const LockedBucket bucket(fork, block, LW_EXCLUSIVE);
-  if (Entry* entry = bucket.find_entry()) entry->fork = {};
+  if (slots) slots->invalidate_page({fork, block});
+}
+
+void invalidate_outdated_page(const ForkId& fork, uint32_t block, Lsn lsn) {
+  const std::optional<SlotTable::Match> match = find_page({fork, block});
+  // The pages of the other forks can change without a new LSN.
+  if (match && (fork.fork != MAIN_FORKNUM || match->content.page_lsn != lsn.value))
+    slots->invalidate_page({fork, block});
 }
 
 void invalidate_cached_relation(const ForkId& fork) {
-  if (buckets) ++get_generation(fork);
+  if (state) ++get_generation(fork);
 }
 
 }  // namespace baton::compute

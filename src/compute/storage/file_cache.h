@@ -1,15 +1,14 @@
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
 
 #include "common/ids.h"
 #include "compute/storage/fork_id.h"
 
-// A cache of pages in one local file of baton.file_cache_size, between shared buffers and the page servers.
-// Every page write must replace or invalidate the entry, after it has raised the last-written LSN. No
-// function raises an error: a failed read or write and a wrong checksum are misses. All are no-ops while the
-// size is 0, and with the automatic size -1 until random reads show that shared buffers are too small.
+// A cache of pages in local files of total size baton.file_cache_size, between shared buffers and the page
+// servers. A page enters it when it is evicted from shared buffers. Every other change of a page outside
+// shared buffers, including every write, must invalidate it. No function raises an error: a failed read or
+// write and a wrong checksum are misses.
 
 namespace baton::compute {
 
@@ -20,9 +19,13 @@ bool is_page_cached(const ForkId& fork, uint32_t block);
 /// Returns whether the page is cached. Overwrites `page` also on some misses.
 bool read_cached_page(const ForkId& fork, uint32_t block, void* page);
 
-/// Stores a page that was current at `lsn`, unless it has been written since.
-void cache_page(const ForkId& fork, uint32_t block, const void* page, Lsn lsn);
+/// Reports a read from a page server that no prefetch anticipated. With the automatic size, only such reads
+/// and hits let new pages in, so a compute that does not reread its pages never writes the file.
+void record_random_read();
+
 void invalidate_cached_page(const ForkId& fork, uint32_t block);
+/// The same for a write of a page whose last change is logged at `lsn`. Keeps a copy that lacks only hints.
+void invalidate_outdated_page(const ForkId& fork, uint32_t block, Lsn lsn);
 /// Invalidates all forks of the relation, in constant time.
 void invalidate_cached_relation(const ForkId& fork);
 

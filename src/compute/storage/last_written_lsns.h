@@ -33,13 +33,14 @@ class LastWrittenLsns {
   }
 
  private:
-  /// At 15,000 page writes per second, 0.1% of the slots are less than 5 ms old.
-  static constexpr size_t kPageSlotCount = 65536;
+  /// At 50,000 page writes per second, 0.1% of the slots are less than 5 ms old.
+  static constexpr size_t kPageSlotCount = 1 << 18;
   static constexpr size_t kRelationSlotCount = 4096;
   static constexpr uint32_t kSizeBlock = UINT32_MAX;
 
+  /// Nearby blocks never share a slot, so the writes of a scan do not invalidate its own readahead.
   static size_t get_page_index(const ForkId& fork, uint32_t block) {
-    return fork.compute_hash(block) % kPageSlotCount;
+    return (fork.compute_hash() + block) % kPageSlotCount;
   }
   static size_t get_relation_index(const ForkId& fork) {
     return fork.get_main_fork().compute_hash() % kRelationSlotCount;

@@ -73,6 +73,8 @@ class RequestQueue {
     requests_.erase(std::ranges::find(requests_, request.call_id, &PageRequest::call_id));
   }
 
+  [[nodiscard]] size_t get_block_count() const { return block_count_; }
+
   void clear() {
     while (!requests_.empty()) erase_request(requests_.front());
   }
@@ -132,6 +134,7 @@ class RequestBatcher {
     request_.call_id = get_pageserver_client().start_call(request_.shard_index, std::move(message));
     get_queue().add_request(request_);
     if (is_prefetch_) storage.shared->counters.pages_prefetched += request_.block_count;
+    if (!is_prefetch_) record_random_read();
     request_.block_count = 0;
     request_.position = {};
   }
@@ -141,6 +144,43 @@ class RequestBatcher {
   Lsn read_lsn_ = get_read_lsn();
   PageRequest request_;
 };
+
+/// Collects prefetches of single pages, as from ANALYZE and bitmap scans, while earlier requests keep the
+/// page server busy. Each request costs both sides more than several pages do.
+class DeferredPrefetches {
+ public:
+  void add_block(const ForkId& fork, BlockNumber block) {
+    if (fork != fork_ || block_count_ == blocks_.size()) send_blocks();
+    fork_ = fork;
+    blocks_[block_count_++] = block;
+  }
+
+  /// Sends the blocks once they are as many as the requested ones, or once one of them is `needed`.
+  void send_if_due(const ForkId& fork, BlockRange needed) {
+    const auto is_needed = [&](BlockNumber block) { return block - needed.first < needed.count; };
+    if (block_count_ >= get_queue().get_block_count() ||
+        (fork == fork_ && std::ranges::any_of(std::span(blocks_.data(), block_count_), is_needed))) {
+      send_blocks();
+    }
+  }
+
+  void clear() { block_count_ = 0; }
+
+ private:
+  void send_blocks() {
+    if (block_count_ == 0) return;
+    RequestBatcher batcher(fork_, true);
+    for (const BlockNumber block : std::span(blocks_.data(), std::exchange(block_count_, 0)))
+      batcher.add_block(block);
+    batcher.send_request();
+  }
+
+  ForkId fork_;
+  std::array<BlockNumber, kMaxRequestBlocks / 2> blocks_ = {};
+  size_t block_count_ = 0;
+};
+
+DeferredPrefetches deferred_prefetches;
 
 /// Returns the aligned group around `block` until the compute has used its budget for a cold start. The
 /// first connection and statements otherwise take one round trip for each of about 200 pages.
@@ -179,9 +219,8 @@ void receive_page(const ForkId& fork, BlockNumber block, void* buffer) {
     slot = get_queue().find_slot(fork, block);
     if (!slot.request || slot.request->call_id != call_id) continue;
     if (has_reply) {
-      const std::string& payload = get_pageserver_client().get_reply(call_id).payload;
+      const std::string_view payload = get_pageserver_client().get_reply(call_id).payload;
       std::memcpy(buffer, payload.data() + slot.index * kPageSize, kPageSize);
-      cache_page(fork, block, buffer, slot.request->position.not_modified_since);
       get_queue().erase_slot(slot);
       return;
     }
@@ -192,6 +231,7 @@ void receive_page(const ForkId& fork, BlockNumber block, void* buffer) {
 /// `blocks` has at most kMaxRequestBlocks blocks.
 void read_page_batch(const ForkId& fork, BlockRange blocks, void* const* buffers) {
   std::array<bool, kMaxRequestBlocks> is_remote = {};
+  deferred_prefetches.send_if_due(fork, blocks);
   RequestBatcher batcher(fork, false);
   for (uint32_t index = 0; index < blocks.count; ++index) {
     const BlockNumber block = blocks.first + index;
@@ -221,11 +261,14 @@ void read_pages(const ForkId& fork, BlockRange blocks, void* const* buffers) {
 
 void prefetch_pages(const ForkId& fork, BlockRange blocks) {
   if (blocks.count > MAX_IO_COMBINE_LIMIT) return readahead_planner.announce_scan(fork, blocks);
-  RequestBatcher batcher(fork, true);
-  for (uint32_t index = 0; index < blocks.count; ++index) batcher.add_block(blocks.first + index);
-  batcher.send_request();
+  for (uint32_t index = 0; index < blocks.count; ++index)
+    deferred_prefetches.add_block(fork, blocks.first + index);
+  deferred_prefetches.send_if_due(fork, {});
 }
 
-void discard_prefetched_pages() { get_queue().clear(); }
+void discard_prefetched_pages() {
+  deferred_prefetches.clear();
+  get_queue().clear();
+}
 
 }  // namespace baton::compute

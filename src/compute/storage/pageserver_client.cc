@@ -23,6 +23,9 @@ constexpr Clock::duration kRetryDelay = 50ms;
 constexpr Clock::duration kMaxPollTimeout = 50ms;
 /// A server that leaves this much unread, beyond the socket buffers, is disconnected.
 constexpr size_t kMaxPendingOutputBytes = 256 * kKiB;
+constexpr int kMinLargePrefetchBlocks = 16;
+/// A process opens its second connection after this many large prefetches.
+constexpr uint32_t kSingleChannelPrefetchCount = 8;
 
 int64_t get_time_ms() {
   return std::chrono::duration_cast<std::chrono::milliseconds>(Clock::now().time_since_epoch()).count();
@@ -31,6 +34,11 @@ int64_t get_time_ms() {
 bool is_prefetch(const PageServerClient::Request& request) {
   const auto* pages = std::get_if<proto::GetPagesRequest>(&request);
   return pages && pages->is_prefetch();
+}
+
+bool is_large_prefetch(const PageServerClient::Request& request) {
+  return is_prefetch(request) &&
+         std::get<proto::GetPagesRequest>(request).blocks_size() >= kMinLargePrefetchBlocks;
 }
 
 /// Returns a request that only a server without replay lag answers promptly.
@@ -122,6 +130,8 @@ PageServerClient::CallId PageServerClient::start_call(uint32_t shard_index, Requ
   call.shard_index = shard_index;
   call.request = std::move(request);
   call.hedge_delay = kFirstHedgeDelay;
+  if (is_large_prefetch(call.request) && ++large_prefetch_count_ > kSingleChannelPrefetchCount)
+    call.channel_index = large_prefetch_count_ % 2;
 
   const Route& route = routes_[shard_index];
   if (Server* server = is_prefetch(call.request) ? nullptr : claim_probe(shard_index)) {
@@ -191,18 +201,21 @@ void PageServerClient::send_attempt(CallId id, Call& call, Server& server, const
   Attempt* attempt = call.find_attempt(&server);
   if (!attempt) attempt = &call.attempts.emplace_back(Attempt{.server = &server});
   attempt->is_outstanding = true;
-  if (const Status status = send_request(id, server, request); !status.ok()) close_connection(server, status);
+  if (const Status status = send_request(id, server, call.channel_index, request); !status.ok())
+    close_connection(server, status);
 }
 
-Status PageServerClient::send_request(CallId id, Server& server, const Request& request) {
-  if (!server.channel) {
-    ASSIGN_OR_RETURN(server.channel, rpc::Channel::connect(server.address, credential_));
+Status PageServerClient::send_request(CallId id, Server& server, uint32_t channel_index,
+                                      const Request& request) {
+  std::optional<rpc::Channel>& channel = server.channels[channel_index];
+  if (!channel) {
+    ASSIGN_OR_RETURN(channel, rpc::Channel::connect(server.address, credential_));
   }
-  if (server.channel->get_pending_output_bytes() > kMaxPendingOutputBytes) {
+  if (channel->get_pending_output_bytes() > kMaxPendingOutputBytes) {
     return absl::UnavailableError("the server does not read its requests");
   }
-  std::visit([&](const auto& message) { server.channel->queue_request(id, message); }, request);
-  return server.channel->flush();
+  std::visit([&](const auto& message) { channel->queue_request(id, message); }, request);
+  return channel->flush();
 }
 
 void PageServerClient::poll_servers(const Call& call, Clock::duration timeout) {
@@ -210,7 +223,7 @@ void PageServerClient::poll_servers(const Call& call, Clock::duration timeout) {
   absl::InlinedVector<Server*, 2> servers;
   for (const Attempt& attempt : call.attempts) {
     if (!attempt.is_outstanding) continue;
-    const rpc::Channel& channel = *attempt.server->channel;
+    const rpc::Channel& channel = *attempt.server->channels[call.channel_index];
     const auto events = static_cast<short>(POLLIN | (channel.has_pending_output() ? POLLOUT : 0));
     descriptors.push_back({.fd = channel.get_descriptor(), .events = events});
     servers.push_back(attempt.server);
@@ -220,35 +233,48 @@ void PageServerClient::poll_servers(const Call& call, Clock::duration timeout) {
 
   for (size_t index = 0; index < servers.size(); ++index) {
     Server& server = *servers[index];
+    rpc::Channel& channel = *server.channels[call.channel_index];
     Status status;
-    if (descriptors[index].revents & POLLOUT) status = server.channel->flush();
-    if (status.ok() && (descriptors[index].revents & ~POLLOUT)) status = receive_replies(server);
+    if (descriptors[index].revents & POLLOUT) status = channel.flush();
+    if (status.ok() && (descriptors[index].revents & ~POLLOUT)) status = receive_replies(server, channel);
     if (!status.ok()) close_connection(server, status);
   }
 }
 
-Status PageServerClient::receive_replies(Server& server) {
-  RETURN_IF_ERROR(server.channel->receive().status());
+/// A scan usually consumes its replies before it receives further ones, so few payloads are copied.
+void PageServerClient::copy_payloads(const rpc::Channel& channel) {
+  for (auto& [id, call] : calls_) {
+    if (call.payload_channel != &channel) continue;
+    call.reply->payload = call.payload_copy.assign(call.reply->payload);
+    call.payload_channel = nullptr;
+  }
+}
+
+Status PageServerClient::receive_replies(Server& server, rpc::Channel& channel) {
+  copy_payloads(channel);
+  RETURN_IF_ERROR(channel.receive().status());
   while (true) {
-    ASSIGN_OR_RETURN(const auto frame, server.channel->read_frame());
+    ASSIGN_OR_RETURN(const auto frame, channel.read_frame());
     if (!frame) return OkStatus();
     if (frame->kind == rpc::FrameKind::kError && frame->request_id == 0) {
       proto::Empty unused;
       return frame->parse(unused);
     }
     const auto entry = calls_.find(frame->request_id);
-    if (entry != calls_.end() && !entry->second.reply) handle_reply(server, entry->second, *frame);
+    if (entry != calls_.end() && !entry->second.reply) handle_reply(server, channel, entry->second, *frame);
   }
 }
 
-void PageServerClient::handle_reply(Server& server, Call& call, const rpc::Frame& frame) {
+void PageServerClient::handle_reply(Server& server, const rpc::Channel& channel, Call& call,
+                                    const rpc::Frame& frame) {
   Attempt* attempt = call.find_attempt(&server);
   if (!attempt) return;
   attempt->is_outstanding = false;
   attempt->error = std::visit([&](const auto& request) { return check_reply(request, frame); }, call.request);
   attempt->is_error_permanent = !attempt->error.ok() && !is_retryable(attempt->error);
   if (!attempt->error.ok()) return;
-  call.reply = Reply{std::string(frame.message), std::string(frame.payload)};
+  call.reply = Reply{std::string(frame.message), frame.payload};
+  call.payload_channel = &channel;
 
   const Server* preferred = routes_[call.shard_index][get_preferred_rank(call.shard_index)];
   if (&server != preferred && (call.is_probe || call.attempts.front().server == preferred)) {
@@ -261,7 +287,10 @@ void PageServerClient::handle_reply(Server& server, Call& call, const rpc::Frame
 }
 
 void PageServerClient::close_connection(Server& server, const Status& error) {
-  server.channel.reset();
+  for (std::optional<rpc::Channel>& channel : server.channels) {
+    if (channel) copy_payloads(*channel);
+    channel.reset();
+  }
   for (auto& [id, call] : calls_) {
     if (Attempt* attempt = call.find_attempt(&server); attempt && attempt->is_outstanding) {
       *attempt = {.server = &server, .error = error};

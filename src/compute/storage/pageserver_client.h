@@ -36,6 +36,9 @@ struct RoutePreferences {
 /// awaited, the call also goes to the next server, and the first reply wins. The winner becomes the preferred
 /// server of all processes, so a frozen or lagging server delays only the calls that are already waiting.
 /// Every few seconds one call probes a server that ranks higher in the route.
+///
+/// A server has one thread per connection, which rebuilds pages more slowly than a scan consumes them. Large
+/// prefetches therefore alternate between two connections.
 class PageServerClient {
  public:
   using Clock = std::chrono::steady_clock;
@@ -55,7 +58,7 @@ class PageServerClient {
 
   struct Reply {
     std::string message;
-    std::string payload;
+    std::string_view payload;
   };
 
   explicit PageServerClient(RoutePreferences& preferences) : preferences_(preferences) {}
@@ -70,7 +73,8 @@ class PageServerClient {
   CallState advance_call(CallId id);
   void erase_call(CallId id) { calls_.erase(id); }
 
-  /// Requires kSucceeded. The payload of a GetPagesRequest has the right size.
+  /// Requires kSucceeded. The payload of a GetPagesRequest has the right size, and is valid until the next
+  /// call of a non-const function.
   [[nodiscard]] const Reply& get_reply(CallId id) const { return *calls_.at(id).reply; }
   /// Returns the state of each server that the existing call `id` has tried.
   [[nodiscard]] std::string describe_attempts(CallId id) const;
@@ -80,7 +84,7 @@ class PageServerClient {
     std::string name;
     std::string address;
     uint64_t address_hash = 0;
-    std::optional<rpc::Channel> channel;
+    std::array<std::optional<rpc::Channel>, 2> channels;
   };
   using Route = std::vector<Server*>;
 
@@ -94,6 +98,7 @@ class PageServerClient {
 
   struct Call {
     uint32_t shard_index = 0;
+    uint32_t channel_index = 0;
     Request request;
     absl::InlinedVector<Attempt, 2> attempts;
     /// Unset until the call is awaited.
@@ -101,6 +106,9 @@ class PageServerClient {
     Clock::duration hedge_delay{};
     bool is_probe = false;
     std::optional<Reply> reply;
+    /// The channel whose input buffer holds the reply's payload, or null once that is in `payload_copy`.
+    const rpc::Channel* payload_channel = nullptr;
+    std::string payload_copy;
 
     Attempt* find_attempt(const Server* server);
     [[nodiscard]] bool has_outstanding_attempt() const;
@@ -113,10 +121,11 @@ class PageServerClient {
 
   void send_due_attempts(CallId id, Call& call, Clock::time_point now);
   void send_attempt(CallId id, Call& call, Server& server, const Request& request);
-  Status send_request(CallId id, Server& server, const Request& request);
+  Status send_request(CallId id, Server& server, uint32_t channel_index, const Request& request);
   void poll_servers(const Call& call, Clock::duration timeout);
-  Status receive_replies(Server& server);
-  void handle_reply(Server& server, Call& call, const rpc::Frame& frame);
+  void copy_payloads(const rpc::Channel& channel);
+  Status receive_replies(Server& server, rpc::Channel& channel);
+  void handle_reply(Server& server, const rpc::Channel& channel, Call& call, const rpc::Frame& frame);
   void close_connection(Server& server, const Status& error);
 
   RoutePreferences& preferences_;
@@ -126,6 +135,7 @@ class PageServerClient {
   std::vector<Route> routes_;
   std::map<CallId, Call> calls_;
   CallId next_call_id_ = 1;
+  uint32_t large_prefetch_count_ = 0;
 };
 
 }  // namespace baton::compute

@@ -7,6 +7,8 @@
 
 #include <list>
 
+#include "common/page_key.h"
+
 namespace baton::compute {
 namespace {
 
@@ -15,6 +17,7 @@ using CallState = PageServerClient::CallState;
 using Clock = PageServerClient::Clock;
 
 /// Answers size requests with its own `block_count`, or with `error`, whenever serve_requests is called.
+/// Every byte of a requested page is the number of its block.
 class FakeServer {
  public:
   explicit FakeServer(uint32_t block_count)
@@ -28,6 +31,7 @@ class FakeServer {
   }
 
   [[nodiscard]] const std::string& get_address() const { return address_; }
+  [[nodiscard]] size_t get_connection_count() const { return peers_.size(); }
   void close_connections() { peers_.clear(); }
 
   void serve_requests() {
@@ -38,8 +42,10 @@ class FakeServer {
       const std::span<char> space = peer.reader.prepare();
       peer.reader.commit(std::max<ssize_t>(recv(peer.socket.get(), space.data(), space.size(), 0), 0));
       while (const auto frame = *peer.reader.read_frame()) {
-        if (frame->kind == rpc::FrameKind::kRequest) send_reply(peer.socket.get(), frame->request_id);
+        if (frame->kind == rpc::FrameKind::kRequest) append_reply(*frame, peer.output);
       }
+      const ssize_t size = send(peer.socket.get(), peer.output.data(), peer.output.size(), MSG_NOSIGNAL);
+      peer.output.erase(0, std::max<ssize_t>(size, 0));
     }
   }
 
@@ -50,18 +56,20 @@ class FakeServer {
   struct Peer {
     FileDescriptor socket;
     rpc::FrameReader reader{rpc::kMaxRequestBytes};
+    std::string output;
   };
 
-  void send_reply(int socket, uint64_t request_id) const {
+  void append_reply(const rpc::Frame& frame, std::string& output) const {
+    if (!error.ok()) return rpc::append_error_frame(output, frame.request_id, error);
+    if (proto::GetPagesRequest request; frame.parse(request).ok()) {
+      std::string pages;
+      for (const uint32_t block : request.blocks()) pages.append(kPageSize, static_cast<char>(block));
+      return rpc::append_frame(output, rpc::FrameKind::kReply, frame.request_id, proto::GetPagesReply(),
+                               {pages});
+    }
     proto::RelationSize size;
     size.set_block_count(block_count_);
-    std::string output;
-    if (error.ok()) {
-      rpc::append_frame(output, rpc::FrameKind::kReply, request_id, size);
-    } else {
-      rpc::append_error_frame(output, request_id, error);
-    }
-    send(socket, output.data(), output.size(), MSG_NOSIGNAL);
+    rpc::append_frame(output, rpc::FrameKind::kReply, frame.request_id, size);
   }
 
   uint32_t block_count_;
@@ -156,6 +164,24 @@ TEST_F(PageServerClientTest, ReplyToAbandonedCallAnswersNoLaterCall) {
 
   EXPECT_EQ(get_answering_server(client_), 2);
   EXPECT_EQ(client_.advance_call(abandoned_id), CallState::kUnknown);
+}
+
+TEST_F(PageServerClientTest, LongScanUsesTwoConnectionsAndKeepsUnconsumedPayloads) {
+  constexpr size_t kBlockCount = 16;
+  std::vector<PageServerClient::CallId> ids;
+  for (uint32_t block = 0; block < 14; ++block) {
+    proto::GetPagesRequest request;
+    request.set_is_prefetch(true);
+    request.mutable_blocks()->Resize(kBlockCount, block);
+    ids.push_back(client_.start_call(0, request));
+    ASSERT_EQ(finish_call(client_, ids.back()), CallState::kSucceeded);
+  }
+
+  EXPECT_GE(owner_.get_connection_count() + follower_.get_connection_count(), 2U);
+  for (size_t block = 0; block < ids.size(); ++block) {
+    const std::string expected(kBlockCount * kPageSize, static_cast<char>(block));
+    EXPECT_TRUE(client_.get_reply(ids[block]).payload == expected) << "block=" << block;
+  }
 }
 
 }  // namespace

@@ -110,13 +110,9 @@ Lsn log_unlogged_changes(const ForkId& fork, BlockNumber block, const void* page
 void store_page(const ForkId& fork, BlockNumber block, const void* page, Lsn lsn) {
   if (storage.is_replica) record_replica_write(fork, block, lsn);
   storage.shared->last_written_lsns.raise_page_lsn(fork, block, lsn);
-  // A checkpoint leaves the page in shared buffers, and must cause no I/O.
-  if (AmCheckpointerProcess()) {
-    invalidate_cached_page(fork, block);
-  } else {
-    cache_page(fork, block, page, Lsn(UINT64_MAX));
-  }
+  invalidate_outdated_page(fork, block, lsn);
   if (needs_spill(fork, page)) {
+    invalidate_cached_page(fork, block);
     spill_page(fork, block, page);
   } else {
     remove_spilled_pages(fork, block, block + 1, ERROR);
