@@ -157,9 +157,9 @@ TimePoint Proposer::get_next_deadline(size_t index) const {
   }
   if (!stream.is_attached) return stream.attach_time;
   if (is_isolated_) return stream.send_time + options_.isolation_timeout;
-  const bool is_commit_unsent = stream.sent_commit_lsn < commit_lsn_;
+  const bool is_commit_due = is_commit_awaited_ && stream.sent_commit_lsn < commit_lsn_;
   return stream.send_time +
-         (is_commit_unsent ? options_.commit_notification_delay : options_.heartbeat_interval);
+         (is_commit_due ? options_.commit_notification_delay : options_.heartbeat_interval);
 }
 
 TimePoint Proposer::get_next_deadline() const {
@@ -203,6 +203,7 @@ proto::LogPressure Proposer::get_pressure() const {
     const proto::LogPressure& pressure = keeper.stream.pressure;
     result.set_ingested_lsn(std::max(result.ingested_lsn(), pressure.ingested_lsn()));
     result.set_quota_usage(std::max(result.quota_usage(), pressure.quota_usage()));
+    result.set_has_replica(result.has_replica() || pressure.has_replica());
     if (pressure.replica_xmin() != 0 &&
         (result.replica_xmin() == 0 || pressure.replica_xmin() < result.replica_xmin())) {
       result.set_replica_xmin(pressure.replica_xmin());

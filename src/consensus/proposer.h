@@ -12,7 +12,7 @@ namespace baton::consensus {
 
 struct ProposerOptions {
   Duration heartbeat_interval = 100ms;
-  /// How long a new commit position waits for an append to carry it before a heartbeat does.
+  /// How long an awaited commit position waits for an append to carry it before an early heartbeat does.
   Duration commit_notification_delay = 1ms;
   /// Delay after a refused AttachRequest.
   Duration attach_retry_delay = 100ms;
@@ -75,6 +75,8 @@ class Proposer {
   void update_configuration(const proto::Configuration& configuration);
   /// Attaches to every keeper again with a new description of this term's writer.
   void set_writer(const proto::Writer& writer);
+  /// While false, a new commit position waits for the next append or regular heartbeat. Initially true.
+  void set_commit_awaited(bool is_awaited) { is_commit_awaited_ = is_awaited; }
 
   /// Returns the request to send to the keeper now, or null.
   [[nodiscard]] const proto::AttachRequest* take_attach_request(size_t index, TimePoint now);
@@ -99,8 +101,8 @@ class Proposer {
   [[nodiscard]] bool is_tail_available() const;
   /// Whether the whole log is committed and flushed on every keeper, so that none of it will be resent.
   [[nodiscard]] bool is_flushed_on_all_keepers() const;
-  /// Combines the keepers' reports: the greatest ingested_lsn, the oldest replica_xmin, and the
-  /// quota_usage of the least loaded quorum.
+  /// Combines the keepers' reports: the greatest ingested_lsn, any has_replica, the oldest replica_xmin, and
+  /// the quota_usage of the least loaded quorum.
   [[nodiscard]] proto::LogPressure get_pressure() const;
 
  private:
@@ -152,6 +154,7 @@ class Proposer {
   std::vector<Lsn> split_lsns_;
   /// When the first message left that no quorum has answered yet.
   std::optional<TimePoint> unanswered_time_;
+  bool is_commit_awaited_ = true;
   bool is_isolated_ = false;
   bool is_fenced_ = false;
 };

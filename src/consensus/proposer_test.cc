@@ -134,6 +134,18 @@ TEST_F(ProposerTest, AnnouncesANewCommitPositionBeforeTheNextHeartbeat) {
   EXPECT_EQ(proposer_.take_append(0, now_).value().message->commit_lsn(), 1050);
 }
 
+TEST_F(ProposerTest, LeavesACommitPositionToTheHeartbeatUntilItIsAwaited) {
+  proposer_.set_commit_awaited(false);
+  attach_all_keepers();
+  proposer_.extend_log(Lsn(1050));
+  take_frames(0);
+  acknowledge(0, 1050);
+  acknowledge(1, 1050);
+  EXPECT_EQ(proposer_.get_next_deadline(0), now_ + 100ms);
+  proposer_.set_commit_awaited(true);
+  EXPECT_EQ(proposer_.take_append(0, now_ + 1ms).value().message->commit_lsn(), 1050);
+}
+
 TEST_F(ProposerTest, IgnoresASupersededIncarnation) {
   attach_all_keepers();
   proposer_.extend_log(Lsn(1050));

@@ -61,6 +61,7 @@ proto::LogPressure ReaderTracker::get_pressure(const Log& log, TimePoint now) {
     if (!progress.is_replica() && Lsn(progress.applied_lsn()) >= log.readable_lsn) reader.live_time = now;
     if (now > reader.live_time + kLivenessTimeout) continue;
     if (progress.is_replica()) {
+      pressure.set_has_replica(true);
       pressure.set_replica_xmin(get_nonzero_minimum(pressure.replica_xmin(), progress.replica_xmin()));
     } else {
       page_servers.push_back(&progress);

@@ -33,6 +33,8 @@ constexpr size_t kMaxUncommittedBytes = kRingCapacityBytes / 2;
 /// Keepers answer every heartbeat. A new connection avoids TCP's backoff after a partition.
 constexpr Duration kKeeperTimeout = 3s;
 constexpr Duration kPressureInterval = 10ms;
+/// Commit positions are announced promptly for at least this long after a page request.
+constexpr Duration kPageRequestInterval = 200ms;
 constexpr uint64_t kAttachRequestId = 1;
 
 /// The postmaster treats this exit status as a crash and, with restart_after_crash off, stops everything.
@@ -60,6 +62,7 @@ class ProposerWorker final : KeeperConnections::Listener {
       publish_commits();
       copy_inserted_wal();
       const TimePoint now = Clock::now();
+      update_commit_demand(now);
       const TimePoint deadline = send_messages(now);
       if (now >= pressure_time_) apply_pressure(now);
 
@@ -145,6 +148,15 @@ class ProposerWorker final : KeeperConnections::Listener {
     proposer_.set_retained_lsn(ring_.get_start_lsn());
   }
 
+  /// Announcing a commit position that no reader awaits would double a lightly loaded tenant's messages.
+  void update_commit_demand(TimePoint now) {
+    if (now >= page_request_check_time_) {
+      page_request_check_time_ = now + kPageRequestInterval;
+      had_page_request_ = clear_page_request();
+    }
+    proposer_.set_commit_awaited(has_replica_ || had_page_request_ || has_page_request());
+  }
+
   /// Returns when the next message or connection attempt is due.
   TimePoint send_messages(TimePoint now) {
     const size_t keeper_count = proposer_.get_keeper_count();
@@ -185,12 +197,16 @@ class ProposerWorker final : KeeperConnections::Listener {
     const uint64_t ingest_lag_bytes = published_commit_lsn_ - std::min(ingested_lsn_, published_commit_lsn_);
     update_backpressure(ingest_lag_bytes, pressure.quota_usage());
     apply_replica_xmin(pressure.replica_xmin());
+    has_replica_ = pressure.has_replica();
   }
 
   const Lsn start_lsn_;
   Lsn published_commit_lsn_;
   Lsn ingested_lsn_ = start_lsn_;
   TimePoint pressure_time_;
+  TimePoint page_request_check_time_;
+  bool had_page_request_ = false;
+  bool has_replica_ = false;
   WalRing ring_;
   consensus::Proposer proposer_;
   KeeperConnections connections_;

@@ -25,6 +25,7 @@ struct FlushState {
   alignas(PG_CACHE_LINE_SIZE) std::atomic<uint64_t> batch_end_lsn;
   std::atomic<uint32_t> batch_count;
   std::atomic<bool> is_proposer_sleeping;
+  alignas(PG_CACHE_LINE_SIZE) std::atomic<bool> has_page_request;
 };
 
 FlushState* state = nullptr;
@@ -57,6 +58,15 @@ void init_quorum_flush() {
 int get_proposer_wake_descriptor() { return wake_descriptor; }
 
 void wake_proposer() { eventfd_write(wake_descriptor, 1); }
+
+void report_page_request() {
+  if (state != nullptr && !state->has_page_request && !state->has_page_request.exchange(true))
+    wake_proposer();
+}
+
+bool has_page_request() { return state->has_page_request; }
+
+bool clear_page_request() { return state->has_page_request.exchange(false); }
 
 void set_proposer_sleeping(bool is_sleeping) { state->is_proposer_sleeping = is_sleeping; }
 

@@ -14,12 +14,19 @@ void init_quorum_flush();
 int get_proposer_wake_descriptor();
 /// Safe in a signal handler.
 void wake_proposer();
+/// Call it before a request to a page server, which can answer only up to the commit position that the
+/// keepers know.
+void report_page_request();
 
 // Only the proposer calls the following functions.
 
 /// While set, the next process that needs unsent WAL flushed wakes the proposer. After setting it, the
 /// proposer checks for inserted WAL once more before it sleeps.
 void set_proposer_sleeping(bool is_sleeping);
+/// Returns whether report_page_request was called since the last clear_page_request.
+bool has_page_request();
+/// Returns what has_page_request would have. The next report_page_request wakes the proposer.
+bool clear_page_request();
 /// Reports that the proposer has taken the WAL below `end_lsn` as a new batch.
 void publish_batch(Lsn end_lsn);
 /// Reports that a quorum has the WAL below `lsn`: frees its buffers and wakes its waiters.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "compute/log/quorum_flush.h"
 #include "compute/spec.h"
 #include "compute/statistics.h"
 #include "compute/storage/shared_state.h"
@@ -101,6 +102,7 @@ void fill_fork(proto::RelationFork& message, const ForkId& fork) {
 }
 
 void fill_position(proto::ReadPosition& message, ReadPosition position) {
+  report_page_request();
   message.set_request_lsn(position.request_lsn.value);
   message.set_not_modified_since(position.not_modified_since.value);
 }
