@@ -13,6 +13,11 @@ constexpr Duration kPollWait = 250ms;
 /// arrives would cost the keeper and this node a round trip per commit.
 constexpr size_t kBatchBytes = kMiB;
 constexpr Duration kBatchDelay = 10ms;
+/// A shard with less WAL per second, and without a request in the last kRequestedDuration, reads at multiples
+/// of kQuietReadInterval. All such shards then share their packets to each keeper.
+constexpr double kQuietBytesPerSecond = kMiB;
+constexpr Duration kRequestedDuration = 200ms;
+constexpr Duration kQuietReadInterval = 100ms;
 /// Waiting readers and other timelines of the event loop get a turn after each slice of a chunk.
 constexpr size_t kSliceBytes = 512 * kKiB;
 constexpr Duration kRetryDelay = 100ms;
@@ -42,7 +47,7 @@ class IngestTask {
       const Status status = co_await (timeline_.ingester ? ingest_next_chunk() : restore_ingester());
       if (!timeline_.is_running()) break;
       if (!status.ok() || is_failing_) report_result(status);
-      if (timeline_.gate.take_read_flag()) timeline_.last_activity_time = Clock::now();
+      if (timeline_.gate.take_read_flag()) timeline_.last_activity_time = request_time_ = Clock::now();
       if (should_freeze()) timeline_.freeze_memtable();
       report_progress();
       detach_if_idle();
@@ -108,7 +113,7 @@ class IngestTask {
     record_lag(lsn + chunk.wal.size(), chunk.commit_lsn);
     if (chunk.wal.empty()) co_return OkStatus();
     if (timeline_.get_role() != Role::kGuest) timeline_.last_activity_time = Clock::now();
-    next_read_time_ = Clock::now() + (chunk.wal.size() < kBatchBytes ? kBatchDelay : 0ms);
+    schedule_next_read(chunk.wal.size());
     // Only this task creates an ingester, so one that still exists is still at `lsn`.
     for (size_t offset = 0; offset < chunk.wal.size() && timeline_.ingester && timeline_.is_running();) {
       CO_RETURN_IF_ERROR(ingest_slice(std::string_view(chunk.wal).substr(offset, kSliceBytes)));
@@ -116,6 +121,19 @@ class IngestTask {
       if (offset < chunk.wal.size()) co_await asio::post(timeline_.executor, asio::use_awaitable);
     }
     co_return OkStatus();
+  }
+
+  void schedule_next_read(size_t chunk_bytes) {
+    const TimePoint now = Clock::now();
+    const double elapsed_seconds = to_seconds(now - std::exchange(chunk_time_, now));
+    if (chunk_bytes >= kBatchBytes) {
+      next_read_time_ = now;
+    } else if (chunk_bytes < kQuietBytesPerSecond * elapsed_seconds &&
+               now > request_time_ + kRequestedDuration) {
+      next_read_time_ = now + kQuietReadInterval - now.time_since_epoch() % kQuietReadInterval;
+    } else {
+      next_read_time_ = now + kBatchDelay;
+    }
   }
 
   void record_lag(Lsn lsn, Lsn commit_lsn) {
@@ -199,6 +217,8 @@ class IngestTask {
   bool is_caught_up_ = false;
   std::optional<std::pair<Lsn, TimePoint>> catch_up_start_;
   TimePoint next_read_time_;
+  TimePoint chunk_time_;
+  TimePoint request_time_;
   TimePoint replay_retry_time_;
   TimePoint memtable_start_time_ = Clock::now();
   proto::ReaderProgress progress_;
