@@ -199,6 +199,7 @@ void RelayLoop::relay_entry(Entry& entry) {
   if (has_more_work) schedule_entry(entry);
   if (session.has_held_replies() && !std::exchange(entry.is_waiting, true)) {
     entry.group->waiting_entries.push_back(&entry);
+    ping_pacer_.record_held_reply();
   }
 }
 
@@ -235,7 +236,8 @@ void RelayLoop::run_tick() {
     keepers_.get_term_check().remove_primary(*group->first);
     groups_.erase(group++);
   }
-  is_busy_ = std::exchange(relay_count_, 0) >= kBusyRelayCount;
+  const size_t relay_count = std::exchange(relay_count_, 0);
+  is_busy_ = relay_count >= kBusyRelayCount;
   keepers_.set_busy(is_busy_);
   keepers_.probe_keepers();
 
@@ -253,8 +255,9 @@ void RelayLoop::run_tick() {
     if (drain_phase_ != DrainPhase::kNone) schedule_entry(*entry);
   }
   // A single session has nobody to share a round with, so its pings are never delayed.
-  keepers_.get_term_check().set_round_interval(
-      std::min(std::max<int64_t>(active_count - 1, 0) * kPingIntervalPerSession, options_.max_ping_interval));
+  const Duration min_interval =
+      std::min(std::max<int64_t>(active_count - 1, 0) * kPingIntervalPerSession, options_.max_ping_interval);
+  keepers_.get_term_check().set_round_interval(ping_pacer_.update_interval(min_interval, relay_count));
 }
 
 /// A commit can wait for a quorum long after its own term check passed, so outages need their own probes.
