@@ -175,4 +175,28 @@ proto::ComputeActivityList ComputeMonitor::list_activity(TimelineId timeline) co
   return list;
 }
 
+proto::TrafficList ComputeMonitor::list_traffic(Duration window) const {
+  const double window_us = to_seconds(window) * 1e6;
+  const auto start_time_us = get_unix_time_us() - static_cast<int64_t>(window_us);
+  proto::TrafficList list;
+  for (const auto& [label, entry] : entries_) {
+    if (entry.term == Term()) continue;
+    proto::TrafficList::Primary& primary = *list.add_primaries();
+    primary.set_timeline(entry.timeline.value);
+    primary.set_is_running(entry.is_running());
+    for (size_t index = 1; index < entry.samples.size(); ++index) {
+      const proto::ComputeActivity::Sample& sample = entry.samples[index];
+      const int64_t duration_us =
+          sample.time_us() - std::max(entry.samples[index - 1].time_us(), start_time_us);
+      if (duration_us <= 0) continue;
+      const auto share = static_cast<float>(static_cast<double>(duration_us) / window_us);
+      primary.set_wal_bytes_per_second(primary.wal_bytes_per_second() +
+                                       share * sample.wal_bytes_per_second());
+      primary.set_transactions_per_second(primary.transactions_per_second() +
+                                          share * sample.transactions_per_second());
+    }
+  }
+  return list;
+}
+
 }  // namespace baton::agent

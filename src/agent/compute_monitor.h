@@ -5,6 +5,7 @@
 #include <string>
 
 #include "node/node.h"
+#include "protocol/agent.pb.h"
 
 namespace baton::agent {
 
@@ -25,6 +26,7 @@ class ComputeMonitor {
 
   void collect_metrics(metrics::Snapshot& snapshot) const;
   [[nodiscard]] proto::ComputeActivityList list_activity(TimelineId timeline) const;
+  [[nodiscard]] proto::TrafficList list_traffic(Duration window) const;
 
  private:
   struct Entry {

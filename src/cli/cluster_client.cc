@@ -90,7 +90,7 @@ StatusOr<std::vector<proto::NodeRecord>> ClusterClient::list_nodes(const std::st
   ASSIGN_OR_RETURN(const auto records, read_records(catalog::kNodePrefix));
   std::vector<proto::NodeRecord> nodes;
   for (const auto& record : records.nodes()) {
-    if (record.role() == role) nodes.push_back(record);
+    if (role.empty() || record.role() == role) nodes.push_back(record);
   }
   return nodes;
 }

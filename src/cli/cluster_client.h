@@ -40,7 +40,8 @@ class ClusterClient {
 
   /// Returns an ACTIVE tenant.
   StatusOr<proto::TenantRecord> find_tenant(const std::string& name);
-  StatusOr<std::vector<proto::NodeRecord>> list_nodes(const std::string& role);
+  /// An empty `role` selects every node.
+  StatusOr<std::vector<proto::NodeRecord>> list_nodes(const std::string& role = "");
 
   /// Returns the first of `nodes` that answers, preferring earlier ones.
   StatusOr<proto::NodeAddress> select_live_node(const std::vector<proto::NodeRecord>& nodes,

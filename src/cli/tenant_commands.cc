@@ -133,6 +133,7 @@ Status list_tenants(ClusterClient& cluster, const Arguments& arguments) {
                        {"timeline", to_string(TimelineId(tenant.timeline()))},
                        {"replica_count", tenant.replica_agents_size()},
                        {"shard_count", tenant.shards_size()},
+                       {"size_bytes", tenant.size_bytes()},
                        {"log_quota_bytes", tenant.log_quota_bytes()},
                        {"retention_seconds", tenant.retention_seconds()},
                        {"suspend_after_seconds", tenant.suspend_after_seconds()},

@@ -24,6 +24,9 @@ class Cluster {
   node::Node& node;
   NodeMonitor monitor;
   ParameterValidator validator;
+  std::shared_ptr<const TrafficMap> traffic = std::make_shared<TrafficMap>();
+  /// The records of creations that this controller has placed and not yet finished.
+  std::map<TimelineId, proto::TenantRecord> planned_tenants;
 
   /// Returns the nodes and loads of the cached catalog.
   [[nodiscard]] Inventory make_inventory() const;

@@ -6,7 +6,9 @@
 #include <string>
 #include <vector>
 
+#include "controller/host_affinity.h"
 #include "controller/node_monitor.h"
+#include "controller/tenant_traffic.h"
 #include "protocol/catalog.pb.h"
 
 namespace baton::controller {
@@ -24,20 +26,30 @@ NodeIds list_ids(const auto& keepers) {
   return node_ids;
 }
 
+/// A node keeps an assignment unless its utilization exceeds the receiver's by this factor.
+inline constexpr double kImbalanceFactor = 1.1;
+
 struct NodeUsage {
   proto::NodeAddress node;
   std::string role;
+  size_t host_index = 0;
   NodeHealth health;
   bool is_draining = false;
   /// Relative to the other nodes of the role.
   double capacity = 1;
-  /// Logs, shards, candidacies and replicas.
-  int assignment_count = 0;
-  /// Those in which the node is first: the shard's owner, or the best candidate for the primary.
-  int first_rank_count = 0;
+  /// The weights of its logs, shards, candidacies and replicas. That of a small, idle tenant is 1.
+  int64_t load = 0;
+  /// The part for which the node is first: as a shard's owner, as the best candidate, or as a primary's
+  /// agent.
+  int64_t first_rank_load = 0;
 
-  /// Returns the load per capacity after `change` further assignments.
-  [[nodiscard]] double get_utilization(int change) const { return (assignment_count + change) / capacity; }
+  /// Returns the load per capacity with `added_load`.
+  [[nodiscard]] double get_utilization(double added_load) const {
+    return (static_cast<double>(load) + added_load) / capacity;
+  }
+  [[nodiscard]] double get_first_rank_utilization(int64_t added_load) const {
+    return static_cast<double>(first_rank_load + added_load) / capacity;
+  }
   [[nodiscard]] bool accepts_tenants() const { return health.is_live && !is_draining; }
 };
 
@@ -48,14 +60,25 @@ void visit_assignments(const proto::TenantRecord& tenant,
 /// The registered nodes with their health and load, and the ranking of nodes for a new assignment.
 class Inventory {
  public:
+  /// An assignment that needs a node.
+  struct Demand {
+    std::string role;
+    int64_t weight = 1;
+    /// The other nodes of the group, whose zones are avoided.
+    NodeIds peers;
+    NodeIds excluded;
+    /// The hosts of the tenant's other assignments.
+    std::vector<size_t> hosts;
+    /// Breaks ties.
+    uint64_t seed = 0;
+  };
+
   Inventory(const std::vector<catalog::NodePtr>& nodes,
-            absl::FunctionRef<NodeHealth(const std::string&)> get_health);
+            absl::FunctionRef<NodeHealth(const std::string&)> get_health,
+            std::shared_ptr<const TrafficMap> traffic = std::make_shared<TrafficMap>());
 
   /// Adds the assignments of `tenant` to the nodes' loads, or subtracts them with `sign` -1.
   void count_assignments(const proto::TenantRecord& tenant, int sign = 1);
-
-  /// Likewise for one list of nodes, of which the first has the first rank.
-  void count_ranked_nodes(const NodeIds& node_ids, int sign);
 
   /// An unregistered node is reported as draining and permanently down.
   [[nodiscard]] const NodeUsage& get_node(const std::string& node_id) const;
@@ -64,15 +87,34 @@ class Inventory {
   /// Returns how many of `node_ids` are in `zone`.
   [[nodiscard]] size_t count_in_zone(const NodeIds& node_ids, const std::string& zone) const;
 
-  /// Returns the best node of `role` to add to `peers`, or null: neither draining nor in `excluded`,
-  /// then by preference live, in the zone with the fewest peers, and least utilized. `seed` breaks ties.
-  [[nodiscard]] const NodeUsage* select_node(const std::string& role, const NodeIds& peers,
-                                             const NodeIds& excluded, uint64_t seed) const;
+  /// Returns the weight of one log, shard or candidacy of `tenant`.
+  [[nodiscard]] int64_t get_weight(const proto::TenantRecord& tenant, const std::string& role) const;
+  /// Returns the agent that runs the primary, or an empty string.
+  [[nodiscard]] const std::string& get_primary_agent_id(const proto::TenantRecord& tenant) const;
+  /// Returns what a running primary weighs in addition to its candidacy.
+  [[nodiscard]] int64_t get_primary_weight(const proto::TenantRecord& tenant) const;
+
+  /// Describes an addition to `peers`. Nodes that are `excluded` but not `peers` are leaving the tenant.
+  [[nodiscard]] Demand make_demand(const proto::TenantRecord& tenant, const std::string& role, NodeIds peers,
+                                   NodeIds excluded) const;
+  /// Returns the best node, or null: neither draining nor excluded, then by preference live and in the zone
+  /// with the fewest peers. Of those that are not overloaded beside the least utilized one, the greatest
+  /// affinity wins.
+  [[nodiscard]] const NodeUsage* select_node(const Demand& demand) const;
+  /// Whether `source`, with `added_load`, should leave the assignment to `target`. A node with a greater
+  /// affinity to the tenant's other hosts tolerates more load.
+  [[nodiscard]] bool is_overloaded(const Demand& demand, const NodeUsage& source, int64_t added_load,
+                                   const NodeUsage& target) const;
 
  private:
-  void count_assignment(const std::string& node_id, bool is_first_rank, int sign);
+  void add_load(const std::string& node_id, int64_t load, bool is_first_rank);
+  [[nodiscard]] const TenantTraffic& get_traffic(const proto::TenantRecord& tenant) const;
 
   absl::btree_map<std::string, NodeUsage> nodes_;
+  HostAffinity affinity_;
+  std::shared_ptr<const TrafficMap> traffic_;
+  /// The stored bytes that weigh 1; 0 if no page server has registered a capacity.
+  double unit_size_bytes_ = 0;
 };
 
 }  // namespace baton::controller

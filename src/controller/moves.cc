@@ -65,21 +65,20 @@ Task<Status> check_no_swap(Cluster* cluster, Group group, Move move) {
 }
 
 Status replace_nodes(const Group& group, const Move& move, proto::TenantRecord& tenant) {
-  auto* nodes = group.kind == GroupKind::kAgents ? tenant.mutable_agents() : tenant.mutable_replica_agents();
-  proto::ShardPlacement* shard =
-      group.kind == GroupKind::kPageServers ? tenant.mutable_shards(group.shard_index) : nullptr;
-  if (shard != nullptr) nodes = shard->mutable_pageservers();
-  if (!std::ranges::equal(*nodes, move.old_nodes)) return absl::AbortedError("the nodes have changed");
-  nodes->Assign(move.new_nodes.begin(), move.new_nodes.end());
-  if (shard != nullptr && move.new_nodes.front() != move.old_nodes.front())
-    shard->set_owner_epoch(shard->owner_epoch() + 1);
+  auto& nodes = group.get_stateless_nodes(tenant);
+  if (!std::ranges::equal(nodes, move.old_nodes)) return absl::AbortedError("the nodes have changed");
+  nodes.Assign(move.new_nodes.begin(), move.new_nodes.end());
+  if (group.kind == GroupKind::kPageServers && move.new_nodes.front() != move.old_nodes.front()) {
+    proto::ShardPlacement& shard = *tenant.mutable_shards(group.shard_index);
+    shard.set_owner_epoch(shard.owner_epoch() + 1);
+  }
   return OkStatus();
 }
 
 Task<Status> move_stateless_nodes(Cluster* cluster, Group group, Move move) {
   if (group.kind == GroupKind::kPageServers && !move.is_failover)
     CO_RETURN_IF_ERROR(co_await wait_for_pageservers(cluster, group, move));
-  if (group.kind == GroupKind::kAgents && move.is_optional)
+  if (group.kind == GroupKind::kAgents && move.is_optional && !move.is_swap)
     CO_RETURN_IF_ERROR(co_await check_no_swap(cluster, group, move));
   const auto result =
       co_await cluster->modify_active_tenant(*group.tenant, std::bind_front(replace_nodes, group, move));

@@ -5,12 +5,12 @@
 namespace baton::controller {
 namespace {
 
-/// Returns up to `count` nodes; the first is the live one that is first in the fewest other assignments.
-StatusOr<NodeIds> select_nodes(const Inventory& inventory, const std::string& role, size_t count,
-                               uint64_t seed) {
+/// Returns up to `count` nodes; the first is the live one with the least load of the first rank.
+StatusOr<NodeIds> select_nodes(const Inventory& inventory, const proto::TenantRecord& tenant,
+                               const std::string& role, size_t count) {
   NodeIds node_ids;
   while (node_ids.size() < count) {
-    const NodeUsage* usage = inventory.select_node(role, node_ids, node_ids, seed);
+    const NodeUsage* usage = inventory.select_node(inventory.make_demand(tenant, role, node_ids, node_ids));
     if (usage == nullptr) break;
     node_ids.push_back(usage->node.id());
   }
@@ -18,7 +18,8 @@ StatusOr<NodeIds> select_nodes(const Inventory& inventory, const std::string& ro
     return make_error(StatusCode::kUnavailable, "no {} is registered that is not draining", role);
   const auto get_rank_cost = [&](const std::string& node_id) {
     const NodeUsage& usage = inventory.get_node(node_id);
-    return std::tuple(!usage.health.is_live, (usage.first_rank_count + 1) / usage.capacity, node_id);
+    return std::tuple(!usage.health.is_live,
+                      usage.get_first_rank_utilization(inventory.get_weight(tenant, role)), node_id);
   };
   std::iter_swap(node_ids.begin(), std::ranges::min_element(node_ids, {}, get_rank_cost));
   return node_ids;
@@ -27,23 +28,21 @@ StatusOr<NodeIds> select_nodes(const Inventory& inventory, const std::string& ro
 }  // namespace
 
 Status place_tenant(Inventory& inventory, uint32_t shard_count, proto::TenantRecord& tenant) {
-  ASSIGN_OR_RETURN(NodeIds keepers, select_nodes(inventory, kKeeper, kKeeperCount, tenant.timeline()));
-  ASSIGN_OR_RETURN(const NodeIds agents,
-                   select_nodes(inventory, kAgent, kCandidateAgentCount, tenant.timeline()));
+  ASSIGN_OR_RETURN(const NodeIds agents, select_nodes(inventory, tenant, kAgent, kCandidateAgentCount));
+  tenant.mutable_agents()->Assign(agents.begin(), agents.end());
+  ASSIGN_OR_RETURN(NodeIds keepers, select_nodes(inventory, tenant, kKeeper, kKeeperCount));
   std::ranges::sort(keepers);
   tenant.mutable_keepers()->set_generation(1);
   for (const std::string& id : keepers)
     *tenant.mutable_keepers()->add_members() = inventory.get_node(id).node;
-  tenant.mutable_agents()->Assign(agents.begin(), agents.end());
+  // A shard's weight depends on their number.
+  for (uint32_t index = 0; index < shard_count; ++index) tenant.add_shards()->set_owner_epoch(1);
   inventory.count_assignments(tenant);
 
-  for (uint32_t index = 0; index < shard_count; ++index) {
-    ASSIGN_OR_RETURN(const NodeIds servers,
-                     select_nodes(inventory, kPageServer, kPageServerCount, tenant.timeline()));
+  for (proto::ShardPlacement& shard : *tenant.mutable_shards()) {
+    ASSIGN_OR_RETURN(const NodeIds servers, select_nodes(inventory, tenant, kPageServer, kPageServerCount));
     inventory.count_assignments(tenant, -1);
-    proto::ShardPlacement* shard = tenant.add_shards();
-    shard->mutable_pageservers()->Assign(servers.begin(), servers.end());
-    shard->set_owner_epoch(1);
+    shard.mutable_pageservers()->Assign(servers.begin(), servers.end());
     inventory.count_assignments(tenant);
   }
   return OkStatus();
@@ -54,7 +53,7 @@ const NodeUsage* select_replica_agent(const Inventory& inventory, const proto::T
   if (!tenant.agents().empty()) peers.push_back(tenant.agents(0));
   // Computes of one tenant share an agent only if no other is live.
   for (const NodeIds& excluded : {peers, NodeIds()}) {
-    const NodeUsage* usage = inventory.select_node(kAgent, peers, excluded, tenant.timeline());
+    const NodeUsage* usage = inventory.select_node(inventory.make_demand(tenant, kAgent, peers, excluded));
     if (usage != nullptr && usage->health.is_live) return usage;
   }
   return nullptr;

@@ -7,9 +7,6 @@
 namespace baton::controller {
 namespace {
 
-/// A node keeps an assignment unless its utilization exceeds the receiver's by this factor.
-constexpr double kImbalanceFactor = 1.1;
-
 struct GroupPolicy {
   const char* role;
   size_t node_count;
@@ -73,9 +70,16 @@ class GroupPlanner {
     return inventory_.get_node(node_id);
   }
 
+  [[nodiscard]] Inventory::Demand make_demand(const NodeIds& peers) const {
+    return inventory_.make_demand(*group_.tenant, get_policy(group_.kind).role, peers, nodes_);
+  }
+
   [[nodiscard]] const NodeUsage* select_spare(const NodeIds& peers) const {
-    const NodeUsage* spare =
-        inventory_.select_node(get_policy(group_.kind).role, peers, nodes_, group_.tenant->timeline());
+    return select_spare(make_demand(peers));
+  }
+
+  [[nodiscard]] const NodeUsage* select_spare(const Inventory::Demand& demand) const {
+    const NodeUsage* spare = inventory_.select_node(demand);
     return spare != nullptr && spare->health.is_live ? spare : nullptr;
   }
 
@@ -157,33 +161,44 @@ class GroupPlanner {
 
   [[nodiscard]] std::optional<Move> plan_relief(const NodeUsage& source) const {
     const NodeIds peers = remove_node(nodes_, source.node.id());
-    const NodeUsage* spare = select_spare(peers);
+    Inventory::Demand demand = make_demand(peers);
+    const bool is_swap = source.node.id() == inventory_.get_primary_agent_id(*group_.tenant);
+    if (is_swap) {
+      const int64_t primary_weight = inventory_.get_primary_weight(*group_.tenant);
+      if (!options_.balances_primaries || primary_weight == 0) return std::nullopt;
+      demand.weight += primary_weight;
+    }
+    const NodeUsage* spare = select_spare(demand);
     if (spare == nullptr || spare->health.duration < options_.balance_delay) return std::nullopt;
     const size_t old_zone_count = inventory_.count_in_zone(peers, source.node.zone());
     const size_t new_zone_count = inventory_.count_in_zone(peers, spare->node.zone());
-    const bool is_overloaded = source.get_utilization(0) > kImbalanceFactor * spare->get_utilization(1);
-    if (new_zone_count > old_zone_count || (new_zone_count == old_zone_count && !is_overloaded))
+    if (new_zone_count > old_zone_count ||
+        (new_zone_count == old_zone_count && !inventory_.is_overloaded(demand, source, 0, *spare)))
       return std::nullopt;
-    return Move{
+    Move move{
         .old_nodes = nodes_,
         .new_nodes = append_node(peers, *spare),
         .reason = source.node.id() + (new_zone_count < old_zone_count ? " shares a zone" : " has more load"),
-        .is_optional = true};
+        .is_optional = true,
+        .is_swap = is_swap};
+    if (is_swap) std::swap(move.new_nodes.front(), move.new_nodes.back());
+    return move;
   }
 
   [[nodiscard]] std::optional<Move> plan_rank_exchange() const {
     if (group_.kind == GroupKind::kKeepers) return std::nullopt;
     const NodeUsage& first = get_node(nodes_.front());
+    const int64_t weight = inventory_.get_weight(*group_.tenant, first.role);
     for (size_t index = 1; index < nodes_.size(); ++index) {
       const NodeUsage& other = get_node(nodes_[index]);
       if (other.health.duration < options_.balance_delay ||
-          first.first_rank_count / first.capacity <=
-              kImbalanceFactor * (other.first_rank_count + 1) / other.capacity) {
+          first.get_first_rank_utilization(0) <=
+              kImbalanceFactor * other.get_first_rank_utilization(weight)) {
         continue;
       }
       Move move{.old_nodes = nodes_,
                 .new_nodes = nodes_,
-                .reason = nodes_.front() + " ranks first more often",
+                .reason = nodes_.front() + " has more load of the first rank",
                 .is_optional = true};
       std::swap(move.new_nodes.front(), move.new_nodes[index]);
       return move;
@@ -209,6 +224,12 @@ NodeIds Group::get_node_ids() const {
   return {agents.begin(), agents.end()};
 }
 
+google::protobuf::RepeatedPtrField<std::string>& Group::get_stateless_nodes(
+    proto::TenantRecord& record) const {
+  if (kind == GroupKind::kPageServers) return *record.mutable_shards(shard_index)->mutable_pageservers();
+  return kind == GroupKind::kAgents ? *record.mutable_agents() : *record.mutable_replica_agents();
+}
+
 std::string Group::get_description() const {
   const std::string shard = kind == GroupKind::kPageServers ? fmt::format(" of shard {}", shard_index) : "";
   return fmt::format("{}{} of tenant {}", get_policy(kind).description, shard, tenant->name());
@@ -220,6 +241,18 @@ std::vector<Group> list_groups(const catalog::TenantPtr& tenant) {
   for (int index = 0; index < tenant->shards_size(); ++index)
     groups.push_back({tenant, GroupKind::kPageServers, index});
   return groups;
+}
+
+proto::TenantRecord preview_move(const Group& group, const Move& move, const Inventory& inventory) {
+  proto::TenantRecord tenant = *group.tenant;
+  if (group.kind != GroupKind::kKeepers) {
+    group.get_stateless_nodes(tenant).Assign(move.new_nodes.begin(), move.new_nodes.end());
+    return tenant;
+  }
+  tenant.mutable_keepers()->clear_members();
+  for (const std::string& id : move.new_nodes)
+    *tenant.mutable_keepers()->add_members() = inventory.get_node(id).node;
+  return tenant;
 }
 
 std::optional<Move> plan_repair(const Group& group, const Inventory& inventory,

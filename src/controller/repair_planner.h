@@ -17,6 +17,9 @@ struct RepairOptions {
   /// A node receives load from others after being live for this long.
   Duration balance_delay = 30s;
   bool is_balancing_enabled = true;
+  /// Off by default, because a swap closes the tenant's connections. When on, busy primaries leave overloaded
+  /// agents. Turn it on if all clients reconnect and busy tenants are never suspended (journal/placement.md).
+  bool balances_primaries = false;
   /// Limits the concurrent moves that copy data.
   size_t max_concurrent_moves = 8;
 };
@@ -30,6 +33,8 @@ struct Group {
   int shard_index = 0;
 
   [[nodiscard]] NodeIds get_node_ids() const;
+  /// Returns this group's list in `record`; not for keepers.
+  google::protobuf::RepeatedPtrField<std::string>& get_stateless_nodes(proto::TenantRecord& record) const;
   /// Such as "page servers of shard 0 of tenant main".
   [[nodiscard]] std::string get_description() const;
 };
@@ -43,9 +48,13 @@ struct Move {
   std::string reason;
   /// A failover waits for no node to catch up and is not rate-limited.
   bool is_failover = false;
-  /// An optional move is dropped if it would cause a swap.
+  /// An optional move is dropped if it would cause a swap, unless that is its purpose.
   bool is_optional = false;
+  bool is_swap = false;
 };
+
+/// Returns the record of the group's tenant with the new nodes of `move`.
+proto::TenantRecord preview_move(const Group& group, const Move& move, const Inventory& inventory);
 
 /// Returns the move that replaces a dead or draining node of `group`, or completes a short group.
 std::optional<Move> plan_repair(const Group& group, const Inventory& inventory, const RepairOptions& options);

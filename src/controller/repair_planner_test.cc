@@ -1,5 +1,8 @@
 #include "controller/repair_planner.h"
 
+#include <cmath>
+#include <set>
+
 #include "common/testing.h"
 #include "controller/placement.h"
 
@@ -13,7 +16,7 @@ constexpr NodeHealth kRecentlyDown{.is_live = false, .duration = 10s};
 
 class PlanningTest : public testing::Test {
  protected:
-  /// Adds nodes ROLE-N, in three zones by rotation.
+  /// Adds nodes ROLE-N, in three zones by rotation. With shares_hosts_, nodes with equal N share a host.
   void add_nodes(const std::string& role, int count, uint64_t capacity_bytes = 0) {
     for (int added_count = 0; added_count < count; ++added_count) {
       const int index = node_counts_[role]++;
@@ -22,6 +25,7 @@ class PlanningTest : public testing::Test {
       record->set_capacity_bytes(capacity_bytes);
       record->mutable_node()->set_id(fmt::format("{}-{}", role, index + 1));
       record->mutable_node()->set_zone(std::to_string(index % 3));
+      record->mutable_node()->set_address(fmt::format("{}{}:1", shares_hosts_ ? "host" : role, index));
       health_[record->node().id()] = {.duration = 1h};
       records_[record->node().id()] = record;
     }
@@ -35,7 +39,7 @@ class PlanningTest : public testing::Test {
     std::vector<catalog::NodePtr> nodes;
     nodes.reserve(records_.size());
     for (const auto& [id, record] : records_) nodes.push_back(record);
-    Inventory inventory(nodes, [&](const std::string& id) { return health_.at(id); });
+    Inventory inventory(nodes, [&](const std::string& id) { return health_.at(id); }, traffic_);
     for (const auto& tenant : tenants_) inventory.count_assignments(*tenant);
     return inventory;
   }
@@ -49,13 +53,18 @@ class PlanningTest : public testing::Test {
     }
   }
 
-  void apply_move(proto::TenantRecord& tenant, GroupKind kind, const NodeIds& node_ids) {
-    if (kind == GroupKind::kAgents) tenant.mutable_agents()->Assign(node_ids.begin(), node_ids.end());
-    if (kind == GroupKind::kPageServers)
-      tenant.mutable_shards(0)->mutable_pageservers()->Assign(node_ids.begin(), node_ids.end());
-    if (kind != GroupKind::kKeepers) return;
-    tenant.mutable_keepers()->clear_members();
-    for (const std::string& id : node_ids) *tenant.mutable_keepers()->add_members() = records_.at(id)->node();
+  bool apply_next_move(const std::shared_ptr<proto::TenantRecord>& tenant, decltype(plan_repair)* plan_move,
+                       Inventory& inventory) {
+    for (const Group& group : list_groups(tenant)) {
+      const std::optional<Move> move = plan_move(group, inventory, options_);
+      if (!move) continue;
+      inventory.count_assignments(*tenant, -1);
+      *tenant = preview_move(group, *move, inventory);
+      if (move->is_swap) (*traffic_)[TimelineId(tenant->timeline())].primary_agent_id = tenant->agents(0);
+      inventory.count_assignments(*tenant);
+      return true;
+    }
+    return false;
   }
 
   /// Applies moves until none is planned, and returns their number.
@@ -65,14 +74,7 @@ class PlanningTest : public testing::Test {
     for (int previous_count = -1; previous_count < move_count && move_count < 100'000;) {
       previous_count = move_count;
       for (const auto& tenant : tenants_) {
-        for (const Group& group : list_groups(tenant)) {
-          const std::optional<Move> move = plan_move(group, inventory, {});
-          if (!move) continue;
-          inventory.count_assignments(*tenant, -1);
-          apply_move(*tenant, group.kind, move->new_nodes);
-          inventory.count_assignments(*tenant);
-          ++move_count;
-        }
+        while (apply_next_move(tenant, plan_move, inventory)) ++move_count;
       }
     }
     return move_count;
@@ -92,10 +94,48 @@ class PlanningTest : public testing::Test {
   std::optional<Move> plan_first_tenant(GroupKind kind) {
     return plan_repair({tenants_.front(), kind}, make_inventory(), {});
   }
-  int count_assignments(const std::string& node_id) {
-    return make_inventory().get_node(node_id).assignment_count;
+  int64_t get_load(const std::string& node_id) { return make_inventory().get_node(node_id).load; }
+
+  /// Returns the greatest load of a node of `role`, divided by the mean.
+  double get_imbalance(const std::string& role) {
+    const Inventory inventory = make_inventory();
+    int64_t max_load = 0;
+    int64_t total_load = 0;
+    for (const auto& [id, record] : records_) {
+      if (record->role() != role) continue;
+      max_load = std::max(max_load, inventory.get_node(id).load);
+      total_load += inventory.get_node(id).load;
+    }
+    return static_cast<double>(max_load * node_counts_[role]) / static_cast<double>(total_load);
   }
 
+  /// Returns how many different sets of hosts the tenants have, counting only nodes of `role` if it is given.
+  size_t count_host_sets(const std::string& role = "") {
+    const Inventory inventory = make_inventory();
+    std::set<std::set<size_t>> host_sets;
+    for (const auto& tenant : tenants_) {
+      std::set<size_t> hosts;
+      visit_assignments(*tenant, [&](const std::string& id, bool) {
+        if (role.empty() || inventory.get_node(id).role == role)
+          hosts.insert(inventory.get_node(id).host_index);
+      });
+      host_sets.insert(hosts);
+    }
+    return host_sets.size();
+  }
+
+  /// The tenant of rank r gets 1/r of the first one's rates, on its best candidate.
+  void set_zipf_traffic(double wal_bytes_per_second, double transactions_per_second) {
+    for (size_t index = 0; index < tenants_.size(); ++index) {
+      const auto rank = static_cast<double>(index + 1);
+      (*traffic_)[TimelineId(tenants_[index]->timeline())] = {
+          wal_bytes_per_second / rank, transactions_per_second / rank, tenants_[index]->agents(0)};
+    }
+  }
+
+  bool shares_hosts_ = true;
+  RepairOptions options_;
+  std::shared_ptr<TrafficMap> traffic_ = std::make_shared<TrafficMap>();
   std::map<std::string, int> node_counts_;
   std::map<std::string, std::shared_ptr<proto::NodeRecord>> records_;
   std::map<std::string, NodeHealth> health_;
@@ -109,9 +149,9 @@ TEST_F(PlanningTest, PlacementSpansZonesAndFollowsCapacity) {
   create_tenants(400);
 
   expect_distinct_zones();
-  EXPECT_NEAR(count_assignments("keeper-1"), 300, 1);
-  EXPECT_NEAR(count_assignments("keeper-4"), 100, 1);
-  EXPECT_NEAR(count_assignments("pageserver-2"), 200, 2);
+  EXPECT_NEAR(get_load("keeper-1"), 300, 10);
+  EXPECT_NEAR(get_load("keeper-4"), 100, 10);
+  EXPECT_NEAR(get_load("pageserver-2"), 200, 10);
 }
 
 TEST_F(PlanningTest, PlacementUsesDeadKeeperOnlyWithoutSpare) {
@@ -129,8 +169,7 @@ TEST_F(PlanningTest, ShardsOfOneTenantSpreadOverPageServers) {
   add_nodes_of_each_role(6);
   create_tenants(1, 3);
 
-  for (int index = 1; index <= 6; ++index)
-    EXPECT_EQ(count_assignments(fmt::format("pageserver-{}", index)), 1);
+  for (int index = 1; index <= 6; ++index) EXPECT_EQ(get_load(fmt::format("pageserver-{}", index)), 1);
 }
 
 TEST_F(PlanningTest, KeeperIsReplacedOnlyAfterDeadTimeoutWithSpareAndQuorum) {
@@ -190,7 +229,7 @@ TEST_F(PlanningTest, AddedNodesTakeLoadWithFewMoves) {
 
   expect_distinct_zones();
   for (const auto& [id, record] : records_)
-    EXPECT_NEAR(count_assignments(id), record->role() == kPageServer ? 100 : 150, 15) << id;
+    EXPECT_NEAR(get_load(id), record->role() == kPageServer ? 100 : 150, 20) << id;
   // Half of the 2,400 assignments have to move, and some ranks.
   EXPECT_LT(move_count, 1500);
 }
@@ -204,11 +243,128 @@ TEST_F(PlanningTest, ZoneSpreadIsRestoredAfterZoneReturns) {
   }
 
   run_planner(plan_repair);
-  for (const auto& [id, health] : health_) EXPECT_EQ(count_assignments(id) > 0, health.is_live) << id;
+  for (const auto& [id, health] : health_) EXPECT_EQ(get_load(id) > 0, health.is_live) << id;
 
   health_ = live_health;
   run_planner(plan_balancing);
   expect_distinct_zones();
+}
+
+TEST_F(PlanningTest, TenantsOfSharedHostsFormCellsOfThreeHosts) {
+  add_nodes_of_each_role(99);
+  create_tenants(400);
+
+  EXPECT_EQ(count_host_sets(), 33);
+  EXPECT_LT(get_imbalance(kKeeper), 1.1);
+  run_planner(plan_balancing);
+  EXPECT_EQ(count_host_sets(), 33);
+}
+
+TEST_F(PlanningTest, DedicatedKeepersFormFewQuorums) {
+  shares_hosts_ = false;
+  add_nodes(kKeeper, 9);
+  add_nodes(kAgent, 24);
+  add_nodes(kPageServer, 51);
+  create_tenants(3000);
+
+  EXPECT_EQ(count_host_sets(kKeeper), 3);
+  for (const char* role : {kKeeper, kPageServer, kAgent}) EXPECT_LT(get_imbalance(role), 1.25) << role;
+}
+
+TEST_F(PlanningTest, AddedHostsFormACell) {
+  add_nodes_of_each_role(30);
+  create_tenants(1000);
+  add_nodes_of_each_role(3);
+
+  run_planner(plan_balancing);
+
+  EXPECT_GT(get_load("keeper-33"), 70);
+  EXPECT_LT(count_host_sets(kKeeper), 25);
+}
+
+TEST_F(PlanningTest, DeadHostsRepairsSpreadOverItsZone) {
+  add_nodes_of_each_role(30);
+  create_tenants(1000);
+  health_["keeper-1"] = kDead;
+
+  run_planner(plan_repair);
+
+  expect_distinct_zones();
+  EXPECT_LT(get_imbalance(kKeeper), 1.35);
+}
+
+TEST_F(PlanningTest, BalancingEvensOutZipfDistributedSizes) {
+  constexpr uint64_t kDiskBytes = 1000 * kGiB;
+  add_nodes(kKeeper, 3);
+  add_nodes(kAgent, 3);
+  add_nodes(kPageServer, 12, kDiskBytes);
+  create_tenants(600);
+  for (size_t index = 0; index < tenants_.size(); ++index)
+    tenants_[index]->set_size_bytes(650 * kGiB / (index + 1));
+  const auto get_max_stored_bytes = [&] {
+    std::map<std::string, uint64_t> stored_bytes;
+    for (const auto& tenant : tenants_) {
+      for (const std::string& id : tenant->shards(0).pageservers()) stored_bytes[id] += tenant->size_bytes();
+    }
+    return std::ranges::max_element(stored_bytes, {}, [](const auto& entry) { return entry.second; })->second;
+  };
+  ASSERT_GT(get_max_stored_bytes(), kDiskBytes);
+
+  EXPECT_LT(run_planner(plan_balancing), 600);
+
+  expect_distinct_zones();
+  EXPECT_LT(get_max_stored_bytes(), kDiskBytes);
+}
+
+TEST_F(PlanningTest, BalancingEvensOutZipfDistributedWalRates) {
+  add_nodes_of_each_role(12);
+  create_tenants(300);
+  set_zipf_traffic(40 * kMiB, 0);
+  ASSERT_GT(get_imbalance(kKeeper), 1.25);
+
+  run_planner(plan_balancing);
+
+  EXPECT_LT(get_imbalance(kKeeper), 1.15);
+  EXPECT_LT(get_imbalance(kPageServer), 1.25);
+}
+
+TEST_F(PlanningTest, NewTenantsAvoidTheNodesOfABusyTenant) {
+  add_nodes_of_each_role(6);
+  create_tenants(1);
+  set_zipf_traffic(40 * kMiB, 75'000);
+  const int64_t keeper_load = get_load(tenants_[0]->keepers().members(0).id());
+  const int64_t agent_load = get_load(tenants_[0]->agents(0));
+
+  create_tenants(100);
+
+  EXPECT_EQ(get_load(tenants_[0]->keepers().members(0).id()), keeper_load);
+  EXPECT_EQ(get_load(tenants_[0]->agents(0)), agent_load);
+}
+
+TEST_F(PlanningTest, BusyPrimariesMoveToAddedAgentsOnlyIfEnabled) {
+  add_nodes_of_each_role(3);
+  create_tenants(30);
+  set_zipf_traffic(0, 75'000);
+  add_nodes(kAgent, 3);
+
+  run_planner(plan_balancing);
+  for (const auto& tenant : tenants_)
+    EXPECT_THAT(tenant->agents(),
+                testing::Contains(traffic_->at(TimelineId(tenant->timeline())).primary_agent_id));
+  EXPECT_GT(get_imbalance(kAgent), 2);
+
+  options_.balances_primaries = true;
+  run_planner(plan_balancing);
+  EXPECT_LT(get_load(traffic_->at(TimelineId(tenants_[0]->timeline())).primary_agent_id), 3010);
+}
+
+TEST_F(PlanningTest, ForgedRatesWeighAtMostOneNode) {
+  add_nodes_of_each_role(3);
+  create_tenants(1);
+  set_zipf_traffic(INFINITY, NAN);
+
+  EXPECT_EQ(get_load("keeper-1"), 4001);
+  EXPECT_EQ(get_load(tenants_[0]->agents(0)), 1);
 }
 
 }  // namespace

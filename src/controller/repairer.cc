@@ -116,13 +116,26 @@ void Repairer::start_repairs(const std::vector<catalog::TenantPtr>& tenants, Inv
 }
 
 void Repairer::start_balancing(const std::vector<catalog::TenantPtr>& tenants, Inventory& inventory) {
+  // A tenant finishes its moves before others begin theirs, so that its nodes stay in one cell.
+  for (const TimelineId timeline : std::exchange(moving_timelines_, {})) {
+    const catalog::TenantPtr tenant = cluster_.node.catalog->find_tenant(timeline);
+    if (tenant && tenant->state() == proto::TenantRecord::ACTIVE) start_balancing_move(tenant, inventory);
+  }
   const size_t max_move_count = (options_.max_concurrent_moves + 1) / 2;
   for (size_t count = 0; count < std::min(tenants.size(), kBalancedTenantsPerRound); ++count) {
-    for (const Group& group : list_groups(tenants[next_balancing_index_++ % tenants.size()])) {
-      if (running_counts_[JobClass::kCopy] >= max_move_count) return;
-      if (is_changing_keepers(group)) continue;
-      if (const std::optional<Move> move = plan_balancing(group, inventory, options_))
-        start_move(group, move, inventory);
+    if (running_counts_[JobClass::kCopy] >= max_move_count) return;
+    start_balancing_move(tenants[next_balancing_index_++ % tenants.size()], inventory);
+  }
+}
+
+void Repairer::start_balancing_move(const catalog::TenantPtr& tenant, Inventory& inventory) {
+  const TimelineId timeline(tenant->timeline());
+  if (moving_timelines_.contains(timeline)) return;
+  for (const Group& group : list_groups(tenant)) {
+    if (is_changing_keepers(group) || !can_start_job(get_job_name(group, false), JobClass::kCopy)) continue;
+    if (const std::optional<Move> move = plan_balancing(group, inventory, options_)) {
+      moving_timelines_.insert(timeline);
+      return start_move(group, move, inventory);
     }
   }
 }
@@ -134,8 +147,8 @@ void Repairer::start_move(const Group& group, const std::optional<Move>& move, I
   if (!can_start_job(name, job_class)) return;
   start_job(name, job_class, run_move(group, move));
   if (!move) return;
-  inventory.count_ranked_nodes(move->old_nodes, -1);
-  inventory.count_ranked_nodes(move->new_nodes, 1);
+  inventory.count_assignments(*group.tenant, -1);
+  inventory.count_assignments(preview_move(group, *move, inventory));
 }
 
 Task<Status> Repairer::run_move(Group group, std::optional<Move> move) {

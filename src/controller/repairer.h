@@ -24,6 +24,7 @@ class Repairer {
   void start_repairs(const std::vector<catalog::TenantPtr>& tenants, Inventory& inventory);
   void start_balancing(const std::vector<catalog::TenantPtr>& tenants, Inventory& inventory);
   /// Without a move, continues the tenant's stored keeper change.
+  void start_balancing_move(const catalog::TenantPtr& tenant, Inventory& inventory);
   void start_move(const Group& group, const std::optional<Move>& move, Inventory& inventory);
   Task<Status> run_move(Group group, std::optional<Move> move);
 
@@ -39,6 +40,8 @@ class Repairer {
   /// By job name: TimePoint::max() while it runs, and the end of its delay after a failure.
   absl::flat_hash_map<std::string, TimePoint> blocked_until_;
   std::map<JobClass, size_t> running_counts_;
+  /// The tenants whose balancing moves the latest round started.
+  std::set<TimelineId> moving_timelines_;
   size_t next_balancing_index_ = 0;
   TimePoint next_deletion_time_;
 };

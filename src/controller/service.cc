@@ -5,6 +5,7 @@
 #include "controller/catalog_backup.h"
 #include "controller/catalog_restoration.h"
 #include "controller/event_collector.h"
+#include "controller/load_monitor.h"
 #include "controller/node_drain.h"
 #include "controller/repairer.h"
 #include "controller/tenant_creation.h"
@@ -66,6 +67,7 @@ RepairOptions read_repair_options(Settings& settings) {
           .dead_timeout = settings.get_duration("dead_timeout", defaults.dead_timeout),
           .balance_delay = settings.get_duration("balance_delay", defaults.balance_delay),
           .is_balancing_enabled = settings.get_boolean("balance", defaults.is_balancing_enabled),
+          .balances_primaries = settings.get_boolean("balance_primaries", defaults.balances_primaries),
           .max_concurrent_moves = static_cast<size_t>(
               settings.get_integer("max_concurrent_moves", defaults.max_concurrent_moves, 1, 1024))};
 }
@@ -74,7 +76,10 @@ class ControllerService : public node::Service {
  public:
   explicit ControllerService(Settings& settings)
       : repair_options_(read_repair_options(settings)),
-        compaction_interval_(settings.get_duration("etcd_compaction_interval", 5min)) {
+        compaction_interval_(settings.get_duration("etcd_compaction_interval", 5min)),
+        load_window_(settings.get_duration("load_window", 5min)) {
+    if (load_window_ < 3s || load_window_ > 5min)
+      settings.reject("load_window", "it must be from 3s to 5min");
     if (compaction_interval_ < 100ms) settings.reject("etcd_compaction_interval", "the minimum is 100ms");
   }
 
@@ -93,6 +98,7 @@ class ControllerService : public node::Service {
     repairer_ = std::make_unique<Repairer>(*cluster_, *election_, repair_options_);
     spawn(node.executor, initialize_catalog(cluster_.get()));
     spawn(node.executor, back_up_catalog(cluster_.get(), election_.get()));
+    spawn(node.executor, monitor_load(cluster_.get(), election_.get(), load_window_));
     spawn(node.executor, collect_events(cluster_.get()));
     spawn(node.executor, compact_etcd_history(cluster_.get(), election_.get(), compaction_interval_));
     return OkStatus();
@@ -107,6 +113,7 @@ class ControllerService : public node::Service {
 
   RepairOptions repair_options_;
   Duration compaction_interval_;
+  Duration load_window_;
   std::unique_ptr<Cluster> cluster_;
   std::unique_ptr<LeaderElection> election_;
   std::unique_ptr<Repairer> repairer_;

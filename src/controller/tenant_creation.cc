@@ -1,5 +1,7 @@
 #include "controller/tenant_creation.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <bit>
 
 #include "common/crypto.h"
@@ -85,8 +87,6 @@ Task<StatusOr<Creation>> plan_creation(Cluster* cluster, proto::CreateTenantRequ
   Inventory inventory = cluster->make_inventory();
   CO_RETURN_IF_ERROR(place_tenant(inventory, shard_count, tenant));
   CO_RETURN_IF_ERROR(apply_options(request.options(), inventory, tenant));
-  CO_RETURN_IF_ERROR(co_await run_blocking(cluster->node.blocking_executor,
-                                           [&] { return validate_settings(*cluster, tenant); }));
   co_return creation;
 }
 
@@ -139,6 +139,7 @@ TenantRecord make_initial_record(const std::string& name, const OptionalTenant& 
   tenant.set_suspend_after_seconds(source ? source->suspend_after_seconds() : kDefaultSuspendAfterSeconds);
   if (source) {
     tenant.set_log_quota_bytes(source->log_quota_bytes());
+    tenant.set_size_bytes(source->size_bytes());
     *tenant.mutable_settings() = source->settings();
   }
   generate_passwords(tenant);
@@ -168,6 +169,10 @@ Task<StatusOr<TenantRecord>> create_tenant(Cluster* cluster, proto::CreateTenant
   CO_ASSIGN_OR_RETURN(const Creation creation, co_await plan_creation(cluster, request));
   const TimelineId timeline(creation.tenant.timeline());
   const BusyTimeline busy_timeline(*cluster, timeline);
+  cluster->planned_tenants[timeline] = creation.tenant;
+  const absl::Cleanup forget_plan = [&] { cluster->planned_tenants.erase(timeline); };
+  CO_RETURN_IF_ERROR(co_await run_blocking(cluster->node.blocking_executor,
+                                           [&] { return validate_settings(*cluster, creation.tenant); }));
 
   const StatusOr<TenantRecord> tenant = co_await run_creation(cluster, creation);
   if (tenant.ok()) {

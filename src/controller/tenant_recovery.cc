@@ -60,6 +60,7 @@ StatusOr<TenantRecord> place_successor(const Cluster& cluster, const TenantRecor
   TenantRecord successor;
   successor.set_name(tenant.name());
   successor.set_timeline(generate_random_id());
+  successor.set_size_bytes(tenant.size_bytes());
   Inventory inventory = cluster.make_inventory();
   inventory.count_assignments(tenant, -1);
   RETURN_IF_ERROR(place_tenant(inventory, tenant.shards_size(), successor));

@@ -1,6 +1,7 @@
 """The controller replaces dead nodes, drains nodes and balances load, under writes."""
 
 import collections
+import json
 
 import pytest
 
@@ -198,6 +199,42 @@ def test_added_nodes_take_load_without_swap(new_cluster):
     assert new_cluster.get_tenant()["term"] == term
     for index in range(7):
         assert new_cluster.query("SELECT 1", name=f"depot-{index}") == [(1,)]
+
+
+def test_small_tenants_leave_the_page_servers_of_a_large_one(new_cluster):
+    options = {"controller.balance_delay": "0", "controller.load_window": "3s", "pageserver.cache_size": "1GB"}
+    new_cluster.start("--pageservers=6", node_options=options)
+    for index in range(8):
+        new_cluster.create_tenant(f"depot-{index}", "--no-start")
+
+    def count_shared_page_servers():
+        tenants = {tenant["name"]: set(tenant["pageservers"]) for tenant in new_cluster.get_status()["tenants"]}
+        large_page_servers = tenants.pop("main")
+        return sum(len(page_servers & large_page_servers) for page_servers in tenants.values())
+
+    def get_stored_size_bytes():
+        tenants = json.loads(new_cluster.run("tenant", "list", "--json").stdout)
+        return next(tenant["size_bytes"] for tenant in tenants if tenant["name"] == "main")
+
+    assert count_shared_page_servers() > 0
+    new_cluster.query("CREATE TABLE large AS SELECT repeat('x', 1000) FROM generate_series(1, 50000)")
+    wait_until(lambda: get_stored_size_bytes() > 50_000_000, "the size to be stored")
+    wait_until(lambda: count_shared_page_servers() == 0, "the small tenants to move")
+
+
+def test_busy_primary_leaves_a_shared_agent_if_enabled(new_cluster):
+    options = {"controller.balance_delay": "0", "controller.load_window": "3s", "controller.balance_primaries": "true"}
+    new_cluster.start("--agents=1", node_options=options)
+    new_cluster.create_tenant("depot")
+
+    def get_primary_agents():
+        return {(tenant["primary"] or {}).get("agent") for tenant in new_cluster.get_status()["tenants"]} - {None}
+
+    with WriteLoad(new_cluster.get_url()) as main_load, WriteLoad(new_cluster.get_url("depot")) as depot_load:
+        new_cluster.start("--agents=5")
+        wait_until(lambda: len(get_primary_agents()) == 2, "the primaries to run on different agents")
+        main_load.wait_for_progress()
+        depot_load.wait_for_progress()
 
 
 def test_second_controller_takes_over_from_frozen_leader(new_cluster):

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+
+#include "common/ids.h"
+
+namespace baton::controller {
+
+/// The mean rates of a tenant's primaries during the load window.
+struct TenantTraffic {
+  double wal_bytes_per_second = 0;
+  double transactions_per_second = 0;
+  /// Empty while no primary runs.
+  std::string primary_agent_id;
+};
+
+using TrafficMap = absl::flat_hash_map<TimelineId, TenantTraffic>;
+
+}  // namespace baton::controller
