@@ -21,7 +21,7 @@ PROCESS_GROUPS = {
 def get_process_group(process: Path) -> str:
     command_line = (process / "cmdline").read_text().replace("\0", " ")
     groups = (group for group, pattern in PROCESS_GROUPS.items() if re.search(pattern, command_line))
-    return next(groups, None) or re.split(r"[/\n]", (process / "comm").read_text())[0]
+    return next(groups, re.split(r"[/\n]", (process / "comm").read_text())[0])
 
 
 def read_counters() -> Counter[str]:
