@@ -92,8 +92,15 @@ bool DiskFaults::has_recovered(SimulatedHost& host) {
   const proto::TenantRecord& tenant = world_.get_tenant();
   if (!tenant.has_keeper_change() && !consensus::is_listed(tenant.keepers(), host.get_id())) return true;
   const keeper::Log* log = host.is_running() ? host.get_keeper().find_log(kTimeline) : nullptr;
-  return log != nullptr && log->is_active() && log->proof == keeper::Proof::kComplete &&
-         log->pending_checkpoint_count == 0 && !host.get_keeper().is_recovering();
+  if (log == nullptr || !log->is_active() || log->proof != keeper::Proof::kComplete ||
+      log->pending_checkpoint_count != 0 || host.get_keeper().is_recovering()) {
+    return false;
+  }
+  // Without a clock, a recovery during a witness outage can have a lower incarnation than the lost disk's
+  // marker. Nothing then shows which came first, so a restart before the witness answers undoes it.
+  const uint64_t witness_incarnation = host.witness_marker ? host.witness_marker->incarnation() : 0;
+  return witness_incarnation <= log->acceptor.get_metadata().proven_incarnation() ||
+         witness_incarnation == read_end_marker(host.storage).value_or(Marker()).first;
 }
 
 void DiskFaults::require_strict_recovery(SimulatedHost& host) {
