@@ -62,6 +62,7 @@ std::string encode_snapshot(const TimelineState& state, const LogPosition& posit
   if (state.pending_checkpoint) state.pending_checkpoint->save(*message.mutable_pending_checkpoint());
   state.latest_checkpoint.save(*message.mutable_latest_checkpoint());
   state.relation_sizes.save(message);
+  state.uncommitted_relations.save(message);
   return encode_stored_message(message);
 }
 
@@ -76,6 +77,7 @@ Status decode_snapshot(std::string_view snapshot, TimelineState& state, LogPosit
   state.last_commit_time_us = message.last_commit_time_us();
   position = {state.cluster.control.system_identifier, Lsn(message.record_start_lsn()),
               Lsn(message.record_end_lsn())};
+  state.uncommitted_relations.load(message);
   return state.relation_sizes.load(message);
 }
 

@@ -9,6 +9,7 @@
 #include "wal/decoder.h"
 #include "wal/postgres_headers.h"
 #include "wal/relation_sizes.h"
+#include "wal/uncommitted_relations.h"
 
 namespace baton::wal {
 
@@ -64,6 +65,7 @@ struct TimelineState {
   /// `cluster` at the redo position of the latest checkpoint, with that checkpoint in its control data.
   ClusterState latest_checkpoint;
   RelationSizes relation_sizes;
+  UncommittedRelations uncommitted_relations;
   int64_t last_commit_time_us = 0;
 };
 

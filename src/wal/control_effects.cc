@@ -40,6 +40,8 @@ void RecordEffects::apply_shutdown_checkpoint() {
   state_.cluster.control.checkPoint = record_.start_lsn.value;
   state_.pending_checkpoint.reset();
   state_.latest_checkpoint = state_.cluster;
+  // Only prepared transactions outlive a term.
+  drop_uncommitted_relations();
 }
 
 void RecordEffects::apply_online_checkpoint() {

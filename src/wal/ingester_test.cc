@@ -29,8 +29,9 @@ struct DigestSink : VersionSink {
 
 class IngesterTest : public testing::Test {
  protected:
-  void create_relation() {
-    timeline_.add_record(RM_SMGR_ID, XLOG_SMGR_CREATE, encode_struct(xl_smgr_create{kLocator, MAIN_FORKNUM}));
+  void create_relation(uint32_t xid = InvalidTransactionId) {
+    timeline_.add_record(RM_SMGR_ID, XLOG_SMGR_CREATE, encode_struct(xl_smgr_create{kLocator, MAIN_FORKNUM}),
+                         xid);
   }
   void log_extension(const PageKey& last_page) {
     timeline_.add_record(RM_XLOG_ID, XLOG_FPI_FOR_HINT, encode_block_references({last_page}));
@@ -58,6 +59,21 @@ class IngesterTest : public testing::Test {
   TestTimeline timeline_{directory_.get_path()};
   DigestSink sink_;
 };
+
+TEST_F(IngesterTest, TermStartDropsTheRelationOfAnOpenTransaction) {
+  create_relation(/*xid=*/1000);
+  ASSERT_EQ(get_size(KeyKind::kMainFork), 0);
+  timeline_.start_term();
+  EXPECT_EQ(get_size(KeyKind::kMainFork), std::nullopt);
+}
+
+TEST_F(IngesterTest, TermStartKeepsAnUncommittedRelationThatARelationMapMayName) {
+  create_relation(/*xid=*/1000);
+  const std::array<uint32_t, 4> update = {kLocator.dbOid, kLocator.spcOid, sizeof(Oid), kLocator.relNumber};
+  timeline_.add_record(RM_RELMAP_ID, XLOG_RELMAP_UPDATE, encode_struct(update), /*xid=*/1000);
+  timeline_.start_term();
+  EXPECT_EQ(get_size(KeyKind::kMainFork), 0);
+}
 
 TEST_F(IngesterTest, RestoredSnapshotsYieldSameVersions) {
   const std::string wal = timeline_.run_term(kMixedWorkload).wal;

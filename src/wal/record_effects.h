@@ -34,6 +34,7 @@ class RecordEffects {
   void finish_transaction(uint8_t status);
   void set_transaction_statuses(uint32_t xid, std::string_view subtransactions, uint8_t status);
   void prepare_transaction();
+  void keep_created_relations(uint32_t xid, std::string_view subtransactions);
   void observe_xids(std::string_view xids);
   void apply_commit_log_record();
   void apply_multixact_record();
@@ -48,6 +49,7 @@ class RecordEffects {
   void create_fork();
   void truncate_relation();
   void drop_relations(std::string_view locators);
+  void drop_uncommitted_relations();
   void apply_database_record();
   void apply_tablespace_record();
   void update_relation_map();

@@ -15,6 +15,14 @@ void RecordEffects::create_fork() {
   const PageKey fork = make_fork_key(locator, reader_.read_value<KeyKind>());
   is_malformed_ = reader_.has_overrun() || fork.kind > KeyKind::kInitFork;
   if (is_malformed_) return;
+  const auto has_fork = [&](KeyKind kind) {
+    return state_.relation_sizes.find_size(make_fork_key(locator, kind)).has_value();
+  };
+  // The WAL creates a permanent relation with its main fork, and an unlogged one with its init fork.
+  const bool is_first_fork = fork.kind == KeyKind::kMainFork || fork.kind == KeyKind::kInitFork;
+  if (is_first_fork && TransactionIdIsNormal(record_.xid) && !has_fork(KeyKind::kMainFork) &&
+      !has_fork(KeyKind::kInitFork))
+    state_.uncommitted_relations.add_relation(record_.xid, fork);
   state_.relation_sizes.set_size(fork, 0, record_.end_lsn, sink_);
   state_.cluster.files.try_emplace(get_database_path(fork.tablespace, fork.database));
 }
@@ -39,6 +47,11 @@ void RecordEffects::drop_relations(std::string_view locators) {
   for_each_value<RelFileLocator>(locators, [&](const RelFileLocator& locator) {
     state_.relation_sizes.drop_relation(make_fork_key(locator), record_.end_lsn, sink_);
   });
+}
+
+void RecordEffects::drop_uncommitted_relations() {
+  for (const PageKey& fork : state_.uncommitted_relations.take_relations())
+    state_.relation_sizes.drop_relation(fork, record_.end_lsn, sink_);
 }
 
 void RecordEffects::apply_database_record() {
@@ -74,6 +87,8 @@ void RecordEffects::apply_tablespace_record() {
 void RecordEffects::update_relation_map() {
   const auto database = reader_.read_value<Oid>();
   const auto tablespace = reader_.read_value<Oid>();
+  // The map takes effect, with the relations that it names, even if its transaction never commits.
+  state_.uncommitted_relations.remove_database(database);
   state_.cluster.files[get_database_path(tablespace, database) + "pg_filenode.map"] =
       reader_.read_counted_array(1);
 }

@@ -58,6 +58,7 @@ void RecordEffects::finish_transaction(uint8_t status) {
 
   observe_xids(subtransactions);
   set_transaction_statuses(xid, subtransactions, status);
+  keep_created_relations(xid, subtransactions);
   drop_relations(locators);
   if (is_prepared) state_.cluster.files.erase(state_.cluster.get_two_phase_path(xid));
 }
@@ -75,11 +76,21 @@ void RecordEffects::set_transaction_statuses(uint32_t xid, std::string_view subt
 void RecordEffects::prepare_transaction() {
   const auto header = reader_.read_value<xl_xact_prepare>();
   reader_.read_bytes(align_size(header.gidlen));
-  observe_xids(reader_.read_bytes(static_cast<uint32_t>(header.nsubxacts) * sizeof(TransactionId)));
+  const std::string_view subtransactions =
+      reader_.read_bytes(static_cast<uint32_t>(header.nsubxacts) * sizeof(TransactionId));
+  observe_xids(subtransactions);
+  keep_created_relations(header.xid, subtransactions);
   state_.cluster.observe_xid(header.xid);
   std::string content(record_.main_data);
   append_value(content, compute_crc32c(record_.main_data));
   state_.cluster.files[state_.cluster.get_two_phase_path(header.xid)] = std::move(content);
+}
+
+void RecordEffects::keep_created_relations(uint32_t xid, std::string_view subtransactions) {
+  state_.uncommitted_relations.remove_transaction(xid);
+  for_each_value<uint32_t>(subtransactions, [&](uint32_t subtransaction) {
+    state_.uncommitted_relations.remove_transaction(subtransaction);
+  });
 }
 
 void RecordEffects::observe_xids(std::string_view xids) {
