@@ -7,21 +7,23 @@
 #include <string>
 #include <string_view>
 
-#include "keeper/environment.h"
-#include "keeper/log.h"
-#include "keeper/options.h"
+#include "keeper/log_store.h"
 
 namespace baton::keeper {
 
 /// Keeps journal batches short while several logs write: a log with `max_batch_share_bytes` of unsynced
-/// WAL waits for the next batch. A deferred append has had no effect, so it equals one that the network
-/// delayed, and appends of one log stay in order.
+/// WAL waits for the next batch. An append also waits for a segment that is being prepared. A deferred append
+/// has had no effect, so it equals one that the network delayed, and appends of one log stay in order.
 class AppendScheduler {
  public:
   using AppendHandler = std::function<void(ConnectionId, Log&, const proto::Append&, std::string_view wal)>;
 
-  AppendScheduler(const Options& options, Environment& environment, AppendHandler handle_append)
-      : options_(options), environment_(environment), handle_append_(std::move(handle_append)) {}
+  AppendScheduler(const Options& options, Environment& environment, LogStore& store,
+                  AppendHandler handle_append)
+      : options_(options),
+        environment_(environment),
+        store_(store),
+        handle_append_(std::move(handle_append)) {}
 
   /// Runs the handler now or later. Returns false if the append was dropped because the queue is full.
   bool submit(ConnectionId connection, Log& log, const proto::Append& append, std::string_view wal);
@@ -29,7 +31,8 @@ class AppendScheduler {
 
   /// Call it when WAL of `log` has been synced.
   void handle_flush(const Log& log);
-  /// Runs the deferred appends that fit their logs' shares.
+  void handle_new_segment();
+  /// Runs the deferred appends that need not wait any longer.
   void release_appends();
 
  private:
@@ -44,12 +47,16 @@ class AppendScheduler {
     uint64_t size_bytes = 0;
   };
 
+  [[nodiscard]] bool should_defer(const Log& log, uint64_t size_bytes) const;
   [[nodiscard]] bool has_used_share(const Log& log) const;
+  void schedule_release();
 
   const Options& options_;
   Environment& environment_;
+  LogStore& store_;
   AppendHandler handle_append_;
   absl::btree_map<TimelineId, Queue> queues_;
+  uint64_t total_queued_bytes_ = 0;
   TimelineId last_timeline_;
   /// Shares apply until this time; a log that writes alone has no limit.
   TimePoint contention_end_ = TimePoint::min();

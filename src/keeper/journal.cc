@@ -17,7 +17,11 @@ Journal::Journal(const Options& options, Environment& environment, const Journal
     : options_(options),
       environment_(environment),
       handlers_(std::move(handlers)),
-      segments_(options, environment, tail, [this] { submit_batches(); }),
+      segments_(options, environment, tail,
+                [this] {
+                  submit_batches();
+                  handlers_.handle_new_segment();
+                }),
       journal_id_(tail.journal_id != 0 ? tail.journal_id : environment.generate_random_id()),
       first_segment_id_(tail.first_segment_id),
       durable_segment_id_(tail.segment_id),

@@ -23,6 +23,7 @@ class Journal {
     RecordHandler handle_record;
     /// Runs after the records of a batch, and before the actions that wait for it.
     std::function<void()> handle_batch_end;
+    std::function<void()> handle_new_segment;
   };
   struct Statistics {
     uint64_t batch_count = 0;

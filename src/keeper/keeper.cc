@@ -34,10 +34,11 @@ Keeper::Keeper(Options options, Environment& environment)
                   [this](const std::string& keeper_id) {
                     streams_.publish_incarnation(keeper_id);
                     synchronizer_.handle_incarnation_change(keeper_id);
-                  }}),
+                  },
+              .handle_new_segment = [this] { scheduler_.handle_new_segment(); }}),
       reader_(environment, store_, [this](Log& log) { synchronizer_.handle_damage(log); }),
       streams_(options_, environment, store_, readers_, [this](Log& log) { return get_pressure(log); }),
-      scheduler_(options_, environment, std::bind_front(&Keeper::apply_append, this)),
+      scheduler_(options_, environment, store_, std::bind_front(&Keeper::apply_append, this)),
       silence_detector_(options_, [this](Log& log) { handle_silence_change(log); }),
       read_server_(environment, store_, reader_),
       uploader_(options_, environment, reader_, [this](Log& log) { space_manager_.add_changed_log(log); }),

@@ -65,8 +65,9 @@ Status LogStore::open() {
     log->queued_history_term = log->acceptor.get_history_term();
     log->saved_progress = make_progress(*log);
   }
-  journal_.emplace(options_, environment_, *tail,
-                   Journal::Handlers{handle_record, [this] { finish_batch(); }});
+  journal_.emplace(
+      options_, environment_, *tail,
+      Journal::Handlers{handle_record, [this] { finish_batch(); }, handlers_.handle_new_segment});
   return OkStatus();
 }
 

@@ -26,6 +26,8 @@ class LogStore {
     std::function<void(Log&)> handle_commit;
     /// The keeper state's incarnation of that keeper has grown.
     std::function<void(const std::string& keeper_id)> handle_incarnation_change;
+    /// The journal has prepared a further segment.
+    std::function<void()> handle_new_segment;
   };
 
   LogStore(const Options& options, Environment& environment, Handlers handlers);

@@ -29,7 +29,13 @@ Uploader::Uploader(const Options& options, Environment& environment, WalReader& 
       handle_progress_(std::move(handle_progress)) {}
 
 void Uploader::add_log(Log& log) {
-  if (log.readable_lsn > log.uploaded_lsn) get_backlog(log);
+  if (log.readable_lsn <= log.uploaded_lsn) return;
+  Backlog& backlog = get_backlog(log);
+  // By the next tick, a fast writer can have evicted this WAL from the cache.
+  if (log.has_taken_over_uploads && log.readable_lsn >= backlog.next_lsn + get_upload_bytes(log) &&
+      running_count_ < kMaxConcurrentUploads && is_upload_due(backlog, environment_.get_time())) {
+    start_upload(backlog);
+  }
 }
 
 void Uploader::advance_uploaded_lsn(Log& log, Lsn lsn) {
