@@ -63,5 +63,14 @@ TEST_F(AppendSchedulerTest, VoteDiscardsDeferredAppends) {
   EXPECT_EQ(get_state(0).flush_lsn(), reply.state().flush_lsn());
 }
 
+TEST_F(AppendSchedulerTest, BurstLargerThanPreparedSegmentsIsNotDropped) {
+  const uint64_t frame_count = 10 * hosts[0].options.segment_bytes / kFrameBytes;
+  for (uint64_t index = 0; index < frame_count; ++index)
+    send_append(0, connection_, 1, index * kFrameBytes, (index + 1) * kFrameBytes);
+  cluster.run_for(100ms);
+  EXPECT_EQ(acks_.back().flush_lsn(), kStartLsn.value + frame_count * kFrameBytes);
+  EXPECT_EQ(hosts[0].get_keeper().get_statistics().dropped_append_count, 0);
+}
+
 }  // namespace
 }  // namespace baton::keeper

@@ -117,7 +117,7 @@ class Environment {
   void run_in_background(WorkKind kind, Work work, Finish finish) {
     auto result = std::make_shared<std::invoke_result_t<Work>>();
     start_work(
-        kind, [result, work = std::move(work)] { *result = work(); },
+        kind, [result, work = std::move(work)]() mutable { *result = work(); },
         [result, finish = std::move(finish)] { finish(std::move(*result)); });
   }
 };

@@ -7,8 +7,8 @@ namespace {
 
 constexpr uint64_t kMaxQueuedBytes = 64 * kMiB;
 /// Well below a writer's window, so that the keeper receives one batch while it writes another.
-constexpr uint64_t kMaxBatchBytes = 2 * kMiB;
-constexpr size_t kMaxUnusedBatchCount = 16;
+constexpr uint64_t kMaxBatchBytes = 4 * kMiB;
+constexpr size_t kMaxUnusedBatchCount = 8;
 constexpr size_t kIdleUnusedBatchCount = 3;
 
 }  // namespace
@@ -149,7 +149,7 @@ void Journal::finish_batch() {
   for (const auto& action : std::exchange(batch->actions, {})) action();
   segments_.record_durable_batch(batch->header.segment_id, batch->header.first_segment_id);
   if (unused_batches_.size() < kMaxUnusedBatchCount &&
-      batch->builder.get_capacity_bytes() <= 2 * kMaxBatchBytes)
+      batch->builder.get_capacity_bytes() <= kMaxBatchBytes)
     unused_batches_.push_back(std::move(batch));
   if (stop_action_ && submitted_count_ == 0) std::exchange(stop_action_, nullptr)();
 }

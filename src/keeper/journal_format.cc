@@ -1,6 +1,9 @@
 #include "keeper/journal_format.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
+#include <bit>
 #include <cstring>
 
 #include "common/bytes.h"
@@ -10,7 +13,8 @@
 namespace baton::keeper {
 namespace {
 
-constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t kFormatVersion = 2;
+constexpr uint64_t kHugePageBytes = 2 * kMiB;
 constexpr uint64_t kMaxSpanBytes = 256 * kKiB;
 constexpr uint64_t kMaxRecordDistanceBytes = 32 * kKiB;
 
@@ -32,7 +36,12 @@ uint32_t compute_record_crc(const RecordHeader& header, std::string_view payload
   return compute_crc32c(payload, compute_crc32c(view_bytes(header).substr(0, offsetof(RecordHeader, crc))));
 }
 
-void encode_record(const Record& record, char* output) {
+uint32_t extend_body_crc(uint32_t body_crc, uint32_t record_crc) {
+  return compute_crc32c(view_bytes(record_crc), body_crc);
+}
+
+/// Returns the record's checksum.
+uint32_t encode_record(const Record& record, char* output) {
   RecordHeader header{.type = record.type,
                       .version = kFormatVersion,
                       .payload_bytes = static_cast<uint32_t>(record.payload.size()),
@@ -41,6 +50,7 @@ void encode_record(const Record& record, char* output) {
   header.crc = compute_record_crc(header, record.payload);
   std::memcpy(output, &header, sizeof(header));
   record.payload.copy(output + sizeof(header), record.payload.size());
+  return header.crc;
 }
 
 }  // namespace
@@ -52,23 +62,26 @@ bool can_merge_spans(const SegmentSpan& first, const SegmentSpan& second) {
 }
 
 AlignedBuffer allocate_aligned_buffer(uint64_t size_bytes) {
-  AlignedBuffer buffer(static_cast<char*>(std::aligned_alloc(kBlockBytes, round_up_to_block(size_bytes))));
+  // A disk request has a limited number of physical segments, so a huge page needs fewer requests.
+  const uint64_t alignment = size_bytes >= kHugePageBytes ? kHugePageBytes : kBlockBytes;
+  const uint64_t aligned_bytes = (size_bytes + alignment - 1) / alignment * alignment;
+  AlignedBuffer buffer(static_cast<char*>(std::aligned_alloc(alignment, aligned_bytes)));
   BATON_CHECK(buffer != nullptr, "cannot allocate size_bytes={}", size_bytes);
+  if (alignment == kHugePageBytes) ::madvise(buffer.get(), aligned_bytes, MADV_HUGEPAGE);
   return buffer;
 }
 
 void BatchBuilder::add_record(const Record& record) {
   const uint64_t new_size_bytes = size_bytes_ + kRecordHeaderBytes + record.payload.size();
   reserve(new_size_bytes);
-  encode_record(record, buffer_.get() + size_bytes_);
+  body_crc_ = extend_body_crc(body_crc_, encode_record(record, buffer_.get() + size_bytes_));
   size_bytes_ = new_size_bytes;
 }
 
 std::string_view BatchBuilder::finish(BatchHeader header) {
   reserve(size_bytes_);
-  const std::string_view body = get_bytes().substr(kBatchHeaderBytes);
-  header.body_bytes = body.size();
-  header.body_crc = compute_crc32c(body);
+  header.body_bytes = size_bytes_ - kBatchHeaderBytes;
+  header.body_crc = body_crc_;
   encode_record({.type = RecordType::kBatchHeader, .payload = view_bytes(header)}, buffer_.get());
   const uint64_t padded_bytes = round_up_to_block(size_bytes_);
   std::memset(buffer_.get() + size_bytes_, 0, padded_bytes - size_bytes_);
@@ -77,7 +90,7 @@ std::string_view BatchBuilder::finish(BatchHeader header) {
 
 void BatchBuilder::reserve(uint64_t size_bytes) {
   if (size_bytes <= capacity_bytes_) return;
-  capacity_bytes_ = std::max(round_up_to_block(size_bytes), 2 * capacity_bytes_);
+  capacity_bytes_ = std::bit_ceil(std::max(size_bytes, kBlockBytes));
   AlignedBuffer buffer = allocate_aligned_buffer(capacity_bytes_);
   if (buffer_) std::memcpy(buffer.get(), buffer_.get(), size_bytes_);
   buffer_ = std::move(buffer);
@@ -99,8 +112,18 @@ StatusOr<std::optional<BatchHeader>> parse_batch_header(std::string_view bytes) 
 }
 
 bool has_intact_body(std::string_view bytes, const BatchHeader& header) {
-  const std::string_view body = bytes.substr(kBatchHeaderBytes, header.body_bytes);
-  return body.size() == header.body_bytes && compute_crc32c(body) == header.body_crc;
+  std::string_view body = bytes.substr(kBatchHeaderBytes, header.body_bytes);
+  if (body.size() != header.body_bytes) return false;
+  uint32_t body_crc = 0;
+  while (body.size() >= kRecordHeaderBytes) {
+    const auto record = load_value<RecordHeader>(body.data());
+    const std::string_view payload = body.substr(kRecordHeaderBytes, record.payload_bytes);
+    if (payload.size() != record.payload_bytes || record.crc != compute_record_crc(record, payload))
+      return false;
+    body_crc = extend_body_crc(body_crc, record.crc);
+    body.remove_prefix(kRecordHeaderBytes + payload.size());
+  }
+  return body.empty() && body_crc == header.body_crc;
 }
 
 RecordCursor::RecordCursor(std::string_view bytes, uint64_t segment_id, uint64_t offset)

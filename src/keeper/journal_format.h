@@ -64,6 +64,7 @@ struct BatchHeader {
   /// Earlier segments are no longer needed.
   uint64_t first_segment_id = 0;
   uint32_t body_bytes = 0;
+  /// Covers the checksums of the records, so that the writer thread need not read their bytes again.
   uint32_t body_crc = 0;
 };
 
@@ -80,7 +81,10 @@ class BatchBuilder {
   void add_record(const Record& record);
   /// Completes `header` with the body's size and checksum, and returns the padded batch.
   std::string_view finish(BatchHeader header);
-  void clear() { size_bytes_ = kBatchHeaderBytes; }
+  void clear() {
+    size_bytes_ = kBatchHeaderBytes;
+    body_crc_ = 0;
+  }
 
   /// Without padding.
   [[nodiscard]] std::string_view get_bytes() const { return {buffer_.get(), size_bytes_}; }
@@ -92,6 +96,7 @@ class BatchBuilder {
   AlignedBuffer buffer_;
   uint64_t capacity_bytes_ = 0;
   uint64_t size_bytes_ = kBatchHeaderBytes;
+  uint32_t body_crc_ = 0;
 };
 
 /// Returns the header at the start of `bytes`, nullopt if there is no intact one, or FailedPrecondition

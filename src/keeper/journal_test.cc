@@ -67,6 +67,16 @@ TEST(JournalTest, DamageIsCorruptionExceptInLastBatch) {
   }
 }
 
+TEST(JournalTest, BatchWithIntactRecordOfOverwrittenBatchIsTorn) {
+  BatchBuilder old_builder;
+  old_builder.add_record({RecordType::kWal, TimelineId(1), Lsn(3), "garbage"});
+  MemoryStorage storage;
+  write_segment(storage, 1, 1);
+  const std::string_view old_record = old_builder.get_bytes().substr(kBatchHeaderBytes);
+  storage.segments[1].replace(2 * kBlockBytes + kBatchHeaderBytes, old_record.size(), old_record);
+  EXPECT_THAT(replay_positions(storage).value(), testing::ElementsAre(1, 2));
+}
+
 TEST(JournalTest, MissingOrZeroedSegmentIsCorruption) {
   for (const uint64_t segment_id : {1, 2}) {
     MemoryStorage storage;

@@ -234,6 +234,16 @@ TEST_F(RecoveryTest, CorruptUncommittedWalBehindSummaryMakesDiskStale) {
   expect_no_lost_commit_without(3);
 }
 
+TEST_F(RecoveryTest, WritesNoSubmittedBatchAfterFailedSync) {
+  hosts[0].sync_latency = 20ms;
+  hosts[0].storage.should_fail_next_sync = true;
+  const uint64_t sync_count = hosts[0].storage.sync_count;
+  for (int index = 0; index < 30; ++index) writer_.write(20000);
+  cluster.run_for(200ms);
+  EXPECT_FALSE(hosts[0].fatal_error.ok());
+  EXPECT_EQ(hosts[0].storage.sync_count, sync_count);
+}
+
 TEST_F(RecoveryTest, AcknowledgesNothingAfterFailedSync) {
   hosts[2].kill();
   hosts[0].storage.should_fail_next_sync = true;

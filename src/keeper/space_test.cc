@@ -103,6 +103,21 @@ TEST_F(SpaceTest, RetainsWalFromRestartPositionOfReaderUpToCap) {
   EXPECT_LT(hosts[0].storage.get_used_bytes(), 6 * kMiB);
 }
 
+TEST_F(SpaceTest, SummariesNeedNoReadAndEqualThoseReadFromSegments) {
+  cluster.object_store->has_outage = true;
+  // Keeper 2 ranks last, so it does not read WAL for an upload yet.
+  MemoryStorage& storage = hosts[2].storage;
+  storage.read_bytes = 0;
+  write_within_quota(writer_, 100);
+  ASSERT_GE(storage.summaries.size(), 4);
+  EXPECT_EQ(storage.read_bytes, 0);
+  MemoryStorage copy = storage;
+  for (const auto& [segment_id, summary] : storage.summaries) {
+    ASSERT_OK(summarize_segment(copy, segment_id));
+    EXPECT_EQ(copy.summaries[segment_id], summary) << segment_id;
+  }
+}
+
 TEST_F(SpaceTest, IdleLogsPinNoSegment) {
   // The tail is uncommitted, so it can be neither uploaded nor dropped.
   writer_.unreachable_keeper_ids = {"keeper-1", "keeper-2"};

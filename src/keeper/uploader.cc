@@ -17,6 +17,7 @@ constexpr Duration kRequestedTakeoverDelay = 200ms;
 constexpr Duration kRetryDelay = 500ms;
 constexpr Duration kWaiterTimeout = 60s;
 constexpr Duration kWarningInterval = 10s;
+constexpr Duration kBufferRetention = 1s;
 constexpr size_t kMaxWaiterCount = 1024;
 
 }  // namespace
@@ -74,6 +75,7 @@ void Uploader::run_when_stopped(const Log& log, std::function<void()> action) {
 }
 
 void Uploader::tick() {
+  if (!unused_buffers_.empty() && environment_.get_time() >= buffer_expiry_time_) unused_buffers_.pop_back();
   for (auto& [timeline, backlog] : backlogs_) answer_waiters(backlog);
   std::erase_if(backlogs_, [](const auto& entry) {
     const Backlog& backlog = entry.second;
@@ -150,17 +152,39 @@ bool Uploader::start_upload(Backlog& backlog) {
   backlog.start_time = environment_.get_time();
   ++backlog.running_count;
   ++running_count_;
-  reader_.read(log, range, [this, &backlog, range](StatusOr<std::string> wal) {
-    if (wal.ok() && backlog.log->is_removed())
-      wal = make_error(StatusCode::kCancelled, "the log was removed");
-    if (!wal.ok()) return finish_upload(backlog, range, wal.status());
-    environment_.run_in_background(
-        WorkKind::kUpload,
-        [archive = log_client::WalArchive(environment_.get_object_store(), backlog.log->timeline), range,
-         wal = *std::move(wal)] { return archive.upload(range.start_lsn, wal); },
-        [this, &backlog, range](const Status& status) { finish_upload(backlog, range, status); });
-  });
+  reader_.read(
+      log, range,
+      [this, &backlog, range](StatusOr<std::string> wal) {
+        if (wal.ok() && backlog.log->is_removed())
+          wal = make_error(StatusCode::kCancelled, "the log was removed");
+        if (!wal.ok()) return finish_upload(backlog, range, wal.status());
+        upload_buffer(backlog, range, *std::move(wal));
+      },
+      take_buffer());
   return true;
+}
+
+void Uploader::upload_buffer(Backlog& backlog, LsnRange range, std::string buffer) {
+  auto content = std::make_shared<std::string>(std::move(buffer));
+  environment_.run_in_background(
+      WorkKind::kUpload,
+      [archive = log_client::WalArchive(environment_.get_object_store(), backlog.log->timeline), range,
+       content] { return archive.upload_in_place(range.start_lsn, *content); },
+      [this, &backlog, range, content](const Status& status) {
+        unused_buffers_.push_back(std::move(*content));
+        buffer_expiry_time_ = environment_.get_time() + kBufferRetention;
+        finish_upload(backlog, range, status);
+      });
+}
+
+std::string Uploader::take_buffer() {
+  std::string buffer;
+  if (!unused_buffers_.empty()) {
+    buffer = std::move(unused_buffers_.back());
+    unused_buffers_.pop_back();
+  }
+  buffer.resize(log_client::WalArchive::kHeaderBytes);
+  return buffer;
 }
 
 void Uploader::finish_upload(Backlog& backlog, LsnRange range, const Status& status) {

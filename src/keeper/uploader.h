@@ -68,6 +68,8 @@ class Uploader {
   [[nodiscard]] bool is_upload_due(const Backlog& backlog, TimePoint now) const;
   void start_due_uploads();
   bool start_upload(Backlog& backlog);
+  void upload_buffer(Backlog& backlog, LsnRange range, std::string buffer);
+  std::string take_buffer();
   void finish_upload(Backlog& backlog, LsnRange range, const Status& status);
   void answer_waiters(Backlog& backlog);
 
@@ -80,6 +82,9 @@ class Uploader {
   /// Logs take turns: the next search starts after this one.
   TimelineId last_started_timeline_;
   size_t running_count_ = 0;
+  /// Of finished uploads. The page faults of a new buffer cost more than its upload.
+  std::vector<std::string> unused_buffers_;
+  TimePoint buffer_expiry_time_;
   TimePoint next_warning_time_;
   Statistics statistics_;
 };

@@ -54,7 +54,7 @@ std::optional<SharedBytes> WalReader::find_cached(const Log& log, LsnRange range
   return cached;
 }
 
-void WalReader::read(Log& log, LsnRange range, ReadHandler handler) {
+void WalReader::read(Log& log, LsnRange range, ReadHandler handler, std::string buffer) {
   ReadPlan plan = make_plan(log, range);
   uint64_t oldest_segment_id = UINT64_MAX;
   for (const auto& piece : plan.pieces) {
@@ -64,12 +64,16 @@ void WalReader::read(Log& log, LsnRange range, ReadHandler handler) {
   }
   JournalStorage* storage = &environment_.get_storage();
   if (oldest_segment_id == UINT64_MAX && range.end_lsn - range.start_lsn <= kMaxInlineCopyBytes) {
-    return environment_.defer([plan = std::move(plan), storage, handler = std::move(handler)] {
-      handler(execute_plan(plan, *storage).wal);
+    return environment_.defer([plan = std::move(plan), storage, handler = std::move(handler),
+                               buffer = std::move(buffer)]() mutable {
+      handler(execute_plan(plan, *storage, std::move(buffer)).wal);
     });
   }
   environment_.run_in_background(
-      WorkKind::kJournalRead, [plan = std::move(plan), storage] { return execute_plan(plan, *storage); },
+      WorkKind::kJournalRead,
+      [plan = std::move(plan), storage, buffer = std::move(buffer)]() mutable {
+        return execute_plan(plan, *storage, std::move(buffer));
+      },
       [this, &log, oldest_segment_id, handler = std::move(handler)](ReadResult result) {
         if (oldest_segment_id < store_.get_journal().get_first_segment_id()) {
           return handler(make_error(StatusCode::kUnavailable,
@@ -100,9 +104,9 @@ WalReader::ReadPlan WalReader::make_plan(const Log& log, LsnRange range) const {
   return plan;
 }
 
-WalReader::ReadResult WalReader::execute_plan(const ReadPlan& plan, JournalStorage& storage) {
-  std::string wal;
-  wal.reserve(plan.range.end_lsn - plan.range.start_lsn);
+WalReader::ReadResult WalReader::execute_plan(const ReadPlan& plan, JournalStorage& storage,
+                                              std::string wal) {
+  wal.reserve(wal.size() + (plan.range.end_lsn - plan.range.start_lsn));
   for (const auto& piece : plan.pieces) {
     if (const auto* cached = std::get_if<SharedBytes>(&piece)) {
       wal.append(cached->bytes);

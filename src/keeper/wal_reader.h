@@ -26,8 +26,9 @@ class WalReader {
   [[nodiscard]] std::optional<SharedBytes> find_cached(const Log& log, LsnRange range) const;
 
   /// Reads a range that find_read_end has confirmed, as it is at the time of the call. The result is
-  /// Unavailable if it was moved or trimmed meanwhile, and DataLoss if it is damaged.
-  void read(Log& log, LsnRange range, ReadHandler handler);
+  /// Unavailable if it was moved or trimmed meanwhile, and DataLoss if it is damaged. The WAL is
+  /// appended to `buffer`.
+  void read(Log& log, LsnRange range, ReadHandler handler, std::string buffer = {});
 
  private:
   /// A snapshot of where a range of WAL is, from which any thread can assemble it.
@@ -44,7 +45,7 @@ class WalReader {
   };
 
   [[nodiscard]] ReadPlan make_plan(const Log& log, LsnRange range) const;
-  static ReadResult execute_plan(const ReadPlan& plan, JournalStorage& storage);
+  static ReadResult execute_plan(const ReadPlan& plan, JournalStorage& storage, std::string wal);
   void drop_damaged_run(Log& log, const WalRun& piece, const Status& error);
 
   Environment& environment_;

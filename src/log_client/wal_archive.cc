@@ -46,10 +46,14 @@ std::string WalArchive::get_key(const Segment& segment) const {
 }
 
 Status WalArchive::upload(Lsn start_lsn, std::string_view wal) const {
-  std::string content;
-  content.reserve(sizeof(SegmentHeader) + wal.size());
-  append_value(content, make_header(timeline_, start_lsn, wal));
-  content.append(wal);
+  std::string content(kHeaderBytes, '\0');
+  return upload_in_place(start_lsn, content.append(wal));
+}
+
+Status WalArchive::upload_in_place(Lsn start_lsn, std::string& content) const {
+  static_assert(sizeof(SegmentHeader) == kHeaderBytes);
+  const std::string_view wal = std::string_view(content).substr(kHeaderBytes);
+  content.replace(0, kHeaderBytes, view_bytes(make_header(timeline_, start_lsn, wal)));
   return store_->put(get_key({start_lsn, start_lsn + wal.size()}), content);
 }
 

@@ -20,10 +20,14 @@ class WalArchive {
     Lsn end_lsn;
   };
 
+  static constexpr size_t kHeaderBytes = 32;
+
   WalArchive(std::shared_ptr<object_store::ObjectStore> store, TimelineId timeline);
 
   /// Stores `wal`, which starts at `start_lsn`, is committed and ends at a frame end.
   Status upload(Lsn start_lsn, std::string_view wal) const;
+  /// Saves a copy: the WAL follows the first kHeaderBytes of `content`, which this call overwrites.
+  Status upload_in_place(Lsn start_lsn, std::string& content) const;
 
   /// Returns up to `max_count` objects that end above `lsn`, ordered by their end.
   StatusOr<std::vector<Segment>> list_segments(Lsn lsn, size_t max_count = SIZE_MAX) const;

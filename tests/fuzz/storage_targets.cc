@@ -24,20 +24,20 @@ using namespace pageserver;
 constexpr uint64_t kLayerId = 7;
 constexpr PageKey kKey{KeyKind::kMainFork, 1663, 5, 16384, 3};
 
-/// The input is one batch. Its checksums are repaired, except those of its records.
+/// The input is one batch. Its checksums are repaired.
 bool replay_batch(std::string_view input) {
   if (input.size() < keeper::kBatchHeaderBytes) return false;
-  auto header = load_value<keeper::BatchHeader>(input.data() + keeper::kRecordHeaderBytes);
-  header.body_crc = compute_crc32c(input.substr(keeper::kBatchHeaderBytes, header.body_bytes));
   keeper::BatchBuilder builder;
-  builder.add_record({.type = keeper::RecordType::kBatchHeader, .payload = view_bytes(header)});
+  for (keeper::RecordCursor cursor(input, 1, 0); cursor.advance();) builder.add_record(cursor.get_record());
   keeper::MemoryStorage storage;
-  storage.segments[1] = std::string(builder.get_bytes().substr(keeper::kBatchHeaderBytes))
-                            .append(input.substr(keeper::kBatchHeaderBytes));
+  storage.segments[1] = input;
+  keeper::replay_journal(storage, [](const auto&, const auto&) { return OkStatus(); }).IgnoreError();
+  storage.segments[1] =
+      builder.finish(load_value<keeper::BatchHeader>(input.data() + keeper::kRecordHeaderBytes));
   size_t record_count = 0;
   const auto check_record = [&](const keeper::Record& record, const keeper::SegmentSpan& span) {
     BATON_CHECK(span.begin_offset + record.payload.size() < span.end_offset &&
-                span.end_offset <= input.size());
+                span.end_offset <= builder.get_bytes().size());
     ++record_count;
     return OkStatus();
   };
