@@ -1,6 +1,6 @@
 // The parcel workload from clients that reconnect, which pgbench's do not.
 //
-//   parcel_load URL WORKLOAD_DIRECTORY PARCEL_COUNT RATE CLIENT_COUNT
+//   parcel_load URL WORKLOAD_DIRECTORY PARCEL_COUNT RATE CLIENT_COUNT [READ_WEIGHT]
 //
 // Transactions are scheduled at RATE per second whatever happens, and those that could not start in time
 // queue up. At the end of standard input it prints one line per write: the scheduled time and the time of
@@ -38,6 +38,8 @@ struct Workload {
   int64_t parcel_count = 0;
   double rate = 0;
   size_t client_count = 0;
+  /// Reads per write.
+  int64_t read_weight = 0;
 };
 
 struct Write {
@@ -144,7 +146,7 @@ class LoadGenerator {
   }
 
   void start_transaction(Client& client) {
-    const bool is_write = draw_integer(1, 5) == 1;
+    const bool is_write = draw_integer(0, workload_.read_weight) == 0;
     const std::array values = {std::to_string(draw_parcel_id(is_write)),
                                std::to_string(draw_integer(1, 1000)), std::to_string(draw_integer(1, 400)),
                                std::to_string(draw_integer(1, 4096))};
@@ -206,15 +208,16 @@ class LoadGenerator {
 
 int main(int argument_count, char** arguments) {
   using namespace baton;
-  BATON_CHECK(argument_count == 6,
-              "usage: parcel_load URL WORKLOAD_DIRECTORY PARCEL_COUNT RATE CLIENT_COUNT");
+  BATON_CHECK(argument_count == 6 || argument_count == 7,
+              "usage: parcel_load URL WORKLOAD_DIRECTORY PARCEL_COUNT RATE CLIENT_COUNT [READ_WEIGHT]");
   const std::string directory = arguments[2];
   const Workload workload{.url = arguments[1],
                           .statements = {read_statement(directory + "/track_parcel.sql"),
                                          read_statement(directory + "/scan_parcel.sql")},
                           .parcel_count = std::stol(arguments[3]),
                           .rate = std::stod(arguments[4]),
-                          .client_count = std::stoul(arguments[5])};
+                          .client_count = std::stoul(arguments[5]),
+                          .read_weight = argument_count == 7 ? std::stol(arguments[6]) : 4};
   LoadGenerator load(workload);
   load.run();
   for (const Write& write : load.get_writes()) {

@@ -16,6 +16,9 @@ namespace {
 
 constexpr uint64_t kStartLsn = 16 * kMiB;
 constexpr uint64_t kWindowBytes = 16 * kMiB;
+/// More queued output would leave the CPU cache, and limit the benchmark instead of the keeper.
+constexpr uint64_t kMaxSendBytes = 512 * kKiB;
+constexpr Duration kAckTimeout = 30s;
 
 struct BenchOptions {
   proto::NodeAddress keeper;
@@ -80,7 +83,10 @@ class Bench {
   Status send_to_each_log(const auto& make_request) {
     for (size_t index = 0; index < logs_.size(); ++index)
       channel_.queue_request(1, make_request(first_timeline_ + index));
-    for (reply_count_ = 0; reply_count_ < logs_.size();) RETURN_IF_ERROR(exchange_frames(1s));
+    for (reply_count_ = 0; reply_count_ < logs_.size();) {
+      RETURN_IF_ERROR(channel_.flush());
+      RETURN_IF_ERROR(receive_frames(1s));
+    }
     return OkStatus();
   }
 
@@ -93,12 +99,19 @@ class Bench {
       const auto can_send = [&] {
         return due_time < start_time + options_.duration && unacknowledged_bytes_ < kWindowBytes;
       };
-      while (can_send() && due_time <= Clock::now()) {
+      for (uint64_t queued_bytes = channel_.has_pending_output() ? kMaxSendBytes : 0;
+           can_send() && due_time <= Clock::now() && queued_bytes < kMaxSendBytes;
+           queued_bytes += wal.size()) {
         if (options_.rate == 0) due_time = Clock::now();
         send_append(random() % logs_.size(), wal, due_time);
         if (options_.rate != 0) due_time += Duration(1s) / options_.rate;
       }
-      RETURN_IF_ERROR(exchange_frames(can_send() ? due_time - Clock::now() : Duration(1s)));
+      RETURN_IF_ERROR(channel_.flush());
+      RETURN_IF_ERROR(receive_frames(can_send() && !channel_.has_pending_output() ? due_time - Clock::now()
+                                                                                  : Duration(10ms)));
+      if (Clock::now() > start_time + options_.duration + kAckTimeout)
+        return make_error(StatusCode::kDeadlineExceeded,
+                          "the keeper did not acknowledge unacknowledged_bytes={}", unacknowledged_bytes_);
     }
     print_report(to_seconds(Clock::now() - start_time));
     for (size_t index = 0; index < logs_.size(); ++index) send_append(index, {}, {});
@@ -119,8 +132,7 @@ class Bench {
     if (!wal.empty()) log.due_times.push_back(due_time);
   }
 
-  Status exchange_frames(Duration timeout) {
-    RETURN_IF_ERROR(channel_.flush());
+  Status receive_frames(Duration timeout) {
     pollfd socket{channel_.get_descriptor(),
                   static_cast<short>(POLLIN | (channel_.has_pending_output() ? POLLOUT : 0))};
     const int64_t timeout_ns = std::clamp<int64_t>(timeout.count(), 0, 999'999'999);

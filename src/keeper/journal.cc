@@ -148,8 +148,7 @@ void Journal::finish_batch() {
   handlers_.handle_batch_end();
   for (const auto& action : std::exchange(batch->actions, {})) action();
   segments_.record_durable_batch(batch->header.segment_id, batch->header.first_segment_id);
-  if (unused_batches_.size() < kMaxUnusedBatchCount &&
-      batch->builder.get_capacity_bytes() <= kMaxBatchBytes)
+  if (unused_batches_.size() < kMaxUnusedBatchCount && batch->builder.get_capacity_bytes() <= kMaxBatchBytes)
     unused_batches_.push_back(std::move(batch));
   if (stop_action_ && submitted_count_ == 0) std::exchange(stop_action_, nullptr)();
 }

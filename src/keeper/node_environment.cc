@@ -32,7 +32,8 @@ NodeEnvironment::NodeEnvironment(node::Node& node)
   thread_pools_.emplace(WorkKind::kUpload, Uploader::kMaxConcurrentUploads);
   thread_pools_.emplace(WorkKind::kArchiveRead, 4);
   thread_pools_.emplace(WorkKind::kControlPlane, 1);
-  asio::post(thread_pools_.at(WorkKind::kJournalWrite), [] { pthread_setname_np(pthread_self(), "keeper-journal"); });
+  asio::post(thread_pools_.at(WorkKind::kJournalWrite),
+             [] { pthread_setname_np(pthread_self(), "keeper-journal"); });
 }
 
 ConnectionId NodeEnvironment::register_connection(const rpc::ConnectionPtr& connection,
