@@ -94,12 +94,12 @@ void run_round(std::string_view name, wal::TestTimeline& timeline, std::string_v
   double base_seconds = 0;
   RunList outputs = view.runs;
   measure(merge_seconds, [&] {
-    outputs.push_back(get_value(merge_runs({storage, view, keep}, std::span(view.runs).subspan(1))));
+    outputs.push_back(get_value(merge_runs({storage, view, keep}, std::span(view.runs).subspan(1))).run);
   });
   uint64_t stored_bytes = 0;
   for (const LayerPtr& layer : outputs.back()->layers) stored_bytes += layer->info.size_bytes();
   measure(base_seconds,
-          [&] { outputs.push_back(get_value(build_base_run({storage, view, keep}, view.runs))); });
+          [&] { outputs.push_back(get_value(build_base_run({storage, view, keep}, view.runs)).run); });
   std::ranges::for_each(outputs, &Run::discard_files);
 
   const double megabytes = static_cast<double>(wal.size()) / 1e6;

@@ -118,6 +118,7 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read(Lsn lsn, Duration wait) {
   request.set_is_local_only(archive_.has_value());
 
   Status error = make_error(StatusCode::kUnavailable, "timeline {} has no keepers", timeline_);
+  bool is_trimmed_everywhere = !keepers_.empty();
   for (size_t attempt = 0; attempt < keepers_.size(); ++attempt, ++keeper_index_) {
     const std::string address = keepers_[keeper_index_ % keepers_.size()].address();
     auto response =
@@ -129,6 +130,7 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read(Lsn lsn, Duration wait) {
       co_return Chunk{std::move(response->payload), commit_lsn_};
     }
     error = response.status();
+    is_trimmed_everywhere &= absl::IsOutOfRange(error);
     if (absl::IsDeadlineExceeded(error)) {
       unresponsive_address_ = address;
       unresponsive_until_ = Clock::now() + kUnresponsiveKeeperDelay;
@@ -140,8 +142,10 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read(Lsn lsn, Duration wait) {
   if (!archive_) co_return error;
   auto wal = co_await run_blocking(blocking_executor_,
                                    [archive = *archive_, lsn] { return archive.read_from(lsn); });
-  if (absl::IsNotFound(wal.status()))
-    co_return make_error(StatusCode::kUnavailable, "{}; {}", error, wal.status());
+  if (absl::IsNotFound(wal.status())) {
+    co_return make_error(is_trimmed_everywhere ? StatusCode::kOutOfRange : StatusCode::kUnavailable, "{}; {}",
+                         error, wal.status());
+  }
   CO_RETURN_IF_ERROR(wal.status());
   commit_lsn_ = std::max(commit_lsn_, lsn + wal->size());
   co_return Chunk{*std::move(wal), commit_lsn_};

@@ -42,7 +42,8 @@ class LogReader {
   void set_configuration(const proto::Configuration& configuration);
 
   /// Waits up to `wait` for WAL at `lsn`. After an empty result or an error, the next read uses
-  /// another keeper, because this one may be cut off from the writer.
+  /// another keeper, because this one may be cut off from the writer. Returns OutOfRange if neither
+  /// any keeper nor object storage has the WAL.
   Task<StatusOr<Chunk>> read(Lsn lsn, Duration wait);
 
   /// Sends `progress` to every keeper, without waiting.

@@ -9,6 +9,7 @@ namespace baton::pageserver {
 namespace {
 
 constexpr uint64_t kMaxLayerBytes = 64 * kMiB;
+constexpr size_t kMinBulkPageCount = 16;
 /// Indexes, blocks, and one more for blocks that continue a chain.
 constexpr int kDownloadRoundCount = 3;
 
@@ -32,10 +33,9 @@ Task<Status> fetch_missing_ranges(Context* context, TimelineId timeline, std::ve
   std::set<std::pair<uint64_t, uint64_t>> requested_chunks;
   std::vector<Task<Status>> downloads;
   for (const MissingRange& range : ranges) {
-    const uint64_t last_chunk =
-        range.index ? (range.index->get_block(range.block_index).end_offset - 1) / LayerStore::kChunkBytes
-                    : UINT64_MAX;
-    if (!requested_chunks.emplace(range.layer->info.id(), last_chunk).second) continue;
+    const uint64_t chunk =
+        range.index ? range.index->get_offset(range.block_index) / LayerStore::kChunkBytes : UINT64_MAX;
+    if (!requested_chunks.emplace(range.layer->info.id(), chunk).second) continue;
     downloads.push_back(context->download_pool.run(
         timeline, [context, range] { return fetch_missing_range(context->layers, range); }));
   }
@@ -57,7 +57,8 @@ Context::Context(Options node_options, const std::filesystem::path& data_directo
       cache(data_directory / "layers", get_cache_limits(options, data_directory)),
       layers(cache, objects),
       values(options.page_cache_bytes),
-      storage{layers, values, *redo, get_max_layer_bytes(options)},
+      storage{layers, values, *redo, get_max_layer_bytes(options),
+              std::max<size_t>(options.memtable_bytes / 8 / kPageSize, kMinBulkPageCount)},
       seal_pool("ps-seal", 2 * options.ingest_thread_count),
       startup_pool("ps-startup", 2 * options.serving_thread_count),
       compaction_pool("ps-compact", options.compaction_thread_count, 10) {}

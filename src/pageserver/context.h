@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "catalog/catalog_cache.h"
 #include "pageserver/fair_pool.h"
 #include "pageserver/options.h"
 #include "pageserver/store/view_reader.h"
@@ -21,6 +22,7 @@ struct Context {
   const Options options;
   std::string node_id;
   std::string zone;
+  catalog::CatalogCache* catalog = nullptr;
   const std::filesystem::path timeline_directory;
   const std::shared_ptr<object_store::ObjectStore> objects;
   const std::unique_ptr<Redo> redo;
@@ -40,8 +42,8 @@ struct Context {
   FairPool seal_pool;
   FairPool startup_pool;
   FairPool compaction_pool;
-  /// Base runs take long, so they get at most half of the compaction threads.
-  std::atomic<size_t> base_job_count = 0;
+  /// Set when a manifest was found rolled back, so that the registry attaches the idle shards too.
+  std::atomic<bool> should_check_manifests = false;
   std::atomic<size_t> attached_timeline_count = 0;
 };
 

@@ -15,6 +15,7 @@ struct Options {
   uint64_t index_cache_bytes = kGiB;
   uint64_t memtable_bytes = 32 * kMiB;
   uint64_t total_memtable_bytes = 2 * kGiB;
+  size_t manifest_history_layer_count = 256;
   Duration seal_interval = 30s;
   Duration idle_timeout = 30s;
   Duration deletion_delay = 60s;

@@ -86,10 +86,12 @@ StatusOr<KeyList> parse_keys(const proto::GetPagesRequest& request, ShardId shar
 Task<Status> repair_view(TimelinePtr timeline, Status error) {
   if (absl::IsNotFound(error)) {
     const Status status = co_await timeline->refresh_manifest();
-    if (!absl::IsNotFound(status)) co_return status;
-    // The shard was deleted, or replaced by a split.
-    timeline->stop(Timeline::Phase::kDiscarded, make_error(StatusCode::kUnavailable, "{}", status));
-    co_return make_error(StatusCode::kUnavailable, "{}", status);
+    if (is_rollback(status) && absl::IsDataLoss(timeline->sync_error)) co_return timeline->sync_error;
+    if (!absl::IsNotFound(status) && !is_rollback(status)) co_return status;
+    // The shard was deleted or replaced by a split, unless the sync task finds that it has to be restored.
+    const Status reason = make_error(StatusCode::kUnavailable, "{}", status);
+    if (absl::IsNotFound(status)) timeline->stop(Timeline::Phase::kDiscarded, reason);
+    co_return reason;
   }
   timeline->handle_storage_error(error);
   co_return OkStatus();

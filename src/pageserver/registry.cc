@@ -100,7 +100,7 @@ Status Registry::load_local_states() {
     }
     LayerSet layers(context_.cache, key);
     layers.load(stored);
-    for (const RunPtr& run : layers.get_all_runs()) {
+    for (const RunPtr& run : layers.get_file_runs()) {
       for (const LayerPtr& layer : run->layers) layer_ids.insert(layer->info.id());
     }
     slots_[key].idle = get_idle_state(stored);
@@ -155,6 +155,7 @@ void Registry::attach(const ShardKey& key, Slot& slot, catalog::TenantPtr tenant
         asio::post(node_.executor, [this, key, idle] { handle_stop(key, idle); });
       });
   slot.timeline->is_writer_active = slot.is_writer_active;
+  slot.timeline->is_checking_manifest = std::exchange(slot.should_check_manifest, false);
   spawn(client.get_executor(), run_timeline(slot.timeline));
   const std::lock_guard lock(mutex_);
   attached_timelines_[key] = slot.timeline;
@@ -219,6 +220,16 @@ bool Registry::reconcile_slot(const ShardKey& key, Slot& slot, const catalog::Te
   return true;
 }
 
+void Registry::request_manifest_check(Slot& slot) {
+  slot.should_check_manifest = !slot.timeline;
+  if (!slot.timeline) return;
+  asio::post(slot.timeline->executor, [timeline = slot.timeline] {
+    timeline->is_checking_manifest = true;
+    timeline->is_manifest_current = false;
+    timeline->changed.notify_all();
+  });
+}
+
 Task<> Registry::run_maintenance() {
   auto& attached_gauge = metrics::get_gauge("baton_pageserver_attached_shards", "Timeline shards in memory");
   auto& memtable_gauge = metrics::get_gauge("baton_pageserver_memtable_bytes", "Memory of all memtables");
@@ -229,15 +240,17 @@ Task<> Registry::run_maintenance() {
     const int64_t now_us = get_unix_time_us();
     std::vector<TimelineId> timelines;
     size_t attach_count = 0;
+    const bool should_check_manifests = context_.should_check_manifests.exchange(false);
     for (auto& [key, slot] : slots_) {
+      if (should_check_manifests) request_manifest_check(slot);
       // The first pass finds the tenants that were deleted while this node was down.
       if (!has_checked_all || (!slot.timeline && slot.retry_time != TimePoint()))
         timelines.push_back(key.timeline);
-      if (slot.timeline || slot.idle.next_maintenance_us > now_us ||
-          attach_count == kMaxMaintenanceAttachCount)
-        continue;
+      const bool is_due = slot.should_check_manifest || slot.idle.next_maintenance_us <= now_us;
+      if (slot.timeline || !is_due || attach_count == kMaxMaintenanceAttachCount) continue;
       catalog::TenantPtr tenant = node_.catalog->find_tenant(key.timeline);
-      if (!is_served(tenant) || get_role(*tenant, key.shard, context_.node_id) != Role::kOwner) continue;
+      const Role role = is_served(tenant) ? get_role(*tenant, key.shard, context_.node_id) : Role::kGuest;
+      if (role == Role::kGuest || (role == Role::kFollower && !slot.should_check_manifest)) continue;
       attach(key, slot, std::move(tenant));
       ++attach_count;
     }

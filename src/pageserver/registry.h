@@ -44,6 +44,7 @@ class Registry {
     IdleState idle;
     /// After a failed attach.
     TimePoint retry_time;
+    bool should_check_manifest = false;
     bool is_writer_active = false;
   };
 
@@ -55,6 +56,7 @@ class Registry {
   void reconcile(TimelineId timeline);
   /// Returns false if the slot is no longer needed.
   bool reconcile_slot(const ShardKey& key, Slot& slot, const catalog::TenantPtr& tenant);
+  static void request_manifest_check(Slot& slot);
   Task<> run_maintenance();
 
   Context& context_;

@@ -22,6 +22,7 @@ class PageServer final : public node::Service {
         std::make_unique<PostgresRedo>(runtime, std::max<Duration>(options_.idle_timeout, 1s)));
     context_->node_id = node.get_id();
     context_->zone = node.record.node().zone();
+    context_->catalog = &*node.catalog;
     template_ = std::make_unique<TenantTemplate>(context_->storage, runtime, node.data_directory / "initdb");
     registry_ = std::make_unique<Registry>(*context_, node);
     RETURN_IF_ERROR(registry_->start());

@@ -118,11 +118,11 @@ bool parse_manifest(std::string_view input) {
   FileCache cache("unused", {});
   const RunList runs = decode_runs(stored->manifest.runs(), cache);
   for (const RunPtr& run : get_current_runs(runs)) {
-    for (const LayerPtr& layer : run->find_layers(kKey, kKey)) {
+    for (const LayerPtr& layer : find_layers(run->get_merged_layers(), kKey)) {
       BATON_CHECK(layer->info.index_offset() <= layer->info.size_bytes());
     }
   }
-  return list_orphaned_layers(objects, key, stored->manifest).ok();
+  return list_orphaned_objects(objects, key, stored->manifest).ok();
 }
 
 std::vector<std::string> make_manifests() {

@@ -134,3 +134,31 @@ def test_branches_survive_expiry_and_deletion_of_their_ancestors(cluster):
         lambda: all(key.startswith((main_timeline, "template-", "catalog.backup")) for key in list_objects(cluster)),
         "the deletion of every object of the three tenants and of the refused branches",
     )
+
+
+def test_branches_from_history_objects(new_cluster):
+    cluster = new_cluster
+    cluster.start(node_options={**SMALL_LAYER_OPTIONS, "pageserver.manifest_history_layers": "1"})
+    cluster.create_tenant(SOURCE, settings=SMALL_CACHE_SETTINGS)
+    history_prefix = f"{get_timeline(cluster, SOURCE)}/shard-0-1/history-"
+    positions = []
+    for object_count in (1, 2, 3):
+        create_items(cluster, SOURCE, 30_000)
+        positions.append(record_position(cluster))
+        cluster.query("DROP TABLE item", name=SOURCE)
+
+        def has_offloaded_history():
+            cluster.query("CHECKPOINT", name=SOURCE, admin=True)
+            cluster.run("tenant", "flush", SOURCE)
+            return len(list_objects(cluster, history_prefix)) >= object_count
+
+        wait_until(has_offloaded_history, f"{object_count} history objects")
+
+    for index, (expected, lsn, time) in enumerate(positions):
+        cluster.run("tenant", "branch", SOURCE, f"copy{index}", "--at", lsn if index == 1 else time)
+    cluster.run("tenant", "delete", SOURCE)
+
+    wait_until(lambda: not list_objects(cluster, history_prefix), "the deletion of the history objects")
+    wipe_compute_and_pageservers(cluster, "copy0")
+    for index, (expected, _, _) in enumerate(positions):
+        assert get_digest(cluster, f"copy{index}") == expected

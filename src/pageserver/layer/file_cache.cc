@@ -8,6 +8,9 @@
 #include <charconv>
 #include <ranges>
 
+#include "common/background_io.h"
+#include "common/crypto.h"
+#include "pageserver/low_priority.h"
 #include "runtime/metrics.h"
 
 namespace baton::pageserver {
@@ -16,8 +19,25 @@ namespace {
 constexpr uint32_t kIdleSweepCount = 30;
 constexpr uint64_t kStatBlockBytes = 512;
 
-/// Evictions free a tenth of the cache at once, which amortizes sorting its files.
-uint64_t get_low_watermark(uint64_t capacity_bytes) { return capacity_bytes - capacity_bytes / 10; }
+/// Evictions free a tenth of the cache at once, which amortizes sorting its files, but at most 1 GiB.
+uint64_t get_low_watermark(uint64_t capacity_bytes) {
+  return capacity_bytes - std::min(capacity_bytes / 10, kGiB);
+}
+
+Status write_bytes(int descriptor, std::string_view bytes, uint64_t offset, WriteMode mode) {
+  const auto file_offset = static_cast<off_t>(offset);
+  // Readahead would fill the page cache with the zeros of a sparse file's holes.
+  ::posix_fadvise(descriptor, 0, 0, mode == WriteMode::kOnDemand ? POSIX_FADV_RANDOM : POSIX_FADV_NORMAL);
+  if (mode == WriteMode::kOnDemand) {
+    RETURN_IF_ERROR(write_at(descriptor, bytes, offset));
+    ::sync_file_range(descriptor, file_offset, std::ssize(bytes), SYNC_FILE_RANGE_WRITE);
+    return OkStatus();
+  }
+  RETURN_IF_ERROR(write_in_small_requests(descriptor, bytes, offset));
+  if (mode == WriteMode::kBackgroundUncached)
+    ::posix_fadvise(descriptor, file_offset, std::ssize(bytes), POSIX_FADV_DONTNEED);
+  return OkStatus();
+}
 
 }  // namespace
 
@@ -102,28 +122,25 @@ StatusOr<DescriptorPtr> FileCache::open_with_flags(CachedFile& file, int flags) 
   return file.descriptor_;
 }
 
-Status FileCache::write(CachedFile& file, std::string_view bytes, uint64_t offset) {
+Status FileCache::write(CachedFile& file, std::string_view bytes, uint64_t offset, WriteMode mode) {
   ++tick_;
   record_use(file);
   if (disk_bytes_ + bytes.size() > capacity_bytes_) shrink_to(get_low_watermark(capacity_bytes_));
-  Status status = try_write(file, bytes, offset);
+  Status status = try_write(file, bytes, offset, mode);
   if (!absl::IsResourceExhausted(status)) return status;
   shrink_to(get_low_watermark(disk_bytes_));
-  return try_write(file, bytes, offset);
+  return try_write(file, bytes, offset, mode);
 }
 
-Status FileCache::try_write(CachedFile& file, std::string_view bytes, uint64_t offset) {
+Status FileCache::try_write(CachedFile& file, std::string_view bytes, uint64_t offset, WriteMode mode) {
   ASSIGN_OR_RETURN(const DescriptorPtr descriptor, open_with_flags(file, O_RDWR | O_CREAT));
-  Status status = write_at(descriptor->get(), bytes, offset);
-  // One chunk is in writeback at a time. A whole file at once would delay the syncs of a keeper on this disk.
-  if (status.ok() &&
-      sync_file_range(descriptor->get(), 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE) != 0) {
-    status = make_errno_error(errno, "cannot write a layer file");
-  }
+  Status status = write_bytes(descriptor->get(), bytes, offset, mode);
   const std::lock_guard lock(file.mutex_);
   struct stat attributes{};
-  // No links remain if the file was evicted during the write.
-  if (::fstat(descriptor->get(), &attributes) == 0 && attributes.st_nlink > 0) {
+  // The file may have been evicted, or only closed, during the write.
+  const bool is_open = file.descriptor_ == descriptor;
+  if ((is_open ? ::fstat(descriptor->get(), &attributes) : ::stat(get_path(file).c_str(), &attributes)) ==
+      0) {
     const uint64_t disk_bytes = attributes.st_blocks * kStatBlockBytes;
     disk_bytes_ += disk_bytes - file.disk_bytes_.exchange(disk_bytes);
   }
@@ -132,12 +149,15 @@ Status FileCache::try_write(CachedFile& file, std::string_view bytes, uint64_t o
 
 void FileCache::evict(CachedFile& file) {
   if (file.is_pinned || file.disk_bytes_ == 0) return;
-  // The last close frees the blocks. This descriptor moves that work out of the lock that readers take.
-  const auto last_descriptor = open_file(get_path(file), O_RDONLY);
-  const std::lock_guard lock(file.mutex_);
-  ::unlink(get_path(file).c_str());
-  file.descriptor_.reset();
-  disk_bytes_ -= file.disk_bytes_.exchange(0);
+  // Renaming moves the release of the blocks out of the lock that readers take.
+  const std::filesystem::path path = directory_ / fmt::format("removed-{:016x}", generate_random_id());
+  {
+    const std::lock_guard lock(file.mutex_);
+    if (::rename(get_path(file).c_str(), path.c_str()) != 0) ::unlink(get_path(file).c_str());
+    file.descriptor_.reset();
+    disk_bytes_ -= file.disk_bytes_.exchange(0);
+  }
+  remove_file_in_steps(path).IgnoreError();
 }
 
 bool FileCache::has_room(uint64_t size_bytes) const {
@@ -185,8 +205,10 @@ void FileCache::release_unreferenced_files() {
     });
   }
   for (const FilePtr& file : removed_files) {
-    ::unlink(get_path(*file).c_str());
-    disk_bytes_ -= file->disk_bytes_;
+    file->is_pinned = false;
+    file->descriptor_.reset();
+    if (file->disk_bytes_ == 0) ::unlink(get_path(*file).c_str());
+    evict(*file);
   }
   for (const FilePtr& file : unreferenced_files) {
     const std::lock_guard lock(file->mutex_);
@@ -211,12 +233,14 @@ void FileCache::close_excess_files() {
 
 void FileCache::sweep() {
   static auto& size_gauge = metrics::get_gauge("baton_pageserver_cache_bytes", "Size of the disk cache");
+  const LowPriority priority(has_room(0));
   ++tick_;
   release_unreferenced_files();
   close_excess_files();
   std::error_code error;
   const auto space = std::filesystem::space(directory_, error);
   if (!error) {
+    available_bytes_ = space.available;
     const uint64_t usable_bytes = disk_bytes_ + space.available;
     capacity_bytes_ =
         std::min(limits_.disk_bytes, usable_bytes - std::min(usable_bytes / 2, limits_.min_available_bytes));

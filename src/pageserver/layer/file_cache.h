@@ -23,6 +23,15 @@ enum class FileUse {
   kHistory,
 };
 
+enum class WriteMode {
+  /// Small disk requests, one at a time, which barely delay a keeper on the same disk.
+  kBackground,
+  /// The same, and the data leaves the kernel's page cache.
+  kBackgroundUncached,
+  /// A part of a sparse file, for which a client waits. The write does not wait for the disk.
+  kOnDemand,
+};
+
 /// The local copy of one layer: a sparse file that holds any part of it. Holes fail their checksums,
 /// so nothing else records which parts are present.
 class CachedFile {
@@ -91,12 +100,15 @@ class FileCache {
   StatusOr<DescriptorPtr> open_descriptor(CachedFile& file);
 
   /// Evicts other files as needed. Pinned files may exceed the size limit.
-  Status write(CachedFile& file, std::string_view bytes, uint64_t offset);
+  Status write(CachedFile& file, std::string_view bytes, uint64_t offset,
+               WriteMode mode = WriteMode::kBackground);
   /// Removes the local copy unless it is pinned.
   void evict(CachedFile& file);
 
   /// Returns whether `size_bytes` more fit without an eviction.
   [[nodiscard]] bool has_room(uint64_t size_bytes) const;
+  /// The file system's available space at the last sweep.
+  [[nodiscard]] uint64_t get_available_bytes() const { return available_bytes_; }
   [[nodiscard]] uint64_t get_disk_bytes() const { return disk_bytes_; }
   [[nodiscard]] const FileCacheLimits& get_limits() const { return limits_; }
 
@@ -107,7 +119,7 @@ class FileCache {
   [[nodiscard]] std::filesystem::path get_path(const CachedFile& file) const;
   StatusOr<DescriptorPtr> open_with_flags(CachedFile& file, int flags);
   void record_use(CachedFile& file);
-  Status try_write(CachedFile& file, std::string_view bytes, uint64_t offset);
+  Status try_write(CachedFile& file, std::string_view bytes, uint64_t offset, WriteMode mode);
   std::vector<FilePtr> list_least_recent_first();
   void shrink_to(uint64_t target_bytes);
   void release_unreferenced_files();
@@ -118,6 +130,7 @@ class FileCache {
   std::atomic<uint64_t> disk_bytes_ = 0;
   /// The size limit, lowered while the file system is nearly full.
   std::atomic<uint64_t> capacity_bytes_ = limits_.disk_bytes;
+  std::atomic<uint64_t> available_bytes_ = UINT64_MAX;
   std::atomic<uint64_t> tick_ = 1;
   std::mutex eviction_mutex_;
   std::mutex mutex_;

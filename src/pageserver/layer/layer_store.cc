@@ -12,6 +12,12 @@ namespace baton::pageserver {
 namespace {
 
 constexpr uint64_t kBulkDownloadBytes = 4 * kMiB;
+/// Covers a block of ordinary size that starts at the end of a chunk.
+constexpr uint64_t kChunkOverlapBytes = 16 * kKiB;
+/// LayerStore::is_downloaded counts file system blocks, so none may be written in part.
+constexpr uint64_t kFileSystemBlockBytes = 4 * kKiB;
+constexpr uint64_t kChunkBufferBytes = 32 * kMiB;
+constexpr uint64_t kMaxRememberedChunkCount = 500'000;
 constexpr const char* kLostLayerPayload = "baton/local-layer-lost";
 
 Status make_lost_layer_error(const Layer& layer, const Status& cause) {
@@ -38,6 +44,19 @@ Status verify_layer(const proto::LayerInfo& info, std::string_view content) {
 }  // namespace
 
 bool is_local_layer_lost(const Status& status) { return status.GetPayload(kLostLayerPayload).has_value(); }
+
+LayerStore::LayerStore(FileCache& cache, std::shared_ptr<object_store::ObjectStore> objects)
+    : cache_(cache),
+      objects_(std::move(objects)),
+      chunks_(kChunkBufferBytes,
+              std::min(cache.get_limits().disk_bytes / kChunkBytes, kMaxRememberedChunkCount)) {}
+
+void LayerStore::cache_chunk(const Layer& layer, uint64_t offset, const ChunkBuffer::ChunkPtr& chunk) {
+  if (!cache_.has_room(chunk->size()) && !chunks_.add_chunk({layer.info.id(), offset}, chunk)) return;
+  // On a full disk the chunk stays in memory.
+  if (!cache_.write(*layer.file, *chunk, offset, WriteMode::kOnDemand).ok())
+    chunks_.add_chunk({layer.info.id(), offset}, chunk);
+}
 
 Status LayerStore::read_local(const Layer& layer, uint64_t offset, std::span<char> output, IoMode mode) {
   if (mode != IoMode::kNonBlocking) {
@@ -66,11 +85,20 @@ std::invoke_result_t<Decode, std::string_view> LayerStore::read_range(const Laye
                                                                       uint64_t size_bytes, IoMode mode,
                                                                       Decode decode) {
   using Result = std::invoke_result_t<Decode, std::string_view>;
-  const auto read_cached = [&]() -> Result {
+  const uint64_t begin = offset - offset % kChunkBytes;
+  const ChunkBuffer::ChunkId download{layer.info.id(), begin};
+  const auto read_file = [&]() -> Result {
     thread_local std::string stored;
     if (stored.size() < size_bytes) stored.resize(size_bytes);
     RETURN_IF_ERROR(read_local(layer, offset, {stored.data(), size_bytes}, mode));
     return decode({stored.data(), size_bytes});
+  };
+  const auto read_cached = [&]() -> Result {
+    const bool may_be_buffered = layer.is_uploaded() && !is_downloaded(layer);
+    const ChunkBuffer::ChunkPtr chunk = may_be_buffered ? chunks_.find_chunk(download) : nullptr;
+    if (chunk && offset + size_bytes <= begin + chunk->size())
+      return decode(std::string_view(*chunk).substr(offset - begin, size_bytes));
+    return may_be_buffered && layer.file->get_disk_bytes() == 0 ? make_miss() : read_file();
   };
   Result result = read_cached();
   if (result.ok()) return result;
@@ -78,10 +106,10 @@ std::invoke_result_t<Decode, std::string_view> LayerStore::read_range(const Laye
   if (!layer.is_uploaded()) return make_lost_layer_error(layer, result.status());
   if (mode == IoMode::kLocal) return make_miss();
 
-  const uint64_t begin = offset - offset % kChunkBytes;
+  const uint64_t min_end =
+      (offset + size_bytes + kFileSystemBlockBytes - 1) / kFileSystemBlockBytes * kFileSystemBlockBytes;
   const uint64_t end =
-      std::min((offset + size_bytes + kChunkBytes - 1) / kChunkBytes * kChunkBytes, layer.info.size_bytes());
-  const std::pair download{layer.info.id(), begin};
+      std::min(std::max(min_end, begin + kChunkBytes + kChunkOverlapBytes), layer.info.size_bytes());
   {
     std::unique_lock lock(mutex_);
     download_finished_.wait(lock, [&] { return running_downloads_.insert(download).second; });
@@ -92,11 +120,10 @@ std::invoke_result_t<Decode, std::string_view> LayerStore::read_range(const Laye
     download_finished_.notify_all();
   };
   if (result = read_cached(); result.ok()) return result;
-  ASSIGN_OR_RETURN(const std::string chunks, read_remote(layer, begin, end - begin));
-  result = decode(std::string_view(chunks).substr(offset - begin, size_bytes));
+  ASSIGN_OR_RETURN(std::string chunk, read_remote(layer, begin, end - begin));
+  result = decode(std::string_view(chunk).substr(offset - begin, size_bytes));
   if (!result.ok()) return add_context(result.status(), "object " + layer.info.object_key());
-  // A full disk costs the next read a download, and this one nothing.
-  cache_.write(*layer.file, chunks, begin).IgnoreError();
+  cache_chunk(layer, begin, std::make_shared<const std::string>(std::move(chunk)));
   return result;
 }
 
@@ -120,15 +147,15 @@ StatusOr<std::string_view> LayerStore::read_block(const Layer& layer, const Laye
                     });
 }
 
-Status LayerStore::download_range(const Layer& layer, uint64_t offset, uint64_t size_bytes) {
+Status LayerStore::download_range(const Layer& layer, uint64_t offset, uint64_t size_bytes, WriteMode mode) {
   ASSIGN_OR_RETURN(const std::string bytes, read_remote(layer, offset, size_bytes));
-  return cache_.write(*layer.file, bytes, offset);
+  return cache_.write(*layer.file, bytes, offset, mode);
 }
 
-Status LayerStore::download(const Layer& layer) {
+Status LayerStore::download(const Layer& layer, WriteMode mode) {
   const uint64_t size_bytes = layer.info.size_bytes();
   for (uint64_t offset = 0; offset < size_bytes && !is_downloaded(layer); offset += kBulkDownloadBytes) {
-    RETURN_IF_ERROR(download_range(layer, offset, std::min(kBulkDownloadBytes, size_bytes - offset)));
+    RETURN_IF_ERROR(download_range(layer, offset, std::min(kBulkDownloadBytes, size_bytes - offset), mode));
   }
   return get_index(layer, IoMode::kRemote).status();
 }

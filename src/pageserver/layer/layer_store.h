@@ -6,6 +6,7 @@
 #include <string>
 
 #include "object_store/object_store.h"
+#include "pageserver/layer/chunk_buffer.h"
 #include "pageserver/layer/run.h"
 
 namespace baton::pageserver {
@@ -31,11 +32,10 @@ bool is_local_layer_lost(const Status& status);
 /// checksum. A damaged local copy is a miss; a damaged object is DataLoss. Thread-safe.
 class LayerStore {
  public:
-  /// The unit of downloads on demand.
+  /// The unit of downloads on demand. A chunk has the blocks that start in it.
   static constexpr uint64_t kChunkBytes = 256 * kKiB;
 
-  LayerStore(FileCache& cache, std::shared_ptr<object_store::ObjectStore> objects)
-      : cache_(cache), objects_(std::move(objects)) {}
+  LayerStore(FileCache& cache, std::shared_ptr<object_store::ObjectStore> objects);
 
   StatusOr<IndexPtr> get_index(const Layer& layer, IoMode mode);
   /// Returns the decoded block as a view of `buffer`.
@@ -48,9 +48,9 @@ class LayerStore {
   StatusOr<std::string> read_remote(const Layer& layer, uint64_t offset, uint64_t size_bytes);
 
   /// Copies a byte range into the cache.
-  Status download_range(const Layer& layer, uint64_t offset, uint64_t size_bytes);
+  Status download_range(const Layer& layer, uint64_t offset, uint64_t size_bytes, WriteMode mode);
   /// Copies the whole layer into the cache.
-  Status download(const Layer& layer);
+  Status download(const Layer& layer, WriteMode mode);
   [[nodiscard]] static bool is_downloaded(const Layer& layer) {
     return layer.file->get_disk_bytes() >= layer.info.size_bytes();
   }
@@ -68,13 +68,14 @@ class LayerStore {
   template <class Decode>
   std::invoke_result_t<Decode, std::string_view> read_range(const Layer& layer, uint64_t offset,
                                                             uint64_t size_bytes, IoMode mode, Decode decode);
+  void cache_chunk(const Layer& layer, uint64_t offset, const ChunkBuffer::ChunkPtr& chunk);
 
   FileCache& cache_;
   std::shared_ptr<object_store::ObjectStore> objects_;
   std::mutex mutex_;
   std::condition_variable download_finished_;
-  /// Layer ids and chunk offsets.
-  absl::flat_hash_set<std::pair<uint64_t, uint64_t>> running_downloads_;
+  absl::flat_hash_set<ChunkBuffer::ChunkId> running_downloads_;
+  ChunkBuffer chunks_;
 };
 
 }  // namespace baton::pageserver

@@ -96,6 +96,34 @@ TEST_F(LayerStoreTest, DownloadsIntoAFullCacheEvictOtherFiles) {
   EXPECT_LE(file_bytes, kLimitBytes + 2 * node.storage.max_layer_bytes);
 }
 
+TEST_F(LayerStoreTest, FullCacheServesAFirstDownloadFromMemory) {
+  write_run(20);
+  TestNode node(bucket_, {.disk_bytes = 4 * kKiB});
+  TestShard shard(node, kKey);
+  shard.history = shard_.history;
+  shard.expect_all_pages(shard_.lsn);
+
+  bucket_->has_outage = true;
+
+  shard.expect_all_pages(shard_.lsn);
+  EXPECT_LT(node.cache.get_disk_bytes(), node_.cache.get_disk_bytes() / 4);
+}
+
+TEST(ChunkBufferTest, AdmitsAChunkOnlyIfItsEarlierDownloadIsRemembered) {
+  ChunkBuffer buffer(10, 2);
+  const auto add_chunk = [&](uint64_t offset) {
+    return buffer.add_chunk({1, offset}, std::make_shared<std::string>(6, 'x'));
+  };
+
+  EXPECT_FALSE(add_chunk(0));
+  EXPECT_FALSE(add_chunk(1));
+  EXPECT_EQ(buffer.find_chunk({1, 0}), nullptr);
+  EXPECT_NE(buffer.find_chunk({1, 1}), nullptr);
+  EXPECT_TRUE(add_chunk(0));
+  EXPECT_FALSE(add_chunk(2));
+  EXPECT_FALSE(add_chunk(0));
+}
+
 TEST_F(LayerStoreTest, ReadsSucceedWhenTheCacheCannotBeWritten) {
   write_run(20);
   TestNode node(bucket_);

@@ -1,22 +1,39 @@
 #include "pageserver/layer/run.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace baton::pageserver {
-namespace {
 
 PageKey decode_key(const std::string& bytes) {
   BATON_CHECK(bytes.size() == sizeof(PageKey), "a layer's key has {} bytes", bytes.size());
   return load_value<PageKey>(bytes.data());
 }
 
-}  // namespace
-
 Layer::Layer(proto::LayerInfo layer_info, FilePtr cached_file)
     : info(std::move(layer_info)),
       first_key(decode_key(info.first_key())),
       last_key(decode_key(info.last_key())),
       file(std::move(cached_file)) {}
+
+LayerPtr make_bulk_layer(Layer layer, Lsn start_lsn, Lsn end_lsn) {
+  layer.info.set_bulk_start_lsn(start_lsn.value);
+  layer.info.set_bulk_end_lsn(end_lsn.value);
+  return std::make_shared<Layer>(std::move(layer));
+}
+
+uint64_t sum_raw_bytes(LayerSpan layers) {
+  uint64_t raw_bytes = 0;
+  for (const LayerPtr& layer : layers) raw_bytes += layer->info.raw_bytes();
+  return raw_bytes;
+}
+
+LayerSpan find_layers(LayerSpan layers, const PageKey& key) {
+  const auto begin =
+      std::ranges::partition_point(layers, [&](const LayerPtr& layer) { return layer->last_key < key; });
+  return {begin,
+          std::find_if(begin, layers.end(), [&](const LayerPtr& layer) { return layer->first_key > key; })};
+}
 
 RunPtr Run::decode(const proto::RunInfo& info, FileCache& cache) {
   Run run{Lsn(info.start_lsn()), Lsn(info.end_lsn()), info.is_base(), info.logical_bytes()};
@@ -36,24 +53,28 @@ proto::RunInfo Run::encode() const {
   return info;
 }
 
-std::span<const LayerPtr> Run::find_layers(const PageKey& first_key, const PageKey& last_key) const {
-  const auto begin = std::ranges::partition_point(
-      layers, [&](const LayerPtr& layer) { return layer->last_key < first_key; });
-  return {begin, std::find_if(begin, layers.end(),
-                              [&](const LayerPtr& layer) { return layer->first_key > last_key; })};
+LayerSpan Run::get_bulk_layers() const {
+  if (layers.empty() || !layers.back()->is_bulk()) return {};
+  return {std::ranges::partition_point(layers, std::not_fn(&Layer::is_bulk)), layers.end()};
 }
 
-uint64_t Run::get_raw_bytes() const {
-  uint64_t raw_bytes = 0;
-  for (const LayerPtr& layer : layers) raw_bytes += layer->info.raw_bytes();
-  return raw_bytes;
+Run Run::clip(Lsn lsn) const {
+  const LayerSpan merged_layers = get_merged_layers();
+  Run run{lsn, end_lsn, false, logical_bytes, {merged_layers.begin(), merged_layers.end()}};
+  for (const LayerPtr& layer : get_bulk_layers()) {
+    const Lsn bulk_start_lsn = std::max(lsn, Lsn(layer->info.bulk_start_lsn()));
+    const Lsn bulk_end_lsn = std::min(end_lsn, Lsn(layer->info.bulk_end_lsn()));
+    if (bulk_start_lsn < bulk_end_lsn)
+      run.layers.push_back(make_bulk_layer(*layer, bulk_start_lsn, bulk_end_lsn));
+  }
+  return run;
 }
 
 void Run::discard_files() const {
   for (const LayerPtr& layer : layers) layer->file->discard_if_unused();
 }
 
-RunList decode_runs(const google::protobuf::RepeatedPtrField<proto::RunInfo>& runs, FileCache& cache) {
+RunList decode_runs(const RunInfoList& runs, FileCache& cache) {
   RunList decoded_runs;
   for (const proto::RunInfo& run : runs) decoded_runs.push_back(Run::decode(run, cache));
   return decoded_runs;

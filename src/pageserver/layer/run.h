@@ -8,11 +8,17 @@
 
 namespace baton::pageserver {
 
+/// `bytes` has the size of a PageKey.
+PageKey decode_key(const std::string& bytes);
+
 /// A layer and its local copy. A reference keeps an obsolete local file from being removed.
 struct Layer {
   Layer(proto::LayerInfo layer_info, FilePtr cached_file);
 
   [[nodiscard]] bool is_uploaded() const { return !info.object_key().empty(); }
+  /// A bulk layer holds pages by which a fork grew. It overlaps its run's merged layers, and merges pass it
+  /// on without rewriting it.
+  [[nodiscard]] bool is_bulk() const { return info.bulk_end_lsn() != 0; }
 
   proto::LayerInfo info;
   PageKey first_key;
@@ -21,16 +27,26 @@ struct Layer {
 };
 
 using LayerPtr = std::shared_ptr<const Layer>;
+using LayerSpan = std::span<const LayerPtr>;
+
+LayerPtr make_bulk_layer(Layer layer, Lsn start_lsn, Lsn end_lsn);
+uint64_t sum_raw_bytes(LayerSpan layers);
+/// Returns those of `layers`, which are in key order, whose key range contains `key`.
+LayerSpan find_layers(LayerSpan layers, const PageKey& key);
 
 /// The in-memory form of proto::RunInfo.
 struct Run {
   static std::shared_ptr<const Run> decode(const proto::RunInfo& info, FileCache& cache);
   [[nodiscard]] proto::RunInfo encode() const;
 
-  /// Returns the layers whose key range overlaps [`first_key`, `last_key`].
-  [[nodiscard]] std::span<const LayerPtr> find_layers(const PageKey& first_key,
-                                                      const PageKey& last_key) const;
-  [[nodiscard]] uint64_t get_raw_bytes() const;
+  /// Both are in key order.
+  [[nodiscard]] LayerSpan get_bulk_layers() const;
+  [[nodiscard]] LayerSpan get_merged_layers() const {
+    return LayerSpan(layers).first(layers.size() - get_bulk_layers().size());
+  }
+  /// Returns the run without its versions up to `lsn`. Its bulk layers' LSN ranges lie within its own.
+  [[nodiscard]] Run clip(Lsn lsn) const;
+  [[nodiscard]] uint64_t get_raw_bytes() const { return sum_raw_bytes(layers); }
   /// Returns whether a read at `lsn` consults this run, unless a newer base run ends the search.
   [[nodiscard]] bool is_visible_at(Lsn lsn) const { return is_base ? end_lsn <= lsn : start_lsn < lsn; }
   /// Returns whether a version at `lsn` in this run's files belongs to the run.
@@ -49,7 +65,9 @@ using RunPtr = std::shared_ptr<const Run>;
 /// Oldest first. The first is a base run, and each other run starts where the previous one ends.
 using RunList = std::vector<RunPtr>;
 
-RunList decode_runs(const google::protobuf::RepeatedPtrField<proto::RunInfo>& runs, FileCache& cache);
+using RunInfoList = google::protobuf::RepeatedPtrField<proto::RunInfo>;
+
+RunList decode_runs(const RunInfoList& runs, FileCache& cache);
 
 /// Returns the runs that reads of the newest position need: the last base run and all later ones.
 std::span<const RunPtr> get_current_runs(const RunList& runs);

@@ -10,12 +10,25 @@ constexpr uint64_t kRemoteWindowBytes = 4 * kMiB;
 
 }  // namespace
 
+RunCursor::RunCursor(LayerStore& store, RunPtr run, LayerSpan layers, const PageKey& start_key)
+    : store_(store),
+      run_(std::move(run)),
+      layers_(find_layers(layers, start_key).begin(), layers.end()),
+      start_key_(start_key) {}
+
+bool RunCursor::is_entry_visible() const {
+  const Layer& layer = *layers_.front();
+  const uint64_t lsn = get_version().lsn.value;
+  return run_->contains(Lsn(lsn)) && get_key() >= start_key_ &&
+         (!layer.is_bulk() || (lsn > layer.info.bulk_start_lsn() && lsn <= layer.info.bulk_end_lsn()));
+}
+
 Status RunCursor::advance() {
   while (!is_at_end()) {
     if (!entries_.advance()) {
       RETURN_IF_ERROR(entries_.check_end());
       RETURN_IF_ERROR(load_next_block());
-    } else if (run_->contains(get_version().lsn)) {
+    } else if (is_entry_visible()) {
       break;
     }
   }
@@ -23,18 +36,19 @@ Status RunCursor::advance() {
 }
 
 Status RunCursor::load_next_block() {
-  const Layer& layer = *run_->layers[layer_index_];
+  const Layer& layer = *layers_.front();
   if (!index_) {
     ASSIGN_OR_RETURN(index_, store_.get_index(layer, IoMode::kRemote));
-    next_block_index_ = 0;
+    next_block_index_ = index_->find_block(start_key_, Lsn(UINT64_MAX));
     window_offset_ = 0;
     window_.clear();
   }
   if (next_block_index_ == index_->get_block_count()) {
     index_.reset();
-    ++layer_index_;
+    layers_ = layers_.subspan(1);
     return OkStatus();
   }
+  decoded_bytes_ += index_->get_block(next_block_index_).raw_bytes;
   if (decode_from_window(layer).ok()) return OkStatus();
   if (fill_window(layer, false).ok() && decode_from_window(layer).ok()) return OkStatus();
   if (!layer.is_uploaded()) {

@@ -2,7 +2,7 @@
 
 #include "log_client/log_reader.h"
 #include "pageserver/remote/family.h"
-#include "pageserver/remote/manifest_edit.h"
+#include "pageserver/remote/history.h"
 #include "pageserver/store/compaction.h"
 #include "wal/ingester.h"
 
@@ -34,18 +34,32 @@ StatusOr<StoredManifest> activate_manifest(ObjectStore& objects, const ShardKey&
   return absl::IsFailedPrecondition(result.status()) ? read_active_manifest(objects, key) : result;
 }
 
-StatusOr<ViewReader::Value> read_sealed_value(ViewReader& reader, const PageKey& key, Lsn lsn) {
-  ASSIGN_OR_RETURN(auto value, reader.read_image(key, lsn));
-  if (!value) return make_error(StatusCode::kDataLoss, "the source has no ingest state at lsn={}", lsn);
-  return *std::move(value);
-}
+/// Reads what seals recorded anywhere in the source's retained history.
+class SealReader {
+ public:
+  SealReader(const Storage& storage, ShardKey key, HistoryReader& history)
+      : storage_(storage), key_(key), history_(history) {}
+
+  StatusOr<ViewReader::Value> read_value(const PageKey& key, Lsn lsn) {
+    ASSIGN_OR_RETURN(const RunInfoList runs, history_.read_runs(lsn));
+    const View view{key_.timeline, key_.shard, decode_runs(runs, storage_.layers.get_cache())};
+    ASSIGN_OR_RETURN(auto value, ViewReader(storage_, view, IoMode::kRemote).read_image(key, lsn));
+    if (!value) return make_error(StatusCode::kDataLoss, "the source has no ingest state at lsn={}", lsn);
+    return *std::move(value);
+  }
+
+ private:
+  const Storage& storage_;
+  ShardKey key_;
+  HistoryReader& history_;
+};
 
 /// Returns the last sealed position in [`low`, `high`] without a commit after `time_us`.
-StatusOr<Lsn> find_sealed_lsn_at_time(ViewReader& reader, Lsn low, Lsn high, int64_t time_us) {
+StatusOr<Lsn> find_sealed_lsn_at_time(SealReader& reader, Lsn low, Lsn high, int64_t time_us) {
   std::optional<Lsn> found_lsn;
   // The first probe is at the end, where most branches start.
   for (Lsn probe = high; low <= high; probe = low + (high - low) / 2) {
-    ASSIGN_OR_RETURN(const ViewReader::Value value, read_sealed_value(reader, kCommitTimeKey, probe));
+    ASSIGN_OR_RETURN(const ViewReader::Value value, reader.read_value(kCommitTimeKey, probe));
     if (load_value<int64_t>(value.bytes.data()) <= time_us) {
       found_lsn = value.lsn;
       low = probe + 1;
@@ -58,23 +72,25 @@ StatusOr<Lsn> find_sealed_lsn_at_time(ViewReader& reader, Lsn low, Lsn high, int
   return *found_lsn;
 }
 
-/// Returns the source's ingester at the last sealed position that precedes `point`.
+/// Returns the source's ingester at the last sealed position that precedes `point`, and gives `child` the
+/// runs up to there.
 StatusOr<std::unique_ptr<wal::Ingester>> restore_ingester(const Context& context, const ShardKey& parent_key,
-                                                          const proto::Manifest& parent, BranchPoint point) {
+                                                          const proto::Manifest& parent, BranchPoint point,
+                                                          proto::Manifest& child) {
   const Lsn cutoff_lsn(parent.cutoff_lsn());
   if (point.lsn < cutoff_lsn) {
     return make_error(StatusCode::kOutOfRange,
                       "lsn={} is before the source's retained history, which starts at {}", point.lsn,
                       cutoff_lsn);
   }
-  const View view{parent_key.timeline, parent_key.shard,
-                  decode_runs(parent.runs(), context.storage.layers.get_cache())};
-  ViewReader reader(context.storage, view, IoMode::kRemote);
+  HistoryReader history(*context.objects, parent);
+  SealReader reader(context.storage, parent_key, history);
   Lsn lsn = std::min(point.lsn, get_uploaded_lsn(parent));
   if (point.time_us) {
     ASSIGN_OR_RETURN(lsn, find_sealed_lsn_at_time(reader, cutoff_lsn, lsn, *point.time_us));
   }
-  ASSIGN_OR_RETURN(const ViewReader::Value snapshot, read_sealed_value(reader, kSnapshotKey, lsn));
+  ASSIGN_OR_RETURN(const ViewReader::Value snapshot, reader.read_value(kSnapshotKey, lsn));
+  ASSIGN_OR_RETURN(*child.mutable_runs(), history.read_runs(snapshot.lsn));
   return wal::Ingester::restore(snapshot.bytes);
 }
 
@@ -105,7 +121,8 @@ class TailBuilder {
     if (ingester_->get_record_end_lsn() == memtable_->get_start_lsn()) return OkStatus();
     memtable_->freeze(IngestState::capture(*ingester_));
     const View view{key_.timeline, key_.shard, decode_runs(manifest_.runs(), context_.cache), {memtable_}};
-    const RunJob job{context_.storage, view, make_uploader(context_.layers, to_string(key_), 0), false};
+    const RunJob job{context_.storage, view,
+                     make_uploader(context_.layers, to_string(key_), {memtable_->get_end_lsn()}), false};
     ASSIGN_OR_RETURN(const RunPtr run, seal_memtable(job, *std::exchange(memtable_, nullptr)));
     // No local state refers to the files yet, so nothing would remove them with the branch.
     run->discard_files();
@@ -168,9 +185,8 @@ Task<StatusOr<Lsn>> create_branch_shard(Context* context, rpc::Client* client, S
   if (manifest.state() == proto::Manifest::ACTIVE) co_return Lsn(manifest.start_lsn());
 
   CO_ASSIGN_OR_RETURN(auto ingester, co_await pool.run(key.timeline, [&] {
-    return restore_ingester(*context, parent_key, inheritance.parent, point);
+    return restore_ingester(*context, parent_key, inheritance.parent, point, manifest);
   }));
-  *manifest.mutable_runs() = get_inherited_runs(inheritance.parent, ingester->get_record_end_lsn());
   TailBuilder builder(*context, key, manifest, std::move(ingester));
   log_client::LogReader reader(client, log_client::WalArchive(context->objects, parent_key.timeline),
                                pool.get_executor(), parent_key.timeline, source->keepers(), context->zone);
@@ -200,6 +216,7 @@ Status create_split_shard(ObjectStore& objects, const ShardKey& key) {
   manifest.clear_generation();
   manifest.clear_owner_epoch();
   manifest.clear_unlinked_objects();
+  manifest.clear_pending_runs();
   return activate_manifest(objects, key, std::move(inheritance.child)).status();
 }
 

@@ -3,9 +3,11 @@
 #include <absl/functional/function_ref.h>
 
 #include <algorithm>
+#include <array>
 #include <set>
 
 #include "common/units.h"
+#include "pageserver/remote/history.h"
 #include "pageserver/remote/manifest_edit.h"
 
 namespace baton::pageserver {
@@ -46,7 +48,7 @@ StatusOr<std::optional<proto::Manifest>> read_member_manifest(ObjectStore& objec
 /// Visits the manifest of each ACTIVE member whose name starts with `member_prefix`. A member may pass what
 /// it needs to a new member and then drop it, so the listing is repeated until it shows no unvisited member.
 Status visit_member_manifests(ObjectStore& objects, TimelineId family, const std::string& member_prefix,
-                              absl::FunctionRef<void(const proto::Manifest&)> visit) {
+                              absl::FunctionRef<Status(const proto::Manifest&)> visit) {
   std::set<ShardKey> visited_members;
   for (bool has_new_member = true; has_new_member;) {
     has_new_member = false;
@@ -55,19 +57,77 @@ Status visit_member_manifests(ObjectStore& objects, TimelineId family, const std
       if (!visited_members.insert(member).second) continue;
       has_new_member = true;
       ASSIGN_OR_RETURN(const auto manifest, read_member_manifest(objects, member));
-      if (manifest) visit(*manifest);
+      if (manifest) RETURN_IF_ERROR(visit(*manifest));
     }
   }
   return OkStatus();
 }
 
-StatusOr<std::vector<std::string>> list_layers(ObjectStore& objects, const ShardKey& member) {
-  ASSIGN_OR_RETURN(const auto listing, objects.list(to_string(member) + "/layer-"));
+/// Lists the layers and history objects.
+StatusOr<std::vector<std::string>> list_uploads(ObjectStore& objects, const ShardKey& member) {
+  ASSIGN_OR_RETURN(const auto listing, objects.list(to_string(member) + "/"));
   std::vector<std::string> keys;
-  keys.reserve(listing.size());
-  for (const auto& object : listing) keys.push_back(object.key);
+  for (const auto& object : listing) {
+    if (object.key != get_manifest_key(to_string(member))) keys.push_back(object.key);
+  }
   return keys;
 }
+
+/// The objects of one deletion, from which those that a member lists are withdrawn.
+class DeletionCandidates {
+ public:
+  explicit DeletionCandidates(ObjectStore& objects) : objects_(objects) {}
+
+  /// A history object brings its layers.
+  Status add_object(const std::string& key) {
+    add_key(key);
+    if (!is_history_key(key)) return OkStatus();
+    const StatusOr<proto::History> history = read_history(objects_, key);
+    // Whoever deleted it had dealt with its layers. Those of a damaged one become orphans.
+    if (absl::IsNotFound(history.status()) || absl::IsDataLoss(history.status())) return OkStatus();
+    RETURN_IF_ERROR(history.status());
+    for (const std::string& layer_key : get_layer_keys(history->runs())) {
+      if (!is_template_object(layer_key)) add_key(layer_key);
+    }
+    return OkStatus();
+  }
+
+  /// Reads only the history objects whose layers have the LSN of a candidate.
+  Status withdraw_references(const proto::Manifest& manifest) {
+    for (const std::string& key : get_object_keys(manifest)) keys_.erase(key);
+    for (const proto::HistoryInfo& info : manifest.history()) {
+      const auto lsn = layer_lsns_.lower_bound(info.min_layer_lsn());
+      if (lsn == layer_lsns_.end() || *lsn > info.max_layer_lsn()) continue;
+      if (!visited_history_keys_.insert(info.object_key()).second) continue;
+      // If the member has just replaced it, this fails, and the deletion is retried.
+      const StatusOr<proto::History> history = read_history(objects_, info.object_key());
+      if (!history.ok()) return make_error(StatusCode::kUnavailable, "{}", history.status());
+      for (const std::string& key : get_layer_keys(history->runs())) keys_.erase(key);
+    }
+    return OkStatus();
+  }
+
+  /// History objects go last, so that a repetition finds their layers again.
+  Status remove_objects() {
+    std::array<std::vector<std::string>, 2> batches;
+    for (const std::string& key : keys_) batches[is_history_key(key) ? 1 : 0].push_back(key);
+    for (const auto& keys : batches) {
+      if (!keys.empty()) RETURN_IF_ERROR(objects_.remove(keys));
+    }
+    return OkStatus();
+  }
+
+ private:
+  void add_key(const std::string& key) {
+    keys_.insert(key);
+    if (!is_history_key(key)) layer_lsns_.insert(parse_object_origin(key).lsn.value);
+  }
+
+  ObjectStore& objects_;
+  std::set<std::string> keys_;
+  std::set<uint64_t> layer_lsns_;
+  absl::flat_hash_set<std::string> visited_history_keys_;
+};
 
 /// Unlinks every run, which also fences the owner.
 StatusOr<proto::Manifest> write_tombstone(ObjectStore& objects, const ShardKey& member) {
@@ -76,6 +136,8 @@ StatusOr<proto::Manifest> write_tombstone(ObjectStore& objects, const ShardKey& 
     if (stored.manifest.state() == proto::Manifest::DELETED) return std::move(stored.manifest);
     stored.manifest.set_state(proto::Manifest::DELETED);
     unlink_runs(stored.manifest, 0, stored.manifest.runs_size(), get_unix_time_us());
+    unlink_history(stored.manifest, stored.manifest.history_size(), get_unix_time_us());
+    stored.manifest.clear_pending_runs();
     Status status = write_manifest(objects, to_string(member), stored.manifest, stored.etag).status();
     if (status.ok()) return std::move(stored.manifest);
     if (!absl::IsFailedPrecondition(status)) return status;
@@ -103,21 +165,23 @@ StatusOr<StoredManifest> join_family(ObjectStore& objects, TimelineId family, co
   return stored;
 }
 
-Status remove_unreferenced_objects(ObjectStore& objects, TimelineId family, std::vector<std::string> keys) {
+Status remove_unreferenced_objects(ObjectStore& objects, TimelineId family,
+                                   const std::vector<std::string>& keys) {
   if (keys.empty()) return OkStatus();
+  DeletionCandidates candidates(objects);
+  for (const std::string& key : keys) RETURN_IF_ERROR(candidates.add_object(key));
   RETURN_IF_ERROR(visit_member_manifests(objects, family, {}, [&](const proto::Manifest& manifest) {
-    const auto referenced_keys = get_layer_keys(manifest);
-    std::erase_if(keys, [&](const std::string& key) { return referenced_keys.contains(key); });
+    return candidates.withdraw_references(manifest);
   }));
-  return keys.empty() ? OkStatus() : objects.remove(keys);
+  return candidates.remove_objects();
 }
 
 Status remove_late_uploads(ObjectStore& objects, TimelineId family, const ShardKey& member) {
   ASSIGN_OR_RETURN(const auto manifest, read_member_manifest(objects, member));
   // The deletion has yet to list the shard's layers.
   if (manifest) return OkStatus();
-  ASSIGN_OR_RETURN(std::vector<std::string> keys, list_layers(objects, member));
-  return remove_unreferenced_objects(objects, family, std::move(keys));
+  ASSIGN_OR_RETURN(const auto keys, list_uploads(objects, member));
+  return remove_unreferenced_objects(objects, family, keys);
 }
 
 Status delete_shards(ObjectStore& objects, TimelineId timeline, std::optional<uint32_t> shard_count) {
@@ -136,7 +200,7 @@ Status delete_shards(ObjectStore& objects, TimelineId timeline, std::optional<ui
     manifest_keys.push_back(object.key);
     for (const auto& unlinked_object : tombstone->unlinked_objects())
       layer_keys.insert(unlinked_object.key());
-    ASSIGN_OR_RETURN(const auto uploaded_keys, list_layers(objects, *member));
+    ASSIGN_OR_RETURN(const auto uploaded_keys, list_uploads(objects, *member));
     layer_keys.insert(uploaded_keys.begin(), uploaded_keys.end());
   }
   RETURN_IF_ERROR(remove_unreferenced_objects(objects, family, {layer_keys.begin(), layer_keys.end()}));
@@ -157,6 +221,7 @@ StatusOr<Lsn> find_reclaimed_lsn(ObjectStore& objects, TimelineId family, Timeli
   RETURN_IF_ERROR(visit_member_manifests(
       objects, family, fmt::format("{}/", timeline), [&](const proto::Manifest& manifest) {
         reclaimed_lsn = std::min(reclaimed_lsn.value_or(UINT64_MAX), manifest.reclaimed_lsn());
+        return OkStatus();
       }));
   return Lsn(reclaimed_lsn.value_or(0));
 }

@@ -15,9 +15,10 @@ Status register_family_member(ObjectStore& objects, TimelineId family, const Sha
 /// Creates and registers the CREATING manifest of `member`, or returns the manifest that exists.
 StatusOr<StoredManifest> join_family(ObjectStore& objects, TimelineId family, const ShardKey& member);
 
-/// Deletes those of `keys` that no member's runs list. The caller's committed manifest must not list
-/// them. Returns Unavailable while a member is being created.
-Status remove_unreferenced_objects(ObjectStore& objects, TimelineId family, std::vector<std::string> keys);
+/// Deletes those of `keys`, and of the layers of history objects among them, that no member lists. The caller
+/// has committed the manifest that unlinks them. Returns Unavailable while a member is being created.
+Status remove_unreferenced_objects(ObjectStore& objects, TimelineId family,
+                                   const std::vector<std::string>& keys);
 
 /// Deletes the layers that `member` uploaded after its manifest was deleted.
 Status remove_late_uploads(ObjectStore& objects, TimelineId family, const ShardKey& member);

@@ -10,24 +10,77 @@
 namespace baton::pageserver {
 namespace {
 
-/// Checks what decode_runs and get_current_runs assert, so that one tenant's manifest cannot stop the
-/// process.
-Status check_runs(const proto::Manifest& manifest) {
-  if (!manifest.runs().empty() && std::ranges::none_of(manifest.runs(), &proto::RunInfo::is_base))
-    return absl::DataLossError("no run is a base run");
-  for (const proto::RunInfo& run : manifest.runs()) {
-    for (const proto::LayerInfo& layer : run.layers()) {
-      if (layer.first_key().size() != sizeof(PageKey) || layer.last_key().size() != sizeof(PageKey) ||
-          layer.index_offset() > layer.size_bytes()) {
-        return make_error(StatusCode::kDataLoss, "layer {:016x} has an invalid key or index_offset",
-                          layer.id());
-      }
+constexpr const char* kRollbackPayload = "baton/manifest-rollback";
+/// One page of a listing. A later generation finds the rest.
+constexpr size_t kMaxExpiredOrphanCount = 1000;
+
+Status check_layers(const proto::RunInfo& run) {
+  for (const proto::LayerInfo& layer : run.layers()) {
+    if (layer.first_key().size() != sizeof(PageKey) || layer.last_key().size() != sizeof(PageKey) ||
+        layer.index_offset() > layer.size_bytes()) {
+      return make_error(StatusCode::kDataLoss, "layer {:016x} has an invalid key or index_offset",
+                        layer.id());
     }
   }
   return OkStatus();
 }
 
+Status check_manifest(const proto::Manifest& manifest) {
+  for (const proto::PendingRun& pending : manifest.pending_runs()) {
+    if (pending.next_key().size() != sizeof(PageKey))
+      return absl::DataLossError("a pending run has an invalid next_key");
+    RETURN_IF_ERROR(check_layers(pending.run()));
+  }
+  return check_runs(manifest.runs());
+}
+
+std::string make_object_key(const std::string& prefix, std::string_view kind, ObjectOrigin origin,
+                            uint64_t id) {
+  return fmt::format("{}/{}-{:016x}-{:08x}-{:016x}", prefix, kind, origin.lsn.value, origin.generation, id);
+}
+
+/// Lists the layers of `key` whose LSN is outside the history objects.
+StatusOr<std::vector<object_store::ObjectInfo>> list_recent_layers(ObjectStore& objects, const ShardKey& key,
+                                                                   const proto::Manifest& manifest) {
+  const std::string prefix = to_string(key) + "/layer-";
+  if (manifest.history().empty()) return objects.list(prefix);
+  const Lsn end_lsn(manifest.history().rbegin()->end_lsn());
+  ASSIGN_OR_RETURN(auto listing, objects.list(prefix, make_layer_key(to_string(key), {end_lsn + 1}, 0)));
+  ASSIGN_OR_RETURN(const auto oldest_layers, objects.list(prefix, {}, kMaxExpiredOrphanCount));
+  std::ranges::copy_if(oldest_layers, std::back_inserter(listing), [&](const auto& object) {
+    return parse_object_origin(object.key).lsn.value < manifest.history(0).start_lsn();
+  });
+  return listing;
+}
+
 }  // namespace
+
+Status check_runs(const RunInfoList& runs) {
+  if (!runs.empty() && !runs[0].is_base()) return absl::DataLossError("the first run is not a base run");
+  for (const proto::RunInfo& run : runs) RETURN_IF_ERROR(check_layers(run));
+  return OkStatus();
+}
+
+ManifestVersion get_version(const proto::Manifest& manifest) {
+  return {manifest.sequence(), manifest.nonce(), get_uploaded_lsn(manifest)};
+}
+
+Status check_not_rolled_back(const ShardKey& key, ManifestVersion known, const proto::Manifest& stored) {
+  const bool is_later = stored.sequence() > known.sequence && get_uploaded_lsn(stored) >= known.uploaded_lsn;
+  if (is_later || (stored.sequence() == known.sequence && stored.nonce() == known.nonce)) return OkStatus();
+  Status status = make_error(
+      StatusCode::kDataLoss,
+      "object storage was replaced by an older copy: the manifest of {} had sequence={} and lsn={}, and now "
+      "{}",
+      to_string(key), known.sequence, known.uploaded_lsn,
+      stored.runs().empty()
+          ? "is missing"
+          : fmt::format("has sequence={} and lsn={}", stored.sequence(), get_uploaded_lsn(stored)));
+  status.SetPayload(kRollbackPayload, absl::Cord());
+  return status;
+}
+
+bool is_rollback(const Status& status) { return status.GetPayload(kRollbackPayload).has_value(); }
 
 std::string to_string(const ShardKey& key) {
   return fmt::format("{}/shard-{}-{}", key.timeline, key.shard.index, key.shard.count);
@@ -42,13 +95,26 @@ std::optional<ShardKey> parse_shard_key(const std::string& text) {
 
 std::string get_manifest_key(const std::string& prefix) { return prefix + "/manifest"; }
 
-std::string make_layer_key(const std::string& prefix, uint64_t generation, uint64_t layer_id) {
-  return fmt::format("{}/layer-{:08x}-{:016x}", prefix, generation, layer_id);
+std::string make_layer_key(const std::string& prefix, ObjectOrigin origin, uint64_t layer_id) {
+  return make_object_key(prefix, "layer", origin, layer_id);
 }
 
-RunWriter::LayerHandler make_uploader(LayerStore& layers, std::string prefix, uint64_t generation) {
-  return [&layers, prefix = std::move(prefix), generation](const LayerPtr& layer) {
-    auto uploaded_layer = layers.upload(*layer, make_layer_key(prefix, generation, layer->info.id()));
+std::string make_history_key(const std::string& prefix, ObjectOrigin origin, uint64_t id) {
+  return make_object_key(prefix, "history", origin, id);
+}
+
+bool is_history_key(const std::string& key) { return key.find("/history-") != std::string::npos; }
+
+ObjectOrigin parse_object_origin(const std::string& key) {
+  ObjectOrigin origin;
+  const int field_count = std::sscanf(key.c_str() + (key.rfind('/') + 1), "%*[a-z]-%16" SCNx64 "-%" SCNx64,
+                                      &origin.lsn.value, &origin.generation);
+  return field_count == 2 ? origin : ObjectOrigin();
+}
+
+RunWriter::LayerHandler make_uploader(LayerStore& layers, std::string prefix, ObjectOrigin origin) {
+  return [&layers, prefix = std::move(prefix), origin](const LayerPtr& layer) {
+    auto uploaded_layer = layers.upload(*layer, make_layer_key(prefix, origin, layer->info.id()));
     if (uploaded_layer.ok()) layer->file->is_pinned = false;
     return uploaded_layer;
   };
@@ -66,12 +132,17 @@ StatusOr<StoredManifest> read_manifest(ObjectStore& objects, const std::string& 
   StoredManifest stored{.etag = std::move(object.etag)};
   RETURN_IF_ERROR(
       add_context(decode_stored_message(object.content, stored.manifest), get_manifest_key(prefix)));
-  RETURN_IF_ERROR(add_context(check_runs(stored.manifest), get_manifest_key(prefix)));
+  RETURN_IF_ERROR(add_context(check_manifest(stored.manifest), get_manifest_key(prefix)));
   return stored;
 }
 
-StatusOr<StoredManifest> read_active_manifest(ObjectStore& objects, const ShardKey& key) {
-  ASSIGN_OR_RETURN(StoredManifest stored, read_manifest(objects, to_string(key)));
+StatusOr<StoredManifest> read_active_manifest(ObjectStore& objects, const ShardKey& key,
+                                              ManifestVersion known) {
+  StatusOr<StoredManifest> result = read_manifest(objects, to_string(key));
+  if (absl::IsNotFound(result.status())) RETURN_IF_ERROR(check_not_rolled_back(key, known, {}));
+  ASSIGN_OR_RETURN(StoredManifest stored, std::move(result));
+  if (known.sequence != 0 && stored.manifest.state() != proto::Manifest::DELETED)
+    RETURN_IF_ERROR(check_not_rolled_back(key, known, stored.manifest));
   if (stored.manifest.state() != proto::Manifest::ACTIVE) {
     return make_error(StatusCode::kNotFound, "the manifest of {} has state={}", to_string(key),
                       proto::Manifest::State_Name(stored.manifest.state()));
@@ -104,8 +175,9 @@ Status check_conditional_writes(ObjectStore& objects, const std::string& key) {
   return OkStatus();
 }
 
-StatusOr<StoredManifest> acquire_manifest(ObjectStore& objects, const ShardKey& key, uint64_t owner_epoch) {
-  ASSIGN_OR_RETURN(StoredManifest stored, read_active_manifest(objects, key));
+StatusOr<StoredManifest> acquire_manifest(ObjectStore& objects, const ShardKey& key, uint64_t owner_epoch,
+                                          ManifestVersion known) {
+  ASSIGN_OR_RETURN(StoredManifest stored, read_active_manifest(objects, key, known));
   if (stored.manifest.owner_epoch() > owner_epoch) {
     return make_error(StatusCode::kPermissionDenied, "cannot acquire {} with owner_epoch={}: it has {}",
                       to_string(key), owner_epoch, stored.manifest.owner_epoch());
@@ -115,23 +187,38 @@ StatusOr<StoredManifest> acquire_manifest(ObjectStore& objects, const ShardKey& 
   return write_manifest(objects, to_string(key), std::move(stored.manifest), stored.etag);
 }
 
-StatusOr<std::vector<std::string>> list_orphaned_layers(ObjectStore& objects, const ShardKey& key,
-                                                        const proto::Manifest& manifest) {
-  ASSIGN_OR_RETURN(const auto listing, objects.list(to_string(key) + "/layer-"));
-  absl::flat_hash_set<std::string> known_keys = get_layer_keys(manifest);
+StatusOr<std::vector<std::string>> list_orphaned_objects(ObjectStore& objects, const ShardKey& key,
+                                                         const proto::Manifest& manifest) {
+  ASSIGN_OR_RETURN(auto listing, list_recent_layers(objects, key, manifest));
+  // Without history objects, a later generation finds those whose manifest write failed.
+  if (!manifest.history().empty()) {
+    ASSIGN_OR_RETURN(const auto history_objects, objects.list(to_string(key) + "/history-"));
+    listing.insert(listing.end(), history_objects.begin(), history_objects.end());
+  }
+  absl::flat_hash_set<std::string> known_keys = get_object_keys(manifest);
   for (const auto& object : manifest.unlinked_objects()) known_keys.insert(object.key());
-  const std::string generation_start = make_layer_key(to_string(key), manifest.generation(), 0);
   std::vector<std::string> orphans;
   for (const auto& object : listing) {
-    if (object.key < generation_start && !known_keys.contains(object.key)) orphans.push_back(object.key);
+    if (parse_object_origin(object.key).generation < manifest.generation() &&
+        !known_keys.contains(object.key))
+      orphans.push_back(object.key);
   }
   return orphans;
 }
 
-absl::flat_hash_set<std::string> get_layer_keys(const proto::Manifest& manifest) {
+absl::flat_hash_set<std::string> get_layer_keys(const RunInfoList& runs) {
   absl::flat_hash_set<std::string> keys;
-  for (const auto& run : manifest.runs()) {
+  for (const auto& run : runs) {
     for (const auto& layer : run.layers()) keys.insert(layer.object_key());
+  }
+  return keys;
+}
+
+absl::flat_hash_set<std::string> get_object_keys(const proto::Manifest& manifest) {
+  absl::flat_hash_set<std::string> keys = get_layer_keys(manifest.runs());
+  for (const auto& info : manifest.history()) keys.insert(info.object_key());
+  for (const auto& pending : manifest.pending_runs()) {
+    for (const auto& layer : pending.run().layers()) keys.insert(layer.object_key());
   }
   return keys;
 }

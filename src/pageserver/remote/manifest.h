@@ -36,10 +36,23 @@ std::string to_string(const ShardKey& key);
 std::optional<ShardKey> parse_shard_key(const std::string& text);
 
 std::string get_manifest_key(const std::string& prefix);
+
+/// The part of an object's name that lets searches skip it: the end of the run or history that it was written
+/// for, and the writer's generation.
+struct ObjectOrigin {
+  Lsn lsn;
+  uint64_t generation = 0;
+};
+
 /// A name is never reused: a layer that is uploaded again belongs to a later generation.
-std::string make_layer_key(const std::string& prefix, uint64_t generation, uint64_t layer_id);
+std::string make_layer_key(const std::string& prefix, ObjectOrigin origin, uint64_t layer_id);
+std::string make_history_key(const std::string& prefix, ObjectOrigin origin, uint64_t id);
+bool is_history_key(const std::string& key);
+/// Returns zeros for a key of another form.
+ObjectOrigin parse_object_origin(const std::string& key);
+
 /// Returns a handler that uploads each layer and then lets the cache evict it.
-RunWriter::LayerHandler make_uploader(LayerStore& layers, std::string prefix, uint64_t generation);
+RunWriter::LayerHandler make_uploader(LayerStore& layers, std::string prefix, ObjectOrigin origin);
 /// Returns a handler that makes each layer durable on the local disk.
 RunWriter::LayerHandler make_syncer(LayerStore& layers);
 /// Templates are shared by all tenants and never deleted.
@@ -51,9 +64,26 @@ struct StoredManifest {
   std::string etag;
 };
 
+/// What a later manifest of the same shard cannot be below.
+struct ManifestVersion {
+  uint64_t sequence = 0;
+  uint64_t nonce = 0;
+  Lsn uploaded_lsn;
+};
+
+ManifestVersion get_version(const proto::Manifest& manifest);
+/// Returns an error for which is_rollback holds if `stored`, which was read after `known`, does not descend
+/// from it. An empty `stored` stands for a missing manifest.
+Status check_not_rolled_back(const ShardKey& key, ManifestVersion known, const proto::Manifest& stored);
+bool is_rollback(const Status& status);
+
+/// Checks what decode_runs and get_current_runs assert, so that one tenant's objects cannot stop the process.
+Status check_runs(const RunInfoList& runs);
+
 StatusOr<StoredManifest> read_manifest(ObjectStore& objects, const std::string& prefix);
-/// Returns NotFound unless the manifest is ACTIVE.
-StatusOr<StoredManifest> read_active_manifest(ObjectStore& objects, const ShardKey& key);
+/// Returns NotFound unless the manifest is ACTIVE, or the error of check_not_rolled_back.
+StatusOr<StoredManifest> read_active_manifest(ObjectStore& objects, const ShardKey& key,
+                                              ManifestVersion known = {});
 /// Writes `manifest` with the next sequence number, if the stored one has `etag` or, without one, does
 /// not exist. Otherwise FailedPrecondition. After any error the write may have happened.
 StatusOr<StoredManifest> write_manifest(ObjectStore& objects, const std::string& prefix,
@@ -65,14 +95,18 @@ Status check_conditional_writes(ObjectStore& objects, const std::string& key);
 
 /// Starts a new generation, which fences every earlier writer and its delayed requests. Returns
 /// PermissionDenied if the manifest has a higher epoch than `owner_epoch`.
-StatusOr<StoredManifest> acquire_manifest(ObjectStore& objects, const ShardKey& key, uint64_t owner_epoch);
+StatusOr<StoredManifest> acquire_manifest(ObjectStore& objects, const ShardKey& key, uint64_t owner_epoch,
+                                          ManifestVersion known = {});
 
-/// Returns the layer objects that earlier generations uploaded and `manifest` does not mention.
-StatusOr<std::vector<std::string>> list_orphaned_layers(ObjectStore& objects, const ShardKey& key,
-                                                        const proto::Manifest& manifest);
+/// Returns objects that earlier generations uploaded and `manifest` does not mention. It skips the positions
+/// of the history objects, so its cost does not grow with them; orphans there are found after their expiry.
+StatusOr<std::vector<std::string>> list_orphaned_objects(ObjectStore& objects, const ShardKey& key,
+                                                         const proto::Manifest& manifest);
 
-/// Returns the object keys of the manifest's runs.
-absl::flat_hash_set<std::string> get_layer_keys(const proto::Manifest& manifest);
+absl::flat_hash_set<std::string> get_layer_keys(const RunInfoList& runs);
+/// Returns the keys of the manifest's layers, pending layers and history objects, but not of the layers that
+/// those list.
+absl::flat_hash_set<std::string> get_object_keys(const proto::Manifest& manifest);
 
 /// Everything up to here is in the manifest's runs.
 inline Lsn get_uploaded_lsn(const proto::Manifest& manifest) {

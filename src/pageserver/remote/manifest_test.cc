@@ -1,39 +1,12 @@
 #include "pageserver/remote/branch.h"
-#include "pageserver/testing/test_shard.h"
+#include "pageserver/testing/test_family.h"
 
 namespace baton::pageserver {
 namespace {
 
 using testing::IsEmpty;
 
-class ManifestTest : public ShardTest {
- protected:
-  /// Branches `source` at `lsn` without a run of its own.
-  void create_branch(const ShardKey& source, const ShardKey& branch, Lsn lsn) {
-    finish_branch(source, branch, lsn, get_value(join_family(*bucket_, kKey.timeline, branch)));
-  }
-  void finish_branch(const ShardKey& source, const ShardKey& branch, Lsn lsn, StoredManifest stored) {
-    *stored.manifest.mutable_runs() =
-        get_inherited_runs(get_value(read_active_manifest(*bucket_, source)).manifest, lsn);
-    stored.manifest.set_state(proto::Manifest::ACTIVE);
-    ASSERT_OK(write_manifest(*bucket_, to_string(branch), stored.manifest, stored.etag));
-  }
-  /// Reads `key` on a node with an empty disk and compares it with `shard_` at `lsn`.
-  void expect_cold_content(const ShardKey& key, Lsn lsn) {
-    TestNode node(bucket_);
-    TestShard shard(node, key);
-    shard.history = shard_.history;
-    shard.expect_all_pages(lsn);
-  }
-  void replace_all_runs() {
-    write_run();
-    shard_.compact(true);
-    ASSERT_OK(shard_.collect_garbage());
-  }
-
-  static constexpr ShardKey kBranchKey{TimelineId(0xb), {}};
-  static constexpr ShardKey kSecondBranchKey{TimelineId(0xc), {}};
-};
+using ManifestTest = FamilyTest;
 
 TEST_F(ManifestTest, FormerOwnerCannotCommit) {
   write_run();
@@ -61,7 +34,7 @@ TEST_F(ManifestTest, DelayedDeletionCannotHitALayerUploadedAgain) {
   ASSERT_OK(acquire_manifest(*bucket_, kKey, 1));
   ASSERT_FALSE(shard_.flush().ok());
   shard_.acquire();
-  const auto orphans = get_value(list_orphaned_layers(*bucket_, kKey, shard_.stored.manifest));
+  const auto orphans = get_value(list_orphaned_objects(*bucket_, kKey, shard_.stored.manifest));
   ASSERT_THAT(orphans, testing::Not(IsEmpty()));
 
   ASSERT_OK(shard_.flush());
@@ -79,7 +52,7 @@ TEST_F(ManifestTest, FormerOwnerSeesNoOrphansAmongItsSuccessorsLayers) {
   write_all_pages(successor);
   ASSERT_OK(successor.flush());
 
-  EXPECT_THAT(get_value(list_orphaned_layers(*bucket_, kKey, shard_.stored.manifest)), IsEmpty());
+  EXPECT_THAT(get_value(list_orphaned_objects(*bucket_, kKey, shard_.stored.manifest)), IsEmpty());
 }
 
 TEST_F(ManifestTest, ExpiryLeavesOnlyTheNewestBase) {
@@ -87,7 +60,7 @@ TEST_F(ManifestTest, ExpiryLeavesOnlyTheNewestBase) {
 
   EXPECT_EQ(shard_.stored.manifest.runs_size(), 1);
   EXPECT_THAT(list_objects(to_string(kKey) + "/layer-"),
-              testing::UnorderedElementsAreArray(get_layer_keys(shard_.stored.manifest)));
+              testing::UnorderedElementsAreArray(get_object_keys(shard_.stored.manifest)));
   EXPECT_EQ(get_next_expiry_time(shard_.stored.manifest, TestShard::kRetentionUs, shard_.lsn), std::nullopt);
   expect_cold_content(kKey, shard_.lsn);
 }

@@ -31,7 +31,7 @@ StatusOr<StoredManifest> TenantTemplate::create_template() {
 
   const std::string prefix = get_template_prefix();
   RunWriter writer(storage_.layers.get_cache(), storage_.max_layer_bytes,
-                   make_uploader(storage_.layers, prefix, 0));
+                   make_uploader(storage_.layers, prefix, {lsn}));
   const auto [entries, keys] = memtable.sort_entries();
   for (const auto& [key, end_index] : keys)
     RETURN_IF_ERROR(writer.add_version(key, entries[end_index - 1]->get_version()));
@@ -45,7 +45,7 @@ StatusOr<StoredManifest> TenantTemplate::create_template() {
   if (!absl::IsFailedPrecondition(stored.status())) return stored;
   // Another page server was faster. A template's manifest never changes, so ours was not written.
   run->discard_files();
-  const auto layer_keys = get_layer_keys(manifest);
+  const auto layer_keys = get_layer_keys(manifest.runs());
   RETURN_IF_ERROR(objects.remove({layer_keys.begin(), layer_keys.end()}));
   return read_manifest(objects, prefix);
 }

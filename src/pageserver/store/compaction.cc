@@ -7,7 +7,8 @@
 #include <deque>
 #include <ranges>
 
-#include "pageserver/layer/run_cursor.h"
+#include "pageserver/store/merge_cursor.h"
+#include "pageserver/store/seal_writer.h"
 #include "pageserver/store/view_reader.h"
 
 namespace baton::pageserver {
@@ -91,61 +92,26 @@ class ChainShortener {
   size_t image_count_ = 0;
 };
 
-/// Yields the versions of several runs by key, newest first.
-class MergeCursor {
- public:
-  MergeCursor(const RunJob& job, std::span<const RunPtr> runs) : job_(job) {
-    for (const RunPtr& run : std::views::reverse(runs)) cursors_.emplace_back(job.storage.layers, run);
+/// Returns the bulk layers of `runs` in key order, or nullopt if those of two seals overlap.
+std::optional<std::vector<LayerPtr>> collect_bulk_layers(std::span<const RunPtr> runs) {
+  std::vector<LayerPtr> layers;
+  for (const RunPtr& run : runs) {
+    const Run clipped_run = run->clip(run->start_lsn);
+    std::ranges::copy(clipped_run.get_bulk_layers(), std::back_inserter(layers));
   }
+  std::ranges::stable_sort(layers, {}, &Layer::first_key);
+  const auto overlap = std::ranges::adjacent_find(layers, [](const LayerPtr& first, const LayerPtr& second) {
+    return first->last_key >= second->first_key && first->info.bulk_end_lsn() != second->info.bulk_end_lsn();
+  });
+  return overlap == layers.end() ? std::optional(std::move(layers)) : std::nullopt;
+}
 
-  /// Skips the rest of the current key, and returns false at the end of the runs.
-  StatusOr<bool> advance_key() {
-    if (job_.is_cancelled != nullptr && *job_.is_cancelled)
-      return absl::CancelledError("the merge was cancelled");
-    do {
-      RETURN_IF_ERROR(move_to_next_key());
-    } while (key_ && !is_stored_by_shard(*key_, job_.view.shard));
-    return key_.has_value();
-  }
-
-  /// Returns the key's next version, valid until the next call, or null.
-  StatusOr<const Version*> read_version() {
-    for (; cursor_index_ < cursors_.size(); ++cursor_index_) {
-      RunCursor& cursor = cursors_[cursor_index_];
-      while (!cursor.is_at_end() && cursor.get_key() == *key_) {
-        if (cursor.get_version().lsn < previous_lsn_) {
-          previous_lsn_ = cursor.get_version().lsn;
-          return &cursor.get_version();
-        }
-        RETURN_IF_ERROR(cursor.advance());
-      }
-    }
-    return nullptr;
-  }
-
-  [[nodiscard]] const PageKey& get_key() const { return *key_; }
-
- private:
-  Status move_to_next_key() {
-    std::optional<PageKey> next_key;
-    for (RunCursor& cursor : cursors_) {
-      if (!key_) RETURN_IF_ERROR(cursor.advance());
-      while (!cursor.is_at_end() && cursor.get_key() == key_) RETURN_IF_ERROR(cursor.advance());
-      if (!cursor.is_at_end() && (!next_key || cursor.get_key() < *next_key)) next_key = cursor.get_key();
-    }
-    key_ = next_key;
-    cursor_index_ = 0;
-    previous_lsn_ = Lsn(UINT64_MAX);
-    return OkStatus();
-  }
-
-  const RunJob& job_;
-  /// Newest run first.
-  std::deque<RunCursor> cursors_;
-  std::optional<PageKey> key_;
-  size_t cursor_index_ = 0;
-  Lsn previous_lsn_;
-};
+StatusOr<RunStep> finish_step(RunWriter& writer, const MergeCursor& cursor, Run run, LayerSpan bulk_layers) {
+  ASSIGN_OR_RETURN(const RunPtr written_run, writer.finish(run));
+  run.layers = written_run->layers;
+  if (!cursor.get_next_key()) run.layers.insert(run.layers.end(), bulk_layers.begin(), bulk_layers.end());
+  return RunStep{std::make_shared<Run>(std::move(run)), cursor.get_next_key()};
+}
 
 /// A copy of the newest versions of one key.
 class ChainBuffer {
@@ -217,10 +183,10 @@ Status write_base_value(const RunJob& job, ChainBuffer& chain, MergeCursor& curs
 
 StatusOr<RunPtr> seal_memtable(const RunJob& job, const Memtable& memtable) {
   constexpr size_t kPrefetchDistance = 16;
-  RunWriter writer(job.storage.layers.get_cache(), job.storage.max_layer_bytes, job.handle_layer);
   ChainShortener shortener(job);
   std::vector<Version> versions;
   const auto [entries, keys] = memtable.sort_entries();
+  SealWriter writers(job, memtable, keys);
   size_t index = 0;
   for (const auto& [key, end_index] : keys) {
     for (versions.clear(); index < end_index; ++index) {
@@ -230,24 +196,26 @@ StatusOr<RunPtr> seal_memtable(const RunJob& job, const Memtable& memtable) {
       versions.push_back(entries[index]->get_version());
     }
     if (versions.size() >= kImageChainLength && is_page_key(key)) shortener.insert_images(key, versions);
+    RunWriter& writer = writers.select_writer(key);
     for (const Version& version : std::views::reverse(versions))
       RETURN_IF_ERROR(writer.add_version(key, version));
   }
-  return writer.finish(
-      {memtable.get_start_lsn(), memtable.get_end_lsn(), false, memtable.get_logical_bytes()});
+  return writers.finish();
 }
 
-StatusOr<RunPtr> merge_runs(const RunJob& job, std::span<const RunPtr> runs) {
+StatusOr<RunStep> merge_runs(const RunJob& job, std::span<const RunPtr> runs) {
   RunWriter writer(job.storage.layers.get_cache(), job.storage.max_layer_bytes, job.handle_layer);
-  MergeCursor cursor(job, runs);
+  const auto bulk_layers = collect_bulk_layers(runs);
+  MergeCursor cursor(job, runs, !bulk_layers);
   ImageReader reader(job);
   ChainBuffer chain;
   Page page;
   while (true) {
     ASSIGN_OR_RETURN(const bool has_key, cursor.advance_key());
     if (!has_key) {
-      return writer.finish(
-          {runs.front()->start_lsn, runs.back()->end_lsn, false, runs.back()->logical_bytes});
+      return finish_step(writer, cursor,
+                         {runs.front()->start_lsn, runs.back()->end_lsn, false, runs.back()->logical_bytes},
+                         bulk_layers ? *bulk_layers : LayerSpan());
     }
     RETURN_IF_ERROR(chain.fill(cursor, kHistoryImageChainLength));
     std::vector<Version>& versions = chain.get_versions();
@@ -260,17 +228,17 @@ StatusOr<RunPtr> merge_runs(const RunJob& job, std::span<const RunPtr> runs) {
   }
 }
 
-StatusOr<RunPtr> build_base_run(const RunJob& job, std::span<const RunPtr> runs) {
+StatusOr<RunStep> build_base_run(const RunJob& job, std::span<const RunPtr> runs) {
   const Lsn lsn = runs.back()->end_lsn;
   RunWriter writer(job.storage.layers.get_cache(), job.storage.max_layer_bytes, job.handle_layer);
-  MergeCursor cursor(job, runs);
+  MergeCursor cursor(job, runs, true);
   ViewReader reader(job.storage, job.view, IoMode::kRemote);
   ChainBuffer chain;
   std::optional<PageKey> size_key;
   std::optional<uint32_t> block_count;
   while (true) {
     ASSIGN_OR_RETURN(const bool has_key, cursor.advance_key());
-    if (!has_key) return writer.finish({lsn, lsn, true, runs.back()->logical_bytes});
+    if (!has_key) return finish_step(writer, cursor, {lsn, lsn, true, runs.back()->logical_bytes}, {});
     if (const PageKey& key = cursor.get_key(); is_relation_page_key(key)) {
       if (std::exchange(size_key, wal::get_size_key(key)) != wal::get_size_key(key)) {
         ASSIGN_OR_RETURN(block_count, reader.read_relation_size(key, lsn));

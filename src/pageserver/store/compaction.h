@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <optional>
 #include <span>
 
 #include "pageserver/layer/run_writer.h"
@@ -24,16 +25,27 @@ struct RunJob {
   bool may_download = true;
   /// Once set, merges return Cancelled.
   const std::atomic<bool>* is_cancelled = nullptr;
+  /// A step of a merge or a base run covers the keys from `start_key` until it has read `max_input_bytes`.
+  PageKey start_key{};
+  uint64_t max_input_bytes = UINT64_MAX;
+};
+
+/// The layers that one step adds to a run.
+struct RunStep {
+  RunPtr run;
+  /// Set unless the run is complete.
+  std::optional<PageKey> next_key;
 };
 
 /// Writes a frozen memtable as a delta run.
 StatusOr<RunPtr> seal_memtable(const RunJob& job, const Memtable& memtable);
 
-/// Writes consecutive delta runs as one, keeping every version of the view's shard.
-StatusOr<RunPtr> merge_runs(const RunJob& job, std::span<const RunPtr> runs);
+/// Writes consecutive delta runs as one, keeping every version of the view's shard. The last step adds
+/// their bulk layers as they are, unless a truncation has made them overlap.
+StatusOr<RunStep> merge_runs(const RunJob& job, std::span<const RunPtr> runs);
 
 /// Writes a base run from a base run and the delta runs that follow it. It omits dropped and truncated
 /// pages, and keeps the records of a page whose redo fails.
-StatusOr<RunPtr> build_base_run(const RunJob& job, std::span<const RunPtr> runs);
+StatusOr<RunStep> build_base_run(const RunJob& job, std::span<const RunPtr> runs);
 
 }  // namespace baton::pageserver

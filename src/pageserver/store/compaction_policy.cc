@@ -15,7 +15,7 @@ constexpr uint64_t kMinGrowthFactor = 3;
 
 RunList choose_window(std::span<const RunPtr> runs, const BusyRuns& busy_runs, uint64_t growth_factor) {
   std::vector<uint64_t> sizes;
-  for (const RunPtr& run : runs) sizes.push_back(run->get_raw_bytes());
+  for (const RunPtr& run : runs) sizes.push_back(sum_raw_bytes(run->get_merged_layers()));
   std::span<const RunPtr> best_window;
   uint64_t best_mean_bytes = UINT64_MAX;
   for (size_t begin = 0; begin < runs.size(); ++begin) {

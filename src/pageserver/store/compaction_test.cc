@@ -84,7 +84,7 @@ TEST_F(CompactionTest, MergeMemoryDoesNotGrowWithAKeysHistory) {
                      return layer;
                    }};
 
-  const RunPtr run = get_value(merge_runs(job, std::span(view->runs).subspan(1)));
+  const RunPtr run = get_value(merge_runs(job, std::span(view->runs).subspan(1))).run;
 
   EXPECT_GT(run->get_raw_bytes(), 400'000 * 64);
   EXPECT_LT(peak_bytes - initial_bytes, 4 * kMiB);

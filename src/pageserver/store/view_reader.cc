@@ -130,6 +130,28 @@ Status ViewReader::collect_from_layer(const LayerPtr& layer, Chain& chain) {
   return OkStatus();
 }
 
+Status ViewReader::collect_from_layers(LayerSpan layers, Lsn start_lsn, Chain& chain) {
+  chain.source_start_lsn = start_lsn;
+  for (const LayerPtr& layer : layers) {
+    if (!chain.is_complete && chain.max_lsn > start_lsn) RETURN_IF_ERROR(collect_from_layer(layer, chain));
+  }
+  return OkStatus();
+}
+
+Status ViewReader::collect_from_run(const Run& run, Chain& chain) {
+  const Lsn start_lsn = run.is_base ? Lsn() : run.start_lsn;
+  const LayerSpan merged_layers = find_layers(run.get_merged_layers(), chain.key);
+  if (const LayerSpan bulk_layers = find_layers(run.get_bulk_layers(), chain.key); !bulk_layers.empty()) {
+    // The merged layers have the versions above and below those of the bulk layers.
+    const proto::LayerInfo& bulk = bulk_layers.front()->info;
+    const Lsn bulk_end_lsn = std::max(start_lsn, Lsn(bulk.bulk_end_lsn()));
+    RETURN_IF_ERROR(collect_from_layers(merged_layers, bulk_end_lsn, chain));
+    chain.skip_to(bulk_end_lsn);
+    RETURN_IF_ERROR(collect_from_layers(bulk_layers, std::max(start_lsn, Lsn(bulk.bulk_start_lsn())), chain));
+  }
+  return collect_from_layers(merged_layers, start_lsn, chain);
+}
+
 Status ViewReader::collect_chain(const PageKey& key, Lsn lsn, Chain& chain) {
   if (lsn < view_.runs.front()->end_lsn) {
     return make_error(StatusCode::kOutOfRange, "cannot read timeline {} at lsn={}: its history starts at {}",
@@ -149,10 +171,7 @@ Status ViewReader::collect_chain(const PageKey& key, Lsn lsn, Chain& chain) {
     if (chain.complete_from_cache()) break;
     if (!run->is_visible_at(chain.max_lsn)) continue;
     chain.skip_to(run->end_lsn);
-    chain.source_start_lsn = run->is_base ? Lsn() : run->start_lsn;
-    for (const LayerPtr& layer : run->find_layers(key, key)) {
-      if (!chain.is_complete) RETURN_IF_ERROR(collect_from_layer(layer, chain));
-    }
+    RETURN_IF_ERROR(collect_from_run(*run, chain));
     if (run->is_base) break;
     chain.skip_to(run->start_lsn);
   }

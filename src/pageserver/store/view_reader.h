@@ -52,6 +52,9 @@ class ViewReader {
 
   Status read_page(const PageKey& key, Lsn lsn, std::span<char, kPageSize> page, bool should_cache);
   Status collect_chain(const PageKey& key, Lsn lsn, Chain& chain);
+  Status collect_from_run(const Run& run, Chain& chain);
+  /// Collects the versions above `start_lsn`.
+  Status collect_from_layers(LayerSpan layers, Lsn start_lsn, Chain& chain);
   Status collect_from_layer(const LayerPtr& layer, Chain& chain);
   Status handle_layer_error(const Status& error, MissingRange range, Chain& chain);
   void cache_value(const Chain& chain, Lsn version_lsn, Lsn lsn, std::string_view value);

@@ -6,6 +6,7 @@
 #include "common/testing.h"
 #include "object_store/memory_store.h"
 #include "pageserver/remote/family.h"
+#include "pageserver/remote/history.h"
 #include "pageserver/remote/manifest_edit.h"
 #include "pageserver/store/compaction.h"
 #include "pageserver/store/view_reader.h"
@@ -67,7 +68,7 @@ struct TestNode {
   LayerStore layers{cache, bucket};
   ValueCache values;
   DigestRedo redo;
-  Storage storage{layers, values, redo, 64 * kKiB};
+  Storage storage{layers, values, redo, 64 * kKiB, 4};
 };
 
 /// Drives one shard synchronously through the steps of a timeline's tasks, and remembers what each page
@@ -141,7 +142,7 @@ class TestShard {
       Run run = *local_run;
       for (LayerPtr& layer : run.layers) {
         const std::string object_key =
-            make_layer_key(to_string(key), manifest.generation(), layer->info.id());
+            make_layer_key(to_string(key), {run.end_lsn, manifest.generation()}, layer->info.id());
         ASSIGN_OR_RETURN(layer, node_.layers.upload(*layer, object_key));
       }
       append_run(manifest, run.encode(), now_us, kRetentionUs);
@@ -149,25 +150,46 @@ class TestShard {
     return commit(manifest);
   }
   /// Merges the current delta runs, or builds a base run from the current runs.
-  void compact(bool is_base) {
+  void compact(bool is_base, uint64_t max_input_bytes = UINT64_MAX) {
+    while (run_compaction_step(is_base, max_input_bytes)) continue;
+  }
+  /// Starts or continues the manifest's only pending run. Returns whether it is still incomplete.
+  bool run_compaction_step(bool is_base, uint64_t max_input_bytes) {
     const ViewPtr view = layers.make_view();
-    const auto runs = get_current_runs(layers.get_remote_runs());
-    if (runs.size() < 2) return;
-    const RunJob job{node_.storage, *view,
-                     make_uploader(node_.layers, to_string(key), stored.manifest.generation())};
-    const RunPtr run = get_value(is_base ? build_base_run(job, runs) : merge_runs(job, runs.subspan(1)));
+    auto runs = get_current_runs(layers.get_remote_runs());
+    PageKey start_key;
+    for (const proto::PendingRun& pending : stored.manifest.pending_runs()) {
+      start_key = decode_key(pending.next_key());
+      while (runs.back()->end_lsn.value > pending.run().end_lsn()) runs = runs.first(runs.size() - 1);
+    }
+    if (runs.size() < 2) return false;
+    const ObjectOrigin origin{runs.back()->end_lsn, stored.manifest.generation()};
+    const RunJob job{node_.storage,  *view,   make_uploader(node_.layers, to_string(key), origin),
+                     true,           nullptr, start_key,
+                     max_input_bytes};
+    const RunStep step = get_value(is_base ? build_base_run(job, runs) : merge_runs(job, runs.subspan(1)));
     proto::Manifest manifest = stored.manifest;
-    BATON_CHECK(apply_compaction(manifest, run->encode(), now_us) && commit(manifest).ok());
+    BATON_CHECK(apply_compaction(manifest, step.run->encode(), now_us, start_key, step.next_key) &&
+                commit(manifest).ok());
+    return step.next_key.has_value();
+  }
+  void offload_history() {
+    proto::Manifest manifest = stored.manifest;
+    BATON_CHECK(pageserver::offload_history(*node_.bucket, key, lsn, manifest, now_us).ok() &&
+                commit(manifest).ok());
   }
   /// Lets the retention period pass and deletes what is no longer needed.
   Status collect_garbage(Lsn oldest_reader_lsn = Lsn(UINT64_MAX)) {
     proto::Manifest manifest = stored.manifest;
     expire_history(manifest, now_us += kRetentionUs, kRetentionUs, oldest_reader_lsn);
     RETURN_IF_ERROR(commit(manifest));
+    return delete_unlinked_objects();
+  }
+  Status delete_unlinked_objects() {
+    proto::Manifest manifest = stored.manifest;
     std::vector<std::string> keys;
     for (const auto& object : manifest.unlinked_objects()) keys.push_back(object.key());
     RETURN_IF_ERROR(remove_unreferenced_objects(*node_.bucket, TimelineId(manifest.family()), keys));
-    manifest = stored.manifest;
     manifest.clear_unlinked_objects();
     return commit(manifest);
   }

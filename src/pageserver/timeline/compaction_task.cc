@@ -1,5 +1,6 @@
 #include <spdlog/spdlog.h>
 
+#include "pageserver/low_priority.h"
 #include "pageserver/store/compaction.h"
 #include "pageserver/timeline/tasks.h"
 #include "runtime/metrics.h"
@@ -9,8 +10,12 @@ namespace {
 
 /// One job may take long while the other merges the runs that arrive meanwhile.
 constexpr size_t kMaxJobCount = 2;
+/// A shard with more current runs is behind with its merges.
+constexpr size_t kMaxLowPriorityRunCount = 4 * kMergeWidth;
 constexpr Duration kFailureDelay = 10s;
-constexpr Duration kBaseSlotPollInterval = 1s;
+/// The input of one step, in memtable sizes. A restart or an outage repeats at most one step, and other
+/// shards get a turn after each.
+constexpr uint64_t kStepSizeFactor = 16;
 /// Garbage below this many memtable sizes never justifies a base run.
 constexpr uint64_t kMinGarbageFactor = 2;
 
@@ -19,43 +24,82 @@ enum class JobKind { kLocalMerge, kMerge, kBase };
 struct Plan {
   JobKind kind = JobKind::kMerge;
   RunList inputs;
+  PageKey start_key;
 };
+
+std::vector<Plan> list_pending_plans(const LayerSet& layers) {
+  std::vector<Plan> plans;
+  for (const proto::PendingRun& pending : layers.get_manifest().pending_runs()) {
+    const proto::RunInfo& output = pending.run();
+    Plan plan{output.is_base() ? JobKind::kBase : JobKind::kMerge, {}, decode_key(pending.next_key())};
+    for (const RunPtr& run : get_current_runs(layers.get_remote_runs())) {
+      const bool is_after_start = output.is_base() || run->end_lsn.value > output.start_lsn();
+      if (is_after_start && run->end_lsn.value <= output.end_lsn()) plan.inputs.push_back(run);
+    }
+    if (!plan.inputs.empty()) plans.push_back(std::move(plan));
+  }
+  return plans;
+}
+
+/// Neither the inputs nor the output can be evicted, and seals need the disk more.
+Plan choose_local_merge(const Timeline& timeline) {
+  RunList inputs = choose_merge(timeline.layers.get_local_runs(), timeline.busy_runs);
+  uint64_t input_bytes = 0;
+  for (const RunPtr& run : inputs) input_bytes += sum_raw_bytes(run->get_merged_layers());
+  if (input_bytes > timeline.context.cache.get_available_bytes() / 2) return {};
+  return {JobKind::kLocalMerge, std::move(inputs)};
+}
 
 Plan choose_job(const Timeline& timeline) {
   if (timeline.compaction_job_count >= kMaxJobCount) return {};
   if (timeline.get_role() != Role::kOwner || timeline.is_object_storage_failing) {
-    return {JobKind::kLocalMerge, choose_merge(timeline.layers.get_local_runs(), timeline.busy_runs)};
+    return choose_local_merge(timeline);
   }
+  BusyRuns reserved_runs = timeline.busy_runs;
+  bool is_building_base = timeline.is_building_base;
+  Plan resumed_plan;
+  for (Plan& plan : list_pending_plans(timeline.layers)) {
+    for (const RunPtr& run : plan.inputs) reserved_runs.insert(run->end_lsn);
+    is_building_base |= plan.kind == JobKind::kBase;
+    if (resumed_plan.inputs.empty() && !timeline.busy_runs.contains(plan.inputs.back()->end_lsn))
+      resumed_plan = std::move(plan);
+  }
+  if (!resumed_plan.inputs.empty() && timeline.compaction_job_count == 0) return resumed_plan;
   const auto runs = get_current_runs(timeline.layers.get_remote_runs());
-  const Context& context = timeline.context;
-  const bool has_base_slot = context.base_job_count < (context.options.compaction_thread_count + 1) / 2;
-  if (!timeline.is_building_base && has_base_slot &&
-      should_build_base(runs, timeline.key.shard.count, kMinGarbageFactor * context.options.memtable_bytes)) {
-    // Running merges finish first, because the base run must follow a run boundary.
-    return timeline.busy_runs.empty() ? Plan{JobKind::kBase, {runs.begin(), runs.end()}} : Plan{};
+  const uint64_t min_garbage_bytes = kMinGarbageFactor * timeline.context.options.memtable_bytes;
+  if (!is_building_base && should_build_base(runs, timeline.key.shard.count, min_garbage_bytes)) {
+    // Merges finish first, because they replace the inputs.
+    return reserved_runs.empty() ? Plan{JobKind::kBase, {runs.begin(), runs.end()}} : resumed_plan;
   }
-  return {JobKind::kMerge, choose_merge(runs, timeline.busy_runs)};
+  RunList inputs = choose_merge(runs, reserved_runs);
+  return inputs.empty() ? resumed_plan : Plan{JobKind::kMerge, std::move(inputs)};
 }
 
 /// Uploads each file as it is completed, so that a job of any size fits in the cache.
-StatusOr<RunPtr> compact_remote_runs(const Timeline& timeline, const Plan& plan, const View& view,
-                                     uint64_t generation) {
+StatusOr<RunStep> compact_remote_runs(const Timeline& timeline, const Plan& plan, const View& view,
+                                      uint64_t generation) {
   Context& context = timeline.context;
+  const ObjectOrigin origin{plan.inputs.back()->end_lsn, generation};
   std::vector<std::string> object_keys;
-  const auto upload = make_uploader(context.layers, to_string(timeline.key), generation);
+  const auto upload = make_uploader(context.layers, to_string(timeline.key), origin);
   const auto handle_layer = [&](const LayerPtr& layer) {
-    object_keys.push_back(make_layer_key(to_string(timeline.key), generation, layer->info.id()));
+    object_keys.push_back(make_layer_key(to_string(timeline.key), origin, layer->info.id()));
     return upload(layer);
   };
-  const RunJob job{context.storage, view, handle_layer, true, &timeline.is_compaction_cancelled};
-  auto run = plan.kind == JobKind::kBase ? build_base_run(job, plan.inputs) : merge_runs(job, plan.inputs);
-  if (run.ok() && timeline.is_compaction_cancelled) {
-    (*run)->discard_files();
-    run = absl::CancelledError("the compaction was cancelled");
+  const RunJob job{.storage = context.storage,
+                   .view = view,
+                   .handle_layer = handle_layer,
+                   .is_cancelled = &timeline.is_compaction_cancelled,
+                   .start_key = plan.start_key,
+                   .max_input_bytes = kStepSizeFactor * context.options.memtable_bytes};
+  auto step = plan.kind == JobKind::kBase ? build_base_run(job, plan.inputs) : merge_runs(job, plan.inputs);
+  if (step.ok() && timeline.is_compaction_cancelled) {
+    step->run->discard_files();
+    step = absl::CancelledError("the compaction was cancelled");
   }
   // No manifest lists them. What this leaves behind, the next generation finds.
-  if (!run.ok() && !object_keys.empty()) context.objects->remove(object_keys).IgnoreError();
-  return run;
+  if (!step.ok() && !object_keys.empty()) context.objects->remove(object_keys).IgnoreError();
+  return step;
 }
 
 Task<> run_job(TimelinePtr timeline, Plan plan) {
@@ -65,28 +109,29 @@ Task<> run_job(TimelinePtr timeline, Plan plan) {
   const uint64_t generation = timeline->generation;
   // Without memtables, which a long job would keep in memory.
   const View view{timeline->key.timeline, timeline->key.shard, timeline->layers.get_all_runs()};
-  const StatusOr<RunPtr> run = co_await context.compaction_pool.run(timeline->key.timeline, [&] {
+  const bool is_keeping_up = get_current_runs(view.runs).size() <= kMaxLowPriorityRunCount;
+  const StatusOr<RunStep> step = co_await context.compaction_pool.run(timeline->key.timeline, [&] {
+    const LowPriority priority(is_keeping_up);
     if (plan.kind != JobKind::kLocalMerge) return compact_remote_runs(*timeline, plan, view, generation);
     return merge_runs({context.storage, view, make_syncer(context.layers), false}, plan.inputs);
   });
-  if (plan.kind == JobKind::kBase) --context.base_job_count;
-  if (!run.ok()) {
-    if (!absl::IsCancelled(run.status())) {
-      spdlog::warn("{}: compaction failed: {}", to_string(timeline->key), run.status());
-      timeline->handle_storage_error(run.status());
+  if (!step.ok()) {
+    if (!absl::IsCancelled(step.status())) {
+      spdlog::warn("{}: compaction failed: {}", to_string(timeline->key), step.status());
+      timeline->handle_storage_error(step.status());
       co_await timeline->changed.wait_until([&] { return !timeline->is_running(); },
                                             Clock::now() + kFailureDelay);
     }
     co_return timeline->finish_compaction(plan.inputs);
   }
-  written_bytes.Increment(static_cast<double>((*run)->get_raw_bytes()));
+  written_bytes.Increment(static_cast<double>(sum_raw_bytes(step->run->get_merged_layers())));
   if (plan.kind == JobKind::kLocalMerge) {
-    timeline->add_local_run(*run);
+    timeline->add_local_run(step->run);
   } else if (timeline->is_running() && timeline->generation == generation) {
-    timeline->compaction_results.push_back({*run, std::move(plan.inputs), generation});
+    timeline->compaction_results.push_back({*step, plan.start_key, std::move(plan.inputs), generation});
     co_return timeline->changed.notify_all();
   } else {
-    (*run)->discard_files();
+    step->run->discard_files();
   }
   timeline->finish_compaction(plan.inputs);
 }
@@ -101,11 +146,9 @@ Task<> run_compaction(TimelinePtr timeline) {
     if (std::exchange(timeline->wants_compaction, needs_generation) != needs_generation)
       timeline->changed.notify_all();
     if (plan.inputs.empty() || needs_generation) {
-      const bool awaits_slot = timeline->context.base_job_count > 0;
-      co_await timeline->changed.wait(awaits_slot ? Clock::now() + kBaseSlotPollInterval : TimePoint::max());
+      co_await timeline->changed.wait();
       continue;
     }
-    if (plan.kind == JobKind::kBase) ++timeline->context.base_job_count;
     timeline->start_compaction(plan.inputs);
     spawn(timeline->executor, run_job(timeline, std::move(plan)));
   }

@@ -108,7 +108,9 @@ class IngestTask {
     if (!timeline_.ingester) co_return OkStatus();
     const Lsn lsn = timeline_.ingester->get_received_lsn();
     is_caught_up_ = false;
-    CO_ASSIGN_OR_RETURN(const auto chunk, co_await reader_.read(lsn, is_failing_ ? 0ms : kPollWait));
+    auto result = co_await reader_.read(lsn, is_failing_ ? 0ms : kPollWait);
+    if (absl::IsOutOfRange(result.status())) co_return co_await handle_missing_wal(lsn);
+    CO_ASSIGN_OR_RETURN(const auto chunk, std::move(result));
     is_caught_up_ = chunk.wal.empty() && chunk.commit_lsn <= lsn;
     record_lag(lsn + chunk.wal.size(), chunk.commit_lsn);
     if (chunk.wal.empty()) co_return OkStatus();
@@ -134,6 +136,21 @@ class IngestTask {
     } else {
       next_read_time_ = now + kBatchDelay;
     }
+  }
+
+  /// WAL is deleted only below the manifest's runs, so ingest continues from a current manifest.
+  Task<Status> handle_missing_wal(Lsn lsn) {
+    if (const Status status = co_await timeline_.refresh_manifest(); !status.ok())
+      co_return make_error(StatusCode::kUnavailable, "{}", status);
+    if (lsn >= timeline_.layers.get_sealed_lsn()) {
+      co_return make_error(
+          StatusCode::kDataLoss,
+          "neither the keepers nor object storage have the WAL from lsn={}, as when the bucket "
+          "was replaced by an older copy. Restore a newer copy, or branch the tenant at that position",
+          lsn);
+    }
+    timeline_.ingester.reset();
+    co_return OkStatus();
   }
 
   void record_lag(Lsn lsn, Lsn commit_lsn) {

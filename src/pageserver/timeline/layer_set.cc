@@ -13,9 +13,16 @@ uint64_t get_file_user(const ShardKey& key, const Layer& layer) {
 
 }  // namespace
 
-void LayerSet::load(const proto::LocalTimeline& stored) {
-  manifest_ = stored.manifest();
+void LayerSet::set_manifest(const proto::Manifest& manifest) {
+  manifest_ = manifest;
   remote_runs_ = decode_runs(manifest_.runs(), cache_);
+  pending_runs_.clear();
+  for (const auto& pending : manifest_.pending_runs())
+    pending_runs_.push_back(Run::decode(pending.run(), cache_));
+}
+
+void LayerSet::load(const proto::LocalTimeline& stored) {
+  set_manifest(stored.manifest());
   set_local_runs(decode_runs(stored.local_runs(), cache_), {});
 }
 
@@ -30,10 +37,11 @@ proto::LocalTimeline LayerSet::encode() const {
 }
 
 bool LayerSet::adopt_manifest(const proto::Manifest& manifest) {
-  if (manifest.sequence() <= manifest_.sequence()) return false;
-  RunList previous_runs = get_all_runs();
-  manifest_ = manifest;
-  remote_runs_ = decode_runs(manifest_.runs(), cache_);
+  if (manifest.sequence() <= manifest_.sequence() ||
+      pageserver::get_uploaded_lsn(manifest) < get_uploaded_lsn())
+    return false;
+  RunList previous_runs = get_file_runs();
+  set_manifest(manifest);
   set_local_runs(RunList(local_runs_), std::move(previous_runs));
   return true;
 }
@@ -53,8 +61,7 @@ void LayerSet::set_local_runs(const RunList& candidates, RunList previous_runs) 
   for (RunPtr run : candidates) {
     const Lsn sealed_lsn = get_sealed_lsn();
     if (run->start_lsn > sealed_lsn || run->end_lsn <= sealed_lsn) continue;
-    if (run->start_lsn < sealed_lsn)
-      run = std::make_shared<Run>(Run{sealed_lsn, run->end_lsn, false, run->logical_bytes, run->layers});
+    if (run->start_lsn < sealed_lsn) run = std::make_shared<Run>(run->clip(sealed_lsn));
     local_runs_.push_back(std::move(run));
   }
   std::erase_if(frozen_memtables_, [&](const FrozenMemtable& frozen) {
@@ -62,7 +69,7 @@ void LayerSet::set_local_runs(const RunList& candidates, RunList previous_runs) 
   });
 
   absl::flat_hash_set<uint64_t> kept_ids;
-  for (const RunPtr& run : get_all_runs()) {
+  for (const RunPtr& run : get_file_runs()) {
     for (const LayerPtr& layer : run->layers) kept_ids.insert(layer->info.id());
   }
   previous_runs.insert(previous_runs.end(), candidates.begin(), candidates.end());
@@ -71,8 +78,8 @@ void LayerSet::set_local_runs(const RunList& candidates, RunList previous_runs) 
 }
 
 void LayerSet::record_file_uses() const {
-  const RunList runs = get_all_runs();
-  const size_t history_run_count = runs.size() - get_current_runs(runs).size();
+  const RunList runs = get_file_runs();
+  const size_t history_run_count = remote_runs_.size() - get_current_runs(remote_runs_).size();
   for (size_t index = 0; index < runs.size(); ++index) {
     for (const LayerPtr& layer : runs[index]->layers) {
       const bool is_history = index < history_run_count && !is_template_object(layer->info.object_key());
@@ -106,6 +113,12 @@ void LayerSet::freeze_memtable(const IngestState& state, TimePoint now) {
 RunList LayerSet::get_all_runs() const {
   RunList runs = remote_runs_;
   runs.insert(runs.end(), local_runs_.begin(), local_runs_.end());
+  return runs;
+}
+
+RunList LayerSet::get_file_runs() const {
+  RunList runs = get_all_runs();
+  runs.insert(runs.end(), pending_runs_.begin(), pending_runs_.end());
   return runs;
 }
 

@@ -30,7 +30,7 @@ class LayerSet {
   void add_local_run(const RunPtr& run);
   void discard_local_runs();
   /// Lets the cache remove the files that no other shard uses.
-  void release_files() const { release_files(get_all_runs(), {}); }
+  void release_files() const { release_files(get_file_runs(), {}); }
 
   /// Replaces all memtables by an empty one at `lsn`, which is at most get_sealed_lsn.
   void reset_memtables(Lsn lsn);
@@ -42,7 +42,11 @@ class LayerSet {
   [[nodiscard]] const proto::Manifest& get_manifest() const { return manifest_; }
   [[nodiscard]] const RunList& get_remote_runs() const { return remote_runs_; }
   [[nodiscard]] const RunList& get_local_runs() const { return local_runs_; }
+  /// In the order of the manifest's.
+  [[nodiscard]] const RunList& get_pending_runs() const { return pending_runs_; }
   [[nodiscard]] RunList get_all_runs() const;
+  /// Returns get_all_runs and then the pending runs: every run whose files the shard keeps.
+  [[nodiscard]] RunList get_file_runs() const;
   [[nodiscard]] const std::deque<FrozenMemtable>& get_frozen_memtables() const { return frozen_memtables_; }
   /// Only after reset_memtables.
   [[nodiscard]] Memtable& get_active_memtable() const { return *active_memtable_; }
@@ -58,12 +62,14 @@ class LayerSet {
   void set_local_runs(const RunList& candidates, RunList previous_runs);
 
   void release_files(const RunList& runs, const absl::flat_hash_set<uint64_t>& kept_ids) const;
+  void set_manifest(const proto::Manifest& manifest);
   void record_file_uses() const;
 
   FileCache& cache_;
   ShardKey key_;
   proto::Manifest manifest_;
   RunList remote_runs_;
+  RunList pending_runs_;
   RunList local_runs_;
   std::deque<FrozenMemtable> frozen_memtables_;
   std::shared_ptr<Memtable> active_memtable_;

@@ -1,7 +1,9 @@
 #include <spdlog/spdlog.h>
 
 #include "log_client/log_reader.h"
+#include "pageserver/low_priority.h"
 #include "pageserver/remote/family.h"
+#include "pageserver/remote/history.h"
 #include "pageserver/remote/manifest_edit.h"
 #include "pageserver/timeline/tasks.h"
 
@@ -15,6 +17,7 @@ constexpr Duration kPollInterval = 5s;
 /// How long a follower keeps its previous manifest while it downloads the files of a new one.
 constexpr Duration kDownloadTimeout = 10s;
 constexpr Duration kKeeperTimeout = 2s;
+constexpr Duration kMaxReaderGracePeriod = 10s;
 /// The layers of one manifest write are uploaded concurrently.
 constexpr size_t kUploadBatchLayerCount = 8;
 /// Replicas and base backups read WAL from the start of a PostgreSQL segment.
@@ -37,13 +40,13 @@ class SyncTask {
         continue;
       }
       timeline_->is_sync_running = true;
-      const Status status =
-          co_await (is_owner() && timeline_->is_manifest_current ? write_changes() : follow_manifest());
+      const Status status = co_await run_step();
       timeline_->is_sync_running = false;
       if (!timeline_->is_running()) break;
       log_.record_result(status);
       timeline_->handle_storage_error(status);
       timeline_->is_object_storage_failing = !status.ok();
+      timeline_->sync_error = status;
       timeline_->changed.notify_all();
       if (status.ok()) continue;
       // The next generation fences a write whose outcome is unknown, and reuses no object name.
@@ -60,6 +63,18 @@ class SyncTask {
   template <class Function>
   Task<std::invoke_result_t<Function>> run_remote(Function function) {
     return context_.upload_pool.run(key_.timeline, std::move(function));
+  }
+
+  Task<Status> run_step() {
+    Status status =
+        co_await (is_owner() && timeline_->is_manifest_current ? write_changes() : follow_manifest());
+    if (is_rollback(status)) {
+      release();
+      status = co_await repair_rollback(timeline_, status);
+    }
+    if (status.ok()) timeline_->is_rolled_back = false;
+    if (status.ok() && timeline_->is_manifest_current) timeline_->is_checking_manifest = false;
+    co_return status;
   }
 
   [[nodiscard]] bool is_owner() const { return timeline_->get_role() == Role::kOwner; }
@@ -94,7 +109,7 @@ class SyncTask {
 
   void release() {
     timeline_->generation = 0;
-    while (!timeline_->compaction_results.empty()) pop_compaction_result().run->discard_files();
+    while (!timeline_->compaction_results.empty()) pop_compaction_result().step.run->discard_files();
   }
 
   Timeline::CompactionResult pop_compaction_result() {
@@ -105,15 +120,16 @@ class SyncTask {
   }
 
   Task<Status> follow_manifest() {
-    CO_ASSIGN_OR_RETURN(const StoredManifest stored, co_await run_remote([this] {
-                          return read_active_manifest(*context_.objects, key_);
+    const ManifestVersion known = get_version(timeline_->layers.get_manifest());
+    CO_ASSIGN_OR_RETURN(const StoredManifest stored, co_await run_remote([&] {
+                          return read_active_manifest(*context_.objects, key_, known);
                         }));
     poll_time_ = Clock::now();
     const proto::Manifest& manifest = stored.manifest;
     const bool is_warm_follower = timeline_->get_role() == Role::kFollower && timeline_->is_manifest_current;
     if (is_warm_follower && manifest.sequence() > timeline_->layers.get_manifest().sequence()) {
       // Adopting first would drop data that an outage could then keep this node from reading.
-      const RunList runs = decode_runs(manifest.runs(), context_.cache);
+      const RunList runs = decode_runs(get_inherited_runs(manifest.runs(), Lsn(UINT64_MAX)), context_.cache);
       const Status status = co_await download_runs(timeline_, runs, Clock::now() + kDownloadTimeout);
       if (!timeline_->is_running()) std::ranges::for_each(runs, &Run::discard_files);
       if (absl::IsUnavailable(status)) co_return status;
@@ -130,19 +146,22 @@ class SyncTask {
     if (get_maintenance_time() > Clock::now()) co_return OkStatus();
     maintenance_time_ = Clock::now();
     CO_RETURN_IF_ERROR(co_await expire_old_history());
+    CO_RETURN_IF_ERROR(co_await offload_old_history());
     co_return co_await delete_unlinked_objects();
   }
 
   Task<Status> acquire() {
     poll_time_ = Clock::now();
     const uint64_t owner_epoch = get_owner_epoch();
-    auto stored = co_await run_remote([&] { return acquire_manifest(*context_.objects, key_, owner_epoch); });
+    const ManifestVersion known = get_version(timeline_->layers.get_manifest());
+    auto stored =
+        co_await run_remote([&] { return acquire_manifest(*context_.objects, key_, owner_epoch, known); });
     // This node's catalog is stale. It follows the real owner until it learns of the change.
     if (absl::IsPermissionDenied(stored.status())) CO_RETURN_IF_ERROR(co_await follow_manifest());
     CO_ASSIGN_OR_RETURN(stored_, std::move(stored));
     timeline_->adopt_manifest(stored_.manifest);
     CO_ASSIGN_OR_RETURN(const auto orphans, co_await run_remote([this] {
-                          return list_orphaned_layers(*context_.objects, key_, stored_.manifest);
+                          return list_orphaned_objects(*context_.objects, key_, stored_.manifest);
                         }));
     // The next write records them; if none happens, the next generation finds them again.
     for (const std::string& orphan : orphans) unlink_object(stored_.manifest, orphan, get_unix_time_us());
@@ -160,11 +179,13 @@ class SyncTask {
   }
 
   Task<Status> commit_compaction() {
-    const RunPtr run = timeline_->compaction_results.front().run;
+    const Timeline::CompactionResult& result = timeline_->compaction_results.front();
+    const RunPtr run = result.step.run;
     proto::Manifest manifest = stored_.manifest;
     // A later generation treats the job's objects as orphans.
-    const bool is_current = timeline_->compaction_results.front().generation == timeline_->generation;
-    if (is_current && apply_compaction(manifest, run->encode(), get_unix_time_us())) {
+    if (result.generation == timeline_->generation &&
+        apply_compaction(manifest, run->encode(), get_unix_time_us(), result.start_key,
+                         result.step.next_key)) {
       CO_RETURN_IF_ERROR(co_await commit(std::move(manifest)));
     } else {
       run->discard_files();
@@ -174,6 +195,7 @@ class SyncTask {
   }
 
   Task<Status> upload_local_runs() {
+    const bool is_keeping_up = timeline_->layers.get_local_runs().size() == 1;
     std::vector<Run> runs;
     std::vector<Task<StatusOr<LayerPtr>>> uploads;
     for (const RunPtr& run : timeline_->layers.get_local_runs()) {
@@ -181,9 +203,11 @@ class SyncTask {
       runs.push_back(*run);
       for (const LayerPtr& layer : run->layers) {
         const std::string object_key =
-            make_layer_key(to_string(key_), timeline_->generation, layer->info.id());
-        uploads.push_back(
-            run_remote([this, layer, object_key] { return context_.layers.upload(*layer, object_key); }));
+            make_layer_key(to_string(key_), {run->end_lsn, timeline_->generation}, layer->info.id());
+        uploads.push_back(run_remote([this, layer, object_key, is_keeping_up] {
+          const LowPriority priority(is_keeping_up);
+          return context_.layers.upload(*layer, object_key);
+        }));
       }
     }
     if (runs.front().start_lsn != get_uploaded_lsn(stored_.manifest)) {
@@ -213,7 +237,17 @@ class SyncTask {
     for (const proto::LogState& state : states) {
       if (state.oldest_replica_lsn() != 0) lsn = std::min(lsn, Lsn(state.oldest_replica_lsn()));
     }
-    co_return lsn;
+    co_return record_reader_lsn(lsn);
+  }
+
+  /// Returns the lowest position since a grace period ago, or 0 if the observations do not reach back so far.
+  /// A replica that is starting from the previous checkpoint has not reported to the keepers yet.
+  Lsn record_reader_lsn(Lsn lsn) {
+    const TimePoint grace_start =
+        Clock::now() - std::min(context_.options.deletion_delay, kMaxReaderGracePeriod);
+    reader_lsns_.emplace_back(lsn, Clock::now());
+    while (reader_lsns_.size() > 1 && reader_lsns_[1].second <= grace_start) reader_lsns_.pop_front();
+    return reader_lsns_.front().second <= grace_start ? std::ranges::min(reader_lsns_).first : Lsn();
   }
 
   Task<Status> expire_old_history() {
@@ -233,6 +267,20 @@ class SyncTask {
       return log_client::WalArchive(context_.objects, key_.timeline)
           .remove_below(Lsn(lsn.value - lsn.value % kWalSegmentBytes));
     }));
+    co_return OkStatus();
+  }
+
+  Task<Status> offload_old_history() {
+    if (!timeline_->should_offload_history(Lsn(UINT64_MAX))) co_return OkStatus();
+    const StatusOr<Lsn> oldest_reader_lsn = co_await find_oldest_reader_lsn();
+    if (!oldest_reader_lsn.ok() || !timeline_->should_offload_history(*oldest_reader_lsn))
+      co_return OkStatus();
+    proto::Manifest manifest = stored_.manifest;
+    const Status status = co_await run_remote([&] {
+      return offload_history(*context_.objects, key_, *oldest_reader_lsn, manifest, get_unix_time_us());
+    });
+    if (status.ok()) co_return co_await commit(std::move(manifest));
+    spdlog::warn("{}: cannot move old runs to a history object: {}", to_string(key_), status);
     co_return OkStatus();
   }
 
@@ -265,6 +313,7 @@ class SyncTask {
   ErrorLog log_;
   /// The manifest that this node wrote last; valid while the timeline's generation is not 0.
   StoredManifest stored_;
+  std::deque<std::pair<Lsn, TimePoint>> reader_lsns_;
   TimePoint poll_time_;
   TimePoint maintenance_time_;
 };

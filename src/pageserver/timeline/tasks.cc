@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "pageserver/low_priority.h"
 #include "pageserver/store/compaction.h"
 #include "runtime/metrics.h"
 
@@ -45,7 +46,9 @@ Task<StatusOr<RunPtr>> write_memtable(TimelinePtr timeline, MemtablePtr memtable
   Context& context = timeline->context;
   const ViewPtr view = timeline->layers.make_view();
   const RunJob job{context.storage, *view, make_syncer(context.layers), !timeline->is_object_storage_failing};
+  const bool is_keeping_up = timeline->layers.get_frozen_memtables().size() == 1;
   co_return co_await context.seal_pool.run(timeline->key.timeline, [&] {
+    const LowPriority priority(is_keeping_up);
     const TimePoint start_time = Clock::now();
     auto run = seal_memtable(job, *memtable);
     duration.Observe(to_seconds(Clock::now() - start_time));

@@ -20,7 +20,11 @@ Task<> run_compaction(TimelinePtr timeline);
 /// Downloads what a compute reads at start-up, then all current runs as far as the cache has room.
 Task<> run_warming(TimelinePtr timeline);
 
-/// Downloads the current runs among `runs` until `deadline` or until the cache is full.
+/// Handles the is_rollback error `cause`: restores the manifest from this node's disk or, if the WAL allows,
+/// attaches the shard again from the older manifest. Otherwise returns DataLoss and keeps the local files.
+Task<Status> repair_rollback(TimelinePtr timeline, Status cause);
+
+/// Downloads `runs` until `deadline` or until the cache is full.
 Task<Status> download_runs(TimelinePtr timeline, RunList runs, TimePoint deadline);
 
 /// Logs the first of a series of errors, and the recovery.

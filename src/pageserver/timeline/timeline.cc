@@ -61,7 +61,8 @@ bool Timeline::is_idle() const {
 
 bool Timeline::has_pending_work() const {
   if (!layers.get_frozen_memtables().empty() || run_change_count != persisted_change_count) return true;
-  if (is_sync_running || is_warming || wants_compaction || compaction_job_count > 0) return true;
+  if (is_rolled_back || is_sync_running || is_warming || wants_compaction || compaction_job_count > 0)
+    return true;
   if (get_role() != Role::kOwner) return false;
   return !layers.get_local_runs().empty() || get_next_maintenance_us() <= get_unix_time_us();
 }
@@ -71,10 +72,16 @@ Lsn Timeline::get_replica_start_lsn(bool is_suspended) const {
   return ingester ? ingester->get_checkpoint_redo_lsn() : Lsn();
 }
 
+bool Timeline::should_offload_history(Lsn oldest_reader_lsn) const {
+  return count_history_layers(layers.get_manifest(), oldest_reader_lsn) >=
+         context.options.manifest_history_layer_count;
+}
+
 int64_t Timeline::get_next_maintenance_us() const {
   const proto::Manifest& manifest = layers.get_manifest();
   if (manifest.runs().empty()) return INT64_MAX;
   const Lsn oldest_reader_lsn = get_replica_start_lsn(!is_writer_active);
+  if (!manifest.pending_runs().empty() || should_offload_history(oldest_reader_lsn)) return 0;
   int64_t time_us =
       get_next_expiry_time(manifest, get_retention_us(*tenant), oldest_reader_lsn).value_or(INT64_MAX);
   if (!manifest.unlinked_objects().empty()) {
@@ -150,11 +157,16 @@ void Timeline::adopt_manifest(const proto::Manifest& manifest) {
 }
 
 Task<Status> Timeline::refresh_manifest() {
-  CO_ASSIGN_OR_RETURN(const StoredManifest stored, co_await context.download_pool.run(key.timeline, [this] {
-    return read_active_manifest(*context.objects, key);
-  }));
+  const ManifestVersion known = get_version(layers.get_manifest());
+  const StatusOr<StoredManifest> stored = co_await context.download_pool.run(
+      key.timeline, [&] { return read_active_manifest(*context.objects, key, known); });
+  if (is_rollback(stored.status())) {
+    is_manifest_current = false;
+    changed.notify_all();
+  }
+  CO_RETURN_IF_ERROR(stored.status());
   is_manifest_current = true;
-  adopt_manifest(stored.manifest);
+  adopt_manifest(stored->manifest);
   co_return OkStatus();
 }
 

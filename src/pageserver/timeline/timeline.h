@@ -6,6 +6,7 @@
 
 #include "catalog/catalog_cache.h"
 #include "pageserver/context.h"
+#include "pageserver/store/compaction.h"
 #include "pageserver/store/compaction_policy.h"
 #include "pageserver/timeline/layer_set.h"
 #include "pageserver/timeline/read_gate.h"
@@ -63,7 +64,8 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
   /// Returns the position from which a new replica would start. One that is added to a suspended tenant
   /// starts from the checkpoint that resumes it.
   [[nodiscard]] Lsn get_replica_start_lsn(bool is_suspended) const;
-  /// Returns when the owner next expires history or deletes objects.
+  [[nodiscard]] bool should_offload_history(Lsn oldest_reader_lsn) const;
+  /// Returns when the owner next expires or offloads history, deletes objects or resumes a compaction.
   [[nodiscard]] int64_t get_next_maintenance_us() const;
 
   void set_tenant(catalog::TenantPtr record);
@@ -75,6 +77,7 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
   void publish_ingested_lsn();
   void add_local_run(const RunPtr& run);
   void adopt_manifest(const proto::Manifest& manifest);
+  /// Leaves the repair of a rollback to the sync task, and returns its error.
   Task<Status> refresh_manifest();
   /// Hands the active memtable to the seal task, unless it is empty.
   void freeze_memtable();
@@ -123,13 +126,20 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
   bool is_object_storage_failing = false;
   /// Whether the manifest has been read since attaching.
   bool is_manifest_current = false;
+  /// The next read of the manifest follows up on a rollback that another shard has found.
+  bool is_checking_manifest = false;
+  /// The stored manifest is older than the one in `layers`.
+  bool is_rolled_back = false;
+  /// The result of the sync task's last step.
+  Status sync_error;
   bool is_sync_running = false;
   bool is_warming = false;
   /// A compaction job awaits `generation`.
   bool wants_compaction = false;
 
   struct CompactionResult {
-    RunPtr run;
+    RunStep step;
+    PageKey start_key;
     RunList inputs;
     uint64_t generation = 0;
   };

@@ -1,6 +1,7 @@
 #include <ranges>
 #include <tuple>
 
+#include "pageserver/low_priority.h"
 #include "pageserver/timeline/tasks.h"
 
 namespace baton::pageserver {
@@ -11,6 +12,8 @@ constexpr uint32_t kFirstUserRelation = 16384;
 constexpr uint64_t kMaxCatalogBytesPerLayer = 8 * kMiB;
 constexpr uint64_t kMaxRangeBytes = kMiB;
 constexpr size_t kConcurrentDownloadCount = 3;
+/// With no more layers than this to download, the node is keeping up.
+constexpr size_t kMaxLowPriorityLayerCount = 8;
 constexpr Duration kRetryDelay = 2s;
 
 /// Returns whether a key of a system catalog, or of its size, can lie in [`first`, `last`].
@@ -43,7 +46,7 @@ Task<Status> download_catalog_pages(Context* context, TimelineId timeline, Layer
   std::vector<Task<Status>> downloads;
   for (const auto& range : find_catalog_ranges(*layer, *index)) {
     downloads.push_back(pool.run(timeline, [&, range] {
-      return context->layers.download_range(*layer, range.offset, range.size_bytes);
+      return context->layers.download_range(*layer, range.offset, range.size_bytes, WriteMode::kOnDemand);
     }));
   }
   co_await await_all(std::move(downloads));
@@ -69,24 +72,31 @@ Task<> prefetch_catalog(TimelinePtr timeline) {
 Task<Status> download_runs(TimelinePtr timeline, RunList runs, TimePoint deadline) {
   Context& context = timeline->context;
   std::vector<LayerPtr> layers;
-  for (const RunPtr& run : get_current_runs(runs)) {
+  for (const RunPtr& run : runs) {
     for (const LayerPtr& layer : run->layers) {
       if (!LayerStore::is_downloaded(*layer)) layers.push_back(layer);
     }
   }
+  const bool is_keeping_up = layers.size() <= kMaxLowPriorityLayerCount;
+  const bool is_follower = timeline->get_role() == Role::kFollower;
+  const auto download_layer = [&](const Layer& layer) {
+    const LowPriority priority(is_keeping_up);
+    return context.layers.download(
+        layer, is_follower && layer.is_bulk() ? WriteMode::kBackgroundUncached : WriteMode::kBackground);
+  };
   // Newest first: those are read most and are the smallest.
   const auto download_layers = [&]() -> Task<Status> {
     while (!layers.empty() && timeline->is_running() && Clock::now() < deadline) {
       const LayerPtr layer = std::move(layers.back());
       layers.pop_back();
       if (layer->file->is_obsolete() || !context.cache.has_room(layer->info.size_bytes())) continue;
-      CO_RETURN_IF_ERROR(co_await context.warming_pool.run(timeline->key.timeline,
-                                                           [&] { return context.layers.download(*layer); }));
+      CO_RETURN_IF_ERROR(
+          co_await context.warming_pool.run(timeline->key.timeline, [&] { return download_layer(*layer); }));
     }
     co_return OkStatus();
   };
   std::vector<Task<Status>> workers;
-  while (workers.size() < std::min(kConcurrentDownloadCount, layers.size()))
+  while (workers.size() < std::min(is_keeping_up ? 1 : kConcurrentDownloadCount, layers.size()))
     workers.push_back(download_layers());
   for (const Status& status : co_await await_all(std::move(workers))) CO_RETURN_IF_ERROR(status);
   co_return OkStatus();
@@ -104,8 +114,9 @@ Task<> run_warming(TimelinePtr timeline) {
       co_await timeline->changed.wait();
       continue;
     }
-    const Status status =
-        co_await download_runs(timeline, timeline->layers.get_remote_runs(), TimePoint::max());
+    RunList runs = timeline->layers.get_pending_runs();
+    std::ranges::copy(get_current_runs(timeline->layers.get_remote_runs()), std::back_inserter(runs));
+    const Status status = co_await download_runs(timeline, std::move(runs), TimePoint::max());
     log.record_result(status);
     if (is_retryable(status)) {
       co_await sleep_for(kRetryDelay);

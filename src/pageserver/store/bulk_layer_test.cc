@@ -1,0 +1,135 @@
+#include "pageserver/testing/test_family.h"
+
+namespace baton::pageserver {
+namespace {
+
+class BulkLayerTest : public FamilyTest {
+ protected:
+  /// Appends pages to a relation of its own, and changes its previous last page.
+  void append_pages(TestShard& shard, uint32_t page_count) {
+    if (size_ > 0) shard.write_page(make_page_key(size_ - 1, kRelation));
+    shard.set_size(size_ + page_count, kRelation);
+    while (page_count-- > 0) shard.write_page(make_page_key(size_++, kRelation), 20);
+  }
+  void write_appending_runs(int run_count) {
+    for (int run = 0; run < run_count; ++run) {
+      append_pages(shard_, 100);
+      write_run(1);
+    }
+  }
+  static absl::flat_hash_set<std::string> get_bulk_keys(const TestShard& shard) {
+    absl::flat_hash_set<std::string> keys;
+    for (const RunPtr& run : shard.layers.get_remote_runs()) {
+      for (const LayerPtr& layer : run->get_bulk_layers()) keys.insert(layer->info.object_key());
+    }
+    return keys;
+  }
+
+  static constexpr uint32_t kRelation = 20000;
+  uint32_t size_ = 0;
+};
+
+TEST_F(BulkLayerTest, MergeDoesNotRewriteAppendedPages) {
+  write_appending_runs(4);
+  const auto bulk_keys = get_bulk_keys(shard_);
+
+  shard_.compact(false);
+  ASSERT_OK(shard_.delete_unlinked_objects());
+
+  const pageserver::Run& run = *shard_.layers.get_remote_runs().back();
+  EXPECT_EQ(get_bulk_keys(shard_), bulk_keys);
+  EXPECT_LT(sum_raw_bytes(run.get_merged_layers()), run.get_raw_bytes() / 8);
+  for (Lsn lsn = TestShard::kStartLsn + 8; lsn < shard_.lsn; lsn = lsn + 4099) expect_cold_content(kKey, lsn);
+  shard_.compact(true);
+  expect_cold_content(kKey, shard_.lsn);
+}
+
+TEST_F(BulkLayerTest, MergeRewritesPagesThatWereAppendedAgainAfterATruncation) {
+  write_appending_runs(2);
+  const Lsn old_lsn = shard_.lsn;
+  shard_.set_size(size_ = 50, kRelation);
+  ASSERT_OK(shard_.flush());
+  write_appending_runs(2);
+
+  shard_.compact(false);
+
+  EXPECT_THAT(get_bulk_keys(shard_), testing::IsEmpty());
+  expect_cold_content(kKey, old_lsn);
+  expect_cold_content(kKey, shard_.lsn);
+}
+
+TEST_F(BulkLayerTest, VersionsBelowAndAboveABulkLayerKeepTheirOrder) {
+  append_pages(shard_, 2);
+  ASSERT_OK(shard_.flush());
+  shard_.set_size(size_ = 0, kRelation);
+  ASSERT_OK(shard_.flush());
+  write_appending_runs(1);
+  shard_.write_page(make_page_key(0, kRelation), 3);
+  ASSERT_OK(shard_.flush());
+
+  for (const bool is_base : {false, true}) {
+    shard_.compact(is_base);
+    expect_cold_content(kKey, shard_.lsn);
+  }
+}
+
+TEST_F(BulkLayerTest, BranchIgnoresLaterVersionsOfAnInheritedBulkLayer) {
+  write_appending_runs(1);
+  append_pages(shard_, 50);
+  const Lsn branch_lsn = shard_.lsn;
+  const auto history = shard_.history;
+  const uint32_t branch_size = size_;
+  shard_.write_page(make_page_key(size_ - 10, kRelation), 5);
+  write_appending_runs(2);
+  shard_.compact(false);
+  create_branch(kKey, kBranchKey, branch_lsn);
+  TestShard branch(node_, kBranchKey);
+  branch.history = history;
+  for (uint32_t block = 0; block < branch_size; block += 3)
+    branch.write_page(make_page_key(block, kRelation), 300);
+  ASSERT_OK(branch.flush());
+
+  for (const bool is_base : {false, true}) {
+    branch.compact(is_base);
+    branch.expect_all_pages(branch.lsn);
+  }
+}
+
+class CompactionStepTest : public BulkLayerTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(CompactionStepTest, AnotherOwnerContinuesAfterEachStep) {
+  constexpr uint64_t kStepBytes = 40 * kKiB;
+  write_appending_runs(3);
+  write_run(10);
+  int step_count = 0;
+
+  for (bool is_pending = true; is_pending; ++step_count) {
+    TestNode node(bucket_);
+    TestShard owner(node, kKey);
+    owner.acquire();
+    ASSERT_THAT(get_value(list_orphaned_objects(*bucket_, kKey, owner.stored.manifest)), testing::IsEmpty());
+    is_pending = owner.run_compaction_step(GetParam(), kStepBytes);
+    ASSERT_OK(owner.delete_unlinked_objects());
+    expect_cold_content(kKey, shard_.lsn);
+  }
+
+  shard_.refresh();
+  EXPECT_GE(step_count, 4);
+  EXPECT_EQ(get_current_runs(shard_.layers.get_remote_runs()).size(), GetParam() ? 1 : 2);
+  EXPECT_THAT(shard_.layers.get_pending_runs(), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(MergeAndBase, CompactionStepTest, testing::Bool());
+
+TEST_F(BulkLayerTest, StepThatDoesNotContinueThePendingRunIsRefused) {
+  write_appending_runs(2);
+  ASSERT_TRUE(shard_.run_compaction_step(true, 1));
+  proto::Manifest manifest = shard_.stored.manifest;
+  const proto::RunInfo run = manifest.pending_runs(0).run();
+
+  EXPECT_FALSE(apply_compaction(manifest, run, 0));
+  EXPECT_FALSE(apply_compaction(manifest, run, 0, make_page_key(77)));
+}
+
+}  // namespace
+}  // namespace baton::pageserver

@@ -1,0 +1,91 @@
+#include <spdlog/spdlog.h>
+
+#include "log_client/log_reader.h"
+#include "pageserver/remote/restoration.h"
+#include "pageserver/timeline/tasks.h"
+#include "runtime/metrics.h"
+
+namespace baton::pageserver {
+namespace {
+
+/// Returns the position from which WAL is missing to replay from the stored manifest up to `known_lsn`.
+Task<StatusOr<std::optional<Lsn>>> find_wal_gap(TimelinePtr timeline, Lsn known_lsn) {
+  Context& context = timeline->context;
+  const ShardKey key = timeline->key;
+  const log_client::WalArchive archive(context.objects, key.timeline);
+  const StatusOr<Lsn> lsn = co_await context.upload_pool.run(key.timeline, [&]() -> StatusOr<Lsn> {
+    ASSIGN_OR_RETURN(const StoredManifest stored, read_active_manifest(*context.objects, key));
+    return archive.find_contiguous_end(get_uploaded_lsn(stored.manifest));
+  });
+  if (absl::IsNotFound(lsn.status())) co_return Lsn(timeline->layers.get_manifest().start_lsn());
+  CO_RETURN_IF_ERROR(lsn.status());
+  if (*lsn >= known_lsn) co_return std::nullopt;
+  log_client::LogReader reader(&timeline->client, archive, context.download_pool.get_executor(), key.timeline,
+                               timeline->tenant->keepers(), context.zone);
+  const auto chunk = co_await reader.read(*lsn, 0ms);
+  if (absl::IsOutOfRange(chunk.status())) co_return *lsn;
+  CO_RETURN_IF_ERROR(chunk.status());
+  if (chunk->wal.empty()) co_return make_error(StatusCode::kUnavailable, "no keeper served lsn={}", *lsn);
+  co_return std::nullopt;
+}
+
+/// A manifest is also missing once its tenant is deleted or its shard is split, which the catalog records
+/// first.
+Status check_shard_exists(const Context& context, const ShardKey& key) {
+  RETURN_IF_ERROR(context.catalog->refresh());
+  const catalog::TenantPtr tenant = context.catalog->find_tenant(key.timeline);
+  if (tenant && tenant->state() == proto::TenantRecord::ACTIVE &&
+      get_role(*tenant, key.shard, context.node_id) != Role::kGuest) {
+    return OkStatus();
+  }
+  return make_error(StatusCode::kNotFound, "{} is no longer assigned to this node", to_string(key));
+}
+
+}  // namespace
+
+Task<Status> repair_rollback(TimelinePtr timeline, Status cause) {
+  static auto& rollbacks = metrics::get_counter("baton_pageserver_manifest_rollbacks_total",
+                                                "Manifests found older than this node had seen them");
+  Context& context = timeline->context;
+  const ShardKey key = timeline->key;
+  const auto attach_again = [&] {
+    timeline->stop(Timeline::Phase::kDiscarded, make_error(StatusCode::kCancelled, "{}", cause));
+  };
+  if (timeline->get_role() == Role::kGuest) {
+    attach_again();
+    co_return OkStatus();
+  }
+  // The manifest is read again after the catalog, so a deletion that ended in between goes unnoticed only
+  // if it also began there.
+  CO_RETURN_IF_ERROR(
+      co_await context.upload_pool.run(key.timeline, [&] { return check_shard_exists(context, key); }));
+  if (!std::exchange(timeline->is_rolled_back, true)) {
+    spdlog::error("{}", cause);
+    rollbacks.Increment();
+    // A shard that was attached only to be checked does not start another check.
+    if (!timeline->is_checking_manifest) context.should_check_manifests = true;
+  }
+  const proto::Manifest known = timeline->layers.get_manifest();
+  const StatusOr<proto::Manifest> manifest = co_await context.upload_pool.run(
+      key.timeline, [&] { return restore_manifest(context.layers, key, known); });
+  if (manifest.ok()) {
+    spdlog::info("restored the manifest of {} up to {}", to_string(key), get_uploaded_lsn(*manifest));
+    timeline->adopt_manifest(*manifest);
+    co_return OkStatus();
+  }
+  if (!absl::IsDataLoss(manifest.status())) co_return manifest.status();
+  CO_ASSIGN_OR_RETURN(const std::optional<Lsn> gap_lsn,
+                      co_await find_wal_gap(timeline, get_uploaded_lsn(known)));
+  if (gap_lsn) {
+    co_return make_error(
+        StatusCode::kDataLoss,
+        "{}. It cannot be repaired here: {}, and the WAL from lsn={} no longer exists. Restore a "
+        "newer copy of the bucket, or branch the tenant at that position",
+        cause.message(), manifest.status().message(), *gap_lsn);
+  }
+  spdlog::info("{}: replaying the WAL from the stored manifest: {}", to_string(key), manifest.status());
+  attach_again();
+  co_return OkStatus();
+}
+
+}  // namespace baton::pageserver

@@ -1,0 +1,127 @@
+"""The blob service's directory is replaced by an older copy."""
+
+import contextlib
+import shutil
+
+import pytest
+
+from support.page_store import (
+    SMALL_CACHE_SETTINGS,
+    SMALL_LAYER_OPTIONS,
+    create_items,
+    get_digest,
+    get_timeline,
+    list_objects,
+    update_items,
+    wait_for_log_line,
+)
+from support.storage import wipe_compute_and_pageservers
+from support.waiting import wait_until
+
+TENANT = "shop"
+ROLLBACK_MESSAGE = "replaced by an older copy"
+# Keepers drop WAL as soon as it is uploaded, so that it cannot replace lost layers.
+TRIMMING_OPTIONS = {"keeper.reader_retention": "0", "keeper.upload_size": "1MB"}
+
+
+def start_with_items(cluster, node_options, *tenant_arguments):
+    cluster.start(node_options={**SMALL_LAYER_OPTIONS, "controller.balance": "false", **node_options})
+    cluster.create_tenant(TENANT, *tenant_arguments, settings=SMALL_CACHE_SETTINGS)
+    create_items(cluster, TENANT, 5_000)
+    cluster.run("tenant", "flush", TENANT)
+
+
+@contextlib.contextmanager
+def lose_uploads(cluster):
+    """Copies the blob directory before the block and puts the copy back after it."""
+    directory, copy_directory = cluster.directory / "data/blob-1/objects", cluster.directory / "blob-copy"
+    cluster.stop_node("blob-1")
+    shutil.copytree(directory, copy_directory)
+    cluster.start_node("blob-1")
+    yield
+    cluster.stop_node("blob-1")
+    shutil.rmtree(directory)
+    copy_directory.rename(directory)
+    cluster.start_node("blob-1")
+
+
+def rewrite_items(cluster, round_count=6):
+    for _ in range(round_count):
+        update_items(cluster, TENANT)
+    cluster.run("tenant", "flush", TENANT)
+    return get_digest(cluster, TENANT)
+
+
+def has_logged_rollback(cluster):
+    return any(ROLLBACK_MESSAGE in cluster.read_log(node["id"]) for node in cluster.list_nodes("pageserver"))
+
+
+def test_pageservers_restore_the_lost_layers(new_cluster):
+    cluster = new_cluster
+    start_with_items(cluster, TRIMMING_OPTIONS)
+    old_digest = get_digest(cluster, TENANT)
+    old_lsn = cluster.query("SELECT pg_current_wal_flush_lsn()::text", name=TENANT)[0][0]
+    cluster.run("tenant", "flush", TENANT)
+    with lose_uploads(cluster):
+        expected = rewrite_items(cluster)
+
+    cluster.run("tenant", "flush", TENANT, timeout=60)
+
+    assert has_logged_rollback(cluster)
+    wipe_compute_and_pageservers(cluster, TENANT)
+    assert get_digest(cluster, TENANT) == expected
+    cluster.run("tenant", "branch", TENANT, "old", "--at", old_lsn)
+    assert get_digest(cluster, "old") == old_digest
+
+
+def test_idle_tenant_that_the_copy_lacks_is_restored_too(new_cluster):
+    cluster = new_cluster
+    start_with_items(cluster, {**TRIMMING_OPTIONS, "pageserver.idle_timeout": "500ms"})
+    with lose_uploads(cluster):
+        cluster.create_tenant("idle", "--suspend-after", "1s")
+        create_items(cluster, "idle", 1_000)
+        expected, timeline = get_digest(cluster, "idle"), get_timeline(cluster, "idle")
+        for node_id in cluster.get_tenant("idle")["pageservers"]:
+            wait_for_log_line(cluster, node_id, f"detached idle {timeline}")
+        rewrite_items(cluster, 1)
+
+    cluster.run("tenant", "flush", TENANT, timeout=60)
+
+    wait_until(lambda: list_objects(cluster, f"{timeline}/shard-0-1/manifest"), "the idle tenant's manifest")
+    wipe_compute_and_pageservers(cluster, TENANT)
+    assert get_digest(cluster, "idle") == expected
+
+
+def test_keepers_wal_replaces_layers_that_were_evicted(new_cluster):
+    cluster = new_cluster
+    start_with_items(cluster, {"pageserver.cache_size": "4MB"})
+    # The keepers retain WAL for a page server that is down.
+    follower = cluster.get_tenant(TENANT)["pageservers"][1]
+    cluster.stop_node(follower)
+    with lose_uploads(cluster):
+        expected = rewrite_items(cluster, 2)
+
+    cluster.run("tenant", "flush", TENANT, timeout=60)
+
+    assert has_logged_rollback(cluster)
+    cluster.start_node(follower)
+    wipe_compute_and_pageservers(cluster, TENANT)
+    assert get_digest(cluster, TENANT) == expected
+
+
+@pytest.mark.parametrize("wipes_pageservers", [False, True])
+def test_flush_reports_data_that_exists_nowhere(new_cluster, wipes_pageservers):
+    cluster = new_cluster
+    start_with_items(cluster, {**TRIMMING_OPTIONS, "pageserver.cache_size": "4MB"})
+    node_ids = cluster.get_tenant(TENANT)["pageservers"] if wipes_pageservers else []
+    with lose_uploads(cluster):
+        rewrite_items(cluster, 10)
+        for node_id in node_ids:
+            cluster.kill_node(node_id, wipe=True)
+    for node_id in node_ids:
+        cluster.start_node(node_id)
+
+    result = cluster.run("tenant", "flush", TENANT, check=False, timeout=60)
+
+    assert result.returncode != 0
+    assert ROLLBACK_MESSAGE in result.stderr and "branch the tenant" in result.stderr
