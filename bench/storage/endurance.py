@@ -11,7 +11,7 @@ from pathlib import Path
 import scenarios
 from recording import Recording, check_history
 from report import print_report
-from storage_cluster import TENANT, LocalCluster, make_parser, start_cluster
+from storage_cluster import TENANT, Deployment, LocalCluster, make_parser, start_cluster
 from update_load import UpdateLoad
 
 MIB = 2**20
@@ -42,6 +42,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--write-mb-per-second", type=float, default=40)
     parser.add_argument("--data-mb", type=int, default=1024, help="incompressible data; the table is twice as large")
     parser.add_argument("--shared-buffers", default="128MB")
+    parser.add_argument("--dir", type=Path, help="for object-storage-outage: the CLI's directory of a deployment")
     return parser.parse_args()
 
 
@@ -56,17 +57,24 @@ def run_scenario(cluster: LocalCluster, scenario: Scenario, arguments: argparse.
         scenario.run(recording, (arguments.minutes or scenario.minutes) * 60)
 
 
+def run_on_local_cluster(scenario: Scenario, arguments: argparse.Namespace) -> None:
+    with start_cluster(arguments) as cluster:
+        try:
+            run_scenario(cluster, scenario, arguments)
+        finally:
+            shutil.copytree(cluster.directory / "logs", arguments.output / "logs")
+
+
 def main() -> int:
     arguments = parse_arguments()
     arguments.output.mkdir(parents=True)
     scenario = SCENARIOS[arguments.scenario]
     if scenario.cache_fraction:
         arguments.node_option.insert(0, f"pageserver.cache_size={int(arguments.data_mb * scenario.cache_fraction)}MB")
-    with start_cluster(arguments) as cluster:
-        try:
-            run_scenario(cluster, scenario, arguments)
-        finally:
-            shutil.copytree(cluster.directory / "logs", arguments.output / "logs")
+    if arguments.dir:
+        run_scenario(Deployment(arguments.baton, arguments.dir), scenario, arguments)
+    else:
+        run_on_local_cluster(scenario, arguments)
     return 0 if all([print_report(arguments.output), check_history(arguments.output)]) else 1
 
 

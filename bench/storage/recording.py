@@ -60,6 +60,7 @@ class Recording:
                 commit_lsn=tenant["commit_lsn"] and parse_lsn(tenant["commit_lsn"]),
                 load_average=os.getloadavg()[0],
                 nodes=nodes,
+                extent_counts=drain_queue(self.load.extent_counts),
                 errors=drain_queue(self.load.errors),
                 **{
                     f"{kind}_ms": [round(seconds * 1000, 2) for seconds in drain_queue(latencies)]

@@ -89,6 +89,13 @@ class LocalCluster:
         return {"disk_bytes": disk_bytes, "file_count": file_count, "memory_bytes": memory_bytes}
 
 
+class Deployment(LocalCluster):
+    """A fleet on several machines, whose agents run on this one."""
+
+    def get_node_usage(self, node: Any) -> dict[str, int]:
+        return {"disk_bytes": 0, "file_count": 0, "memory_bytes": 0}
+
+
 def make_parser(description: str | None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--baton", type=Path, default=PROGRAM_DIRECTORY / "baton", help="the build under test")
