@@ -13,6 +13,17 @@ from support.cluster import Cluster
 from support.sanitizers import check_sanitizer_reports
 
 LOG_TAIL_LINE_COUNT = 25
+# Parts of the ids of tests that take about a minute or more.
+LONG_TEST_PATTERNS = [
+    "test_fleet.py::test_suspended",
+    "test_model.py::test_promises",
+    "test_scenarios.py",
+    "test_package.py",
+    "test_postgres_suites.py",
+    "test_random_workload",
+    "test_far_behind_keeper",
+    "test_secret_is_replaced",
+]
 running_clusters = []
 
 
@@ -84,6 +95,20 @@ def suite_cluster(new_cluster, suite_parent_directory):
 @pytest.fixture(scope="module")
 def shared_suite_cluster(suite_parent_directory):
     yield from share_cluster({"agent.compute_shared_directories": suite_parent_directory})
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """Starts the long tests first, each on any worker. The tests that share a module's cluster go to one worker."""
+
+    def is_long(item):
+        return any(pattern in item.nodeid for pattern in LONG_TEST_PATTERNS)
+
+    items.sort(key=lambda item: not is_long(item))
+    for item in items:
+        scopes = {definitions[-1].scope for definitions in item._fixtureinfo.name2fixturedefs.values()}
+        if "module" in scopes and not is_long(item):
+            item.add_marker(pytest.mark.xdist_group(item.path.stem))
 
 
 @pytest.hookimpl(hookwrapper=True)

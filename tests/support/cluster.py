@@ -2,13 +2,13 @@
 
 import json
 import os
-import random
 import shutil
 import subprocess
 from pathlib import Path
 
 import psycopg
 
+from support.addresses import BASE_PORT, list_conflicting_sockets, reserve_loopback_host
 from support.processes import kill_tree
 from support.waiting import wait_until
 
@@ -23,9 +23,10 @@ def run_program(*arguments, check=True, timeout=600, **options):
     """Runs a program with the bundled PostgreSQL clients on PATH and returns the completed process."""
     options.setdefault("env", CLIENT_ENVIRONMENT)
     result = subprocess.run(list(map(str, arguments)), capture_output=True, text=True, timeout=timeout, **options)
-    assert (
-        not check or result.returncode == 0
-    ), f"{arguments}: status {result.returncode}\n{result.stdout}{result.stderr}"
+    assert not check or result.returncode == 0, (
+        f"{arguments}: status {result.returncode}\n{result.stdout}{result.stderr}"
+        f"{list_conflicting_sockets(result.stderr)}"
+    )
     return result
 
 
@@ -34,8 +35,8 @@ class Cluster:
 
     def __init__(self, directory):
         self.directory = Path(directory)
-        self.host = "127." + ".".join(str(random.SystemRandom().randint(1, 254)) for _ in range(3))
-        self.base_port = 31000
+        self.host = reserve_loopback_host()
+        self.base_port = BASE_PORT
 
     def run(self, *arguments, **options):
         """Runs a CLI command and returns the completed process."""
@@ -66,6 +67,10 @@ class Cluster:
 
     def list_nodes(self, role):
         return [node for node in self.get_status()["nodes"] if node["role"] == role]
+
+    def list_local_node_ids(self):
+        """Needs no running node."""
+        return sorted(path.stem for path in self.directory.glob("nodes/*.toml"))
 
     def get_tenant(self, name="main"):
         return next(tenant for tenant in self.get_status()["tenants"] if tenant["name"] == name)

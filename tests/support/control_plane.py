@@ -13,9 +13,8 @@ import tomllib
 import boto3
 import botocore.config
 
+from support.addresses import ETCD_PORT_OFFSET
 from support.processes import kill_tree
-
-ETCD_PORT_OFFSET = 16
 
 
 def encode_base64(text):
@@ -48,6 +47,7 @@ def make_s3_client(cluster, **overrides):
     """Returns a boto3 client of the cluster's blob service, whose bucket is `baton`."""
     settings = tomllib.loads(next(cluster.directory.rglob("blob-1.toml")).read_text())
     options = {
+        "endpoint_url": f"http://{settings['s3_listen']}",
         "aws_access_key_id": settings["access_key"],
         "aws_secret_access_key": settings["secret_key"],
         **overrides,
@@ -55,9 +55,7 @@ def make_s3_client(cluster, **overrides):
     config = botocore.config.Config(
         s3={"addressing_style": "path"}, retries={"max_attempts": 0}, proxies={}, signature_version="s3v4"
     )
-    return boto3.client(
-        "s3", endpoint_url=f"http://{settings['s3_listen']}", region_name="eu-west-1", config=config, **options
-    )
+    return boto3.client("s3", region_name="eu-west-1", config=config, **options)
 
 
 def list_stored_timelines(cluster):
