@@ -16,7 +16,7 @@ pre-shared keys that RPC uses (`rpc.md`).
 etcd and each timeline have separate authorities: a tenant's superuser can read its compute's key, which must open
 nothing else. The proxy compares the compute's public key instead of building a chain, and starts TLS without the
 `SSLRequest` round trip. Host names are not checked, since only nodes hold etcd certificates and they trust each other
-anyway. The price is that the secret cannot be rotated.
+anyway. `secret-rotation.md` has how they are replaced.
 
 Wrong guess: one authority name for all clusters. A wrong secret then failed with "asn1 encoding routines::EVP lib",
 because OpenSSL found the issuer by name and its signature did not match. The name now derives from the secret.
@@ -40,7 +40,14 @@ of 110, with ranges of up to 18%. Of the 68 µs, about 23 are in the proxy, 32 i
 (medians per role, so they do not add up exactly). At 1,000 transactions/s one run gave +15% and +54%: nothing is
 batched there, so every message is a TLS record of its own. Kernel TLS was not tried.
 
-## Object storage
+## HTTP listeners and the blob service
 
-The blob role has no TLS: it stands in for S3 in tests, and sends files with `sendfile`. An `http://` endpoint off
-loopback therefore needs `object_store.allow_unencrypted`, so that no deployment sends WAL in the clear by accident.
+At first neither had TLS, so the monitoring token and, with the blob role, all WAL crossed the network in the clear.
+Both now share one server, whose certificate derives from the secret like etcd's.
+
+| Choice | Reason |
+| --- | --- |
+| P-256 instead of Ed25519 | Chromium and Firefox refuse Ed25519 certificates |
+| One port; the first byte selects TLS | One Prometheus configuration fits a local cluster and a fleet, `baton up`'s console opens without a certificate warning, and plain HTTP off loopback gets a 400 that says why |
+| Nodes trust this authority beside the system's, unless `object_store.ca_file` is set | No setting has to say whether the endpoint is the blob role. Only holders of the secret can use the authority |
+| `allow_unencrypted` remains, on both ends | For a store without TLS on a trusted network. TLS costs the blob role its `sendfile` |

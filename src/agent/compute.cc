@@ -96,8 +96,11 @@ Task<Status> Compute::install_archive(std::string archive, proto::AttachRequest 
   }));
   spec_.set_is_placeholder(false);
   spec_.set_start_lsn(start_lsn.value);
-  spec_.set_proxy_token(
-      context_.node.secret.get_proxy_token(TimelineId(spec_.timeline()), Term(attach.writer().term())));
+  const auto secrets = context_.node.secret.list_accepted_secrets();
+  const TimelineId timeline(spec_.timeline());
+  const Term term(attach.writer().term());
+  spec_.set_proxy_token(secrets[0].get_proxy_token(timeline, term));
+  if (secrets.size() > 1) spec_.set_second_proxy_token(secrets[1].get_proxy_token(timeline, term));
   if (!is_replica()) {
     *spec_.mutable_keepers() = attach.configuration();
     *spec_.mutable_attach() = std::move(attach);

@@ -24,6 +24,7 @@ StatusOr<std::unique_ptr<ClusterClient>> ClusterClient::open(const std::filesyst
 
   std::unique_ptr<ClusterClient> cluster(new ClusterClient(secret));
   cluster->directory_ = std::filesystem::canonical(directory);
+  cluster->secret_file_ = secret_file;
   cluster->etcd_endpoints_ = std::move(etcd_endpoints);
   ASSIGN_OR_RETURN(cluster->etcd_tls_.identity, secret.get_etcd_identity());
   cluster->catalog_peers_ = std::move(catalog_peers);

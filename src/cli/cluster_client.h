@@ -26,6 +26,7 @@ class ClusterClient {
   [[nodiscard]] const std::optional<LocalLayout>& get_local_layout() const { return local_layout_; }
   [[nodiscard]] std::vector<NodeProcess> list_local_nodes() const;
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
+  [[nodiscard]] const std::filesystem::path& get_secret_file() const { return secret_file_; }
   [[nodiscard]] const std::vector<std::string>& get_etcd_endpoints() const { return etcd_endpoints_; }
 
   [[nodiscard]] const http::TlsOptions& get_etcd_tls() const { return etcd_tls_; }
@@ -74,6 +75,7 @@ class ClusterClient {
   asio::io_context context_{1};
   rpc::Client client_;
   std::filesystem::path directory_;
+  std::filesystem::path secret_file_;
   std::vector<std::string> etcd_endpoints_;
   http::TlsOptions etcd_tls_;
   std::vector<std::string> catalog_peers_;

@@ -39,7 +39,11 @@ StatusOr<proto::TenantRecord> find_or_create_default_tenant(ClusterClient& clust
 }  // namespace
 
 StatusOr<std::string> start_cluster(const std::filesystem::path& directory, const UpOptions& options) {
-  RETURN_IF_ERROR(configure_local_cluster(std::filesystem::absolute(directory), options));
+  // Pid files name the directory by its canonical path.
+  std::error_code error;
+  const auto canonical_directory = weakly_canonical(std::filesystem::absolute(directory), error);
+  if (error) return make_errno_error(error.value(), "cannot resolve " + directory.string());
+  RETURN_IF_ERROR(configure_local_cluster(canonical_directory, options));
   ASSIGN_OR_RETURN(const auto lock, lock_file(directory / "up.lock"));
   ASSIGN_OR_RETURN(const auto cluster, ClusterClient::open(directory));
   RETURN_IF_ERROR(start_nodes(*cluster, cluster->list_local_nodes()));
@@ -48,7 +52,7 @@ StatusOr<std::string> start_cluster(const std::filesystem::path& directory, cons
   RETURN_IF_ERROR(wait_until_serving(*cluster, tenant));
   ASSIGN_OR_RETURN(const auto controllers, cluster->list_nodes("controller"));
   if (!controllers.empty() && !controllers.front().http_address().empty())
-    fmt::print(stderr, "Console: http://{}/\n", controllers.front().http_address());
+    fmt::print(stderr, "Console: {}/\n", make_http_url(controllers.front().http_address()));
   return make_tenant_url(*cluster, tenant, {});
 }
 

@@ -50,6 +50,7 @@ survey::Json make_status_document(ClusterClient& cluster);
 
 void add_cluster_commands(CLI::App& app, CommandLine& command_line);
 void add_credentials_command(CLI::App& app, CommandLine& command_line);
+void add_rotation_commands(CLI::App& app, CommandLine& command_line);
 void add_serve_command(CLI::App& app, CommandLine& command_line);
 void add_configure_command(CLI::App& app, CommandLine& command_line);
 void add_status_command(CLI::App& app, CommandLine& command_line);

@@ -100,6 +100,8 @@ Values make_node_values(const Machine& machine, const Values& site, const std::s
     const auto http_port = static_cast<uint16_t>(port + kHttpPortDistance);
     values.emplace("http_listen", to_string(HostPort{machine.listen_host, http_port}));
   }
+  if (const auto entry = site.find("object_store.allow_unencrypted"); role == "blob" && entry != site.end())
+    values.emplace("allow_unencrypted", entry->second);
   if (role == "agent") {
     values.emplace("compute_ports", fmt::format("{}-{}", machine.base_port + kFirstComputeOffset,
                                                 machine.base_port + LocalLayout::kPortCount - 1));

@@ -1,3 +1,5 @@
+#include <sys/stat.h>
+
 #include "cli/commands.h"
 #include "common/certificates.h"
 #include "node/node_options.h"
@@ -27,9 +29,11 @@ Status write_credentials(const fs::path& directory, const Options& options) {
   for (const auto& [path, content] : files) {
     if (std::error_code ignored; fs::exists(path, ignored)) {
       return make_error(StatusCode::kAlreadyExists,
-                        "{} exists, and a cluster's credentials are never replaced", path.string());
+                        "{} exists; only `baton rotate` replaces a cluster's credentials", path.string());
     }
   }
+  // The operator adds site.toml, which has the object storage keys.
+  umask(S_IRWXG | S_IRWXO);
   RETURN_IF_ERROR(make_directories(directory));
   for (const auto& [path, content] : files) {
     RETURN_IF_ERROR(write_file_atomically(path, content));

@@ -69,13 +69,25 @@ StatusOr<std::map<std::string, std::vector<std::string>>> assign_node_options(
   return flags;
 }
 
+/// Nodes that `up` adds need the key that the existing ones have.
+StatusOr<std::string> read_or_generate_blob_key(const fs::path& directory) {
+  for (const auto& [id, key] :
+       {std::pair("blob-1", "secret_key"), std::pair("keeper-1", "object_store.secret_key")}) {
+    auto settings = Settings::load(NodeProcess(directory, {.id = id}).get_config_path(), {});
+    if (absl::IsNotFound(settings.status())) continue;
+    RETURN_IF_ERROR(settings.status());
+    return settings->get_string(key, "");
+  }
+  return rpc::ClusterSecret::generate_text();
+}
+
 /// Returns the node's new configuration file, or nullopt to keep the existing one.
 StatusOr<std::optional<std::string>> prepare_node(const NodeProcess& process, const LocalLayout& layout,
-                                                  const rpc::ClusterSecret& secret,
+                                                  const std::string& blob_key,
                                                   std::vector<std::string> flags) {
   const bool has_file = fs::exists(process.get_config_path());
   if (!has_file) {
-    for (const auto& [key, value] : layout.make_node_settings(process.get_node(), secret)) {
+    for (const auto& [key, value] : layout.make_node_settings(process.get_node(), blob_key)) {
       flags.insert(flags.begin(), fmt::format("--{}={}", key, value));
     }
   }
@@ -111,12 +123,10 @@ Status configure_local_cluster(const fs::path& directory, const UpOptions& optio
   ASSIGN_OR_RETURN(const LocalLayout layout, load_layout(directory, options));
   ASSIGN_OR_RETURN(auto flags, assign_node_options(layout, options.node_options));
   const bool is_new = !fs::exists(directory / ClusterClient::kClusterFile);
-  const std::string new_secret = rpc::ClusterSecret::generate_text();
-  ASSIGN_OR_RETURN(const auto secret,
-                   is_new ? rpc::ClusterSecret(new_secret) : rpc::ClusterSecret::load(directory / "secret"));
+  ASSIGN_OR_RETURN(const std::string blob_key, read_or_generate_blob_key(directory));
 
   std::vector<std::pair<fs::path, std::string>> files;
-  if (is_new) files.emplace_back(directory / "secret", new_secret + "\n");
+  if (is_new) files.emplace_back(directory / "secret", rpc::ClusterSecret::generate_text() + "\n");
   files.emplace_back(directory / ClusterClient::kClusterFile, layout.format_cluster_file());
   if (!fs::exists(directory / LocalLayout::kCertificateFile)) {
     ASSIGN_OR_RETURN(const TlsIdentity identity, generate_tls_identity({layout.host, "localhost"}));
@@ -125,7 +135,7 @@ Status configure_local_cluster(const fs::path& directory, const UpOptions& optio
   }
   for (const LocalNode& node : layout.list_nodes()) {
     const NodeProcess process(directory, node);
-    ASSIGN_OR_RETURN(const auto content, prepare_node(process, layout, secret, flags[node.id]));
+    ASSIGN_OR_RETURN(const auto content, prepare_node(process, layout, blob_key, flags[node.id]));
     if (content) files.emplace_back(process.get_config_path(), *content);
   }
 

@@ -94,7 +94,7 @@ std::string LocalLayout::format_cluster_file() const {
 }
 
 std::map<std::string, std::string> LocalLayout::make_node_settings(const LocalNode& node,
-                                                                   const rpc::ClusterSecret& secret) const {
+                                                                   const std::string& blob_key) const {
   std::map<std::string, std::string> settings = node.listeners;
   settings.insert({{"id", node.id}, {"data_dir", "data/" + node.id}, {"secret_file", "secret"}});
   if (node.role == "etcd") return settings;
@@ -102,16 +102,13 @@ std::map<std::string, std::string> LocalLayout::make_node_settings(const LocalNo
                    {"etcd", "https://" + get_address(kEtcdOffset)},
                    {"catalog_peers", format_catalog_peers()}});
   const auto add_bucket = [&](const std::string& prefix) {
-    settings.insert({{prefix + "bucket", "baton"},
-                     {prefix + "access_key", "baton"},
-                     {prefix + "secret_key", secret.derive_secret("blob service")}});
+    settings.insert(
+        {{prefix + "bucket", "baton"}, {prefix + "access_key", "baton"}, {prefix + "secret_key", blob_key}});
   };
   if (node.role == "blob") add_bucket("");
   if (node.role == "keeper" || node.role == "pageserver" || node.role == "controller") {
     add_bucket("object_store.");
-    settings["object_store.endpoint"] = "http://" + get_address(kS3Offset);
-    // The address is this machine's own, so the traffic reaches no network.
-    if (!is_loopback_host(host)) settings["object_store.allow_unencrypted"] = "true";
+    settings["object_store.endpoint"] = make_http_url(get_address(kS3Offset));
   }
   if (node.role == "proxy") {
     settings.insert({{"tls_certificate_file", kCertificateFile}, {"tls_key_file", kKeyFile}});
@@ -122,6 +119,11 @@ std::map<std::string, std::string> LocalLayout::make_node_settings(const LocalNo
     settings["compute_ports"] = fmt::format("{}-{}", first_port, first_port + port_count - 1);
   }
   return settings;
+}
+
+std::string make_http_url(const std::string& address) {
+  return (is_loopback_host(parse_address(address).value_or(HostPort()).host) ? "http://" : "https://") +
+         address;
 }
 
 std::string format_settings(const std::map<std::string, std::string>& settings) {

@@ -4,7 +4,6 @@
 #include <string>
 #include <vector>
 
-#include "rpc/credential.h"
 #include "runtime/settings.h"
 
 namespace baton::cli {
@@ -44,12 +43,15 @@ struct LocalLayout {
 
   /// Returns a node's settings. Paths are relative to the cluster's directory.
   [[nodiscard]] std::map<std::string, std::string> make_node_settings(const LocalNode& node,
-                                                                      const rpc::ClusterSecret& secret) const;
+                                                                      const std::string& blob_key) const;
 
  private:
   [[nodiscard]] std::string get_address(int port_offset) const;
   [[nodiscard]] std::string format_catalog_peers() const;
 };
+
+/// Returns the URL of the listener at "host:port", with https:// unless the host is a loopback address.
+std::string make_http_url(const std::string& address);
 
 /// Returns TOML with one `key = "value"` line per entry.
 std::string format_settings(const std::map<std::string, std::string>& settings);

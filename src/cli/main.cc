@@ -30,6 +30,7 @@ int run_command(int argument_count, char** arguments) {
   add_demo_command(app, command_line);
   add_blob_commands(app, command_line);
   add_credentials_command(app, command_line);
+  add_rotation_commands(app, command_line);
   add_serve_command(app, command_line);
   add_configure_command(app, command_line);
   try {

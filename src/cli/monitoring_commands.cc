@@ -34,6 +34,12 @@ Status print_targets(ClusterClient& cluster) {
   return OkStatus();
 }
 
+Status print_authority(ClusterClient& cluster) {
+  ASSIGN_OR_RETURN(const TlsIdentity identity, cluster.get_secret().get_http_identity());
+  fmt::print("{}", identity.authority_certificate);
+  return OkStatus();
+}
+
 }  // namespace
 
 void add_monitoring_commands(CLI::App& app, CLI::App& tenant, CommandLine& command_line) {
@@ -52,6 +58,8 @@ void add_monitoring_commands(CLI::App& app, CLI::App& tenant, CommandLine& comma
                                      fmt::print("{}\n", cluster.get_secret().get_monitoring_token());
                                      return OkStatus();
                                    });
+  command_line.add_cluster_command(monitoring, "authority",
+                                   "Print the certificate authority of the HTTPS listeners", print_authority);
 }
 
 }  // namespace baton::cli

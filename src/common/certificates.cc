@@ -1,5 +1,6 @@
 #include "common/certificates.h"
 
+#include <absl/strings/escaping.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
@@ -24,10 +25,22 @@ using Owner = std::unique_ptr<Object, Deleter<kFree>>;
 using Key = Owner<EVP_PKEY, EVP_PKEY_free>;
 using Certificate = Owner<X509, X509_free>;
 
-Key derive_key(std::string_view seed, std::string_view purpose) {
+EVP_PKEY* make_p256_key(std::string scalar) {
+  // A scalar of 255 bits is below the order of the group.
+  scalar[0] &= 0x7F;
+  // The DER of RFC 5915's ECPrivateKey without the public key, which OpenSSL then computes.
+  const std::string encoded =
+      absl::HexStringToBytes("30310201010420") + scalar + absl::HexStringToBytes("a00a06082a8648ce3d030107");
+  const auto* input = reinterpret_cast<const unsigned char*>(encoded.data());
+  return d2i_PrivateKey(EVP_PKEY_EC, nullptr, &input, static_cast<long>(encoded.size()));
+}
+
+Key derive_key(std::string_view seed, std::string_view purpose, KeyType type) {
   const std::string bytes = compute_hmac_sha256(seed, purpose);
-  Key key(EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr,
-                                       reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size()));
+  const auto* data = reinterpret_cast<const unsigned char*>(bytes.data());
+  Key key(type == KeyType::kP256
+              ? make_p256_key(bytes)
+              : EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, data, bytes.size()));
   BATON_CHECK(key != nullptr);
   return key;
 }
@@ -93,7 +106,9 @@ Status make_certificate_error(const std::vector<std::string>& hosts) {
 
 StatusOr<TlsIdentity> generate_tls_identity(const std::vector<std::string>& hosts) {
   const Key key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
-  const Certificate certificate = make_certificate("Baton proxy", key.get(), generate_random_id());
+  // OpenSSL finds a root by its name, so a client could not trust two certificates of one name at once.
+  const std::string name = "Baton proxy " + encode_hex(generate_random_bytes(8));
+  const Certificate certificate = make_certificate(name.c_str(), key.get(), generate_random_id());
   // It is valid from yesterday, for clients whose clocks lag.
   if (X509_time_adj_ex(X509_getm_notBefore(certificate.get()), -1, 0, nullptr) == nullptr ||
       X509_time_adj_ex(X509_getm_notAfter(certificate.get()), kValidityDays, 0, nullptr) == nullptr ||
@@ -104,9 +119,10 @@ StatusOr<TlsIdentity> generate_tls_identity(const std::vector<std::string>& host
   return encode_identity(certificate.get(), key.get(), certificate.get());
 }
 
-StatusOr<TlsIdentity> derive_tls_identity(std::string_view seed, const std::vector<std::string>& hosts) {
-  const Key authority_key = derive_key(seed, "authority");
-  const Key key = derive_key(seed, "leaf");
+StatusOr<TlsIdentity> derive_tls_identity(std::string_view seed, const std::vector<std::string>& hosts,
+                                          KeyType key_type) {
+  const Key authority_key = derive_key(seed, "authority", key_type);
+  const Key key = derive_key(seed, "leaf", key_type);
   // With equal names, another cluster's certificate would fail with an obscure signature error.
   const std::string authority_name =
       "Baton authority " + encode_hex(compute_hmac_sha256(seed, "name")).substr(0, 16);
@@ -125,7 +141,7 @@ StatusOr<TlsIdentity> derive_tls_identity(std::string_view seed, const std::vect
 std::string derive_public_key(std::string_view seed) {
   size_t size_bytes = kPublicKeyBytes;
   std::string bytes(size_bytes, '\0');
-  BATON_CHECK(EVP_PKEY_get_raw_public_key(derive_key(seed, "leaf").get(),
+  BATON_CHECK(EVP_PKEY_get_raw_public_key(derive_key(seed, "leaf", KeyType::kEd25519).get(),
                                           reinterpret_cast<unsigned char*>(bytes.data()), &size_bytes) == 1);
   return bytes;
 }

@@ -57,7 +57,9 @@ std::string_view find_token_in_options(const Port* port) {
 void check_proxy_token(Port* port) {
   const char* parameter = take_parameter(port, kTokenParameter);
   const std::string_view token = parameter != nullptr ? parameter : find_token_in_options(port);
-  if (!token.empty() && is_equal_in_constant_time(token, get_spec().proxy_token())) return;
+  if (!token.empty() && (is_equal_in_constant_time(token, get_spec().proxy_token()) ||
+                         is_equal_in_constant_time(token, get_spec().second_proxy_token())))
+    return;
   ereport(FATAL, errcode(ERRCODE_INVALID_AUTHORIZATION_SPECIFICATION),
           errmsg("this compute accepts connections only from a Baton proxy"),
           errdetail("The start-up parameter %s is missing or belongs to another tenant or term.",

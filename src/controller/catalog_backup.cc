@@ -11,39 +11,42 @@ constexpr std::string_view kFormatHeader = "baton catalog backup 1\n";
 constexpr Duration kBackupInterval = 1s;
 
 /// The records contain passwords, which the bucket's other readers must not learn.
-std::string get_encryption_secret(const node::Node& node) {
-  return node.secret.derive_secret("catalog backup");
+std::string get_encryption_secret(const rpc::ClusterSecret& secret) {
+  return secret.derive_secret("catalog backup");
 }
 
 StatusOr<CatalogBackup> read_backup(const node::Node& node) {
   if (!node.object_store) return absl::NotFoundError("this controller has no object_store settings");
   ASSIGN_OR_RETURN(const object_store::Object object, node.object_store->get(kBackupKey));
-  const auto content =
-      object.content.starts_with(kFormatHeader)
-          ? decrypt_bytes(get_encryption_secret(node), object.content.substr(kFormatHeader.size()))
-          : std::nullopt;
-  if (!content) {
-    return make_error(
-        StatusCode::kDataLoss,
-        "object {} is damaged, has an unknown format or belongs to a cluster with another secret",
-        kBackupKey);
-  }
   CatalogBackup backup{.etag = object.etag};
-  RETURN_IF_ERROR(decode_stored_message(*content, backup.snapshot));
-  return backup;
+  for (const rpc::ClusterSecret& secret : node.secret.list_accepted_secrets()) {
+    if (!object.content.starts_with(kFormatHeader)) break;
+    if (const auto content =
+            decrypt_bytes(get_encryption_secret(secret), object.content.substr(kFormatHeader.size()))) {
+      RETURN_IF_ERROR(decode_stored_message(*content, backup.snapshot));
+      return backup;
+    }
+    backup.has_second_secret = true;
+  }
+  return make_error(StatusCode::kDataLoss,
+                    "object {} is damaged, has an unknown format or belongs to a cluster with another secret",
+                    kBackupKey);
 }
 
 Status write_backup(const node::Node& node) {
-  const proto::CatalogSnapshot snapshot = node.catalog->get_snapshot();
+  proto::CatalogSnapshot snapshot = node.catalog->get_snapshot();
   const StatusOr<CatalogBackup> stored = read_backup(node);
   if (!absl::IsNotFound(stored.status())) {
     RETURN_IF_ERROR(stored.status());
     if (stored->snapshot.catalog_id() != snapshot.catalog_id())
       return make_error(StatusCode::kFailedPrecondition, "object {} holds another catalog", kBackupKey);
-    if (catalog::get_version(stored->snapshot) >= catalog::get_version(snapshot)) return OkStatus();
+    if (catalog::get_version(stored->snapshot) >= catalog::get_version(snapshot)) {
+      if (!stored->has_second_secret) return OkStatus();
+      snapshot = stored->snapshot;
+    }
   }
-  const std::string content = std::string(kFormatHeader) +
-                              encrypt_bytes(get_encryption_secret(node), encode_stored_message(snapshot));
+  const std::string content = std::string(kFormatHeader) + encrypt_bytes(get_encryption_secret(node.secret),
+                                                                         encode_stored_message(snapshot));
   return node.object_store
       ->put_conditionally(kBackupKey, content, stored.ok() ? std::optional(stored->etag) : std::nullopt)
       .status();
@@ -53,6 +56,15 @@ Status write_backup(const node::Node& node) {
 
 Task<StatusOr<CatalogBackup>> read_catalog_backup(Cluster* cluster) {
   return run_blocking(cluster->node.blocking_executor, [cluster] { return read_backup(cluster->node); });
+}
+
+Task<StatusOr<proto::Empty>> back_up_catalog_now(Cluster* cluster, proto::BackUpCatalogRequest /*request*/) {
+  const node::Node& node = cluster->node;
+  if (!node.object_store) co_return proto::Empty();
+  if (node.catalog->get_header().catalog_id() == 0)
+    co_return absl::UnavailableError("this controller has no copy of the catalog yet");
+  CO_RETURN_IF_ERROR(co_await run_blocking(node.blocking_executor, [&] { return write_backup(node); }));
+  co_return proto::Empty();
 }
 
 Task<> back_up_catalog(Cluster* cluster, const LeaderElection* election) {

@@ -91,6 +91,7 @@ class ControllerService : public node::Service {
     add_operation(flush_tenant);
     add_operation(split_tenant);
     add_operation(drain_node);
+    add_operation(back_up_catalog_now);
     add_operation(restore_catalog);
     add_operation(recover_tenant);
     console::add_console_routes(node);

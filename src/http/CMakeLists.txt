@@ -1,2 +1,2 @@
 baton_add_library(http SOURCES client.cc url.cc DEPENDS baton_common CURL::libcurl)
-baton_add_library(http_server SOURCES server.cc DEPENDS baton_http baton_rpc)
+baton_add_library(http_server SOURCES server.cc stream.cc DEPENDS baton_http baton_rpc)

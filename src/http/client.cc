@@ -71,7 +71,12 @@ class Transfer {
     curl_easy_setopt(handle_, CURLOPT_BUFFERSIZE, kBufferBytes);
     curl_easy_setopt(handle_, CURLOPT_UPLOAD_BUFFERSIZE, kBufferBytes);
     curl_easy_setopt(handle_, CURLOPT_ERRORBUFFER, error_text_.data());
-    if (!tls_options.ca_file.empty()) curl_easy_setopt(handle_, CURLOPT_CAINFO, tls_options.ca_file.c_str());
+    if (!tls_options.ca_file.empty()) {
+      curl_easy_setopt(handle_, CURLOPT_CAINFO, tls_options.ca_file.c_str());
+      curl_easy_setopt(handle_, CURLOPT_CAPATH, nullptr);
+    } else if (!tls_options.extra_authorities.empty()) {
+      set_blob(CURLOPT_CAINFO_BLOB, tls_options.extra_authorities);
+    }
     if (!tls_options.identity) return;
     set_blob(CURLOPT_SSLCERT_BLOB, tls_options.identity->certificate);
     set_blob(CURLOPT_SSLKEY_BLOB, tls_options.identity->private_key);

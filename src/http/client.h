@@ -19,6 +19,8 @@ namespace baton::http {
 struct TlsOptions {
   /// A PEM file with the authorities to trust.
   std::string ca_file;
+  /// PEM certificates to trust beside those in the system's directory; ignored with ca_file.
+  std::string extra_authorities;
   /// The client's certificate. Its authority is then the only trusted one and, as it issues certificates only
   /// to the cluster's nodes, the server's name is not checked.
   std::optional<TlsIdentity> identity;

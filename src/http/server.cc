@@ -1,8 +1,6 @@
 #include "http/server.h"
 
 #include <absl/strings/ascii.h>
-#include <netinet/tcp.h>
-#include <sys/sendfile.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -28,6 +26,7 @@ constexpr std::string_view kOverloadResponse =
 struct Server {
   ServerLimits limits;
   Handler handler;
+  ServerTls tls;
   std::atomic<size_t> connection_count = 0;
 };
 
@@ -49,16 +48,11 @@ StatusOr<ServerRequest> convert_request(const HeaderParser& parser) {
 
 class Connection : public Exchange {
  public:
-  Connection(FileDescriptor socket, const Server& server) : socket_(std::move(socket)), server_(server) {
-    const int64_t timeout_ms = to_milliseconds(server_.limits.idle_timeout);
-    const timeval timeout{timeout_ms / 1000, timeout_ms % 1000 * 1000};
-    const int enabled = 1;
-    setsockopt(socket_.get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof(timeout));
-    setsockopt(socket_.get(), SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof(timeout));
-    setsockopt(socket_.get(), IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled));
-  }
+  Connection(FileDescriptor socket, const Server& server) : stream_(std::move(socket)), server_(server) {}
 
   void serve_requests() {
+    if (server_.tls.context && !stream_.accept_optional_tls(server_.tls.context, get_deadline())) return;
+    needs_tls_ = stream_.is_remote_plaintext() && !server_.tls.allows_unencrypted;
     while (read_header()) {
       is_reusable_ = false;
       server_.handler(*this);
@@ -75,8 +69,8 @@ class Connection : public Exchange {
     const size_t buffered_bytes = input_.copy(output.data(), output.size());
     input_.erase(0, buffered_bytes);
     for (output = output.subspan(buffered_bytes); !output.empty();) {
-      const ssize_t size = TEMP_FAILURE_RETRY(recv(socket_.get(), output.data(), output.size(), MSG_WAITALL));
-      if (size <= 0) {
+      const size_t size = stream_.read(output, get_deadline());
+      if (size == 0) {
         close_connection();
         return absl::UnavailableError("the request body is shorter than its Content-Length");
       }
@@ -94,37 +88,34 @@ class Connection : public Exchange {
 
   void send_file_response(const Response& response, FileRange body) override {
     discard_body();
-    auto offset = static_cast<off_t>(body.offset);
-    uint64_t remaining_bytes = request_.method == "HEAD" ? 0 : body.size_bytes;
-    send_bytes(render_header(response, body.size_bytes), remaining_bytes > 0 ? MSG_MORE : 0);
-    while (remaining_bytes > 0) {
-      const ssize_t size =
-          TEMP_FAILURE_RETRY(sendfile(socket_.get(), body.descriptor, &offset, remaining_bytes));
-      if (size <= 0) return;
-      remaining_bytes -= size;
-    }
+    const uint64_t content_length = body.size_bytes;
+    if (request_.method == "HEAD") body.size_bytes = 0;
+    if (!stream_.write_file(render_header(response, content_length), body, server_.limits.idle_timeout))
+      return;
     is_reusable_ = should_keep_alive_;
   }
 
   void close_connection() override {
-    shutdown(socket_.get(), SHUT_RDWR);
+    stream_.shut_down();
     should_keep_alive_ = is_reusable_ = false;
     unread_body_bytes_ = 0;
   }
 
  private:
+  [[nodiscard]] TimePoint get_deadline() const { return Clock::now() + server_.limits.idle_timeout; }
+
   /// Returns false if the connection has to close.
   bool read_header() {
     request_ = {};
     HeaderParser parser;
     parser.header_limit(kMaxHeaderBytes);
     parser.body_limit(server_.limits.max_body_bytes);
-    const TimePoint deadline = Clock::now() + server_.limits.idle_timeout;
+    const TimePoint deadline = get_deadline();
     while (!parser.is_header_done()) {
       boost::system::error_code error = beast::error::need_more;
       if (!input_.empty()) input_.erase(0, parser.put(asio::buffer(input_), error));
       if (error == beast::error::need_more) {
-        if (Clock::now() >= deadline || !receive_input()) return false;
+        if (!receive_input(deadline)) return false;
       } else if (error) {
         return reject_request(error == beast::error::body_limit ? 413 : 400, error.message());
       }
@@ -136,13 +127,13 @@ class Connection : public Exchange {
     unread_body_bytes_ = request_.content_length;
     expects_continue_ = request_.headers.contains("expect") && unread_body_bytes_ > 0;
     should_keep_alive_ = parser.get().keep_alive();
-    return true;
+    return !needs_tls_ || reject_request(400, "this listener requires https:// off loopback");
   }
 
-  bool receive_input() {
+  bool receive_input(TimePoint deadline) {
     std::array<char, kMaxHeaderBytes> buffer;
-    const ssize_t size = TEMP_FAILURE_RETRY(recv(socket_.get(), buffer.data(), buffer.size(), 0));
-    if (size > 0) input_.append(buffer.data(), size);
+    const size_t size = stream_.read(buffer, deadline);
+    input_.append(buffer.data(), size);
     return size > 0;
   }
 
@@ -171,20 +162,17 @@ class Connection : public Exchange {
     return text + "\r\n";
   }
 
-  void send_bytes(std::string_view bytes, int flags = 0) {
-    while (!bytes.empty()) {
-      const ssize_t size = TEMP_FAILURE_RETRY(send(socket_.get(), bytes.data(), bytes.size(), flags));
-      if (size < 0) return close_connection();
-      bytes.remove_prefix(size);
-    }
+  void send_bytes(std::string_view bytes) {
+    if (!stream_.write(bytes, server_.limits.idle_timeout)) close_connection();
   }
 
-  FileDescriptor socket_;
+  Stream stream_;
   const Server& server_;
   /// Received bytes that no request has consumed.
   std::string input_;
   ServerRequest request_;
   uint64_t unread_body_bytes_ = 0;
+  bool needs_tls_ = false;
   bool expects_continue_ = false;
   bool should_keep_alive_ = false;
   /// Whether a complete response was sent and another request may follow.
@@ -205,11 +193,11 @@ void start_connection(const std::shared_ptr<Server>& server, FileDescriptor sock
 
 }  // namespace
 
-void start_server(asio::ip::tcp::acceptor listener, ServerLimits limits, Handler handler) {
-  // sendfile has no MSG_NOSIGNAL.
+void start_server(asio::ip::tcp::acceptor listener, ServerLimits limits, Handler handler, ServerTls tls) {
+  // Neither sendfile nor OpenSSL has MSG_NOSIGNAL.
   std::signal(SIGPIPE, SIG_IGN);
   const Executor executor = listener.get_executor();
-  const auto server = std::make_shared<Server>(limits, std::move(handler));
+  const auto server = std::make_shared<Server>(limits, std::move(handler), std::move(tls));
   spawn(executor, rpc::accept_sockets(std::make_shared<asio::ip::tcp::acceptor>(std::move(listener)),
                                       {executor}, [server](asio::ip::tcp::socket socket) {
                                         start_connection(server, FileDescriptor(socket.release()));

@@ -8,6 +8,7 @@
 #include "common/status.h"
 #include "common/units.h"
 #include "http/message.h"
+#include "http/stream.h"
 
 namespace baton::http {
 
@@ -18,12 +19,6 @@ struct ServerRequest {
   Fields query;
   Fields headers;
   uint64_t content_length = 0;
-};
-
-struct FileRange {
-  int descriptor = -1;
-  uint64_t offset = 0;
-  uint64_t size_bytes = 0;
 };
 
 /// One request and its response. Methods block. The connection closes if the handler sends no response.
@@ -37,7 +32,7 @@ class Exchange {
 
   /// The server adds Content-Length unless it is set, and omits the body for HEAD.
   virtual void send_response(const Response& response) = 0;
-  /// Sends `body` in place of Response::body, without copying it.
+  /// Sends `body` in place of Response::body; without TLS it is not copied.
   virtual void send_file_response(const Response& response, FileRange body) = 0;
   /// Closes the connection without a response.
   virtual void close_connection() = 0;
@@ -55,7 +50,15 @@ struct ServerLimits {
   Duration idle_timeout = 30s;
 };
 
+/// Any peer may use TLS on the listener's one port. Off loopback, a request without it is answered with 400.
+struct ServerTls {
+  /// Null for a server without TLS.
+  TlsContext context;
+  bool allows_unencrypted = false;
+};
+
 /// Accepts connections on the executor of `listener` (see rpc::open_listener) for as long as that runs.
-void start_server(boost::asio::ip::tcp::acceptor listener, ServerLimits limits, Handler handler);
+void start_server(boost::asio::ip::tcp::acceptor listener, ServerLimits limits, Handler handler,
+                  ServerTls tls = {});
 
 }  // namespace baton::http

@@ -4,6 +4,7 @@
 
 #include "common/address.h"
 #include "common/crypto.h"
+#include "common/file.h"
 #include "http/server.h"
 #include "rpc/server.h"
 
@@ -60,8 +61,11 @@ struct Endpoint {
       return make_text_response(405, "only GET and HEAD are allowed");
     if (request.path == "/health")
       return wait_for_task(node.executor, check_health(&service), kEventLoopTimeout);
+    const auto has_token_of = [&](const rpc::ClusterSecret& secret) {
+      return has_token(request, secret.get_monitoring_token());
+    };
     if ((requires_token || !has_loopback_host(request)) &&
-        !has_token(request, node.secret.get_monitoring_token())) {
+        std::ranges::none_of(node.secret.list_accepted_secrets(), has_token_of)) {
       http::Response response = make_text_response(401, "the output of `baton monitoring token` is required");
       response.headers["www-authenticate"] = "Basic realm=\"Baton\"";
       return response;
@@ -82,7 +86,25 @@ struct Endpoint {
   bool requires_token = true;
 };
 
+StatusOr<http::TlsContext> load_tls_context(const Node& node, const NodeOptions& options) {
+  if (options.http_certificate_file.empty()) return derive_tls_context(node);
+  TlsIdentity identity;
+  ASSIGN_OR_RETURN(identity.certificate, read_file(options.http_certificate_file));
+  ASSIGN_OR_RETURN(identity.private_key, read_file(options.http_key_file));
+  auto context = http::make_tls_context(identity);
+  RETURN_IF_ERROR(add_context(
+      context.status(), fmt::format("http_certificate_file={} with http_key_file={}",
+                                    options.http_certificate_file.string(), options.http_key_file.string())));
+  return context;
+}
+
 }  // namespace
+
+StatusOr<http::TlsContext> derive_tls_context(const Node& node) {
+  ASSIGN_OR_RETURN(const TlsIdentity identity,
+                   node.secret.get_http_identity({node.advertised_host, "localhost"}));
+  return http::make_tls_context(identity);
+}
 
 Status start_http_endpoint(Node& node, const Service& service, const NodeOptions& options) {
   // Its own event loop lets /health report a main event loop that is stuck.
@@ -91,7 +113,8 @@ Status start_http_endpoint(Node& node, const Service& service, const NodeOptions
   node.record.set_http_address(to_string(HostPort{node.advertised_host, listener.local_endpoint().port()}));
   const Endpoint endpoint{node, service,
                           options.http_requires_token || !listener.local_endpoint().address().is_loopback()};
-  http::start_server(std::move(listener), kLimits, [endpoint](http::Exchange& exchange) {
+  ASSIGN_OR_RETURN(http::TlsContext tls_context, load_tls_context(node, options));
+  const auto handle_exchange = [endpoint](http::Exchange& exchange) {
     const StatusOr<http::Response> result = endpoint.answer_request(exchange.get_request());
     const int error_status = absl::IsNotFound(result.status()) ? 404 : 503;
     http::Response response =
@@ -100,7 +123,8 @@ Status start_http_endpoint(Node& node, const Service& service, const NodeOptions
                              {"x-content-type-options", "nosniff"},
                              {"content-security-policy", "default-src 'self'; frame-ancestors 'none'"}});
     exchange.send_response(response);
-  });
+  };
+  http::start_server(std::move(listener), kLimits, handle_exchange, {.context = std::move(tls_context)});
   return OkStatus();
 }
 

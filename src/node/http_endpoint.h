@@ -2,6 +2,7 @@
 
 #include <boost/asio/use_future.hpp>
 
+#include "http/stream.h"
 #include "node/node.h"
 #include "node/node_options.h"
 
@@ -10,6 +11,9 @@ namespace baton::node {
 /// Serves /health, /metrics and Node::http_routes at options.http_address, and sets the record's
 /// http_address.
 Status start_http_endpoint(Node& node, const Service& service, const NodeOptions& options);
+
+/// Returns a context whose certificate names the node's advertised host and derives from the cluster secret.
+StatusOr<http::TlsContext> derive_tls_context(const Node& node);
 
 /// Runs `task` on an event loop and blocks. After `timeout` the task continues, so it must own its state.
 template <class Result>

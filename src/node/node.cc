@@ -41,8 +41,8 @@ void configure_process(const NodeOptions& options) {
 StatusOr<FileDescriptor> claim_data_directory(const Node& node) {
   RETURN_IF_ERROR(make_directories(node.data_directory));
   ASSIGN_OR_RETURN(auto lock, lock_file(node.data_directory / "node.lock"));
-  const std::string identity = fmt::format("{} {} of cluster {}\n", node.record.role(), node.get_id(),
-                                           node.secret.derive_secret("cluster id").substr(0, 16));
+  const std::string identity =
+      fmt::format("{} {} of cluster {}\n", node.record.role(), node.get_id(), node.secret.get_cluster_id());
   const std::filesystem::path path = node.data_directory / "node.identity";
   const auto stored_identity = read_file(path);
   // A power loss empties the file if it was restored from a copy without a sync.
@@ -54,6 +54,14 @@ StatusOr<FileDescriptor> claim_data_directory(const Node& node) {
                       node.data_directory.string(), *stored_identity, identity);
   }
   return lock;
+}
+
+StatusOr<std::shared_ptr<object_store::ObjectStore>> open_object_store(object_store::S3Options options,
+                                                                       const rpc::ClusterSecret& secret) {
+  // The blob role's certificate derives from the cluster secret.
+  ASSIGN_OR_RETURN(TlsIdentity identity, secret.get_http_identity());
+  options.extra_authorities = std::move(identity.authority_certificate);
+  return object_store::make_s3_store(std::move(options));
 }
 
 Task<StatusOr<proto::EventList>> list_events(Node* node, proto::ListEventsRequest request) {
@@ -77,6 +85,7 @@ void add_common_handlers(Node& node, const Service& service) {
     status.set_data_directory(node.data_directory);
     status.set_is_recovering(service.is_recovering());
     status.set_health_error(std::string(service.check_health().message()));
+    status.set_secret_fingerprint(node.secret.get_fingerprint());
     co_return status;
   };
   node.router->add_async_handler<proto::GetNodeStatusRequest>(
@@ -177,7 +186,9 @@ Status run_node(const std::string& role, ServiceFactory make_service, Settings s
   node->etcd = std::make_shared<catalog::EtcdClient>(options.etcd_endpoints, 2s,
                                                      http::TlsOptions{.identity = std::move(etcd_identity)});
   node->catalog = std::make_shared<catalog::CatalogCache>(node->etcd, node->data_directory / "catalog.cache");
-  if (options.object_store) node->object_store = object_store::make_s3_store(*options.object_store);
+  if (options.object_store) {
+    ASSIGN_OR_RETURN(node->object_store, open_object_store(*options.object_store, node->secret));
+  }
   node->events = std::make_unique<EventLog>(options.id, node->data_directory / "events");
 
   auto signals = std::make_shared<asio::signal_set>(*context, SIGTERM, SIGINT);

@@ -22,8 +22,8 @@ object_store::S3Options read_object_store_options(Settings& settings) {
                                      .access_key = settings.get_required_string("object_store.access_key"),
                                      .secret_key = settings.get_required_string("object_store.secret_key")};
   options.ca_file = settings.get_string("object_store.ca_file", "");
-  // Off by default, since tenants' data would cross the network in the clear. It lets a test fleet use the
-  // blob role, which has no TLS; see journal/internal-encryption.md.
+  // Off by default, since tenants' data would cross the network in the clear. Turn it on for a
+  // store without TLS on a trusted network; see journal/internal-encryption.md.
   if (!settings.get_boolean("object_store.allow_unencrypted", false) &&
       !is_encrypted_or_local(options.endpoint)) {
     settings.reject(
@@ -70,6 +70,10 @@ NodeOptions read_node_options(const std::string& role, Settings& settings) {
   // Off so that a local cluster's console opens without a password; turn it on beside agents
   // (journal/monitoring.md).
   options.http_requires_token = settings.get_boolean("http_requires_token", false);
+  options.http_certificate_file = settings.get_string("http_certificate_file", "");
+  options.http_key_file = settings.get_string("http_key_file", "");
+  if (options.http_certificate_file.empty() != options.http_key_file.empty())
+    settings.reject("http_key_file", "set both it and http_certificate_file, or neither");
   options.advertised_host = settings.get_string("advertise_host", options.listen_address.host);
   if (options.advertised_host == "0.0.0.0" || options.advertised_host == "::") {
     settings.reject("advertise_host", "set it to the name at which other nodes reach this one");

@@ -18,6 +18,9 @@ struct NodeOptions {
   HostPort listen_address;
   std::optional<HostPort> http_address;
   bool http_requires_token = false;
+  /// Empty for a certificate that derives from the cluster secret.
+  std::filesystem::path http_certificate_file;
+  std::filesystem::path http_key_file;
   std::string advertised_host;
   std::filesystem::path data_directory;
   std::filesystem::path secret_file;

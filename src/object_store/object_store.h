@@ -63,6 +63,8 @@ struct S3Options {
   std::string secret_key;
   /// CA certificates for an https endpoint; empty selects the system's.
   std::string ca_file;
+  /// PEM certificates to trust beside the system's; ignored with ca_file.
+  std::string extra_authorities;
   /// No further attempt starts this long after the first.
   Duration retry_timeout = 3s;
 };

@@ -63,7 +63,7 @@ S3Transport::S3Transport(S3Options options)
     : options_(std::move(options)),
       credentials_{options_.access_key, options_.secret_key,
                    options_.region.empty() ? "us-east-1" : options_.region},
-      client_({.ca_file = options_.ca_file}) {
+      client_({.ca_file = options_.ca_file, .extra_authorities = options_.extra_authorities}) {
   while (options_.endpoint.ends_with('/')) options_.endpoint.pop_back();
 }
 

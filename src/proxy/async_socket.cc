@@ -67,7 +67,7 @@ Task<StatusOr<AsyncSocket>> AsyncSocket::connect(std::string address, TimelineId
   if (!rpc::requires_encryption(endpoint.data())) co_return compute;
   compute.transport_->start_tls(get_compute_tls_context(), /*is_server=*/false);
   CO_RETURN_IF_ERROR(co_await compute.complete_handshake(deadline));
-  if (compute.transport_->get_peer_public_key() != secret->get_compute_public_key(timeline)) {
+  if (!secret->is_compute_public_key(timeline, compute.transport_->get_peer_public_key())) {
     co_return make_error(StatusCode::kUnavailable, "the server at {} is not a compute of timeline {}",
                          address, timeline);
   }

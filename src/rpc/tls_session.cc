@@ -19,6 +19,22 @@ unsigned copy_key(const Credential& credential, unsigned char* key, unsigned max
   return compute_sha256(credential.token).copy(reinterpret_cast<char*>(key), max_key_bytes);
 }
 
+/// The suffix selects the secret during a rotation.
+std::string make_key_identity(const Credential& credential) {
+  return fmt::format("{}/{}", credential.timeline,
+                     encode_hex(compute_hmac_sha256(credential.token, "identity")).substr(0, 16));
+}
+
+std::optional<Credential> find_credential(const ClusterSecret& cluster_secret, std::string_view identity) {
+  const auto timeline = parse_timeline_id(identity.substr(0, identity.find('/')));
+  if (!timeline.ok()) return std::nullopt;
+  for (const ClusterSecret& secret : cluster_secret.list_accepted_secrets()) {
+    Credential credential = secret.get_timeline_credential(*timeline);
+    if (make_key_identity(credential) == identity) return credential;
+  }
+  return std::nullopt;
+}
+
 void move_output(BIO* source, std::string& output) {
   const size_t size = BIO_ctrl_pending(source);
   output.resize(output.size() + size);
@@ -49,14 +65,14 @@ SSL_CTX* TlsSession::get_context() {
         created, [](SSL* ssl, const char*, char* identity, unsigned max_identity_bytes, unsigned char* key,
                     unsigned max_key_bytes) {
           const Credential& credential = static_cast<TlsSession*>(SSL_get_app_data(ssl))->client_credential_;
-          identity[to_string(credential.timeline).copy(identity, max_identity_bytes - 1)] = '\0';
+          identity[make_key_identity(credential).copy(identity, max_identity_bytes - 1)] = '\0';
           return copy_key(credential, key, max_key_bytes);
         });
     SSL_CTX_set_psk_server_callback(
         created, [](SSL* ssl, const char* identity, unsigned char* key, unsigned max_key_bytes) {
           const ClusterSecret& secret = *static_cast<TlsSession*>(SSL_get_app_data(ssl))->server_secret_;
-          const auto timeline = parse_timeline_id(identity);
-          return timeline.ok() ? copy_key(secret.get_timeline_credential(*timeline), key, max_key_bytes) : 0;
+          const std::optional<Credential> credential = find_credential(secret, identity);
+          return credential ? copy_key(*credential, key, max_key_bytes) : 0;
         });
     return created;
   }();

@@ -47,7 +47,7 @@ def write_configuration(directory, hosts, node_options):
 
 
 def get_role_settings(role, host, blob_host, bucket):
-    object_store = {"endpoint": f"http://{blob_host}:{S3_PORT}", "allow_unencrypted": True, **bucket}
+    object_store = {"endpoint": f"https://{blob_host}:{S3_PORT}", **bucket}
     if role in ("keeper", "pageserver", "controller"):
         return {f"object_store.{key}": value for key, value in object_store.items()}
     if role == "proxy":

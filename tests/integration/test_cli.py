@@ -112,6 +112,14 @@ def test_up_with_a_port_in_use_creates_nothing(new_cluster):
     assert not new_cluster.directory.exists()
 
 
+def test_up_finds_running_nodes_by_any_path_of_the_directory(shared_cluster, tmp_path):
+    (tmp_path / "link").symlink_to(shared_cluster.directory)
+    pids = [node["pid"] for node in shared_cluster.get_status()["nodes"]]
+    for path in (tmp_path / "link", "./cluster", "cluster/"):
+        run_program(BATON, "--dir", path, "up", cwd=shared_cluster.directory.parent)
+    assert [node["pid"] for node in shared_cluster.get_status()["nodes"]] == pids
+
+
 def test_up_refuses_a_directory_with_other_files(new_cluster):
     new_cluster.directory.mkdir()
     (new_cluster.directory / "notes.txt").touch()

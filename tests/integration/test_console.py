@@ -105,7 +105,7 @@ def test_console_follows_nodes_tenants_and_swaps(new_cluster, browser):
 def test_list_of_3000_tenants_is_fast_and_names_stay_text(shared_cluster, browser):
     address = get_http_addresses(shared_cluster)["controller-1"]
     token = shared_cluster.run("monitoring", "token").stdout.strip()
-    browser.get(f"http://any:{token}@{address}/")
+    browser.get(f"https://any:{token}@{address}/")
     wait_for_text(browser, "#tenant-rows a", "main")
     browser.get(f"http://{address}/")
     result = browser.execute_script(f"return (async () => {{{LARGE_OVERVIEW_SCRIPT}}})()")

@@ -14,9 +14,10 @@ import pytest
 from psycopg.conninfo import conninfo_to_dict
 
 from support import rpc
+from support.addresses import ETCD_PORT_OFFSET
 from support.cluster import BATON, run_program
 from support.computes import connect_to_compute, read_proxy_token
-from support.control_plane import ETCD_PORT_OFFSET, list_etcd_keys
+from support.control_plane import list_etcd_keys
 from support.processes import list_process_tree
 
 RPC_ROLES = ["keeper", "pageserver", "agent", "proxy", "controller", "blob"]
@@ -165,7 +166,8 @@ def test_credentials_command_writes_private_files_once(tmp_path):
     files = {path: path.read_bytes() for path in (tmp_path / "new").iterdir()}
     assert {path.name for path in files} == {"secret", "proxy.crt", "proxy.key", "cluster.toml"}
     assert {stat.S_IMODE(path.stat().st_mode) for path in files} == {0o600}
-    assert "never replaced" in run_program(*command, "https://etcd.example.net:2379", check=False).stderr
+    assert stat.S_IMODE((tmp_path / "new").stat().st_mode) == 0o700
+    assert "only `baton rotate`" in run_program(*command, "https://etcd.example.net:2379", check=False).stderr
     assert files == {path: path.read_bytes() for path in files}
 
 

@@ -3,26 +3,27 @@
 import contextlib
 import secrets
 import socket
-import struct
 import threading
 from pathlib import Path
 
 import psycopg
 import pytest
+from botocore.exceptions import ClientError
+from psycopg.conninfo import conninfo_to_dict
 
 from faults.configuration import PRIMARY_PORT, S3_PORT
-from faults.network import find_missing_privilege
 from support import rpc
 from support.cluster import BATON, run_program
 from support.computes import read_proxy_token
+from support.control_plane import make_s3_client
 from support.libpq_requests import read_error, send_query
-from support.namespaces import run_in_namespaces
+from support.monitoring import get_http_addresses, make_monitoring_context, send_authorized_request, send_request
+from support.namespaces import needs_namespaces, run_in_namespaces
 from support.waiting import wait_until
 
-ETHERNET_HEADER_BYTES = 14
 ALL_PROTOCOLS = 3
 FORCE_RECEIVE_BUFFER = 33
-pytestmark = pytest.mark.skipif(bool(find_missing_privilege()), reason="network namespaces are unavailable")
+pytestmark = needs_namespaces
 
 
 @pytest.fixture(scope="module")
@@ -33,15 +34,13 @@ def deployment():
 
 @contextlib.contextmanager
 def record_packets():
-    """Yields the packets that the test's router namespace sees: those of object storage, and all others."""
-    storage_packets, other_packets, should_stop = [], [], threading.Event()
+    """Yields the packets that the test's router namespace sees."""
+    packets, should_stop = [], threading.Event()
 
     def receive_packets():
         while not should_stop.is_set():
             with contextlib.suppress(TimeoutError):
-                packet = tap.recv(1 << 17)
-                is_storage = S3_PORT in struct.unpack_from("!HH", packet, ETHERNET_HEADER_BYTES + 20)
-                (storage_packets if is_storage else other_packets).append(packet)
+                packets.append(tap.recv(1 << 17))
 
     with socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(ALL_PROTOCOLS)) as tap:
         tap.setsockopt(socket.SOL_SOCKET, FORCE_RECEIVE_BUFFER, 1 << 28)
@@ -49,7 +48,7 @@ def record_packets():
         thread = threading.Thread(target=receive_packets)
         thread.start()
         try:
-            yield storage_packets, other_packets
+            yield packets
         finally:
             should_stop.set()
             thread.join()
@@ -63,18 +62,55 @@ def get_compute_address(deployment, name):
 
 def test_no_data_or_credential_crosses_the_network_in_the_clear(deployment):
     marker = secrets.token_hex(8)
-    with record_packets() as (storage_packets, other_packets):
+    with record_packets() as packets:
         deployment.create_tenant(f"t{marker}", "--replicas=1")
         deployment.query(f"CREATE TABLE parcel AS SELECT '{marker}' AS label", name=f"t{marker}")
         deployment.swap(f"t{marker}")
         for replica in (False, True):
             assert deployment.query("TABLE parcel", name=f"t{marker}", replica=replica) == [(marker,)]
         deployment.run("tenant", "flush", f"t{marker}")
-        # The blob role has no TLS, which shows that the recording would reveal the marker.
-        wait_until(lambda: any(marker.encode() in packet for packet in storage_packets), "the uploaded WAL")
-    # Unencrypted RPC, PostgreSQL and etcd connections would each contain one of these.
+        for address in get_http_addresses(deployment).values():
+            assert send_authorized_request(deployment, address, "/metrics")[0] == 200
+        # This shows that the recording reveals plaintext.
+        with rpc.connect_to_address(f"{deployment.hosts['blob-1']}:{S3_PORT}") as client:
+            client.sendall(b"control text")
+        wait_until(lambda: any(b"control text" in packet for packet in packets), "the control text")
+    # Unencrypted RPC, PostgreSQL, etcd, S3 and monitoring connections would each contain one of these.
     for text in (marker, rpc.derive_token(deployment), "baton.proxy_token", "SCRAM-SHA-256", "HTTP/1.1"):
-        assert len(other_packets) > 1000 and not any(text.encode() in packet for packet in other_packets), text
+        assert len(packets) > 1000 and not any(text.encode() in packet for packet in packets), text
+
+
+def test_http_listeners_need_tls_and_the_monitoring_token(deployment):
+    context, timeline = make_monitoring_context(deployment), int(deployment.get_tenant("large")["timeline"], 16)
+    token = deployment.run("monitoring", "token").stdout.strip()
+    password = conninfo_to_dict(deployment.get_url("large", admin=True))["password"]
+    for address in get_http_addresses(deployment).values():
+        assert send_request(address, "/health", context=context) == (200, "up\n")
+        assert send_request(address, "/metrics", context=context)[0] == 401
+        for wrong_token in (token[::-1], password, rpc.derive_token(deployment, timeline)):
+            headers = {"Authorization": f"Bearer {wrong_token}"}
+            assert send_request(address, "/metrics", headers=headers, context=context)[0] == 401
+        status, text = send_request(address, "/metrics", headers={"Authorization": f"Bearer {token}"})
+        assert status == 400 and "requires https://" in text
+
+
+def test_blob_service_needs_tls_and_its_key(deployment, tmp_path):
+    (tmp_path / "authority.crt").write_text(deployment.run("monitoring", "authority").stdout)
+    address = f"{deployment.hosts['blob-1']}:{S3_PORT}"
+    options = {"endpoint_url": f"https://{address}", "verify": str(tmp_path / "authority.crt")}
+    client, content = make_s3_client(deployment, **options), secrets.token_bytes(3_000_001)
+    client.put_object(Bucket="baton", Key="probe", Body=content)
+    assert client.get_object(Bucket="baton", Key="probe", Range="bytes=7-")["Body"].read() == content[7:]
+
+    assert send_request(address, "/baton/probe", context=make_monitoring_context(deployment))[0] == 403
+    timeline = int(deployment.get_tenant("large")["timeline"], 16)
+    for wrong_key in ("wrong", rpc.derive_token(deployment, timeline)):
+        with pytest.raises(ClientError, match="SignatureDoesNotMatch"):
+            make_s3_client(deployment, aws_secret_access_key=wrong_key, **options).get_object(
+                Bucket="baton", Key="probe"
+            )
+    with pytest.raises(ClientError, match="400"):
+        make_s3_client(deployment).get_object(Bucket="baton", Key="probe")
 
 
 @pytest.mark.parametrize("replica", [False, True])

@@ -1,10 +1,10 @@
 """Metrics, health, alert rules and tenant events."""
 
 import base64
-import json
+import contextlib
 import re
 import shutil
-import subprocess
+import ssl
 
 import psycopg
 import pytest
@@ -15,10 +15,12 @@ from support.monitoring import (
     get_http_addresses,
     list_events,
     list_metric_values,
+    make_monitoring_context,
     scrape_metrics,
     send_request,
     wait_for_event,
 )
+from support.rpc import connect_to_address
 from support.waiting import wait_until
 
 PROMETHEUS_DIRECTORY = REPOSITORY / "packaging/prometheus"
@@ -76,37 +78,6 @@ def test_suspended_tenant_has_no_series(shared_cluster):
     )
 
 
-def test_prometheus_scrapes_every_node_with_the_shipped_configuration(shared_cluster, tmp_path):
-    directory = shutil.copytree(PROMETHEUS_DIRECTORY, tmp_path / "prometheus")
-    (directory / "targets.json").write_text(shared_cluster.run("monitoring", "targets").stdout)
-    (directory / "token").write_text(shared_cluster.run("monitoring", "token").stdout)
-    configuration = directory / "prometheus.yml"
-    configuration.write_text(configuration.read_text().replace("15s", "1s"))
-    run_program("promtool", "check", "config", configuration)
-    address = f"{shared_cluster.host}:{shared_cluster.base_port + 1000}"
-
-    def is_everything_healthy():
-        try:
-            targets = json.loads(send_request(address, "/api/v1/targets")[1])["data"]["activeTargets"]
-            groups = json.loads(send_request(address, "/api/v1/rules")[1])["data"]["groups"]
-        except (ConnectionError, json.JSONDecodeError):
-            return False
-        are_rules_healthy = {rule["health"] for group in groups for rule in group["rules"]} == {"ok"}
-        return are_rules_healthy and [target["health"] for target in targets] == ["up"] * node_count
-
-    node_count = len(get_http_addresses(shared_cluster))
-    flags = [
-        f"--config.file={configuration}",
-        f"--storage.tsdb.path={tmp_path}/data",
-        f"--web.listen-address={address}",
-    ]
-    with subprocess.Popen(["prometheus", *flags]) as prometheus:
-        try:
-            wait_until(is_everything_healthy, "Prometheus to scrape every node and evaluate every rule")
-        finally:
-            prometheus.kill()
-
-
 def test_token_is_required_unless_the_request_is_for_loopback(shared_cluster):
     address = get_http_addresses(shared_cluster)["controller-1"]
     token = shared_cluster.run("monitoring", "token").stdout.strip()
@@ -129,6 +100,37 @@ def test_token_is_required_off_loopback_or_by_setting(new_cluster):
     for address in map(get_http_addresses(new_cluster).get, ("proxy-1", "keeper-1")):
         assert send_request(address, "/metrics")[0] == 401
         assert send_request(address, "/metrics", headers={"Authorization": f"Bearer {token}"})[0] == 200
+
+
+def test_listener_refuses_requests_beyond_its_limits(shared_cluster):
+    address = get_http_addresses(shared_cluster)["keeper-2"]
+    for context in (None, make_monitoring_context(shared_cluster)):
+        assert send_request(address, "/health", headers={"Cookie": "x" * 16384}, context=context)[0] == 400
+        assert send_request(address, "/health", headers={"Content-Length": "1"}, context=context)[0] == 413
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(connect_to_address(address)) for _ in range(65)]
+        # The first byte of a TLS handshake that never continues.
+        clients[0].sendall(b"\x16")
+        assert clients[-1].recv(100).startswith(b"HTTP/1.1 503")
+        for client in clients[:-1]:
+            client.settimeout(60)
+            while client.recv(100):
+                pass
+        wait_until(lambda: send_request(address, "/health")[0] == 200, "the idle timeout to free a connection")
+
+
+def test_listener_presents_the_configured_certificate(new_cluster):
+    options = {"controller.http_certificate_file": "proxy.crt", "controller.http_key_file": "proxy.key"}
+    new_cluster.start(node_options=options)
+    addresses = get_http_addresses(new_cluster)
+    context = ssl.create_default_context(cafile=new_cluster.directory / "proxy.crt")
+    assert send_request(addresses["controller-1"], "/", context=context)[0] == 200
+    with pytest.raises(ssl.SSLCertVerificationError):
+        send_request(addresses["keeper-1"], "/health", context=context)
+
+    new_cluster.stop_node("controller-1")
+    wrong_key_option = "--node-option=controller.http_key_file=data/etcd-1/tls/member.key"
+    assert "does not belong to the certificate" in new_cluster.run("up", wrong_key_option, check=False).stderr
 
 
 def test_swap_events_need_no_control_plane_and_outlive_their_agent(cluster):

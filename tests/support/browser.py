@@ -24,6 +24,8 @@ CHROMIUM_FLAGS = [
 def open_browser():
     options = webdriver.ChromeOptions()
     options.binary_location = shutil.which("chromium")
+    # Chromium reads further roots only from a database in the home directory.
+    options.accept_insecure_certs = True
     options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
     with tempfile.TemporaryDirectory(prefix="baton-browser-") as profile_directory:
         # Chromium's sandbox does not start as root.

@@ -1,9 +1,11 @@
 """Reads the nodes' HTTP listeners and the tenants' events."""
 
 import contextlib
+import functools
 import http.client
 import json
 import re
+import ssl
 
 from support.waiting import wait_until
 
@@ -14,12 +16,25 @@ def get_http_addresses(cluster):
     return {group["labels"]["instance"]: group["targets"][0] for group in groups}
 
 
-def send_request(address, path, method="GET", headers=None):
-    """Returns the response's status and text."""
-    with contextlib.closing(http.client.HTTPConnection(address, timeout=20)) as connection:
+def make_monitoring_context(cluster):
+    """Returns a TLS context that trusts only the cluster's HTTP listeners."""
+    return ssl.create_default_context(cadata=cluster.run("monitoring", "authority").stdout)
+
+
+def send_request(address, path, method="GET", headers=None, context=None):
+    """Returns the response's status and text. With a TLS context it uses HTTPS."""
+    connection_type = (
+        functools.partial(http.client.HTTPSConnection, context=context) if context else http.client.HTTPConnection
+    )
+    with contextlib.closing(connection_type(address, timeout=20)) as connection:
         connection.request(method, path, headers=headers or {})
         response = connection.getresponse()
         return response.status, response.read().decode()
+
+
+def send_authorized_request(cluster, address, path):
+    headers = {"Authorization": f"Bearer {cluster.run('monitoring', 'token').stdout.strip()}"}
+    return send_request(address, path, headers=headers, context=make_monitoring_context(cluster))
 
 
 def scrape_metrics(address):

@@ -4,9 +4,14 @@ import contextlib
 import tempfile
 from pathlib import Path
 
+import pytest
+
 from faults.deployment import Deployment
-from faults.network import CLONE_NEWNET, NamespaceNetwork, call_libc
+from faults.network import CLONE_NEWNET, NamespaceNetwork, call_libc, find_missing_privilege
 from faults.schedule import DEFAULT_NODE_COUNTS
+
+HTTP_ROLES = ("keeper", "pageserver", "agent", "proxy", "controller", "blob")
+needs_namespaces = pytest.mark.skipif(bool(find_missing_privilege()), reason="network namespaces are unavailable")
 
 
 @contextlib.contextmanager
@@ -18,5 +23,5 @@ def run_in_namespaces(**node_counts):
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="baton-test-")))
         cluster = Deployment(directory / "cluster", NamespaceNetwork(), {**DEFAULT_NODE_COUNTS, **node_counts})
         stack.callback(cluster.stop)
-        cluster.start({})
+        cluster.start({f"{role}.http_listen": "0.0.0.0:9020" for role in HTTP_ROLES})
         yield cluster

@@ -38,7 +38,7 @@ def make_frame(kind, name, text, payload=b""):
 
 def derive_token(cluster, timeline=0):
     """Timeline 0 is the scope of the cluster's nodes."""
-    secret = (cluster.directory / "secret").read_bytes().strip()
+    secret = (cluster.directory / "secret").read_bytes().split()[0]
     return hmac.new(secret, f"rpc {timeline:016x}".encode(), hashlib.sha256).hexdigest()
 
 
