@@ -7,6 +7,7 @@
 
 #include <csignal>
 
+#include "cli/etcd_membership.h"
 #include "common/process.h"
 #include "node/node_options.h"
 #include "rpc/credential.h"
@@ -27,6 +28,22 @@ constexpr timespec kRestartDelay = {.tv_sec = 1};
 
 std::string read_advertised_host(Settings& settings) {
   return settings.get_string("advertise_host", node::read_address(settings, "listen").host);
+}
+
+std::string read_peer_url(Settings& settings) {
+  return "https://" + to_string(HostPort{read_advertised_host(settings),
+                                         node::read_address(settings, "peer_listen").port});
+}
+
+/// Returns whether this member has no log and is to join the cluster that the other members run.
+StatusOr<bool> prepare_join_if_empty(Settings& settings) {
+  const fs::path log_directory = fs::path(settings.get_required_string("data_dir")) / "member/wal";
+  if (std::error_code error; fs::exists(log_directory, error) || error) return false;
+  std::vector<std::string> peer_urls = settings.get_list("members");
+  for (std::string& url : peer_urls) url.erase(0, url.find('=') + 1);
+  ASSIGN_OR_RETURN(const auto secret, rpc::ClusterSecret::load(settings.get_required_string("secret_file")));
+  ASSIGN_OR_RETURN(const TlsIdentity identity, secret.get_etcd_identity());
+  return prepare_etcd_join(read_peer_url(settings), peer_urls, identity);
 }
 
 /// etcd reads its identity only from files.
@@ -57,8 +74,10 @@ sigset_t make_signal_set(std::initializer_list<int> signal_numbers) {
 
 /// Runs etcd until it exits. Returns OK if this process was asked to stop, and Aborted if a signal killed
 /// etcd. Requires that SIGTERM, SIGINT and SIGCHLD are blocked.
-Status run_member(Settings& settings, const std::vector<std::string>& arguments) {
+Status run_member(Settings& settings, std::vector<std::string> arguments) {
   RETURN_IF_ERROR(write_identity(settings));
+  ASSIGN_OR_RETURN(const bool is_joining, prepare_join_if_empty(settings));
+  if (is_joining) arguments.emplace_back("--initial-cluster-state=existing");
   ASSIGN_OR_RETURN(const Process process, spawn_process({.arguments = arguments,
                                                          .output_descriptor = STDOUT_FILENO,
                                                          .error_descriptor = STDERR_FILENO,
@@ -107,7 +126,7 @@ StatusOr<std::vector<std::string>> make_etcd_arguments(Settings& settings) {
   const HostPort peer_address = node::read_address(settings, "peer_listen");
   const std::string advertised_host = read_advertised_host(settings);
   const std::string data_directory = settings.get_required_string("data_dir");
-  const std::string peer_url = "https://" + to_string(HostPort{advertised_host, peer_address.port});
+  const std::string peer_url = read_peer_url(settings);
   std::vector<std::string> members = settings.get_list("members");
   for (const std::string& member : members) {
     if (member.find("=https://") == std::string::npos)

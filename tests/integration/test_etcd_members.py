@@ -1,0 +1,83 @@
+"""Replacing one of three etcd members."""
+
+import contextlib
+import json
+import subprocess
+
+import pytest
+
+from support.addresses import BASE_PORT, reserve_loopback_host
+from support.cluster import BATON, Cluster, run_program
+from support.control_plane import call_etcd, encode_base64
+from support.processes import kill_tree
+from support.waiting import wait_until
+
+# With this, the members have the client port that call_etcd expects.
+MACHINE_BASE_PORT = BASE_PORT + 14
+
+
+class Members:
+    def __init__(self, directory):
+        self.site = Cluster(directory)
+        self.hosts = [reserve_loopback_host() for _ in range(3)]
+        self.processes = {}
+        self.site.run("credentials", "--etcd", self.format_urls(), "--proxy-host", "localhost")
+        (directory / "site.toml").touch()
+        self.start_count = 0
+
+    def format_urls(self):
+        return ",".join(f"https://{host}:{MACHINE_BASE_PORT + 2}" for host in self.hosts)
+
+    def start_empty_member(self, host):
+        """Follows the manual, with a new data directory."""
+        (self.site.directory / "cluster.toml").write_text(f'etcd = "{self.format_urls()}"\nsecret_file = "secret"\n')
+        self.start_count += 1
+        machine = Cluster(self.site.directory.with_name(f"machine-{self.start_count}"))
+        machine.host = host
+        run_program("cp", "-a", self.site.directory, machine.directory)
+        flags = ["--host", host, "--listen-host", host, "--base-port", MACHINE_BASE_PORT]
+        machine.run("configure", "etcd", *flags)
+        command = [BATON, "serve", "etcd", "--config", "etcd.toml", "--data_dir=data/etcd-1"]
+        self.processes[host] = subprocess.Popen(command, cwd=machine.directory)
+        return machine
+
+    def kill_member(self, host):
+        kill_tree(self.processes[host].pid)
+        self.processes.pop(host).wait()
+
+
+@pytest.fixture
+def members(tmp_path):
+    members = Members(tmp_path / "site")
+    yield members
+    for host in list(members.processes):
+        members.kill_member(host)
+
+
+def wait_for_reply(machine, path, request):
+    def call():
+        with contextlib.suppress(OSError, json.JSONDecodeError):
+            return "header" in (reply := call_etcd(machine, path, request)) and reply
+
+    return wait_until(call, f"{path} at {machine.host}", interval=0.2)
+
+
+@pytest.mark.parametrize("has_new_host", [False, True], ids=["empty_disk", "new_host"])
+def test_empty_member_replaces_the_lost_one(members, has_new_host):
+    key = {"key": encode_base64("depot")}
+    machines = list(map(members.start_empty_member, members.hosts))
+    for machine in machines:
+        wait_for_reply(machine, "kv/put", {**key, "value": encode_base64("north")})
+    old_id = wait_for_reply(machines[0], "kv/range", key)["header"]["member_id"]
+
+    members.kill_member(members.hosts[0])
+    if has_new_host:
+        members.hosts[0] = reserve_loopback_host()
+    replacement = members.start_empty_member(members.hosts[0])
+    reply = wait_for_reply(replacement, "kv/range", key)
+    assert reply["kvs"][0]["value"] == encode_base64("north") and reply["header"]["member_id"] != old_id
+    assert len(wait_for_reply(replacement, "cluster/member/list", {})["members"]) == 3
+
+    # The replacement now counts toward the quorum.
+    members.kill_member(members.hosts[1])
+    wait_for_reply(replacement, "kv/put", {**key, "value": encode_base64("south")})
