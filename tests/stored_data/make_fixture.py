@@ -1,0 +1,126 @@
+"""Stores a small cluster of the current version, with queries and their results, as VERSION.tar.xz."""
+
+import json
+import os
+import sys
+import tempfile
+from pathlib import Path
+
+from support.addresses import ETCD_PORT_OFFSET
+from support.cluster import BATON, Cluster, run_program
+from support.control_plane import make_s3_client
+from support.waiting import wait_until
+
+FIXTURE_DIRECTORY = Path(__file__).resolve().parent
+SECRET = "public-test-fixture-not-a-secret-never-use"
+# No history expires, however old the fixture becomes.
+TENANT_OPTIONS = ["--retention=36500d", "--set=max_prepared_transactions=2"]
+# Each is written again at the next start. The proxies' certificate would expire.
+EXCLUDED_PATHS = ["logs", "run", "up.lock", "proxy.crt", "proxy.key", "data/etcd-1/tls", "data/agent-*/computes"]
+SCHEMA = """
+CREATE TABLE parcel (id serial PRIMARY KEY, round int, tags int[], label text);
+CREATE INDEX ON parcel USING gin (tags);
+CREATE INDEX ON parcel USING hash (round);
+"""
+CHECK_STATEMENTS = [
+    "SELECT count(*), md5(string_agg(parcel::text, ',' ORDER BY id)) FROM parcel",
+    "SELECT count(*), sum(id) FROM parcel WHERE id BETWEEN 50 AND 250",
+    "SELECT count(*) FROM parcel WHERE tags @> '{3}'",
+    "SELECT count(*) FROM parcel WHERE round = 2",
+    "SELECT baton.get_outcome('round 1'), baton.get_outcome('unused')",
+    "SELECT gid FROM pg_prepared_xacts",
+]
+
+
+def get_fixture_path():
+    return FIXTURE_DIRECTORY / f"{run_program(BATON, '--version').stdout.split()[1]}.tar.xz"
+
+
+def start_cluster(cluster):
+    cluster.directory.mkdir(mode=0o700)
+    (cluster.directory / "secret").touch(mode=0o600)
+    (cluster.directory / "secret").write_text(SECRET + "\n")
+    (cluster.directory / "cluster.toml").write_text(
+        f'etcd = "https://{cluster.host}:{cluster.base_port + ETCD_PORT_OFFSET}"\nsecret_file = "secret"\n'
+        f'local = {{host = "{cluster.host}", base_port = {cluster.base_port}}}\n'
+    )
+    keys = [f"{role}.object_store.secret_key" for role in ("keeper", "pageserver", "controller")] + ["blob.secret_key"]
+    cluster.start(node_options=dict.fromkeys(keys, SECRET))
+
+
+def write_round(cluster, name, round_number):
+    with cluster.connect(name) as connection, connection.transaction():
+        connection.execute("SELECT baton.tag_transaction(%s)", (f"round {round_number}",))
+        connection.execute(
+            "INSERT INTO parcel (round, tags, label) SELECT %s, ARRAY[n %% 7, n %% 11], "
+            "repeat(%s, CASE WHEN n = 1 THEN 200000 ELSE 5 END) FROM generate_series(1, 200) n",
+            (round_number, name),
+        )
+        connection.execute("UPDATE parcel SET label = label || %s WHERE id %% 5 = 0", (str(round_number),))
+        connection.execute("DELETE FROM parcel WHERE id %% 17 = %s", (round_number + 1,))
+
+
+def record_checks(cluster, name):
+    return [[statement, cluster.query(statement, name=name)] for statement in CHECK_STATEMENTS]
+
+
+def fill_cluster(cluster):
+    """Returns the content of expected.json."""
+    cluster.run("tenant", "set", "main", TENANT_OPTIONS[0], "max_prepared_transactions=2")
+    cluster.create_tenant("sharded", "--shards=2", *TENANT_OPTIONS)
+    cluster.swap()
+    for name in ("main", "sharded"):
+        cluster.query(SCHEMA, name=name)
+        write_round(cluster, name, 1)
+        cluster.run("tenant", "flush", name)
+    history = {"checks": record_checks(cluster, "main")}
+    history["lsn"] = cluster.query("SELECT baton.get_session_lsn()::text")[0][0]
+    cluster.run("tenant", "branch", "main", "branch", *TENANT_OPTIONS)
+    names = ("main", "sharded", "branch")
+    for name in names:
+        write_round(cluster, name, 2)
+        cluster.query("VACUUM parcel", name=name)
+        cluster.swap(name)
+        cluster.run("tenant", "flush", name)
+    wait_for_catalog_backup(cluster)
+
+    # These writes exist only in the keepers' journals.
+    cluster.run("blob", "fault", "--outage")
+    for name in names:
+        write_round(cluster, name, 3)
+    cluster.query("BEGIN; INSERT INTO parcel (round) VALUES (4); PREPARE TRANSACTION 'pending'")
+    tenants = {name: {"url": cluster.get_url(name), "checks": record_checks(cluster, name)} for name in names}
+    return {"tenants": tenants, "history": history}
+
+
+def wait_for_catalog_backup(cluster):
+    def get_etag():
+        return make_s3_client(cluster).head_object(Bucket="baton", Key="catalog.backup")["ETag"]
+
+    previous_etag = get_etag()
+    cluster.run("tenant", "set", "branch", "work_mem=7MB")
+    wait_until(lambda: get_etag() != previous_etag, "the catalog's backup")
+
+
+def make_fixture(output_path):
+    with tempfile.TemporaryDirectory(prefix="baton-fixture-") as parent_directory:
+        cluster = Cluster(Path(parent_directory) / "cluster")
+        try:
+            start_cluster(cluster)
+            expected = fill_cluster(cluster)
+        finally:
+            cluster.stop_if_configured()
+        (cluster.directory / "expected.json").write_text(json.dumps(expected, indent=1))
+        flags = ["--sparse", "--sort=name", "--owner=0", "--group=0", "--auto-compress"]
+        flags += [f"--exclude=./{path}" for path in EXCLUDED_PATHS]
+        # This dictionary spans the copies of a file on different nodes.
+        environment = {**os.environ, "XZ_OPT": "--lzma2=dict=192MiB"}
+        run_program("tar", "--create", *flags, "--file", output_path, ".", cwd=cluster.directory, env=environment)
+
+
+if __name__ == "__main__":
+    fixture_path = get_fixture_path()
+    if fixture_path.exists():
+        sys.exit(f"{fixture_path} exists, and a released version's fixture is never replaced")
+    make_fixture(fixture_path)
+    print(fixture_path)
