@@ -42,8 +42,9 @@ function showTenantPage(requestedIndex) {
 }
 
 function createNodeItem(node) {
-  const state = node.is_draining && node.state === "up" ? "draining" : node.state;
-  return createElement("li", { "data-node": node.id },
+  const activeState = node.is_draining && node.state === "up" ? "draining" : node.state;
+  const state = node.error ? "unhealthy" : activeState;
+  return createElement("li", { "data-node": node.id, title: node.error ?? "" },
     createElement("span", {}, node.id), createElement("code", { class: "muted" }, node.address), createBadge(state));
 }
 
