@@ -91,8 +91,12 @@ void QuorumView::clear_state(const std::string& keeper_id) {
 
 void QuorumView::find_superseded_keepers() {
   superseded_keeper_ids_.clear();
-  for (const auto& [keeper_id, state] : states_) {
-    for (const auto& [peer_id, peer_state] : states_) {
+  for (const auto& [peer_id, peer_state] : states_) {
+    // Such a peer is in no quorum, and its state may never be updated again.
+    if (peer_state.configuration().generation() != configuration_.generation() ||
+        !is_listed(configuration_, peer_id))
+      continue;
+    for (const auto& [keeper_id, state] : states_) {
       if (is_superseded(state, get_incarnation(peer_state, keeper_id)))
         superseded_keeper_ids_.insert(keeper_id);
     }
@@ -102,6 +106,7 @@ void QuorumView::find_superseded_keepers() {
 bool QuorumView::update_configuration(const proto::Configuration& configuration) {
   if (configuration.generation() <= configuration_.generation()) return false;
   configuration_ = configuration;
+  find_superseded_keepers();
   return true;
 }
 

@@ -45,7 +45,7 @@ class QuorumView {
   /// Returns the keeper's latest state, or null.
   [[nodiscard]] const proto::LogState* find_state(const std::string& keeper_id) const;
   /// Returns the keeper's latest state if it counts: ACTIVE, in the current generation, and not from
-  /// an incarnation that another keeper's latest state supersedes. Otherwise null.
+  /// an incarnation that the latest state of another keeper of that generation supersedes. Otherwise null.
   [[nodiscard]] const proto::LogState* find_counting_state(const std::string& keeper_id) const;
   /// Returns whether the counting keepers whose state satisfies `predicate` form a quorum.
   [[nodiscard]] bool has_quorum(absl::FunctionRef<bool(const proto::LogState&)> predicate) const;

@@ -33,5 +33,22 @@ TEST(QuorumViewTest, LowerIncarnationOfAnotherDiskSupersedesOneThatNoPeerStored)
   EXPECT_FALSE(counts_beside_peer({20, 50}, 30));
 }
 
+TEST(QuorumViewTest, LastStateOfARemovedKeeperSupersedesNoLaterDisk) {
+  const proto::Configuration configuration = writer_testing::make_configuration(2, {"a", "c", "d"});
+  proto::LogState removed_state = writer_testing::make_state("b", 1);
+  removed_state.set_status(proto::LogState::REMOVED);
+  *removed_state.mutable_configuration() = configuration;
+  (*removed_state.mutable_incarnations())["a"] = 30;
+  proto::LogState state = writer_testing::make_state("a", 1);
+  *state.mutable_configuration() = configuration;
+  (*state.mutable_incarnations())["a"] = 50;
+  state.add_lineage(40);
+  state.add_lineage(50);
+  QuorumView view(configuration);
+  view.update_state(removed_state);
+  view.update_state(state);
+  EXPECT_NE(view.find_counting_state("a"), nullptr);
+}
+
 }  // namespace
 }  // namespace baton::consensus
