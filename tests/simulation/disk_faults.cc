@@ -26,7 +26,16 @@ bool passes_witness(const SimulatedHost& host, const std::optional<Marker>& mark
          marker >= Marker(host.witness_marker->incarnation(), host.witness_marker->sequence());
 }
 
+bool has_published_incarnation(const SimulatedHost& host) {
+  const std::optional<Marker> marker = read_end_marker(host.storage);
+  return marker && host.witness_marker && host.witness_marker->incarnation() == marker->first;
+}
+
 }  // namespace
+
+bool DiskFaults::is_witness_updated() const {
+  return lost_host_ == nullptr || is_corrupt(*lost_host_) || has_published_incarnation(*lost_host_);
+}
 
 void DiskFaults::wipe_disk(SimulatedHost& host) {
   if (!begin_loss(host)) return;
@@ -98,9 +107,9 @@ bool DiskFaults::has_recovered(SimulatedHost& host) {
   }
   // Without a clock, a recovery during a witness outage can have a lower incarnation than the lost disk's
   // marker. Nothing then shows which came first, so a restart before the witness answers undoes it.
-  const uint64_t witness_incarnation = host.witness_marker ? host.witness_marker->incarnation() : 0;
-  return witness_incarnation <= log->acceptor.get_metadata().proven_incarnation() ||
-         witness_incarnation == read_end_marker(host.storage).value_or(Marker()).first;
+  return !host.witness_marker ||
+         host.witness_marker->incarnation() <= log->acceptor.get_metadata().proven_incarnation() ||
+         has_published_incarnation(host);
 }
 
 void DiskFaults::require_strict_recovery(SimulatedHost& host) {

@@ -30,6 +30,9 @@ class DiskFaults {
   [[nodiscard]] bool needs_witness() const { return needs_witness_; }
   /// Whether two keepers were lost at the same time, after which the log may refuse writes forever.
   [[nodiscard]] bool has_lost_majority() const { return has_lost_majority_; }
+  /// Whether the witness has the current incarnation of the last lost keeper. Until then has_recovered can
+  /// prevent further losses.
+  [[nodiscard]] bool is_witness_updated() const;
 
  private:
   /// Returns whether `host` may be damaged, and then counts it as lost.

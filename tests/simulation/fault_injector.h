@@ -12,6 +12,7 @@ class FaultInjector {
   FaultInjector(World& world, Nodes& nodes, TimePoint end_time, SimulatedHost* single_keeper);
 
   [[nodiscard]] bool has_lost_majority() const { return disks_.has_lost_majority(); }
+  [[nodiscard]] bool is_witness_updated() const { return disks_.is_witness_updated(); }
 
  private:
   using Fault = void (FaultInjector::*)();

@@ -45,6 +45,8 @@ class Schedule {
     } else {
       recovery_time = wait_for_primary();
       check_repair();
+      wait_until("the lost keeper did not update the witness", kRepairTimeout,
+                 [&] { return injector.is_witness_updated(); });
     }
     if (has_single_target) check_term_unchanged(initial_term);
     if (has_failed()) log_keeper_states();
