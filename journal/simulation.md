@@ -42,6 +42,10 @@ Each has a unit test of its scenario.
    reported silence. `SwapPolicyTest.SeparatesCandidatesOfEqualRankAfterASplitVote`
 5. **A catch-up that never fits** into the prepared segments; only with segments smaller than those in production.
    `ProtocolTest.CopiesUncommittedTailThatExceedsPreparedSegments`
+6. **A writer that never commits again, after a keeper replacement,** once in a million schedules. It kept the last state of
+   the removed keeper, which named incarnations of the members' earlier disks. After a wipe and a clean restart, or after 64
+   restarts, those are outside a member's lineage, so it stopped counting. Only keepers of the current configuration now
+   supersede. `QuorumViewTest.LastStateOfARemovedKeeperSupersedesNoLaterDisk`
 
 **A wrong guess.** The schedules that lose two keepers at first allowed any kind of loss, expecting a refusal rather
 than a wrong log. Three of 300,000 lost a commit: a rollback that the witness cannot see, a second lost disk and a
@@ -101,12 +105,21 @@ incarnation of a lost disk disqualifies the keeper until the two have exchanged 
 | Witness marker ignored | Found once at seed 2,445 under an earlier fault mix, but not in over 4 minutes under this one; the peers' markers usually expose the rollback too |
 | Bug 1 above | Too rare for the default run |
 
-## Slow recoveries that remain
+## A lost tail
 
-Most schedules recover within a few seconds, but delays add up. In the one that was examined (7.8 s), a membership
-change removed the only keeper that had the elected, uncommitted tail. The term then waits out its 4 s start timeout,
-the keepers wait 1.2 s for silence, and a split vote costs another 1.2 s. Abandoning a term whose tail stops advancing
-would shorten this; it has not been tried.
+One of 106,000 schedules missed P4's 10 s. A membership change removed the only keeper that had the elected, uncommitted
+tail. The term waited out its start timeout, which an earlier failure had doubled to 8 s, and then came the keepers'
+silence timeout and a split vote.
 
-**Open: this can exceed P4's 10 s.** One of the 106,000 schedules above had the same cause, with the start timeout doubled
-to 8 s by an earlier failed term. After the silence timeout and a split vote there was no primary at 10 s.
+A timeout on the tail's progress would also fire on slow disks. The agent instead abandons the term when a quorum is attached
+and no attached keeper has had the tail for 1 s, and it elects again without a backoff. In 200,000 schedules with 3 s of
+faults, this rule alone reduced the recoveries over 5 s from 32 (the longest 9.92 s) to one, which is the next case.
+
+## A recovery that the witness undoes
+
+In seed 88046 a rolled-back keeper recovered during a witness outage. With the stopped clock its new incarnation was lower
+than its lost disk's marker in the witness. A second keeper was wiped, the first restarted, read the marker and declared
+itself stale again, and the log refused writes. The keeper cannot tell this from the opposite order, in which the marker's
+incarnation acknowledged commits after the recovery, so the refusal is right and is now a stated limit. The simulation counts
+such a keeper as lost. A second reader accepted that, and asked for the check that the witness is updated in the end, without
+which a bug could suppress all later disk losses.

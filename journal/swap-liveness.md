@@ -45,3 +45,30 @@ silence timeout.
 - A replica took its limits from the start-up archive only. After `max_connections` went 300, 400, 50 within
   two seconds, it started with 300, met the record for 400 and paused forever. It now follows its own
   `pg_control` and keeps the highest values across restarts.
+
+## A full disk
+
+With a full disk an agent kept its primaries, and `PREPARE TRANSACTION` failed with `53100` 35 times in one fault run.
+A compute has no durable state, so the machine should give it up.
+
+| Option | Outcome |
+| --- | --- |
+| A reserve file that the agent deletes | Rejected: whatever filled the disk takes that space too, and writes still fail until the agent notices |
+| Hold the failed statement until the handover | Rejected: it keeps its locks, and a definite failure becomes an unknown outcome |
+| Check the disk every 250 ms, hand over after two failures, and end the affected sessions with `57P01` | Chosen |
+
+The check writes a file as well as reading the free space, which covers a read-only file system and exhausted inodes.
+One failed check is ignored, because a query that fills the disk with temporary files frees them at once. The agent
+refuses starts before the election, so it never fences a writer that it cannot replace. It also reports the error in its
+status, and the controller then moves its replicas as for a node that is down. The first version wrote its probe among
+the computes' directories, where a test took it for a starting compute.
+
+etcd exits on a failed write, and nothing in its configuration prevents that. `baton serve etcd` used to replace itself
+with etcd; it now stays as the parent and starts etcd again when there is space. It does not restart an etcd that a signal
+killed, so a killed node stays down as every other role does.
+
+## A replica whose WAL is gone
+
+A replica got its start-up archive just before a new term's checkpoint let retention delete the WAL behind it, and then
+asked for that WAL forever. Page servers now wait before they delete. A replica that returns from a long freeze has the
+same problem, so it exits once a majority of keepers reports the WAL as deleted.
