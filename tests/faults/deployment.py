@@ -12,12 +12,12 @@ from support.waiting import wait_until
 
 QUOTA_TENANT = "quota"
 INTERMITTENT_TENANT = "intermittent"  # Has no primary while it is suspended.
-# Name: (arguments of `tenant create`, shared_buffers). The small caches make pages come from page servers.
+# Name: (replicas, arguments of `tenant create`, shared_buffers). The small caches make pages come from page servers.
 TENANTS = {
-    "small": (["--replicas=2", "--retention=10s"], "2MB"),
-    "large": (["--replicas=1", "--shards=2"], "64MB"),
-    QUOTA_TENANT: (["--log-quota=64MB"], "4MB"),
-    INTERMITTENT_TENANT: (["--suspend-after=1s"], "4MB"),
+    "small": (2, ["--retention=10s"], "2MB"),
+    "large": (1, ["--shards=2"], "64MB"),
+    QUOTA_TENANT: (0, ["--log-quota=64MB"], "4MB"),
+    INTERMITTENT_TENANT: (0, ["--suspend-after=1s"], "4MB"),
 }
 # These make a short run seal, compact, upload and delete layers, and trim the keepers' logs.
 NODE_OPTIONS = {"pageserver.memtable_size": "2MB", "pageserver.deletion_delay": "5s", "keeper.reader_retention": "8MB"}
@@ -31,6 +31,7 @@ class Deployment(Cluster):
         node_ids = [f"{role}-{index + 1}" for role, count in node_counts.items() for index in range(count)]
         self.hosts = {node_id: network.add_host(node_id) for node_id in node_ids}
         self.processes = {}  # The nodes that should be running.
+        self.replica_counts = {}
 
     def start(self, node_options):
         """Starts the nodes and creates the tenants. Returns their targets."""
@@ -41,11 +42,11 @@ class Deployment(Cluster):
         wait_until(lambda: self.run("status", check=False).returncode == 0, "the catalog")
         self.wait_until_repaired()
         targets = []
-        for name, (arguments, shared_buffers) in TENANTS.items():
+        for name, (replica_count, arguments, shared_buffers) in TENANTS.items():
             settings = {"shared_buffers": shared_buffers, "max_prepared_transactions": 100}
-            self.create_tenant(name, *arguments, settings=settings)
-            has_replicas = any(argument.startswith("--replicas") for argument in arguments)
-            replica_url = self.get_url(name, replica=True) if has_replicas else None
+            self.create_tenant(name, f"--replicas={replica_count}", *arguments, settings=settings)
+            self.replica_counts[name] = replica_count
+            replica_url = self.get_url(name, replica=True) if replica_count else None
             targets.append(Target(self.get_url(name), replica_url, is_intermittent=name == INTERMITTENT_TENANT))
         return targets
 
@@ -86,7 +87,11 @@ class Deployment(Cluster):
         states = {node["id"]: node["state"] for node in status["nodes"]}
         problems = [f"{node_id} is {states.get(node_id)}" for node_id in self.processes if states.get(node_id) != "up"]
         names = {tenant["name"] for tenant in status["tenants"] if not tenant["primary"]} - {INTERMITTENT_TENANT}
-        return problems + [f"{name} has no primary" for name in names]
+        problems += [f"{name} has no primary" for name in names]
+        for tenant in status["tenants"]:
+            if len(tenant["replicas"] or ()) < self.replica_counts.get(tenant["name"], 0):
+                problems.append(f"{tenant['name']} has replicas={tenant['replicas']}")
+        return problems
 
     def wait_until_repaired(self):
         deadline = time.monotonic() + REPAIR_TIMEOUT_SECONDS
