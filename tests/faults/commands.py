@@ -4,12 +4,9 @@ import json
 import time
 import uuid
 
-import psycopg
-from psycopg.conninfo import conninfo_to_dict
-
 from faults import schema
 from faults.history import RecordWriter, Request
-from faults.session import KEEPALIVE_OPTIONS
+from faults.recorder import connect_to_schema, read_registers
 
 
 class CommandRecorder:
@@ -35,10 +32,8 @@ class CommandRecorder:
         self.run_command("tenant", "swap", tenant)
         self.record(tenant, "swap", start, time.monotonic())
 
-    def connect(self, tenant):
-        url = self.run_command("tenant", "url", tenant).strip()
-        options = conninfo_to_dict(KEEPALIVE_OPTIONS)
-        return psycopg.connect(url, autocommit=True, options="-c search_path=history_check", **options)
+    def get_url(self, tenant):
+        return self.run_command("tenant", "url", tenant).strip()
 
     def read_branch(self, tenant, is_at_lsn):
         """Creates a branch, records its registers, writes an entry that the source must not get, and deletes it.
@@ -49,7 +44,7 @@ class CommandRecorder:
         arguments = ["tenant", "branch", tenant, branch, "--set=shared_buffers=128MB"]
         start = time.monotonic()
         if is_at_lsn:
-            with self.connect(tenant) as connection:
+            with connect_to_schema(self.get_url(tenant)) as connection:
                 connection.execute(schema.format_read([0], is_replica=False))
                 lsn = connection.execute(schema.SELECT_POSITION).fetchone()[0]["value"]
             end = time.monotonic()
@@ -58,9 +53,8 @@ class CommandRecorder:
             self.run_command(*arguments)
             end = time.monotonic()
         try:
-            with self.connect(branch) as connection:
-                rows = [row[0] for row in connection.execute(schema.SELECT_REGISTERS)]
-                self.record(tenant, "branch", start, end, rows=rows)
+            self.record(tenant, "branch", start, end, rows=read_registers(url := self.get_url(branch)))
+            with connect_to_schema(url) as connection:
                 connection.execute("INSERT INTO entry VALUES (0, 0, %s, 0, 0, '')", [branch])
         finally:
             self.run_command("tenant", "delete", branch)

@@ -15,8 +15,11 @@ from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from faults import schema
 from faults.clients import BulkClient, IdleClient, MixedClient, ProbeClient, ReplicaClient, SharedState
 from faults.history import RecordWriter, Request, read_requests
+from faults.session import KEEPALIVE_OPTIONS
 
 FINAL_READ_TIMEOUT_SECONDS = 120
+TOKENS_PER_STATEMENT = 100
+KEYS_PER_RANGE, PARALLEL_RANGE_COUNT = 1000, 12
 PAUSE_RANGE_SECONDS = (3, 6)  # Around the moment of suspension, so that some reconnects race with it.
 CLIENT_TYPES = [ProbeClient, MixedClient, MixedClient, IdleClient, IdleClient, IdleClient]
 
@@ -101,6 +104,31 @@ def record_clients(targets, directory, seed, process_count, think_seconds):
         raise RuntimeError(f"client processes failed, so the history is incomplete: exit_codes={exit_codes}")
 
 
+def connect_to_schema(url):
+    options = "-c search_path=history_check -c statement_timeout=60s"
+    return psycopg.connect(url, autocommit=True, options=options, **conninfo_to_dict(KEEPALIVE_OPTIONS))
+
+
+def record_outcomes(connection, tokens, writer):
+    statement = "SELECT token, baton.get_outcome(token) FROM unnest(%s::text[]) token"
+    for index in range(0, len(tokens), TOKENS_PER_STATEMENT):
+        start = time.monotonic()
+        for token, outcome in connection.execute(statement, [tokens[index : index + TOKENS_PER_STATEMENT]]):
+            writer.append(Request("get_outcome", "final", start, time.monotonic(), token=token, value=outcome))
+
+
+def read_registers(url):
+    """Reads the updated registers of a tenant without writers. Each costs random reads, so ranges run in parallel."""
+
+    def read_range(first_key):
+        with connect_to_schema(url) as connection:
+            return connection.execute(schema.SELECT_REGISTERS, [first_key, first_key + KEYS_PER_RANGE]).fetchall()
+
+    with concurrent.futures.ThreadPoolExecutor(PARALLEL_RANGE_COUNT) as executor:
+        ranges = executor.map(read_range, range(0, schema.BULK_KEY + 1, KEYS_PER_RANGE))
+        return [row[0] for rows in ranges for row in rows]
+
+
 def read_final_state(target, requests, writer):
     xids = [request.xid for request in requests if request.xid]
     # Every token with an error or an earlier verdict, and a sample of the others.
@@ -109,25 +137,20 @@ def read_final_state(target, requests, writer):
         for index, request in enumerate(requests)
         if (request.token or "").startswith("tagged-") and (request.error or request.value or index % 100 == 0)
     }
-    with psycopg.connect(target.url, autocommit=True, options="-c search_path=history_check") as connection:
-        connection.execute("SET statement_timeout = '60s'")
+    with connect_to_schema(target.url) as connection:
         backends = "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE application_name LIKE %s"
         connection.execute(backends, ["history_check%"])
         prepared = "SELECT gid FROM pg_prepared_xacts WHERE gid ~ '^(tagged|plain)-[0-9.-]+$' AND database = %s"
         for (token,) in connection.execute(prepared, [target.get_tenant()]).fetchall():
             connection.execute(f"COMMIT PREPARED '{token}'")
-        for token in sorted(tokens):
-            request = Request("get_outcome", "final", time.monotonic(), token=token)
-            request.value = connection.execute("SELECT baton.get_outcome(%s)", [token]).fetchone()[0]
-            request.end = time.monotonic()
-            writer.append(request)
+        record_outcomes(connection, sorted(tokens), writer)
         request = Request("read", "final", time.monotonic(), keys=[schema.BULK_KEY])
         request.rows, request.end = connection.execute("SELECT read_bulk()").fetchone()[0], time.monotonic()
         writer.append(request)
         statuses = "SELECT xid, pg_xact_status(xid::text::xid8) FROM unnest(%s::bigint[]) xid"
         return {
             "entries": connection.execute(schema.SELECT_ENTRIES).fetchall(),
-            "registers": [row[0] for row in connection.execute(schema.SELECT_REGISTERS)],
+            "registers": read_registers(target.url),
             "xact_statuses": connection.execute(statuses, [xids]).fetchall(),
         }
 

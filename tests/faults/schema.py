@@ -105,7 +105,7 @@ TERMINATE_BACKEND = """SELECT FROM (
     ORDER BY wait_event = 'WalSync' DESC NULLS LAST, state = 'active' DESC LIMIT 1) victim) result"""
 SELECT_POSITION = "SELECT json_build_object('value', baton.get_session_lsn())"
 SELECT_ENTRIES = "SELECT key, version, token, term, sequence_value FROM entry"
-SELECT_REGISTERS = "SELECT content FROM register_row WHERE version > 0"
+SELECT_REGISTERS = "SELECT content FROM register_row WHERE version > 0 AND key >= %s AND key < %s"
 
 
 def format_keys(keys):
