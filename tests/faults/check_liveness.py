@@ -3,6 +3,7 @@
 import dataclasses
 
 from faults.history import CLIENT_TIMEOUT, COMMAND_KINDS, UNKNOWN_OUTCOME_ERRORS, Violation
+from faults.schema import BULK_KEY
 
 RECOVERY_LIMIT_SECONDS = 10
 WAIT_LIMIT_SECONDS = 10
@@ -36,6 +37,10 @@ def is_expected_error(request, history, transactions):
         return get_overlap(request, [f for f in history.faults if f.has_no_pageserver or f.stalls_replicas]) > 0
     if request.error == "40001":  # A recovery conflict.
         return request.is_replica
+    if (
+        request.error == "40P01"
+    ):  # The recovery conflict of a reader whose lock blocks replay while it waits for replay.
+        return request.is_replica and request.keys == [BULK_KEY]
     if request.error == "55000":  # A write that arrives after get_outcome has resolved its token.
         return request.kind == "write" and not transactions[request.token].is_committed
     if request.error == "42704" and request.kind == "commit_prepared":  # Already committed, or never prepared.

@@ -187,13 +187,13 @@ class MixedClient(Client):
         finally:
             self.shared.interrupted_writes.extend((r.token, r.xid) for r in requests if r.token and r.error)
 
-    def advance_prepared_transaction(self):
+    def advance_prepared_transaction(self, keys=None):
         """Prepares a transaction, or commits the previous one, which may be of an earlier term or never prepared."""
         if token := self.prepared_token:
             commit = self.session.execute("commit_prepared", f"COMMIT PREPARED '{token}'", token=token)
             if commit.error in (None, "42704"):
                 self.prepared_token = None
-        elif self.begin() and not (write := self.write(self.choose_write_keys(0), is_autocommit=False)).error:
+        elif self.begin() and not (write := self.write(keys or self.choose_write_keys(0), is_autocommit=False)).error:
             self.prepared_token = write.token
             self.session.execute("prepare", f"PREPARE TRANSACTION '{write.token}'", token=write.token)
 
@@ -223,13 +223,24 @@ class MixedClient(Client):
             self.session.execute("reuse_token", f"SELECT FROM baton.tag_transaction('{token}')", token=token)
 
 
-class BulkClient(Client):
+class BulkClient(MixedClient):
     """Replaces, rewrites and reads a whole table, which creates, truncates and drops relation files."""
 
     def use_session(self):
-        weights = {lambda: self.write([schema.BULK_KEY]): 3, self.read_bulk: 3, self.run_maintenance: 1}
-        while not self.shared.sleep(self.random.uniform(0, 2)):
-            self.repeat_actions(weights, 1)
+        keys = [schema.BULK_KEY]
+        weights = {
+            lambda: self.write(keys): 1,
+            lambda: self.write_in_transaction(keys, self.random.choice(["commit", "rollback"]), self.pause): 1,
+            lambda: self.advance_prepared_transaction(keys): 1,
+            self.read_bulk: 3,
+            self.run_maintenance: 1,
+        }
+        while not self.pause():
+            self.repeat_actions({self.advance_prepared_transaction: 1} if self.prepared_token else weights, 1)
+
+    def pause(self):
+        """Also keeps transactions with new relations open or prepared for long enough that swaps interrupt them."""
+        return self.shared.sleep(self.random.uniform(0, 1.5))
 
     def run_maintenance(self):
         self.session.execute("maintenance", self.random.choice(schema.MAINTENANCE_STATEMENTS))

@@ -8,7 +8,7 @@ HOT_KEY_COUNT = 6
 KEY_COUNT = 20_000  # About 8 MB, several times the shared_buffers of the tenants with small caches.
 BULK_KEY = KEY_COUNT  # Its writes also replace the content of the table bulk.
 BULK_METHODS = ["truncate", "recreate", "delete"]
-MAINTENANCE_STATEMENTS = ["VACUUM bulk", "VACUUM (FREEZE) bulk", "VACUUM FULL bulk", "REINDEX TABLE bulk"]
+MAINTENANCE_STATEMENTS = ["VACUUM bulk", "VACUUM (FREEZE) bulk", "VACUUM FULL bulk", "LOCK bulk; REINDEX TABLE bulk"]
 
 CREATE_SCHEMA = f"""
 DROP SCHEMA IF EXISTS history_check CASCADE;

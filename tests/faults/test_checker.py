@@ -261,7 +261,7 @@ def test_reports_reused_sequence_value(history):
     assert history.get_rules() == {"sequence.reused_value"}
 
 
-@pytest.mark.parametrize("error", ["XX000", "42P01", "53100", "58030", "40001"])
+@pytest.mark.parametrize("error", ["XX000", "42P01", "53100", "58030", "40001", "40P01"])
 def test_reports_error_without_its_cause(history, error):
     history.add("read", 3, error=error)
     assert history.get_rules() == {"errors.undocumented"}
