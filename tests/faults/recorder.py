@@ -173,5 +173,5 @@ def save_final_state(target, directory):
 
 
 def save_final_states(targets, directory):
-    with concurrent.futures.ThreadPoolExecutor(len(targets)) as executor:
-        list(executor.map(lambda target: save_final_state(target, directory), targets))
+    with multiprocessing.get_context("spawn").Pool(len(targets)) as pool:
+        pool.starmap(save_final_state, [(target, directory) for target in targets])
