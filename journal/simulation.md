@@ -46,6 +46,9 @@ Each has a unit test of its scenario.
    the removed keeper, which named incarnations of the members' earlier disks. After a wipe and a clean restart, or after 64
    restarts, those are outside a member's lineage, so it stopped counting. Only keepers of the current configuration now
    supersede. `QuorumViewTest.LastStateOfARemovedKeeperSupersedesNoLaterDisk`
+7. **The same symptom** in a paused writer that learned of a keeper's removal and return in one batch. It had dropped that
+   keeper's notification, and then preferred the one before it to the attach reply.
+   `ProposerTest.CountsKeepersThatLeaveAndReturnOnTheSameConnection`
 
 **A wrong guess.** The schedules that lose two keepers at first allowed any kind of loss, expecting a refusal rather
 than a wrong log. Three of 300,000 lost a commit: a rollback that the witness cannot see, a second lost disk and a

@@ -67,9 +67,13 @@ void Proposer::handle_attach_error(size_t index, TimePoint now) {
 }
 
 void Proposer::handle_state_notification(size_t index, const proto::LogState& state) {
-  if (!keepers_[index].is_in_configuration || state.keeper_id() != keepers_[index].node.id()) return;
+  if (state.keeper_id() != keepers_[index].node.id()) return;
+  // A keeper can leave and return before its connection is closed. A notification is then dropped only if
+  // its generation precedes the return, so the reply to the next AttachRequest is more recent.
+  if (!keepers_[index].is_in_configuration) update_configuration(state.configuration());
   Stream& stream = keepers_[index].stream;
-  stream.has_state_notification = true;
+  stream.has_state_notification = keepers_[index].is_in_configuration;
+  if (!stream.has_state_notification) return;
   if (state.status() != proto::LogState::ACTIVE) stream.is_attached = false;
   record_state(index, state);
   advance_commit_lsn();

@@ -172,6 +172,18 @@ TEST_F(ProposerTest, ForgetsAnIncarnationThatAPowerLossUndid) {
   EXPECT_EQ(proposer_.get_commit_lsn(), Lsn(1050));
 }
 
+TEST_F(ProposerTest, CountsKeepersThatLeaveAndReturnOnTheSameConnection) {
+  attach_all_keepers();
+  for (const size_t index : {0, 1}) proposer_.handle_state_notification(index, make_attached_state(index));
+  proposer_.update_configuration(make_configuration(2, {"c", "d", "e"}));
+  std::array states = {make_attached_state(0), make_attached_state(1)};
+  for (proto::LogState& state : states) *state.mutable_configuration() = make_configuration(3);
+  for (const size_t index : {0, 1}) proposer_.handle_state_notification(index, states[index]);
+  proposer_.update_configuration(make_configuration(3));
+  for (const size_t index : {0, 1}) proposer_.handle_attach_reply(index, states[index], now_);
+  EXPECT_TRUE(proposer_.is_attached_to_quorum());
+}
+
 TEST_F(ProposerTest, PrefersANotificationToADelayedAttachReply) {
   attach_keeper(0);
   proposer_.handle_connect(1);
