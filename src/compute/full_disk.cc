@@ -10,8 +10,9 @@ namespace baton::compute {
 namespace {
 
 /// The sources that write a compute's own files.
-constexpr std::array<std::string_view, 6> kSourceFileNames = {"relcache.c", "relmapper.c",   "slru.c",
-                                                              "snapmgr.c",  "spill_file.cc", "twophase.c"};
+constexpr std::array<std::string_view, 9> kSourceFileNames = {"dbcommands.c",  "dsm_impl.c",   "relcache.c",
+                                                              "relmapper.c",   "slru.c",       "snapmgr.c",
+                                                              "spill_file.cc", "tablespace.c", "twophase.c"};
 
 emit_log_hook_type next_emit_log_hook = nullptr;
 

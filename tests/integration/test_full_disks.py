@@ -76,6 +76,9 @@ def test_primary_without_a_successor_stays_and_reports_the_full_disk(cluster, ag
         fill_disk(agent_disks[agent_id])
         with pytest.raises(psycopg.OperationalError, match="disk of the compute's machine is full"):
             preparing_connection.execute("PREPARE TRANSACTION 'first'")
+        with pytest.raises(psycopg.OperationalError, match="disk of the compute's machine is full"):
+            # A parallel plan needs a file for its dynamic shared memory.
+            cluster.query("SET debug_parallel_query = on; SELECT count(*) FROM item", name="orders")
         with pytest.raises(psycopg.errors.DiskFull):
             connection.execute("CREATE TEMPORARY TABLE scratch AS SELECT generate_series(1, 100000)")
         assert connection.execute("INSERT INTO item VALUES (2) RETURNING baton.get_term()").fetchall() == [(term,)]
