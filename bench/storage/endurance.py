@@ -71,6 +71,8 @@ def main() -> int:
     scenario = SCENARIOS[arguments.scenario]
     if scenario.cache_fraction:
         arguments.node_option.insert(0, f"pageserver.cache_size={int(arguments.data_mb * scenario.cache_fraction)}MB")
+        # Otherwise the compute's own cache would serve nearly every read.
+        arguments.set.insert(0, "baton.file_cache_size=0")
     if arguments.dir:
         run_scenario(Deployment(arguments.baton, arguments.dir), scenario, arguments)
     else:

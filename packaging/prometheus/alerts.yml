@@ -74,6 +74,10 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is {{ $value | humanize1024 }}B behind on {{ $labels.tenant }}"}
+      - alert: BatonObjectStorageRolledBack
+        expr: increase(baton_pageserver_manifest_rollbacks_total[1h]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} found object storage older than it was; keep its disk"}
       - alert: BatonUploadsFailing
         expr: rate(baton_keeper_upload_failures_total[2m]) > 0
         for: 5m

@@ -4,6 +4,7 @@ import psutil
 import psycopg
 import pytest
 
+from support.disks import fill_disk, mount_small_disks
 from support.page_store import (
     MIB,
     SMALL_CACHE_SETTINGS,
@@ -59,6 +60,34 @@ def test_data_ten_times_the_disk_cache(new_cluster):
     assert rows == [(0, True, 76_000), (1, False, 4_000)]
     for node_id in PAGESERVERS:
         wait_until(lambda: get_disk_bytes(list_cached_layers(cluster, node_id)) <= 8 * MIB, f"evictions on {node_id}")
+
+
+def test_disk_that_fills_during_downloads_is_relieved_by_evictions(new_cluster, tmp_path):
+    cluster = new_cluster
+    start_with_items(cluster, 100, node_options={"pageserver.cache_size": "1GB", "pageserver.page_cache_size": "0"})
+    with mount_small_disks(cluster, dict.fromkeys(PAGESERVERS, 48), tmp_path) as mount_points:
+        cluster.query("DROP TABLE item", name=TENANT)
+        create_items(cluster, TENANT, 80_000)
+        expected = get_digest(cluster, TENANT)
+        for mount_point in mount_points.values():
+            fill_disk(mount_point)
+
+        assert get_digest(cluster, TENANT) == expected
+        update_items(cluster, TENANT, "id % 20 = 0")
+        cluster.run("tenant", "flush", TENANT, timeout=60)
+
+
+def test_timers_seal_the_memtables_of_tenants_that_stop_writing(new_cluster):
+    cluster = new_cluster
+    cluster.start(node_options={"pageserver.seal_interval": "50ms"})
+    names = [f"quiet{index}" for index in range(8)]
+    for name in names:
+        cluster.create_tenant(name, settings=SMALL_CACHE_SETTINGS)
+        create_items(cluster, name, 100)
+
+    for name in names:
+        prefix = f"{get_timeline(cluster, name)}/shard-0-1/layer-"
+        wait_until(lambda: get_disk_bytes(list_objects(cluster, prefix).values()) > 100_000, f"the rows of {name}")
 
 
 def test_space_levels_off_with_short_retention(new_cluster):

@@ -58,7 +58,7 @@ def wrapping_cluster(suite_cluster, suite_directory):
     run_program(
         "gcc", "-shared", "-fPIC", f"-I{BUILD_DIRECTORY}/postgres/include/server", source_path, "-o", module_path
     )
-    suite_cluster.create_tenant(TENANT, settings={"shared_buffers": "2MB", "autovacuum": "off"})
+    suite_cluster.create_tenant(TENANT, "--shards", "2", settings={"shared_buffers": "2MB", "autovacuum": "off"})
     with suite_cluster.connect(TENANT, admin=True) as connection:
         connection.execute(
             f"CREATE FUNCTION insert_wal_record(int, int, bytea) RETURNS void LANGUAGE C AS '{module_path}'"
@@ -144,3 +144,5 @@ def test_rows_and_outcomes_survive_wraparound(wrapping_cluster):
     with cluster.connect(TENANT) as connection:
         update_rows(connection, 1501, 1600)
     assert read_items(cluster) == read_items(cluster, replica=True) != expected_items
+    # Shard 1 stores no SLRU page, and has to ingest past the truncations too.
+    cluster.run("tenant", "flush", TENANT, timeout=60)

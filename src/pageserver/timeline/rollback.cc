@@ -3,7 +3,6 @@
 #include "log_client/log_reader.h"
 #include "pageserver/remote/restoration.h"
 #include "pageserver/timeline/tasks.h"
-#include "runtime/metrics.h"
 
 namespace baton::pageserver {
 namespace {
@@ -44,8 +43,6 @@ Status check_shard_exists(const Context& context, const ShardKey& key) {
 }  // namespace
 
 Task<Status> repair_rollback(TimelinePtr timeline, Status cause) {
-  static auto& rollbacks = metrics::get_counter("baton_pageserver_manifest_rollbacks_total",
-                                                "Manifests found older than this node had seen them");
   Context& context = timeline->context;
   const ShardKey key = timeline->key;
   const auto attach_again = [&] {
@@ -55,13 +52,11 @@ Task<Status> repair_rollback(TimelinePtr timeline, Status cause) {
     attach_again();
     co_return OkStatus();
   }
-  // The manifest is read again after the catalog, so a deletion that ended in between goes unnoticed only
-  // if it also began there.
   CO_RETURN_IF_ERROR(
       co_await context.upload_pool.run(key.timeline, [&] { return check_shard_exists(context, key); }));
   if (!std::exchange(timeline->is_rolled_back, true)) {
     spdlog::error("{}", cause);
-    rollbacks.Increment();
+    context.rollback_counter.Increment();
     // A shard that was attached only to be checked does not start another check.
     if (!timeline->is_checking_manifest) context.should_check_manifests = true;
   }
