@@ -16,7 +16,7 @@ Not built, and compared only by estimate:
 | Option | Why not |
 | --- | --- |
 | Eager redo into current pages | Up to 80 times write amplification for scattered small records, and no history |
-| A two-dimensional map of files, as in Neon | Allows partial base rewrites, but reads, expiry and branches all need the general search. With runs, a branch is a prefix of a list. The cost is that a base run is one job per shard. |
+| A two-dimensional map of files, as in Neon | Allows partial base rewrites, but reads, expiry and branches all need the general search. With runs, a branch is a prefix of a list. A base run covers the whole shard, in steps. |
 | Levelled merging | About 16 times write amplification, to save key filter probes that cost one cache miss each |
 
 ## When to merge
@@ -34,6 +34,30 @@ largest input. Uneven sizes are 32 MiB divided by a random power of two up to 2,
 The guess was that width 8 alone gives four writes. With growth 3 it merges three large runs with five small
 ones instead. Growth 6 fixes that but never merges uneven runs. The policy therefore uses 6, and 3 once there
 are more than 24 runs; `compaction_test.cc` checks both cases.
+
+## Bulk layers
+
+85% of the parcel workload's WAL fills new heap pages, which no later record changes until a vacuum. Merging them saves
+no read, and every tier wrote them three times: owner, object storage and follower.
+
+| Option | Verdict |
+| --- | --- |
+| Merges of 32 runs | One tier fewer, but a hot page is read from up to 31 runs |
+| Reusing input files whose key ranges overlap no other | Concurrent inserters and vacuums make every range overlap |
+| Separate files for chains that start with an initialization | Reused empty pages qualify, so the files overlap without bound |
+| Separate files for the pages above the fork's previous size | Chosen. They are disjoint by construction, so a read consults at most one per run |
+
+Only a truncation makes two overlap, and that merge rewrites them all. A bulk layer is half as large as a merged one, which
+doubles the manifest of an append-only shard.
+
+## Compaction in steps
+
+A base run of 320 GB takes most of an hour and started over after any restart, failover or outage. Now a step reads 512 MB
+and commits its layers as a pending run. Partial bases that reads use were rejected: they need the two-dimensional map.
+Steps made the limit on concurrent base runs unnecessary, since shards take turns between them.
+
+During an outage a local merge of 8 GB briefly doubled the page server's disk use, to 22 of 24 GB. A local merge now starts
+only if it needs at most half of the available space.
 
 ## When to write a base run
 

@@ -43,11 +43,3 @@ cores. Nothing was shed, because 77,000 outstanding requests stay below the admi
   written, so the bulk log got 256 kB per sync. On a loaded machine it gave 67 MB/s, against 360 to 410 without it.
 - Batches above 4 MiB get a new buffer each, and page faults were 15% of the profile. Closing batches at 3 MiB and
   keeping six buffers gave 334, 385 and 415 MB/s against 362, 396 and 411, so it was dropped.
-
-## Not built: a manifest that does not grow with history
-
-One shard at 40 MB/s with 7 days of retention lists up to 640,000 layers. Writing only the change would save the
-upload, but not the decoding and the local state file, which are also proportional to the list. The layer lists of
-history runs have to leave memory too: into one immutable object per base run, which only branching and expiry read.
-The difficulty is that a family's deletion check and the search for orphans must then read those objects, and a
-mistake there deletes a branch's data. Sharding divides the manifest and the base run by the shard count.

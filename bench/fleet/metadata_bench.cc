@@ -11,8 +11,11 @@ namespace baton::bench {
 namespace {
 
 constexpr double kTerabyte = 1e12;
-constexpr double kLayerBytes = 64 * kMiB;
-constexpr double kRetentionSeconds = 7 * 24 * 3600;
+/// A bulk layer of one memtable. Other layers have up to 64 MiB.
+constexpr double kLayerBytes = 28 * kMiB;
+/// The limits on the history in a manifest.
+constexpr int kHistoryLayerCount = 256;
+constexpr int kHistoryObjectCount = 64;
 /// The largest shard that docs/capacity.md recommends.
 constexpr double kMaxShardBytes = 0.32 * kTerabyte;
 
@@ -61,21 +64,32 @@ proto::CatalogSnapshot make_catalog(int tenant_count) {
   return catalog;
 }
 
-/// An upper bound: no compression, and base runs that double the bytes of the retained WAL.
-proto::Manifest make_manifest(double data_bytes, double wal_bytes_per_second, int shard_count) {
-  const double history_bytes = wal_bytes_per_second * kRetentionSeconds / shard_count;
+/// An upper bound for any retention: no compression, small layers, and current runs of twice the data.
+proto::Manifest make_manifest(double data_bytes) {
   proto::Manifest manifest;
+  const std::string object_key =
+      fmt::format("{0:016x}/shard-10-64/layer-{0:016x}-00000100-{0:016x}", UINT64_MAX);
+  for (int index = 0; index < kHistoryObjectCount; ++index) {
+    proto::HistoryInfo& history = *manifest.add_history();
+    history.set_object_key(object_key);
+    history.set_start_lsn(UINT64_MAX);
+    history.set_end_lsn(UINT64_MAX);
+    history.set_min_layer_lsn(UINT64_MAX);
+    history.set_max_layer_lsn(UINT64_MAX);
+  }
   proto::RunInfo& run = *manifest.add_runs();
-  const auto layer_count = static_cast<int>((data_bytes / shard_count + 2 * history_bytes) / kLayerBytes);
+  const int layer_count = static_cast<int>(2 * data_bytes / kLayerBytes) + kHistoryLayerCount;
   for (int index = 0; index < layer_count; ++index) {
     proto::LayerInfo& layer = *run.add_layers();
     layer.set_id(generate_random_id());
-    layer.set_object_key(fmt::format("{:016x}/shard-10-64/layer-100-{:016x}", UINT64_MAX, layer.id()));
+    layer.set_object_key(object_key);
     layer.set_first_key(std::string(sizeof(PageKey), 'a'));
     layer.set_last_key(std::string(sizeof(PageKey), 'z'));
     layer.set_size_bytes(64 * kMiB);
     layer.set_raw_bytes(64 * kMiB);
     layer.set_index_offset(63 * kMiB);
+    layer.set_bulk_start_lsn(kGiB * kMiB);
+    layer.set_bulk_end_lsn(kGiB * kMiB);
     layer.set_index_crc(UINT32_MAX);
   }
   return manifest;
@@ -88,8 +102,6 @@ proto::Manifest make_manifest(double data_bytes, double wal_bytes_per_second, in
 int main() {
   using namespace baton::bench;
   print_costs("catalog of 3,000 tenants", make_catalog(3000));
-  print_costs("manifest of 67 GB, 100 kB/s, 1 shard", make_manifest(0.067 * kTerabyte, 1e5, 1));
-  print_costs("manifest of 20 TB, 40 MB/s, 1 of 64 shards", make_manifest(20 * kTerabyte, 40e6, 64));
-  print_costs("manifest of 20 TB, 40 MB/s, 1 of 8 shards", make_manifest(20 * kTerabyte, 40e6, 8));
-  print_costs("manifest of 100 GB, 40 MB/s, 1 shard", make_manifest(0.1 * kTerabyte, 40e6, 1));
+  for (const int shard_gb : {1, 67, 320})
+    print_costs(fmt::format("manifest of a shard of {} GB", shard_gb), make_manifest(shard_gb * 1e9));
 }

@@ -81,6 +81,9 @@ CASES = {
     ),
     "KeeperDiskSlow": make_latency_case("keeper_journal_sync_seconds", "The p99 sync time of a is 991ms"),
     "PageServerLagging": make_tenant_case("pageserver_ingest_lag_bytes", 2**30, 2**20, "a is 1GiB behind on depot"),
+    "ObjectStorageRolledBack": make_node_case(
+        "pageserver_manifest_rollbacks_total", "0x20 1x40", 0, "a found object storage older than it was; keep its disk"
+    ),
     "UploadsFailing": make_node_case(
         "keeper_upload_failures_total", "0+5x60", "0x38 1x22", "a cannot upload WAL to object storage"
     ),
