@@ -9,7 +9,7 @@ import time
 import botocore.exceptions
 import psutil
 
-from faults.configuration import get_role
+from faults.configuration import S3_PORT, get_role
 from faults.history import Fault
 from support.control_plane import make_s3_client
 from support.processes import freeze_tree, is_running, kill_tree, resume_processes
@@ -126,7 +126,10 @@ class Injector:
         self.add_targets(["blob-1"])
         self.deployment.run("blob", "fault", *arguments)
         self.repairs.callback(self.deployment.run, "blob", "fault", "--clear")
-        client = make_s3_client(self.deployment)
+        authority_file = self.deployment.directory / "authority.crt"
+        authority_file.write_text(self.deployment.run("monitoring", "authority").stdout)
+        endpoint = f"https://{self.deployment.hosts['blob-1']}:{S3_PORT}"
+        client = make_s3_client(self.deployment, endpoint_url=endpoint, verify=str(authority_file))
         for _ in range(50):
             if (status := request_object(client)) >= 500:
                 self.add_evidence(f"an S3 request got status={status}")
