@@ -5,6 +5,13 @@
 #include "node/node_options.h"
 
 namespace baton::cli {
+namespace {
+
+/// The short timeout skips a frozen node quickly; the long one tolerates a slow network.
+constexpr Duration kShortProbeTimeout = 300ms;
+constexpr Duration kLongProbeTimeout = 3s;
+
+}  // namespace
 
 StatusOr<std::unique_ptr<ClusterClient>> ClusterClient::open(const std::filesystem::path& directory) {
   auto settings = Settings::load(directory / kClusterFile, {});
@@ -96,11 +103,23 @@ StatusOr<std::vector<proto::NodeRecord>> ClusterClient::list_nodes(const std::st
   return nodes;
 }
 
+StatusOr<std::string> ClusterClient::find_live_address(const std::string& role) {
+  const std::filesystem::path path = directory_ / (role + ".address");
+  if (const StatusOr<std::string> address = read_file(path); address.ok()) {
+    const auto status =
+        run(client_.call<proto::NodeStatus>(*address, proto::GetNodeStatusRequest(), kShortProbeTimeout));
+    if (status.ok() && status->role() == role) return address;
+  }
+  ASSIGN_OR_RETURN(const auto nodes, list_nodes(role));
+  ASSIGN_OR_RETURN(const auto node, select_live_node(nodes, role));
+  write_file_atomically(path, node.address(), Durability::kUnsynced).IgnoreError();
+  return node.address();
+}
+
 StatusOr<proto::NodeAddress> ClusterClient::select_live_node(const std::vector<proto::NodeRecord>& nodes,
                                                              std::string_view description) {
   Status error = absl::UnavailableError("none is registered");
-  // The short round skips a frozen node quickly; the long one tolerates a slow network.
-  for (const Duration timeout : {300ms, 3000ms}) {
+  for (const Duration timeout : {kShortProbeTimeout, kLongProbeTimeout}) {
     for (const auto& record : nodes) {
       error = run(client_.call<proto::NodeStatus>(record.node().address(), proto::GetNodeStatusRequest(),
                                                   timeout))

@@ -51,9 +51,8 @@ class ClusterClient {
   /// Sends `request` to a running node of `role`.
   template <class Reply, class Request>
   StatusOr<Reply> call_role(const std::string& role, const Request& request, Duration timeout) {
-    ASSIGN_OR_RETURN(const auto nodes, list_nodes(role));
-    ASSIGN_OR_RETURN(const auto node, select_live_node(nodes, role));
-    return run(client_.call<Reply>(node.address(), request, timeout));
+    ASSIGN_OR_RETURN(const std::string address, find_live_address(role));
+    return run(client_.call<Reply>(address, request, timeout));
   }
 
   template <class Result>
@@ -67,6 +66,8 @@ class ClusterClient {
   explicit ClusterClient(const rpc::ClusterSecret& secret)
       : secret_(secret), client_(context_.get_executor(), secret.get_cluster_credential()) {}
 
+  /// Tries the node that the previous command used first, which saves a connection to etcd.
+  StatusOr<std::string> find_live_address(const std::string& role);
   StatusOr<proto::CatalogSnapshot> load_catalog();
   /// Returns at least the records whose keys have `prefix`. Reading thousands would dominate a command.
   StatusOr<proto::CatalogSnapshot> read_records(const std::string& prefix);

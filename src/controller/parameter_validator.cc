@@ -12,6 +12,7 @@ namespace {
 
 /// Preloading this missing library ends the server once all others have checked their parameters.
 constexpr const char* kSentinelLibrary = "baton_end_of_validation";
+constexpr size_t kMaxCachedResultCount = 64;
 
 /// Returns InvalidArgument if `output` has a message about the configuration.
 Status check_messages(const std::string& output) {
@@ -34,9 +35,17 @@ Status check_messages(const std::string& output) {
 }  // namespace
 
 StatusOr<uint64_t> ParameterValidator::validate_settings(const proto::TenantRecord& tenant) {
+  const catalog::Parameters parameters = catalog::get_effective_parameters(tenant);
   const std::lock_guard lock(mutex_);
+  if (const auto size = shared_memory_sizes_.find(parameters); size != shared_memory_sizes_.end())
+    return size->second;
+  ASSIGN_OR_RETURN(const uint64_t size_bytes, check_parameters(parameters));
+  if (shared_memory_sizes_.size() == kMaxCachedResultCount) shared_memory_sizes_.clear();
+  return shared_memory_sizes_[parameters] = size_bytes;
+}
+
+StatusOr<uint64_t> ParameterValidator::check_parameters(catalog::Parameters parameters) {
   if (!has_data_directory_) RETURN_IF_ERROR(add_context(create_data_directory(), "cannot validate settings"));
-  catalog::Parameters parameters = catalog::get_effective_parameters(tenant);
   // The extension opens its Unix socket while it loads, which would collide with other controllers'
   // validations.
   parameters["listen_addresses"] = "";

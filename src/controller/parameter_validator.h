@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -23,6 +24,7 @@ class ParameterValidator {
   StatusOr<uint64_t> validate_settings(const proto::TenantRecord& tenant);
 
  private:
+  StatusOr<uint64_t> check_parameters(catalog::Parameters parameters);
   Status create_data_directory();
   Status write_file(const std::string& name, std::string_view content);
   StatusOr<std::string> run_postgres(const catalog::Parameters& parameters,
@@ -31,6 +33,8 @@ class ParameterValidator {
   std::filesystem::path directory_;
   std::mutex mutex_;
   std::optional<PostgresRuntime> runtime_;
+  /// Recent successes. Two runs of `postgres` take longer than the rest of a creation.
+  std::map<catalog::Parameters, uint64_t> shared_memory_sizes_;
   bool has_data_directory_ = false;
 };
 
