@@ -1,10 +1,15 @@
 #include "proxy/async_socket.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+#include <atomic>
 #include <boost/asio/as_tuple.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <thread>
 
 #include "common/local_socket.h"
 #include "rpc/connection.h"
@@ -20,6 +25,14 @@ constexpr auto kAsTuple = asio::as_tuple(asio::use_awaitable);
 
 void cancel_wait(const std::shared_ptr<asio::posix::stream_descriptor>& descriptor) {
   if (descriptor != nullptr && descriptor->is_open()) descriptor->cancel();
+}
+
+/// The key exchange and the signatures are most of a connection's set-up. The threads run until the process
+/// exits.
+Executor get_handshake_executor() {
+  static auto* const pool =
+      new asio::thread_pool(std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U));
+  return pool->get_executor();
 }
 
 Status make_closed_error() { return absl::UnavailableError("the connection was refused or closed"); }
@@ -135,8 +148,18 @@ Task<Status> AsyncSocket::accept_tls(TlsContext context, Deadline deadline) {
 }
 
 Task<Status> AsyncSocket::complete_handshake(Deadline deadline) {
+  static std::atomic<size_t> handshake_count = 0;
+  ++handshake_count;
+  const absl::Cleanup finish = [] { --handshake_count; };
+  const auto advance = [this] { return transport_->advance_handshake(); };
   while (true) {
-    const Transport::TlsProgress progress = transport_->advance_handshake();
+    // A lone handshake saves the two wake-ups per step.
+    Transport::TlsProgress progress{};
+    if (handshake_count == 1) {
+      progress = advance();
+    } else {
+      progress = co_await run_blocking(get_handshake_executor(), advance);
+    }
     if (progress == Transport::TlsProgress::kComplete) co_return OkStatus();
     if (progress == Transport::TlsProgress::kFailed)
       co_return absl::UnavailableError("the TLS handshake failed");
