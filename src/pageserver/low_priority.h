@@ -7,19 +7,19 @@
 namespace baton::pageserver {
 
 /// While it exists, the calling thread preempts no other thread when it wakes, and its disk requests have the
-/// idle class. Unlike niceness, an unprivileged process can undo both, so a job that falls behind runs
-/// without.
+/// lowest best-effort priority. Unlike niceness, an unprivileged process can undo both, so a job that falls
+/// behind runs without. In the idle class, mq-deadline would hold each request for up to 10 s on a busy disk.
 class LowPriority {
  public:
   explicit LowPriority(bool is_enabled) : is_enabled_(is_enabled) {
-    set_priority(SCHED_BATCH, kIdleIoPriority);
+    set_priority(SCHED_BATCH, kLowIoPriority);
   }
   LowPriority(const LowPriority&) = delete;
   ~LowPriority() { set_priority(SCHED_OTHER, 0); }
 
  private:
   /// From <linux/ioprio.h>, which is not valid C++.
-  static constexpr int kIdleIoPriority = 3 << 13;
+  static constexpr int kLowIoPriority = 2 << 13 | 7;
   static constexpr int kThreadTarget = 1;
 
   void set_priority(int policy, int io_priority) const {
