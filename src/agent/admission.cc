@@ -78,7 +78,7 @@ StatusOr<std::shared_ptr<const ResourcePool::Reservation>> ResourcePool::reserve
       std::clamp(free_bytes / kDefaultBuffersDivisor, kMinDefaultBuffersBytes, kMaxDefaultBuffersBytes) /
       kMiB * kMiB);
   reserved_bytes_ += size_bytes;
-  return std::shared_ptr<const Reservation>(new Reservation{port, size_bytes},
+  return std::shared_ptr<const Reservation>(new Reservation{port, size_bytes, size_bytes <= free_bytes},
                                             [this](const Reservation* reservation) {
                                               used_ports_.erase(reservation->port);
                                               reserved_bytes_ -= reservation->shared_buffers_bytes;

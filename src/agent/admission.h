@@ -31,6 +31,8 @@ class ResourcePool {
   struct Reservation {
     uint16_t port = 0;
     uint64_t shared_buffers_bytes = 0;
+    /// Whether the memory budget covered this reservation and all earlier ones.
+    bool is_within_budget = false;
   };
 
   ResourcePool(std::string listen_host, PortRange ports, uint64_t memory_budget_bytes,

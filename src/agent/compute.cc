@@ -75,6 +75,11 @@ void Compute::prestart() {
     spawn(context_.node.executor, run_to_start_gate(shared_from_this()));
 }
 
+void Compute::prestart_as_spare() {
+  spec_.set_preallocates_buffers(reservation_->is_within_budget);
+  prestart();
+}
+
 Task<Status> Compute::wait_for_start_gate(TimePoint deadline) {
   if (!co_await gate_reached_.wait_until([&] { return is_at_gate_ || !end_cause_.ok(); }, deadline)) {
     kill(absl::DeadlineExceededError("the postmaster did not initialize its shared memory in time"));

@@ -34,6 +34,8 @@ class Compute : public std::enable_shared_from_this<Compute> {
   /// Runs the postmaster up to its start gate (compute/start_gate.h), in the background. Idempotent. A
   /// failure ends the compute.
   void prestart();
+  /// The same for a long wait, during which the postmaster allocates its buffers if the memory budget allows.
+  void prestart_as_spare();
   Task<Status> wait_for_start_gate(TimePoint deadline = TimePoint::max());
   /// Whether a prestarted compute is alive and has the parameters that `tenant` calls for.
   [[nodiscard]] bool can_serve(const proto::TenantRecord& tenant) const;

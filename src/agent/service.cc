@@ -64,7 +64,7 @@ Options read_options(Settings& settings) {
   options.hang_timeout = read_timeout(settings, "hang_timeout", 5s);
   options.spare_wal_bytes_per_second = settings.get_size("spare_wal_rate", 4 * kMiB);
   options.prewarm_worker_count = static_cast<int>(settings.get_integer(
-      "prewarm_workers", std::clamp(std::thread::hardware_concurrency() / 8, 1U, 4U), 0, 64));
+      "prewarm_workers", std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U), 0, 64));
   options.policy.start_timeout = read_timeout(settings, "start_timeout", options.policy.start_timeout);
   options.confinement = read_confinement(settings);
   return options;

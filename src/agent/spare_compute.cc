@@ -27,7 +27,7 @@ void SpareCompute::update(const Compute& primary, Lsn flush_lsn) {
       find_shared_buffers_bytes(*primary.get_tenant()).value_or(primary.get_shared_buffers_bytes()));
   if (!reservation.ok()) return;
   compute_ = std::make_shared<Compute>(context_, primary.get_tenant(), *std::move(reservation), false);
-  compute_->prestart();
+  compute_->prestart_as_spare();
 }
 
 }  // namespace baton::agent

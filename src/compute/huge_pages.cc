@@ -65,6 +65,8 @@ int count_used_buffers(int known_count) {
   return used_count;
 }
 
+bool uses_huge_pages() { return huge_pages != HUGE_PAGES_OFF && size_t{BLCKSZ} * NBuffers > kMinUsedBytes; }
+
 uintptr_t get_buffer_address(size_t index) {
   return reinterpret_cast<uintptr_t>(BufferBlocks) + index * BLCKSZ;
 }
@@ -99,8 +101,19 @@ extern "C" PGDLLEXPORT void baton_collapse_huge_pages(Datum /*argument*/) {
   }
 }
 
+void preallocate_huge_pages(absl::FunctionRef<bool()> should_continue) {
+  if (!uses_huge_pages()) return;
+  const uintptr_t buffers_end = TYPEALIGN_DOWN(kHugePageBytes, get_buffer_address(NBuffers));
+  const auto collapse_in_steps = [&](uintptr_t start, uintptr_t end) {
+    for (; start + kHugePageBytes <= end && should_continue(); start += kHugePageBytes)
+      collapse_range(start, start + kHugePageBytes);
+  };
+  collapse_in_steps(buffers_end, reinterpret_cast<uintptr_t>(ShmemAllocNoError(0)));
+  collapse_in_steps(TYPEALIGN_DOWN(kHugePageBytes, MainLWLockArray), buffers_end);
+}
+
 void init_huge_pages() {
-  if (huge_pages == HUGE_PAGES_OFF || size_t{BLCKSZ} * NBuffers <= kMinUsedBytes) return;
+  if (!uses_huge_pages()) return;
   BackgroundWorker worker = {
       .bgw_name = "baton huge pages",
       .bgw_type = "baton huge pages",

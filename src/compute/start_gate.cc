@@ -1,9 +1,11 @@
 #include "compute/start_gate.h"
 
+#include <poll.h>
 #include <unistd.h>
 
 #include <cstdio>
 
+#include "compute/huge_pages.h"
 #include "compute/spec.h"
 
 #include "compute/postgres_api.h"
@@ -18,11 +20,20 @@ namespace {
 
 shmem_startup_hook_type previous_startup_hook = nullptr;
 
+/// Limits preallocation to 400 MB/s.
+constexpr int kPreallocationPauseMs = 5;
+
+bool is_agent_silent() {
+  pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
+  return poll(&input, 1, kPreallocationPauseMs) == 0;
+}
+
 void wait_for_agent() {
   char byte = 0;
+  if (write(STDIN_FILENO, &byte, 1) != 1) proc_exit(1);
+  if (get_spec().preallocates_buffers()) preallocate_huge_pages(is_agent_silent);
   // The end of the stream means that the agent has exited.
-  if (write(STDIN_FILENO, &byte, 1) != 1 || TEMP_FAILURE_RETRY(read(STDIN_FILENO, &byte, 1)) != 1)
-    proc_exit(1);
+  if (TEMP_FAILURE_RETRY(read(STDIN_FILENO, &byte, 1)) != 1) proc_exit(1);
   if (std::freopen(DEVNULL, "r", stdin) == nullptr) ereport(FATAL, errmsg("cannot close standard input: %m"));
 }
 

@@ -8,6 +8,7 @@
 #include <cstring>
 #include <span>
 #include <tuple>
+#include <utility>
 
 #pragma clang diagnostic ignored "-Wdeprecated-volatile"
 extern "C" {
@@ -23,6 +24,7 @@ extern "C" {
 #include <storage/lmgr.h>
 #include <storage/read_stream.h>
 #include <tcop/tcopprot.h>
+#include <utils/memutils.h>
 #include <utils/rel.h>
 #include <utils/relfilenumbermap.h>
 #include <utils/timestamp.h>
@@ -35,31 +37,38 @@ PGDLLEXPORT void run_prewarm_worker(Datum segment_handle);
 
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 constexpr uint32_t kExtentBlockCount = 64;
 /// Demand reads restore a smaller cache about as fast as workers start.
 constexpr size_t kMinPageCount = 2048;
 constexpr size_t kMaxExtentCount = 65536;
 /// A page that was loaded but never used has a count of 1.
 constexpr uint32_t kMinUsageCount = 2;
+/// An export lowers usage counts to this, so that the next one finds the pages that were used meanwhile.
+constexpr uint32_t kAgedUsageCount = 3;
 /// One transaction and one lock cover this many extents.
 constexpr size_t kBatchExtentCount = 16;
-/// The smallest relations come first. Later ones are worth less per page, and yield the CPU to clients.
+/// Starting a worker costs as much as loading several hundred pages.
+constexpr size_t kMinExtentsPerWorker = 64;
+/// All workers load the reused pages, for at most this long. One worker then continues at a low rate.
 constexpr int kFullSpeedDurationMs = 1500;
-constexpr int kThrottledSleepFactor = 8;
+constexpr int kThrottledSleepFactor = 4;
 
 /// The stored value is kFormatVersion followed by these, in loading order.
 struct Extent {
   RelFileLocator locator;
-  uint32_t fork;
+  uint16_t fork;
+  /// 0 for reused pages: the previous export saw them too, and they were used since. 1 for the others, such
+  /// as the pages of an append-only table, whose insertions raise their usage counts just as much.
+  uint16_t tier;
   BlockNumber first_block;
-  /// How many pages of this fork the list has.
+  /// How many pages of this fork and tier the list has.
   uint32_t fork_page_count;
   /// Bit i stands for first_block + i.
   uint64_t block_mask;
 
   [[nodiscard]] auto get_fork_key() const {
-    return std::tuple(locator.dbOid, locator.spcOid, locator.relNumber, fork);
+    return std::tuple(tier, locator.dbOid, locator.spcOid, locator.relNumber, fork);
   }
 };
 
@@ -68,31 +77,58 @@ struct PrewarmState {
   size_t extent_count;
   TimestampTz start_time;
   pg_atomic_uint64 next_index;
+  pg_atomic_flag has_throttled_worker;
 
   std::span<Extent> get_extents() { return {reinterpret_cast<Extent*>(this + 1), extent_count}; }
 };
+
+/// Returns the hash of each buffer's tag at this process's previous export, initially zeros.
+std::span<uint32_t> get_previous_tag_hashes() {
+  static uint32_t* hashes = nullptr;
+  if (hashes == nullptr) {
+    hashes = static_cast<uint32_t*>(MemoryContextAllocExtended(TopMemoryContext, NBuffers * sizeof(uint32_t),
+                                                               MCXT_ALLOC_HUGE | MCXT_ALLOC_ZERO));
+  }
+  return {hashes, static_cast<size_t>(NBuffers)};
+}
+
+/// Leaves the count as it is if the buffer is locked or has changed since `state`.
+void age_usage_count(BufferDesc* buffer, uint32_t state) {
+  if ((state & BM_LOCKED) != 0 || BUF_STATE_GET_USAGECOUNT(state) <= kAgedUsageCount) return;
+  const uint32_t aged_state = (state & ~BUF_USAGECOUNT_MASK) | kAgedUsageCount * BUF_USAGECOUNT_ONE;
+  pg_atomic_compare_exchange_u32(&buffer->state, &state, aged_state);
+}
 
 /// Returns one extent per hot page. A tag that changes during the unlocked read is a harmless wrong hint.
 std::span<Extent> list_hot_pages() {
   auto* pages = static_cast<Extent*>(palloc_extended(NBuffers * sizeof(Extent), MCXT_ALLOC_HUGE));
   size_t page_count = 0;
+  const std::span<uint32_t> previous_hashes = get_previous_tag_hashes();
   for (int index = 0; index < NBuffers; ++index) {
     BufferDesc* buffer = GetBufferDescriptor(index);
     const uint32_t state = pg_atomic_read_u32(&buffer->state);
     if ((state & BM_PERMANENT) == 0 || BUF_STATE_GET_USAGECOUNT(state) < kMinUsageCount) continue;
-    const BufferTag tag = buffer->tag;
+    BufferTag tag = buffer->tag;
     if (tag.dbOid == InvalidOid) continue;
+    const uint32_t hash = BufTableHashCode(&tag);
+    const uint32_t previous_hash = std::exchange(previous_hashes[index], hash);
+    const bool is_reused = previous_hash == hash && BUF_STATE_GET_USAGECOUNT(state) > kAgedUsageCount;
+    age_usage_count(buffer, state);
     const uint32_t offset = tag.blockNum % kExtentBlockCount;
-    pages[page_count++] = {BufTagGetRelFileLocator(&tag), static_cast<uint32_t>(tag.forkNum),
-                           tag.blockNum - offset, 0, uint64_t{1} << offset};
+    pages[page_count++] = {BufTagGetRelFileLocator(&tag),
+                           static_cast<uint16_t>(tag.forkNum),
+                           !is_reused,
+                           tag.blockNum - offset,
+                           0,
+                           uint64_t{1} << offset};
   }
   return {pages, page_count};
 }
 
-/// Merges in place, and puts the forks with the fewest pages first.
+/// Merges in place. Within a tier, the forks with the fewest pages come first.
 std::span<Extent> merge_extents(std::span<Extent> pages) {
   const auto get_key = [](const Extent& extent) {
-    return std::tuple(extent.fork_page_count, extent.get_fork_key(), extent.first_block);
+    return std::tuple(extent.tier, extent.fork_page_count, extent.get_fork_key(), extent.first_block);
   };
   std::ranges::sort(pages, {}, get_key);
   size_t extent_count = 0;
@@ -127,6 +163,16 @@ BlockNumber take_next_block(ReadStream*, void* argument, void*) {
   return block < block_count ? block : InvalidBlockNumber;
 }
 
+/// Lets the storage manager read ahead from the first block on, and not into another worker's extents.
+void announce_if_dense(SMgrRelation relation, ForkNumber fork, std::span<const Extent> extents) {
+  const BlockNumber span_block_count =
+      extents.back().first_block + kExtentBlockCount - extents.front().first_block;
+  size_t page_count = 0;
+  for (const Extent& extent : extents) page_count += std::popcount(extent.block_mask);
+  if (2 * page_count >= span_block_count)
+    smgrprefetch(relation, fork, extents.front().first_block, span_block_count);
+}
+
 void load_fork_extents(std::span<Extent> extents) {
   const RelFileLocator locator = extents.front().locator;
   if (locator.dbOid != MyDatabaseId || extents.front().fork > MAX_FORKNUM) return;
@@ -137,6 +183,7 @@ void load_fork_extents(std::span<Extent> extents) {
   if (relation == nullptr) return;
   if (RelationIsPermanent(relation) && smgrexists(RelationGetSmgr(relation), fork)) {
     BlockCursor cursor{extents, RelationGetNumberOfBlocksInFork(relation, fork)};
+    announce_if_dense(RelationGetSmgr(relation), fork, extents);
     ReadStream* stream = read_stream_begin_relation(READ_STREAM_MAINTENANCE | READ_STREAM_FULL, nullptr,
                                                     relation, fork, take_next_block, &cursor, 0);
     for (Buffer buffer = 0; (buffer = read_stream_next_buffer(stream, nullptr)) != InvalidBuffer;) {
@@ -161,7 +208,9 @@ void load_batch(std::span<Extent> extents) {
 }
 
 /// Returns the database that has the fork with the most hot pages; only that one is prewarmed.
-Oid get_busiest_database(std::span<const Extent> extents) { return extents.back().locator.dbOid; }
+Oid get_busiest_database(std::span<const Extent> extents) {
+  return std::ranges::max(extents, {}, &Extent::fork_page_count).locator.dbOid;
+}
 
 void start_workers(dsm_handle segment_handle, int worker_count) {
   BackgroundWorker worker{.bgw_name = "baton prewarm",
@@ -206,9 +255,12 @@ Datum import_hot_pages(PG_FUNCTION_ARGS) {
   state->extent_count = (size_bytes - sizeof(kFormatVersion)) / sizeof(Extent);
   state->start_time = GetCurrentTimestamp();
   pg_atomic_init_u64(&state->next_index, 0);
+  pg_atomic_init_flag(&state->has_throttled_worker);
   std::memcpy(state->get_extents().data(), VARDATA_ANY(input) + sizeof(kFormatVersion),
               state->get_extents().size_bytes());
-  start_workers(dsm_segment_handle(segment), PG_GETARG_INT32(1));
+  start_workers(
+      dsm_segment_handle(segment),
+      std::min(PG_GETARG_INT32(1), static_cast<int>(state->extent_count / kMinExtentsPerWorker + 1)));
   dsm_detach(segment);
   PG_RETURN_VOID();
 }
@@ -219,13 +271,18 @@ void run_prewarm_worker(Datum segment_handle) {
   auto* state = static_cast<PrewarmState*>(dsm_segment_address(dsm_attach(DatumGetUInt32(segment_handle))));
   const std::span<Extent> extents = state->get_extents();
   BackgroundWorkerInitializeConnectionByOid(get_busiest_database(extents), InvalidOid, 0);
+  bool is_throttled = false;
   // Prewarming never evicts a page.
   while (have_free_buffer()) {
     const size_t index = pg_atomic_fetch_add_u64(&state->next_index, kBatchExtentCount);
     if (index >= extents.size()) break;
     const TimestampTz batch_time = GetCurrentTimestamp();
     load_batch(extents.subspan(index, std::min(kBatchExtentCount, extents.size() - index)));
-    if (TimestampDifferenceExceeds(state->start_time, batch_time, kFullSpeedDurationMs)) {
+    const bool has_reused_pages = extents.front().tier == 0;
+    if ((has_reused_pages && extents[index].tier > 0) ||
+        TimestampDifferenceExceeds(state->start_time, batch_time, kFullSpeedDurationMs)) {
+      is_throttled = is_throttled || pg_atomic_test_set_flag(&state->has_throttled_worker);
+      if (!is_throttled) break;
       pg_usleep(
           std::min<int64_t>(kThrottledSleepFactor * (GetCurrentTimestamp() - batch_time), USECS_PER_SEC));
     }

@@ -1,5 +1,7 @@
 #include "compute/storage/file_cache.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 
 #include "common/checksum.h"
@@ -153,9 +155,11 @@ extern "C" PGDLLEXPORT void baton_maintain_file_cache(Datum /*argument*/) {
 void init_file_cache() {
   if (get_slot_count() == 0) return;
   register_zeroed_memory("baton file cache", &state);
-  register_shared_memory(
-      "baton file cache slots", [] { return SlotTable::get_memory_bytes(get_slot_count()); },
-      [](std::span<char> memory) { slots = new SlotTable(memory.data(), get_slot_count()); });
+  // PostgreSQL's shared memory becomes huge pages, which would allocate the table of an unused cache.
+  void* memory = mmap(nullptr, SlotTable::get_memory_bytes(get_slot_count()), PROT_READ | PROT_WRITE,
+                      MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (memory == MAP_FAILED) ereport(FATAL, errmsg("cannot map the index of baton.file_cache_size: %m"));
+  slots = new SlotTable(memory, get_slot_count());
   buffer_eviction_hook = handle_eviction;
 }
 
