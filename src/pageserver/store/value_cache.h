@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -20,11 +21,12 @@ class ValueCache {
     Lsn verified_lsn;
   };
 
-  explicit ValueCache(uint64_t size_bytes) : slots_(size_bytes / kPageSize + 1) {}
+  explicit ValueCache(uint64_t size_bytes) : slots_(size_bytes / kPageSize + 1), tags_(slots_.size()) {}
 
   /// Copies the cached value to `value` if it was written at or below `lsn`.
   std::optional<Validity> find(TimelineId timeline, const PageKey& key, Lsn lsn, std::string& value) {
-    const size_t index = get_slot_index(timeline, key);
+    const auto [index, tag] = locate_slot(timeline, key);
+    if (tags_[index].load(std::memory_order_relaxed) != tag) return std::nullopt;
     const std::lock_guard lock(mutexes_[index % mutexes_.size()].mutex);
     const Slot& slot = slots_[index];
     if (slot.timeline != timeline || slot.key != key || slot.validity.version_lsn > lsn) return std::nullopt;
@@ -33,7 +35,7 @@ class ValueCache {
   }
 
   void insert(TimelineId timeline, const PageKey& key, Validity validity, std::string_view value) {
-    const size_t index = get_slot_index(timeline, key);
+    const auto [index, tag] = locate_slot(timeline, key);
     const std::lock_guard lock(mutexes_[index % mutexes_.size()].mutex);
     Slot& slot = slots_[index];
     const bool is_same_key = slot.timeline == timeline && slot.key == key;
@@ -42,6 +44,7 @@ class ValueCache {
     slot.timeline = timeline;
     slot.key = key;
     slot.validity = validity;
+    tags_[index].store(tag, std::memory_order_relaxed);
   }
 
  private:
@@ -55,11 +58,15 @@ class ValueCache {
     std::mutex mutex;
   };
 
-  [[nodiscard]] size_t get_slot_index(TimelineId timeline, const PageKey& key) const {
-    return (hash_key(key) ^ timeline.value) % slots_.size();
+  /// Returns the slot's index and the key's tag.
+  [[nodiscard]] std::pair<size_t, uint8_t> locate_slot(TimelineId timeline, const PageKey& key) const {
+    const uint64_t hash = hash_key(key) ^ timeline.value;
+    return {hash % slots_.size(), hash >> 56};
   }
 
   std::vector<Slot> slots_;
+  /// One byte of each slot's hash, so that most misses need no lock and no access to the slot.
+  std::vector<std::atomic<uint8_t>> tags_;
   std::array<PaddedMutex, 256> mutexes_;
 };
 

@@ -1,7 +1,7 @@
 #include "pageserver/store/view_reader.h"
 
 #include <algorithm>
-#include <deque>
+#include <memory>
 #include <ranges>
 
 namespace baton::pageserver {
@@ -12,6 +12,8 @@ constexpr size_t kMaxNonBlockingChainLength = 2048;
 /// Cheaper pages are not worth a slot of the value cache.
 constexpr size_t kMinCachedChainLength = 8;
 constexpr size_t kMaxRetainedBlockCount = 64;
+/// How many buffers a chain searches for a block that the previous chain decoded.
+constexpr ptrdiff_t kBlockSearchDistance = 4;
 
 }  // namespace
 
@@ -31,6 +33,7 @@ struct ViewReader::Chain {
     versions.clear();
     if (blocks.size() > kMaxRetainedBlockCount) blocks.resize(kMaxRetainedBlockCount);
     block_count = 0;
+    decoded_block_count = 0;
     layer_count = 0;
   }
 
@@ -62,8 +65,18 @@ struct ViewReader::Chain {
   /// is.
   StatusOr<std::string_view> read_block(LayerStore& store, const Layer& layer, const LayerIndex& index,
                                         size_t block_index, IoMode mode) {
-    Block& block = block_count++ < blocks.size() ? blocks[block_count - 1] : blocks.emplace_back();
-    if (block.content.empty() || block.layer_id != layer.info.id() || block.index != block_index) {
+    if (block_count == blocks.size()) blocks.emplace_back();
+    const auto position = blocks.begin() + static_cast<ptrdiff_t>(block_count++);
+    const auto end = position + std::min(blocks.end() - position, kBlockSearchDistance);
+    const auto match = std::find_if(position, end, [&](const std::unique_ptr<Block>& block) {
+      return block && !block->content.empty() && block->layer_id == layer.info.id() &&
+             block->index == block_index;
+    });
+    if (match != end) std::iter_swap(position, match);
+    if (!*position) *position = std::make_unique<Block>();
+    Block& block = **position;
+    if (match == end) {
+      ++decoded_block_count;
       block.content = {};
       ASSIGN_OR_RETURN(block.content, store.read_block(layer, index, block_index, mode, block.buffer));
       block.layer_id = layer.info.id();
@@ -90,8 +103,9 @@ struct ViewReader::Chain {
   std::vector<Version> versions;
   std::optional<ValueCache::Validity> cached;
   std::string cached_value;
-  std::deque<Block> blocks;
+  std::vector<std::unique_ptr<Block>> blocks;
   size_t block_count = 0;
+  size_t decoded_block_count = 0;
   size_t layer_count = 0;
 };
 
@@ -111,15 +125,20 @@ Status ViewReader::handle_layer_error(const Status& error, MissingRange range, C
 
 Status ViewReader::collect_from_layer(const LayerPtr& layer, Chain& chain) {
   ++chain.layer_count;
-  const StatusOr<IndexPtr> found_index = storage_.layers.get_index(*layer, mode_);
-  if (!found_index.ok()) return handle_layer_error(found_index.status(), {layer}, chain);
-  const LayerIndex& index = **found_index;
+  auto& [indexed_layer, found_index] = indexes_[layer->info.id() % indexes_.size()];
+  if (indexed_layer != layer.get()) {
+    StatusOr<IndexPtr> result = storage_.layers.get_index(*layer, mode_);
+    if (!result.ok()) return handle_layer_error(result.status(), {layer}, chain);
+    indexed_layer = layer.get();
+    found_index = *std::move(result);
+  }
+  const LayerIndex& index = *found_index;
   if (!index.may_contain(chain.key_hash)) return OkStatus();
 
   for (size_t block_index = index.find_block(chain.key, chain.max_lsn); block_index < index.get_block_count();
        ++block_index) {
     const auto block = chain.read_block(storage_.layers, *layer, index, block_index, mode_);
-    if (!block.ok()) return handle_layer_error(block.status(), {layer, *found_index, block_index}, chain);
+    if (!block.ok()) return handle_layer_error(block.status(), {layer, found_index, block_index}, chain);
     BlockCursor cursor(*block);
     while (cursor.advance()) {
       const auto order = cursor.get_key() <=> chain.key;
@@ -205,7 +224,8 @@ Status ViewReader::read_page(const PageKey& key, Lsn lsn, std::span<char, kPageS
       versions.size() > kMaxNonBlockingChainLength || storage_.redo.is_blocking(key, versions);
   if (is_blocking && mode_ == IoMode::kNonBlocking) return make_miss();
   RETURN_IF_ERROR(storage_.redo.rebuild_page(view_.timeline, key, versions, page));
-  if (should_cache && (is_blocking || chain.block_count > 2 || versions.size() >= kMinCachedChainLength)) {
+  if (should_cache &&
+      (is_blocking || chain.decoded_block_count > 2 || versions.size() >= kMinCachedChainLength)) {
     cache_value(chain, versions.back().lsn, lsn, {page.data(), page.size()});
   }
   return OkStatus();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <span>
 #include <string>
@@ -63,6 +64,9 @@ class ViewReader {
   const View& view_;
   IoMode mode_;
   std::vector<MissingRange> missing_ranges_;
+  /// The indexes that earlier pages of a batch used, by layer id. A lookup in the shared cache writes to
+  /// memory that all serving threads use.
+  std::array<std::pair<const Layer*, IndexPtr>, 64> indexes_;
 };
 
 }  // namespace baton::pageserver
