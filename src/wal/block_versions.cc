@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "wal/page_layout.h"
 #include "wal/postgres_headers.h"
 
 namespace baton::wal {
@@ -89,14 +90,11 @@ Status BlockVersionEmitter::emit_block(const Record& record, const BlockReferenc
     sink.add_version(block.key, {record.end_lsn, VersionKind::kImage, {page.data(), page.size()}});
     return OkStatus();
   }
-  std::string_view bytes = record.bytes;
-  if (has_page_deltas(block.key.kind)) {
-    bytes = encode_visibility_changes(block.key);
-    if (bytes.empty()) {
-      return make_error(StatusCode::kUnimplemented,
-                        "unsupported change of {} by resource_manager={} info={:#04x}", to_string(block.key),
-                        record.resource_manager, record.info);
-    }
+  const std::string_view bytes =
+      has_page_deltas(block.key.kind) ? encode_visibility_changes(block.key) : clear_log_fields(record.bytes);
+  if (bytes.empty()) {
+    return make_error(StatusCode::kUnimplemented, "unsupported change of {} by resource_manager={} info={:#04x}",
+                      to_string(block.key), record.resource_manager, record.info);
   }
   const bool is_initial = block.will_initialize || block.applies_image || is_new_block_[block.id];
   sink.add_version(block.key,
@@ -117,6 +115,15 @@ void BlockVersionEmitter::emit_unreferenced_visibility_changes(const Record& rec
     }
     previous_page = &page;
   }
+}
+
+/// Redo needs neither field. They are the least compressible 12 bytes of a small record.
+std::string_view BlockVersionEmitter::clear_log_fields(std::string_view record) {
+  if (record_copy_.size() < record.size()) record_copy_.resize(record.size());
+  std::memcpy(record_copy_.data(), record.data(), record.size());
+  store_value(record_copy_.data() + offsetof(XLogRecord, xl_prev), XLogRecPtr{0});
+  store_value(record_copy_.data() + offsetof(XLogRecord, xl_crc), pg_crc32c{0});
+  return {record_copy_.data(), record.size()};
 }
 
 std::string_view BlockVersionEmitter::encode_visibility_changes(const PageKey& map_page) {

@@ -20,12 +20,14 @@ class BlockVersionEmitter {
   Status emit_block(const Record& record, const BlockReference& block, VersionSink& sink);
   void emit_unreferenced_visibility_changes(const Record& record, const RelationSizes& sizes,
                                             VersionSink& sink);
+  std::string_view clear_log_fields(std::string_view record);
   std::string_view encode_visibility_changes(const PageKey& map_page);
 
   /// By block id: the blocks that the current record adds to their fork.
   std::bitset<kMaxBlockReferenceCount> is_new_block_;
   VisibilityChanges visibility_changes_;
   PageDelta delta_;
+  std::string record_copy_;
 };
 
 }  // namespace baton::wal

@@ -26,6 +26,10 @@ Version make_image(Lsn lsn, const Page& page) {
   return {lsn, VersionKind::kImage, {page.data(), page.size()}};
 }
 
+void prefetch_record(const void* address) {
+  for (const size_t offset : {0, 64, 128}) __builtin_prefetch(static_cast<const char*>(address) + offset);
+}
+
 bool needs_image(size_t record_count, bool has_base) {
   return record_count >= (has_base ? kSelfContainedImageChainLength : kImageChainLength);
 }
@@ -51,7 +55,7 @@ class ImageReader {
 /// Replaces records by images within the versions of one key of a memtable.
 class ChainShortener {
  public:
-  explicit ChainShortener(const RunJob& job) : job_(job), reader_(job) {}
+  ChainShortener(const RunJob& job, Lsn start_lsn) : job_(job), start_lsn_(start_lsn), reader_(job) {}
 
   /// `versions` are oldest first. Their images are valid until the next call.
   void insert_images(const PageKey& key, std::span<Version> versions) {
@@ -79,15 +83,24 @@ class ChainShortener {
   bool replace_by_image(const PageKey& key, std::span<Version> chain, size_t record_count) {
     if (image_count_ == images_.size()) images_.emplace_back();
     Page& page = images_[image_count_++];
-    const bool is_built = chain.front().kind == VersionKind::kRecord
-                              ? reader_.try_read(key, chain.back().lsn, record_count, page)
-                              : job_.storage.redo.rebuild_page(job_.view.timeline, key, chain, page).ok();
+    std::span<const Version> versions = chain;
+    if (chain.front().kind == VersionKind::kRecord) {
+      // A read within the memtable would follow the key's whole list, at one cache miss per version.
+      if (!reader_.try_read(key, start_lsn_, record_count, base_page_)) return false;
+      based_chain_.assign(1, make_image(start_lsn_, base_page_));
+      based_chain_.insert(based_chain_.end(), chain.begin(), chain.end());
+      versions = based_chain_;
+    }
+    const bool is_built = job_.storage.redo.rebuild_page(job_.view.timeline, key, versions, page).ok();
     if (is_built) chain.back() = make_image(chain.back().lsn, page);
     return is_built;
   }
 
   const RunJob& job_;
+  Lsn start_lsn_;
   ImageReader reader_;
+  Page base_page_;
+  std::vector<Version> based_chain_;
   std::deque<Page> images_;
   size_t image_count_ = 0;
 };
@@ -183,22 +196,23 @@ Status write_base_value(const RunJob& job, ChainBuffer& chain, MergeCursor& curs
 
 StatusOr<RunPtr> seal_memtable(const RunJob& job, const Memtable& memtable) {
   constexpr size_t kPrefetchDistance = 16;
-  ChainShortener shortener(job);
+  ChainShortener shortener(job, memtable.get_start_lsn());
   std::vector<Version> versions;
   const auto [entries, keys] = memtable.sort_entries();
   SealWriter writers(job, memtable, keys);
   size_t index = 0;
   for (const auto& [key, end_index] : keys) {
     for (versions.clear(); index < end_index; ++index) {
-      const auto* upcoming_entry = entries[std::min(index + kPrefetchDistance, entries.size() - 1)];
-      for (const size_t offset : {0, 64, 128})
-        __builtin_prefetch(reinterpret_cast<const char*>(upcoming_entry) + offset);
+      prefetch_record(entries[std::min(index + kPrefetchDistance, entries.size() - 1)]);
       versions.push_back(entries[index]->get_version());
     }
     if (versions.size() >= kImageChainLength && is_page_key(key)) shortener.insert_images(key, versions);
     RunWriter& writer = writers.select_writer(key);
-    for (const Version& version : std::views::reverse(versions))
-      RETURN_IF_ERROR(writer.add_version(key, version));
+    for (size_t count = versions.size(); count > 0; --count) {
+      // The start of a long chain has left the CPU cache again.
+      if (count > kPrefetchDistance) prefetch_record(versions[count - 1 - kPrefetchDistance].bytes.data());
+      RETURN_IF_ERROR(writer.add_version(key, versions[count - 1]));
+    }
   }
   return writers.finish();
 }

@@ -66,7 +66,7 @@ class ViewReader {
   std::vector<MissingRange> missing_ranges_;
   /// The indexes that earlier pages of a batch used, by layer id. A lookup in the shared cache writes to
   /// memory that all serving threads use.
-  std::array<std::pair<const Layer*, IndexPtr>, 64> indexes_;
+  std::array<std::pair<const Layer*, IndexPtr>, 32> indexes_;
 };
 
 }  // namespace baton::pageserver

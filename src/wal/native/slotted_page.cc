@@ -28,33 +28,39 @@ void SlottedPage::insert_item(size_t number, std::string_view item) {
   item.copy(space.data(), space.size());
 }
 
+// Unused line pointers and run lengths are unpredictable, so both loops avoid branching on them.
 void SlottedPage::compact_items() {
-  std::array<char, kPageSize> source;
-  std::memcpy(source.data() + header_.pd_upper, bytes_.data() + header_.pd_upper,
-              header_.pd_special - header_.pd_upper);
-  // Items that are adjacent before and after the move form a run, which is copied at once.
-  size_t upper = header_.pd_special;
-  size_t run_start = upper;
-  size_t run_size = 0;
-  const auto copy_run = [&] {
-    if (run_start != upper) std::memcpy(bytes_.data() + upper, source.data() + run_start, run_size);
-  };
+  std::array<uint16_t, kPageSize / sizeof(ItemIdData)> numbers;
+  size_t stored_count = 0;
   for (size_t number = 1, item_count = get_item_count(); number <= item_count; ++number) {
-    ItemIdData item = load_line_pointer(number);
-    if (item.lp_len == 0 || item.lp_flags == LP_UNUSED) continue;
+    const ItemIdData item = load_line_pointer(number);
+    numbers[stored_count] = number;
+    stored_count += static_cast<size_t>(item.lp_len != 0) & static_cast<size_t>(item.lp_flags != LP_UNUSED);
+  }
+
+  // An item is copied in whole chunks from its end. The excess below it is overwritten by the next item.
+  constexpr size_t kChunkBytes = 32;
+  static_assert(kChunkBytes - MAXIMUM_ALIGNOF <= SizeOfPageHeaderData);
+  std::array<char, kPageSize> target;
+  char* const source = bytes_.data();
+  const Header header = header_;
+  size_t upper = header.pd_special;
+  for (const size_t number : std::span(numbers.data(), stored_count)) {
+    char* const line_pointer = source + SizeOfPageHeaderData + (number - 1) * sizeof(ItemIdData);
+    auto item = load_value<ItemIdData>(line_pointer);
     const size_t size = align_size(item.lp_len);
-    if (!require(is_in_item_area(item.lp_off, size) && header_.pd_lower + size <= upper)) return;
-    if (item.lp_off + size != run_start) {
-      copy_run();
-      run_size = 0;
+    if (item.lp_off < header.pd_upper || item.lp_off + size > header.pd_special || header.pd_lower + size > upper)
+        [[unlikely]] {
+      require(false);
+      return;
     }
-    run_start = item.lp_off;
-    run_size += size;
+    for (size_t distance = kChunkBytes; distance < size + kChunkBytes; distance += kChunkBytes)
+      std::memcpy(target.data() + upper - distance, source + item.lp_off + size - distance, kChunkBytes);
     upper -= size;
     item.lp_off = upper;
-    store_value(get_line_pointer_address(number), item);
+    store_value(line_pointer, item);
   }
-  copy_run();
+  std::memcpy(source + upper, target.data() + upper, header.pd_special - upper);
   header_.pd_upper = upper;
   truncate_line_pointers(0);
 }
