@@ -53,11 +53,11 @@ END LOOP; END $$;
 
 )";
 
-/// Adds the time of `function` to `seconds`.
+/// Adds the CPU time of `function` to `seconds`. Waits for the disk occupy no core.
 void measure(double& seconds, const std::function<void()>& function) {
-  const TimePoint start_time = Clock::now();
+  const double start_seconds = get_cpu_seconds(getpid());
   function();
-  seconds += to_seconds(Clock::now() - start_time);
+  seconds += get_cpu_seconds(getpid()) - start_seconds;
 }
 
 RunPtr write_template(const Storage& storage, const wal::TestTimeline& timeline,
@@ -104,7 +104,8 @@ void run_round(std::string_view name, wal::TestTimeline& timeline, std::string_v
 
   const double megabytes = static_cast<double>(wal.size()) / 1e6;
   fmt::print(
-      "{}: {:.0f} MB of WAL, {:.0f} MB stored; MB of WAL/s: ingest {:.0f}, seal {:.0f}, both {:.0f}, merge "
+      "{}: {:.0f} MB of WAL, {:.0f} MB stored; MB of WAL per CPU second: ingest {:.0f}, seal {:.0f}, both "
+      "{:.0f}, merge "
       "{:.0f}, base {:.0f}\n",
       name, megabytes, static_cast<double>(stored_bytes) / 1e6, megabytes / ingest_seconds,
       megabytes / seal_seconds, megabytes / (ingest_seconds + seal_seconds), megabytes / merge_seconds,

@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "bench_support.h"
+#include "common/bytes.h"
 #include "common/page_key.h"
 #include "protocol/pageserver.pb.h"
 #include "rpc/channel.h"
@@ -98,7 +99,12 @@ class PageClient {
     }
     proto::GetPagesReply reply;
     const Status status = frame->parse(reply);
-    BATON_CHECK(status.ok() && frame->payload.substr(0, 8) != std::string(8, '\0'), "no page: {}", status);
+    BATON_CHECK(status.ok(), "no page: {}", status);
+    // Concurrent insertions extend a table by pages that stay empty.
+    ++reply_count_;
+    empty_count_ += load_value<uint64_t>(frame->payload.data()) == 0 ? 1 : 0;
+    BATON_CHECK(empty_count_ < 100 + reply_count_ / 10, "{} of {} replies are empty", empty_count_,
+                reply_count_);
   }
 
   /// Returns the pages served per second of the server's CPU time.
@@ -121,6 +127,8 @@ class PageClient {
   rpc::Channel channel_;
   uint32_t block_count_;
   pid_t server_pid_;
+  uint64_t reply_count_ = 0;
+  uint64_t empty_count_ = 0;
   proto::GetPagesRequest request_;
   std::mt19937 random_{std::random_device()()};
 };

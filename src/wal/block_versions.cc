@@ -93,8 +93,9 @@ Status BlockVersionEmitter::emit_block(const Record& record, const BlockReferenc
   const std::string_view bytes =
       has_page_deltas(block.key.kind) ? encode_visibility_changes(block.key) : clear_log_fields(record.bytes);
   if (bytes.empty()) {
-    return make_error(StatusCode::kUnimplemented, "unsupported change of {} by resource_manager={} info={:#04x}",
-                      to_string(block.key), record.resource_manager, record.info);
+    return make_error(StatusCode::kUnimplemented,
+                      "unsupported change of {} by resource_manager={} info={:#04x}", to_string(block.key),
+                      record.resource_manager, record.info);
   }
   const bool is_initial = block.will_initialize || block.applies_image || is_new_block_[block.id];
   sink.add_version(block.key,
@@ -119,7 +120,7 @@ void BlockVersionEmitter::emit_unreferenced_visibility_changes(const Record& rec
 
 /// Redo needs neither field. They are the least compressible 12 bytes of a small record.
 std::string_view BlockVersionEmitter::clear_log_fields(std::string_view record) {
-  if (record_copy_.size() < record.size()) record_copy_.resize(record.size());
+  if (record.size() > record_copy_.size()) return record;
   std::memcpy(record_copy_.data(), record.data(), record.size());
   store_value(record_copy_.data() + offsetof(XLogRecord, xl_prev), XLogRecPtr{0});
   store_value(record_copy_.data() + offsetof(XLogRecord, xl_crc), pg_crc32c{0});

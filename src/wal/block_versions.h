@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <bitset>
 
 #include "wal/map_forks.h"
@@ -27,7 +28,8 @@ class BlockVersionEmitter {
   std::bitset<kMaxBlockReferenceCount> is_new_block_;
   VisibilityChanges visibility_changes_;
   PageDelta delta_;
-  std::string record_copy_;
+  /// A larger record gains too little from clear_log_fields to be copied.
+  std::array<char, 512> record_copy_;
 };
 
 }  // namespace baton::wal

@@ -49,8 +49,8 @@ void SlottedPage::compact_items() {
     char* const line_pointer = source + SizeOfPageHeaderData + (number - 1) * sizeof(ItemIdData);
     auto item = load_value<ItemIdData>(line_pointer);
     const size_t size = align_size(item.lp_len);
-    if (item.lp_off < header.pd_upper || item.lp_off + size > header.pd_special || header.pd_lower + size > upper)
-        [[unlikely]] {
+    if (item.lp_off < header.pd_upper || item.lp_off + size > header.pd_special ||
+        header.pd_lower + size > upper) [[unlikely]] {
       require(false);
       return;
     }
