@@ -34,7 +34,8 @@ struct PageRequest {
   std::span<BlockNumber> get_blocks() { return {blocks.data(), block_count}; }
 };
 
-/// The requests that this process has sent, oldest first.
+/// The requests that this process has sent, oldest first. A page occurs at most once, because a read checks
+/// the position of only the first occurrence.
 class RequestQueue {
  public:
   /// Valid until the queue changes.
@@ -99,6 +100,7 @@ class RequestBatcher {
   /// Adds `block` unless the queue has its current version.
   void add_block(BlockNumber block) {
     const ForkId& fork = request_.fork;
+    if (std::ranges::count(request_.get_blocks(), block) > 0) return;
     if (is_prefetch_ && is_page_cached(fork, block)) return;
     Lsn last_written_lsn = storage.shared->last_written_lsns.get_page_lsn(fork, block);
     if (const auto slot = get_queue().find_slot(fork, block); slot.request) {
