@@ -38,6 +38,9 @@ constexpr auto kRoutines = [] {
   add_routine(RM_HEAP2_ID, {XLOG_HEAP2_VISIBLE}, redo_heap_visible);
   add_routine(RM_BTREE_ID, {XLOG_BTREE_INSERT_LEAF, XLOG_BTREE_INSERT_UPPER}, redo_btree_insert);
   add_routine(RM_BTREE_ID, {XLOG_BTREE_SPLIT_L, XLOG_BTREE_SPLIT_R}, redo_btree_split);
+  add_routine(RM_BTREE_ID, {XLOG_BTREE_INSERT_POST}, redo_btree_insert_into_posting_list);
+  add_routine(RM_BTREE_ID, {XLOG_BTREE_DEDUP}, redo_btree_deduplicate);
+  add_routine(RM_BTREE_ID, {XLOG_BTREE_DELETE, XLOG_BTREE_VACUUM}, redo_btree_delete);
   add_routine(RM_SEQ_ID, {XLOG_SEQ_LOG}, redo_sequence);
   return routines;
 }();
@@ -61,13 +64,7 @@ uint16_t get_special_size(const Record& record) {
 
 }  // namespace
 
-bool has_native_redo(std::string_view bytes) {
-  const RedoRoutine routine = find_routine(bytes);
-  if (routine != redo_btree_split) return routine != nullptr;
-  Record& record = get_record_buffer();
-  return parse_record(bytes, record).ok() &&
-         ByteReader(record.main_data).read_value<xl_btree_split, SizeOfBtreeSplit>().postingoff == 0;
-}
+bool has_native_redo(std::string_view bytes) { return find_routine(bytes) != nullptr; }
 
 Status apply_native_record(const PageKey& key, const Version& version, PageBytes page) {
   Record& record = get_record_buffer();

@@ -23,6 +23,31 @@ INSERT INTO names SELECT repeat(md5(i::text), 1 + i % 20) FROM generate_series(1
 
 )sql";
 
+/// Rows that reuse freed heap ids split posting lists, also while their page splits. Updates that leave the
+/// key unchanged cause deletions.
+constexpr std::string_view kDuplicateKeyWorkload = R"sql(
+CREATE TABLE duplicates (id int, key int, version int);
+CREATE INDEX ON duplicates (key);
+CREATE INDEX ON duplicates (version);
+INSERT INTO duplicates SELECT i, i % 700, 0 FROM generate_series(1, 14000) i;
+DELETE FROM duplicates WHERE id % 3 = 0 OR id % 700 = 1 AND id > 1;
+
+VACUUM duplicates;
+
+INSERT INTO duplicates SELECT i, i * 7 % 40 + 300, 0 FROM generate_series(1, 4000) i;
+DELETE FROM duplicates WHERE key IN (5, 600, 601);
+
+VACUUM (INDEX_CLEANUP on) duplicates;
+
+DO $$ BEGIN
+  FOR i IN 1..12 LOOP
+    UPDATE duplicates SET version = i WHERE key BETWEEN 100 AND 130;
+    COMMIT;
+  END LOOP;
+END $$;
+
+)sql";
+
 RecordType get_type(std::string_view record) {
   const auto header = load_value<XLogRecord>(record.data());
   return {header.xl_rmid, header.xl_info & XLR_RMGR_INFO_MASK};
@@ -36,7 +61,10 @@ class NativeRedoTest : public testing::Test {
   /// Replays the workload one record at a time with the redo process, and visits those with native redo.
   void visit_records(const Visitor& visit) {
     TestTimeline timeline(directory_.get_path());
-    timeline.ingest(timeline.run_term(std::string(kMixedWorkload).append(kDeepIndexWorkload)).wal);
+    timeline.ingest(
+        timeline
+            .run_term(std::string(kMixedWorkload).append(kDeepIndexWorkload).append(kDuplicateKeyWorkload))
+            .wal);
     for (const auto& [key, versions] : timeline.get_store().get_versions()) {
       if (has_page_deltas(key.kind)) continue;
       Page page(kPageSize);
@@ -70,6 +98,7 @@ class NativeRedoTest : public testing::Test {
 
 TEST_F(NativeRedoTest, EqualsPostgresAfterEveryRecord) {
   std::set<RecordType> types;
+  std::set<RecordType> posting_split_types;
   visit_records([&](const PageKey& key, const Version& version, Page page, const Page& expected) {
     const RecordType type = get_type(version.bytes);
     types.insert(type);
@@ -79,6 +108,10 @@ TEST_F(NativeRedoTest, EqualsPostgresAfterEveryRecord) {
 
     Record record;
     ASSERT_OK(parse_record(version.bytes, record));
+    const bool is_split =
+        type.first == RM_BTREE_ID && (type.second == XLOG_BTREE_SPLIT_L || type.second == XLOG_BTREE_SPLIT_R);
+    if (is_split && load_value<uint16_t>(record.main_data.data() + offsetof(xl_btree_split, postingoff)) != 0)
+      posting_split_types.insert(type);
     std::string variant(version.bytes);
     const size_t main_offset = variant.size() - record.main_data.size();
     if (type == RecordType(RM_HEAP_ID, XLOG_HEAP_LOCK)) {
@@ -93,6 +126,7 @@ TEST_F(NativeRedoTest, EqualsPostgresAfterEveryRecord) {
     expect_equal_result(key, {version.lsn + 8, version.kind, variant}, expected);
   });
 
+  EXPECT_FALSE(posting_split_types.empty());
   for (int resource_manager = 0; resource_manager <= RM_MAX_ID; ++resource_manager) {
     for (int info = 0; info <= XLR_RMGR_INFO_MASK; info += 0x10) {
       EXPECT_EQ(has_native_redo(make_record(resource_manager, info, {})),

@@ -34,7 +34,9 @@ void redo_heap_visible(RedoContext& context);
 
 // btree_redo.cc
 void redo_btree_insert(RedoContext& context);
-/// Only for a split that does not split a posting list.
+void redo_btree_insert_into_posting_list(RedoContext& context);
+void redo_btree_deduplicate(RedoContext& context);
+void redo_btree_delete(RedoContext& context);
 void redo_btree_split(RedoContext& context);
 
 /// Calls `modify` with a copy of the header of a heap tuple, and stores the copy.

@@ -28,6 +28,60 @@ void SlottedPage::insert_item(size_t number, std::string_view item) {
   item.copy(space.data(), space.size());
 }
 
+/// Moves the items below the `size` free bytes at `offset` up, and those at `offset` too in their line
+/// pointers.
+void SlottedPage::close_gap(size_t offset, size_t size) {
+  char* const items = bytes_.data() + header_.pd_upper;
+  std::memmove(items + size, items, offset - header_.pd_upper);
+  header_.pd_upper += size;
+  for (size_t number = 1; number <= get_item_count(); ++number) {
+    ItemIdData item = load_line_pointer(number);
+    if (item.lp_len == 0 || item.lp_off > offset) continue;
+    item.lp_off += size;
+    store_value(get_line_pointer_address(number), item);
+  }
+}
+
+void SlottedPage::shrink_item(size_t number, std::string_view item) {
+  if (!require(!item.empty()) || get_item(number, item.size()).empty()) return;
+  const ItemIdData old_item = load_line_pointer(number);
+  if (!require(is_in_item_area(old_item.lp_off, align_size(old_item.lp_len)))) return;
+  const size_t gap_size = align_size(old_item.lp_len) - align_size(item.size());
+  if (gap_size > 0) close_gap(old_item.lp_off, gap_size);
+  const auto offset = static_cast<unsigned>(old_item.lp_off + gap_size);
+  set_line_pointer(number, {offset, old_item.lp_flags, static_cast<unsigned>(item.size())});
+  item.copy(bytes_.data() + offset, item.size());
+}
+
+void SlottedPage::delete_item(size_t number) {
+  if (!require(number - 1 < get_item_count())) return;
+  const ItemIdData item = load_line_pointer(number);
+  if (!require(is_in_item_area(item.lp_off, align_size(item.lp_len)))) return;
+  char* const address = get_line_pointer_address(number);
+  std::memmove(address, address + sizeof(ItemIdData), (get_item_count() - number) * sizeof(ItemIdData));
+  header_.pd_lower -= sizeof(ItemIdData);
+  close_gap(item.lp_off, align_size(item.lp_len));
+}
+
+void SlottedPage::delete_items(std::string_view numbers) {
+  // PostgreSQL deletes up to two items one by one, which leaves a different layout.
+  if (numbers.size() <= 2 * sizeof(OffsetNumber)) {
+    for (size_t end = numbers.size(); end >= sizeof(OffsetNumber); end -= sizeof(OffsetNumber))
+      delete_item(load_value<OffsetNumber>(numbers.data() + end - sizeof(OffsetNumber)));
+    return;
+  }
+  size_t kept_count = 0;
+  for (size_t number = 1; number <= get_item_count(); ++number) {
+    if (numbers.size() >= sizeof(OffsetNumber) && load_value<OffsetNumber>(numbers.data()) == number) {
+      numbers.remove_prefix(sizeof(OffsetNumber));
+    } else {
+      store_value(get_line_pointer_address(++kept_count), load_line_pointer(number));
+    }
+  }
+  header_.pd_lower = SizeOfPageHeaderData + kept_count * sizeof(ItemIdData);
+  if (require(numbers.empty())) compact_items();
+}
+
 // Unused line pointers and run lengths are unpredictable, so both loops avoid branching on them.
 void SlottedPage::compact_items() {
   std::array<uint16_t, kPageSize / sizeof(ItemIdData)> numbers;

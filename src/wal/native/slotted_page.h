@@ -66,6 +66,11 @@ class SlottedPage {
   /// Adds an item and increases the numbers of the items from `number` on, as index pages do.
   void insert_item(size_t number, std::string_view item);
   void append_item(std::string_view item) { insert_item(get_item_count() + 1, item); }
+  /// Replaces an index page's item with one that is at most as large.
+  void shrink_item(size_t number, std::string_view item);
+  /// Removes items from an index page, and renumbers the others. `numbers` is an ascending OffsetNumber
+  /// array.
+  void delete_items(std::string_view numbers);
 
   /// Moves the items to the end of the page, in the order of their numbers, and removes unused line pointers
   /// at the end of the array.
@@ -91,6 +96,8 @@ class SlottedPage {
   [[nodiscard]] bool is_in_item_area(size_t offset, size_t size) const {
     return offset >= header_.pd_upper && offset + size <= header_.pd_special;
   }
+  void close_gap(size_t offset, size_t size);
+  void delete_item(size_t number);
   std::span<char> reserve_space(size_t number, size_t size, bool adds_line_pointer);
 
   PageBytes bytes_;
