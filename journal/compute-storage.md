@@ -80,9 +80,8 @@ page becomes a random write to a disk that a keeper may share, also for a tenant
 workload on four times `shared_buffers` then ran at 5,494, 5,837 and 4,686 transactions/s without it and at 7,831,
 6,091 and 6,831 with it (32 clients, load average 170), and write p99 was no worse.
 
-So it now starts by itself, once random reads exceed twice `shared_buffers`. Scans and prewarming are prefetched and do
-not count. Admitting a page on its second miss was the alternative: it needs an entry for every miss, and never
-caches a new row before its second read. Checkpoints only invalidate entries, so that they cause no I/O.
+So it started by itself, once random reads exceeded twice `shared_buffers`. [file-cache.md](file-cache.md) describes the
+design that replaced this one, and [bulk-operations.md](bulk-operations.md) the later work on scans.
 
 ## Spill files
 
