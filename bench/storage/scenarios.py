@@ -10,6 +10,7 @@ from storage_cluster import TENANT, get_directory_usage
 from recording import Recording
 
 SWAP_COUNT = 6
+DOWNLOAD_PAUSE_SECONDS = 0.25
 # The phases before and after the fault, as a fraction of its duration.
 MARGIN_FRACTION = 0.025
 
@@ -28,11 +29,16 @@ def run_pageserver_stop(recording: Recording, seconds: float) -> None:
         old_layers = frozenset(os.listdir(layer_directory))
         start_time = time.monotonic()
         cluster.run("node", "start", owner)
-        recording.wait_until(
-            lambda: get_directory_usage(layer_directory, old_layers)[0] >= recording.load.get_data_bytes(),
-            f"{owner} to cache the data again",
-        )
         recording.wait_until(lambda: cluster.is_up(owner), f"{owner} to be up")
+        recording.record_figure("up_seconds", time.monotonic() - start_time)
+        # A follower downloads continuously until it has every current layer, and then only after an upload.
+        cached_bytes = 0
+        while (new_bytes := get_directory_usage(layer_directory, old_layers)[0]) > cached_bytes or (
+            new_bytes < recording.load.get_data_bytes()
+        ):
+            cached_bytes = new_bytes
+            recording.sleep(DOWNLOAD_PAUSE_SECONDS)
+        recording.record_figure("downloaded_mb", cached_bytes / 1e6)
     recording.record_figure("recovery_seconds", time.monotonic() - start_time)
     recording.start_phase("after")
     recording.sleep(seconds * MARGIN_FRACTION)

@@ -81,7 +81,7 @@ class LocalCluster:
         return self.directory / "data" / node_id
 
     def get_node_usage(self, node: Any) -> dict[str, int]:
-        disk_bytes, file_count = get_directory_usage(self.get_data_directory(node["id"]))
+        disk_bytes, file_count = get_directory_usage(Path(node["data_dir"]))
         memory_bytes = 0
         if node["pid"]:
             with contextlib.suppress(psutil.NoSuchProcess):
