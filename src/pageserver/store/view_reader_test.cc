@@ -128,17 +128,25 @@ void run_random_history(uint64_t seed) {
   TestNode second_node(bucket, {}, 64 * kKiB);
   TestShard first_shard(first_node, key);
   TestShard second_shard(second_node, key);
+  uint32_t block_count = 16;
   TestShard* owner = &first_shard;
   TestShard* follower = &second_shard;
-  for (TestShard* shard : {owner, follower}) shard->set_size(64);
+  for (TestShard* shard : {owner, follower}) shard->set_size(block_count);
   owner->acquire();
   for (int step = 0; step < 300; ++step) {
+    // Growth gives bulk layers, whose pages then change again.
+    for (uint64_t count = random() % 8 == 0 ? random() % 8 : 0; count > 0; --count, ++block_count) {
+      for (TestShard* shard : {owner, follower}) {
+        shard->set_size(block_count + 1);
+        shard->write_page(make_page_key(block_count));
+      }
+    }
     for (uint64_t count = random() % 20; count > 0; --count) {
-      const PageKey page = make_page_key(random() % (1 + random() % 64));
+      const PageKey page = make_page_key(block_count - 1 - random() % (1 + random() % block_count));
       const size_t record_count = random() % 50 == 0 ? random() % 1500 : 1 + random() % 8;
       for (TestShard* shard : {owner, follower}) shard->write_page(page, record_count);
     }
-    switch (random() % 12) {
+    switch (random() % 14) {
       case 0:
         owner->freeze();
         break;
@@ -156,10 +164,15 @@ void run_random_history(uint64_t seed) {
         follower->refresh();
         break;
       case 6:
-        owner->compact(false);
-        break;
       case 7:
-        owner->compact(true);
+      case 10: {
+        const auto& pending_runs = owner->stored.manifest.pending_runs();
+        const bool is_base = pending_runs.empty() ? random() % 3 == 0 : pending_runs[0].run().is_base();
+        owner->run_compaction_step(is_base, random() % kMiB);
+        break;
+      }
+      case 11:
+        owner->offload_history();
         break;
       case 8:
         ASSERT_OK(owner->collect_garbage());

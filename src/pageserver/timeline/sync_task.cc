@@ -5,6 +5,7 @@
 #include "pageserver/remote/family.h"
 #include "pageserver/remote/history.h"
 #include "pageserver/remote/manifest_edit.h"
+#include "pageserver/timeline/reader_horizon.h"
 #include "pageserver/timeline/tasks.h"
 
 namespace baton::pageserver {
@@ -237,17 +238,7 @@ class SyncTask {
     for (const proto::LogState& state : states) {
       if (state.oldest_replica_lsn() != 0) lsn = std::min(lsn, Lsn(state.oldest_replica_lsn()));
     }
-    co_return record_reader_lsn(lsn);
-  }
-
-  /// Returns the lowest position since a grace period ago, or 0 if the observations do not reach back so far.
-  /// A replica that is starting from the previous checkpoint has not reported to the keepers yet.
-  Lsn record_reader_lsn(Lsn lsn) {
-    const TimePoint grace_start =
-        Clock::now() - std::min(context_.options.deletion_delay, kMaxReaderGracePeriod);
-    reader_lsns_.emplace_back(lsn, Clock::now());
-    while (reader_lsns_.size() > 1 && reader_lsns_[1].second <= grace_start) reader_lsns_.pop_front();
-    return reader_lsns_.front().second <= grace_start ? std::ranges::min(reader_lsns_).first : Lsn();
+    co_return horizon_.record_oldest_reader(lsn, Clock::now());
   }
 
   Task<Status> expire_old_history() {
@@ -313,7 +304,7 @@ class SyncTask {
   ErrorLog log_;
   /// The manifest that this node wrote last; valid while the timeline's generation is not 0.
   StoredManifest stored_;
-  std::deque<std::pair<Lsn, TimePoint>> reader_lsns_;
+  ReaderHorizon horizon_{std::min(context_.options.deletion_delay, kMaxReaderGracePeriod)};
   TimePoint poll_time_;
   TimePoint maintenance_time_;
 };
