@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "common/crypto.h"
+#include "compute/cpu_affinity.h"
 #include "compute/replica/replay_progress.h"
 #include "compute/spec.h"
 
@@ -89,7 +90,6 @@ void store_address(SockAddr& target, const char* host, int port_number) {
 /// A proxy's Unix socket replaces a loopback connection, and appears as one to pg_hba.conf,
 /// inet_server_port() and pg_stat_activity.
 void present_as_loopback(Port* port) {
-  if (port->laddr.addr.ss_family != AF_UNIX) return;
   store_address(port->laddr, ListenAddresses, PostPortNumber);
   store_address(port->raddr, "127.0.0.1", 0);
   // PostgreSQL would otherwise try to read and set these options on the socket.
@@ -103,7 +103,10 @@ void present_as_loopback(Port* port) {
 
 void admit_client(Port* port) {
   check_proxy_token(port);
-  present_as_loopback(port);
+  if (port->laddr.addr.ss_family == AF_UNIX) {
+    present_as_loopback(port);
+    start_adapting_cpu_affinity();
+  }
   adopt_channel_binding(port);
   const char* lsn_text = take_parameter(port, "baton.min_replay_lsn");
   const char* timeout_text = take_parameter(port, kTimeoutParameter);

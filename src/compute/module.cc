@@ -1,5 +1,6 @@
 #include "common/local_socket.h"
 #include "compute/client_admission.h"
+#include "compute/cpu_affinity.h"
 #include "compute/full_disk.h"
 #include "compute/huge_pages.h"
 #include "compute/log/backpressure.h"
@@ -41,6 +42,7 @@ void init_compute() {
   // One term has one set of processes: after a crash there is no local WAL to recover from.
   SetConfigOption("restart_after_crash", "off", PGC_POSTMASTER, PGC_S_OVERRIDE);
   init_client_admission();
+  init_cpu_affinity();
   init_unsupported_checks();
   init_full_disk_handling();
   init_storage();

@@ -1,6 +1,7 @@
 #include "proxy/relay_loop.h"
 
 #include <algorithm>
+#include <thread>
 
 namespace baton::proxy {
 namespace {
@@ -124,7 +125,10 @@ void RelayLoop::run() {
 void RelayLoop::wait_for_events(TimePoint deadline) {
   const TimePoint sleep_time = now_ + (is_busy_ ? options_.busy_poll_time : Duration::zero());
   do {
-    poller_.wait_for_events(now_ < sleep_time ? Duration::zero() : deadline - now_);
+    const bool is_polling = now_ < sleep_time;
+    poller_.wait_for_events(is_polling ? Duration::zero() : deadline - now_);
+    // The kernel often queues the process that this thread has just woken on this thread's CPU.
+    if (is_polling && !poller_.has_events()) std::this_thread::yield();
     now_ = Clock::now();
   } while (!poller_.has_events() && now_ < deadline);
 }
