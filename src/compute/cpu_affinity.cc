@@ -33,7 +33,9 @@ struct Usage {
 
 int reserved_cpu_percent = 0;
 cpu_set_t allowed_cpus;
-int excluded_cpu_count = 0;
+/// The allowed CPUs without the reserved ones.
+cpu_set_t backend_cpus;
+bool is_restricted = false;
 TimePoint next_check_time;
 Usage last_usage;
 
@@ -45,16 +47,19 @@ Usage get_usage() {
           .burst_count = usage.ru_nvcsw};
 }
 
-/// Excludes the last `count` of the allowed CPUs. A failure leaves the previous affinity.
-void exclude_cpus(int count) {
-  if (std::exchange(excluded_cpu_count, count) == count) return;
-  cpu_set_t cpus = allowed_cpus;
-  for (int cpu = CPU_SETSIZE - 1; count > 0; --cpu) {
-    if (CPU_ISSET(cpu, &cpus)) --count;
-    CPU_CLR(cpu, &cpus);
+/// Returns false if this machine reserves no CPUs.
+bool split_allowed_cpus() {
+  if (sched_getaffinity(0, sizeof(allowed_cpus), &allowed_cpus) != 0) return false;
+  const int cpu_count = CPU_COUNT(&allowed_cpus);
+  const int backend_cpu_count = cpu_count - cpu_count * reserved_cpu_percent / 100;
+  for (int cpu = 0; CPU_COUNT(&backend_cpus) < backend_cpu_count; ++cpu) {
+    if (CPU_ISSET(cpu, &allowed_cpus)) CPU_SET(cpu, &backend_cpus);
   }
-  sched_setaffinity(0, sizeof(cpus), &cpus);
+  return cpu_count >= kMinCpuCount && backend_cpu_count < cpu_count;
 }
+
+/// A failure leaves the previous affinity.
+void set_affinity(const cpu_set_t& cpus) { sched_setaffinity(0, sizeof(cpus), &cpus); }
 
 void adapt_cpu_affinity(XactEvent event, void* /*argument*/) {
   if (event != XACT_EVENT_COMMIT && event != XACT_EVENT_ABORT) return;
@@ -65,7 +70,8 @@ void adapt_cpu_affinity(XactEvent event, void* /*argument*/) {
   const int64_t burst_count = last_usage.burst_count - previous.burst_count;
   const bool has_short_bursts =
       burst_count >= kMinBurstCount && last_usage.cpu_time - previous.cpu_time < burst_count * kMaxBurstTime;
-  exclude_cpus(has_short_bursts ? CPU_COUNT(&allowed_cpus) * reserved_cpu_percent / 100 : 0);
+  if (std::exchange(is_restricted, has_short_bursts) != has_short_bursts)
+    set_affinity(is_restricted ? backend_cpus : allowed_cpus);
 }
 
 }  // namespace
@@ -73,15 +79,19 @@ void adapt_cpu_affinity(XactEvent event, void* /*argument*/) {
 void init_cpu_affinity() {
   DefineCustomIntVariable("baton.reserved_cpu_percent",
                           "Share of the CPUs that backends with short requests leave to a local proxy.",
-                          nullptr, &reserved_cpu_percent, 45, 0, 75, PGC_SIGHUP, 0, nullptr, nullptr,
+                          nullptr, &reserved_cpu_percent, 50, 0, 75, PGC_POSTMASTER, 0, nullptr, nullptr,
                           nullptr);
 }
 
 void start_adapting_cpu_affinity() {
-  if (sched_getaffinity(0, sizeof(allowed_cpus), &allowed_cpus) != 0 ||
-      CPU_COUNT(&allowed_cpus) < kMinCpuCount)
-    return;
-  RegisterXactCallback(adapt_cpu_affinity, nullptr);
+  if (split_allowed_cpus()) RegisterXactCallback(adapt_cpu_affinity, nullptr);
+}
+
+void move_to_reserved_cpus() {
+  if (!split_allowed_cpus()) return;
+  cpu_set_t reserved_cpus;
+  CPU_XOR(&reserved_cpus, &allowed_cpus, &backend_cpus);
+  set_affinity(reserved_cpus);
 }
 
 }  // namespace baton::compute

@@ -12,4 +12,7 @@ void init_cpu_affinity();
 /// keepers'. Those wait in turn if any CPU may have a queue of backends. See journal/main-job-speed.md.
 void start_adapting_cpu_affinity();
 
+/// Restricts this process to the reserved CPUs, if the machine has any.
+void move_to_reserved_cpus();
+
 }  // namespace baton::compute

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "compute/cpu_affinity.h"
 #include "compute/log/backpressure.h"
 #include "compute/log/keeper_connections.h"
 #include "compute/log/quorum_flush.h"
@@ -225,6 +226,7 @@ extern "C" PGDLLEXPORT void baton_run_proposer(Datum /*argument*/) {
   pqsignal(SIGHUP, handle_signal);
   pqsignal(SIGTERM, handle_signal);
   BackgroundWorkerUnblockSignals();
+  move_to_reserved_cpus();
   (new ProposerWorker(get_spec()))->run();
 }
 
