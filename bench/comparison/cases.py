@@ -1,6 +1,7 @@
 """The measured workloads."""
 
 import argparse
+import itertools
 import json
 import os
 import random
@@ -8,7 +9,8 @@ import subprocess
 import sys
 import tempfile
 import time
-from dataclasses import dataclass
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from comparison.systems import WORKLOAD_DIRECTORY, System, run_command, run_sql
@@ -37,8 +39,14 @@ SCRIPT_CASES = {
     "transfer": ScriptCase(SQL_DIRECTORY / "transfer.sql", 128, "SELECT count(*) FROM transfer"),
     "hot-row": ScriptCase(SQL_DIRECTORY / "increment_counter.sql", 32, "SELECT value FROM counter"),
     "job-queue": ScriptCase(SQL_DIRECTORY / "process_job.sql", 32, "SELECT count(*) FROM finished_job"),
+    "wide-json": ScriptCase(
+        SQL_DIRECTORY / "revise_document.sql", 32, "SELECT sum((body -> 'revision')::int) FROM document"
+    ),
 }
-CASE_NAMES = [*MAIN_CASE_RATES, *SCRIPT_CASES]
+# Half the peak, while another connection repeats MAINTENANCE_COMMANDS.
+MAINTENANCE_CASE = "maintenance"
+MAINTENANCE_COMMANDS = ["REINDEX INDEX CONCURRENTLY parcel_pkey", "VACUUM (ANALYZE) parcel"]
+CASE_NAMES = [*MAIN_CASE_RATES, *SCRIPT_CASES, MAINTENANCE_CASE]
 
 
 @dataclass
@@ -116,9 +124,20 @@ def run_script_case(system: System, case_name: str, options: argparse.Namespace)
     return Measurement(system.name, case_name, is_correct, len(latencies) / options.seconds, {"write": summary})
 
 
+def run_maintenance_case(system: System, options: argparse.Namespace) -> Measurement:
+    with ThreadPoolExecutor(1) as pool:
+        result = pool.submit(run_main_case, system, "half-peak", options)
+        for command in itertools.takewhile(lambda _: not result.done(), itertools.cycle(MAINTENANCE_COMMANDS)):
+            run_sql(system.url, "-c", command)
+    return replace(result.result(), case=MAINTENANCE_CASE)
+
+
 def measure_case(system: System, case_name: str, options: argparse.Namespace) -> Measurement:
     wait_until_machine_is_idle()
     start_ticks = read_cpu_ticks()
-    measurement = (run_main_case if case_name in MAIN_CASE_RATES else run_script_case)(system, case_name, options)
+    if case_name == MAINTENANCE_CASE:
+        measurement = run_maintenance_case(system, options)
+    else:
+        measurement = (run_main_case if case_name in MAIN_CASE_RATES else run_script_case)(system, case_name, options)
     measurement.steal_percent = round(100 * get_cpu_share("steal", start_ticks), 1)
     return measurement

@@ -1,8 +1,11 @@
 """Starts and stops the systems under comparison."""
 
+import contextlib
 import os
 import shutil
 import subprocess
+import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -16,6 +19,18 @@ def run_command(*arguments: str | Path, environment: dict[str, str] | None = Non
 
 def run_sql(url: str, *arguments: str | Path) -> str:
     return run_command("psql", "-XqAt", "-v", "ON_ERROR_STOP=1", *arguments, url)
+
+
+@contextlib.contextmanager
+def prepare_environment() -> Iterator[Path]:
+    """Puts stock PostgreSQL on PATH, and yields a temporary directory for the systems."""
+    subprocess.run([REPOSITORY / "postgres/build", "--stock"], check=True)
+    os.environ["PATH"] = f"{REPOSITORY}/build/postgres-stock/install/bin:{os.environ['PATH']}:/usr/sbin"
+    # The peer has no certificate, so no client uses TLS.
+    os.environ["PGSSLMODE"] = "disable"
+    with tempfile.TemporaryDirectory(prefix="baton-compare-") as name:
+        os.chmod(name, 0o755)
+        yield Path(name)
 
 
 class System:
@@ -48,6 +63,8 @@ class BatonCluster(System):
         for key, value in self.options.items():
             if "." in key and not key.startswith("baton."):
                 node_options.append(f"--node-option={key}={value}")
+            elif key == "retention":
+                tenant_options.append(f"--retention={value}")
             else:
                 tenant_options.append(f"--set={key}={value}")
         self.url = self.run_cli("up", f"--base-port={self.base_port}", *node_options)

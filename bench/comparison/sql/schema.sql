@@ -1,5 +1,5 @@
 SET client_min_messages = warning;
-DROP TABLE IF EXISTS account, transfer, counter, job, finished_job;
+DROP TABLE IF EXISTS account, transfer, counter, job, finished_job, document;
 
 CREATE TABLE account AS SELECT id, 0::bigint AS balance FROM generate_series(1, 200000) AS id;
 ALTER TABLE account ADD PRIMARY KEY (id);
@@ -11,4 +11,10 @@ CREATE TABLE job (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, payload te
 INSERT INTO job (payload) SELECT md5(id::text) FROM generate_series(1, 1000) AS id;
 CREATE TABLE finished_job (id bigint PRIMARY KEY, payload text NOT NULL);
 
-VACUUM (ANALYZE) account, counter, job;
+CREATE TABLE document AS
+SELECT id, jsonb_object_agg('key' || key, md5(random()::text)) || '{"revision": 0}' AS body
+FROM generate_series(1, 5000) AS id, generate_series(1, 200) AS key
+GROUP BY id;
+ALTER TABLE document ADD PRIMARY KEY (id);
+
+VACUUM (ANALYZE) account, counter, job, document;
