@@ -35,6 +35,8 @@ uint64_t make_entry(uint64_t hash, uint32_t slot_index) { return (hash >> 32 | 1
 
 struct alignas(64) SlotTable::Header {
   std::atomic<uint32_t> used_count;
+  /// Never cleared: a slot that was being written during shrink_to(0) keeps its page.
+  std::atomic<bool> has_entries;
   alignas(64) std::atomic<uint64_t> clock_hand;
 };
 
@@ -104,7 +106,7 @@ SlotTable::Bucket& SlotTable::get_bucket(uint64_t hash) const { return buckets_[
 
 std::optional<SlotTable::Match> SlotTable::find_slot(const PageId& page) const {
   // An unused table touches no memory.
-  if (header_->used_count == 0) return std::nullopt;
+  if (!header_->has_entries) return std::nullopt;
   const uint64_t hash = compute_hash(page);
   for (const std::atomic<uint64_t>& way : get_bucket(hash).entries) {
     const uint64_t entry = way.load();
@@ -178,6 +180,7 @@ std::optional<uint32_t> SlotTable::begin_insertion(const PageId& page, bool may_
   if (!index) index = lock_victim();
   if (!index) return std::nullopt;
   slots_[*index].store_page(page);
+  if (!header_->has_entries) header_->has_entries = true;
 
   // Only the holder of a slot's lock adds an entry for it, so a displaced page never becomes visible again.
   const uint64_t hash = compute_hash(page);

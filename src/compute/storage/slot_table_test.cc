@@ -111,6 +111,19 @@ TEST(SlotTableTest, RejectsReadThatOverlapsReplacement) {
   EXPECT_EQ(test.insert_page(2), std::nullopt);
 }
 
+TEST(SlotTableTest, InvalidatesPageThatWasBeingWrittenDuringShrinkToZero) {
+  TestTable test(10);
+  test.insert_page(0);
+  ASSERT_EQ(test.table.begin_insertion(make_page(1), true), 1U);
+  test.table.shrink_to(0);
+  test.table.finish_write(1, SlotTable::Content{.checksum = 1});
+
+  test.table.invalidate_page(make_page(1));
+  ASSERT_EQ(test.insert_page(2), 0U);
+
+  EXPECT_FALSE(test.read_page(1));
+}
+
 TEST(SlotTableTest, ConcurrentProcessesReadOnlyCurrentVersions) {
   constexpr uint32_t kThreadCount = 4;
   constexpr uint32_t kPagesPerThread = 12;
