@@ -91,6 +91,7 @@ Compute::Compute(World& world, size_t machine_index, const proto::AttachRequest&
       timer_(*this, [this] { drive(); }),
       handle_exit_(std::move(handle_exit)),
       retained_bytes_(world.pick_index(2) * 64 * kKiB) {
+  proposer_.set_commit_awaited(attach.writer().term() % 2 == 0);
   schedule({}, [this] { run_workload(); });
 }
 
