@@ -23,6 +23,7 @@ LONG_TEST_PATTERNS = [
     "test_random_workload",
     "test_far_behind_keeper",
     "test_secret_is_replaced",
+    "test_new_fixture_opens",
 ]
 running_clusters = []
 

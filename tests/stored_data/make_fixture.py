@@ -9,6 +9,7 @@ from pathlib import Path
 from support.addresses import ETCD_PORT_OFFSET
 from support.cluster import BATON, Cluster, run_program
 from support.control_plane import make_s3_client
+from support.page_store import list_objects
 from support.waiting import wait_until
 
 FIXTURE_DIRECTORY = Path(__file__).resolve().parent
@@ -17,6 +18,7 @@ SECRET = "public-test-fixture-not-a-secret-never-use"
 TENANT_OPTIONS = ["--retention=36500d", "--set=max_prepared_transactions=2"]
 # Each is written again at the next start. The proxies' certificate would expire.
 EXCLUDED_PATHS = ["logs", "run", "up.lock", "proxy.crt", "proxy.key", "data/etcd-1/tls", "data/agent-*/computes"]
+PAGESERVER_OPTIONS = {"pageserver.memtable_size": "1MB", "pageserver.manifest_history_layers": 1}
 SCHEMA = """
 CREATE TABLE parcel (id serial PRIMARY KEY, round int, tags int[], label text);
 CREATE INDEX ON parcel USING gin (tags);
@@ -45,7 +47,7 @@ def start_cluster(cluster):
         f'local = {{host = "{cluster.host}", base_port = {cluster.base_port}}}\n'
     )
     keys = [f"{role}.object_store.secret_key" for role in ("keeper", "pageserver", "controller")] + ["blob.secret_key"]
-    cluster.start(node_options=dict.fromkeys(keys, SECRET))
+    cluster.start(node_options={**dict.fromkeys(keys, SECRET), **PAGESERVER_OPTIONS})
 
 
 def write_round(cluster, name, round_number):
@@ -58,6 +60,20 @@ def write_round(cluster, name, round_number):
         )
         connection.execute("UPDATE parcel SET label = label || %s WHERE id %% 5 = 0", (str(round_number),))
         connection.execute("DELETE FROM parcel WHERE id %% 17 = %s", (round_number + 1,))
+
+
+def move_runs_to_history(cluster):
+    """Dropping most of a tenant's data causes a base run, which ends the need for the earlier runs."""
+    cluster.query("CREATE TABLE filler AS SELECT repeat('x', 1900) FROM generate_series(1, 18000)")
+    cluster.run("tenant", "flush", "main")
+    cluster.query("DROP TABLE filler")
+
+    def has_history_object():
+        cluster.query("CHECKPOINT", admin=True)
+        cluster.run("tenant", "flush", "main")
+        return any("/history-" in key for key in list_objects(cluster))
+
+    wait_until(has_history_object, "a history object", interval=1)
 
 
 def record_checks(cluster, name):
@@ -76,6 +92,7 @@ def fill_cluster(cluster):
     history = {"checks": record_checks(cluster, "main")}
     history["lsn"] = cluster.query("SELECT baton.get_session_lsn()::text")[0][0]
     cluster.run("tenant", "branch", "main", "branch", *TENANT_OPTIONS)
+    move_runs_to_history(cluster)
     names = ("main", "sharded", "branch")
     for name in names:
         write_round(cluster, name, 2)
@@ -83,6 +100,8 @@ def fill_cluster(cluster):
         cluster.swap(name)
         cluster.run("tenant", "flush", name)
     wait_for_catalog_backup(cluster)
+    for pattern in ("/wal/", "/shard-0-2/layer-", "/shard-1-2/layer-", "/shard-1-2/manifest", "/family/"):
+        assert any(pattern in key for key in list_objects(cluster)), pattern
 
     # These writes exist only in the keepers' journals.
     cluster.run("blob", "fault", "--outage")
