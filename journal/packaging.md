@@ -29,8 +29,9 @@ of 2 s.
 | A `baton` command | One more step than every other role needs |
 | **The launcher asks the peers when it has no log** | Chosen. If they know it as a member that has run, it removes that member and adds a new one, so it cannot vote twice in a term |
 
-If no peer answers, it cannot tell a lost disk from a first start and bootstraps. etcd then refuses to go on when the
-peers return, and the directory has to be emptied again.
+The first version bootstrapped when no peer answered. A review showed that an emptied member would then run under its
+former identifier, and could vote for a peer that lacks committed entries. Now it waits, and meanwhile answers on its
+peer port with an empty member list, so that the members of a new cluster recognize that a majority has no log.
 
 ## A port conflict in the tests
 

@@ -35,17 +35,6 @@ std::string read_peer_url(Settings& settings) {
                                          node::read_address(settings, "peer_listen").port});
 }
 
-/// Returns whether this member has no log and is to join the cluster that the other members run.
-StatusOr<bool> prepare_join_if_empty(Settings& settings) {
-  const fs::path log_directory = fs::path(settings.get_required_string("data_dir")) / "member/wal";
-  if (std::error_code error; fs::exists(log_directory, error) || error) return false;
-  std::vector<std::string> peer_urls = settings.get_list("members");
-  for (std::string& url : peer_urls) url.erase(0, url.find('=') + 1);
-  ASSIGN_OR_RETURN(const auto secret, rpc::ClusterSecret::load(settings.get_required_string("secret_file")));
-  ASSIGN_OR_RETURN(const TlsIdentity identity, secret.get_etcd_identity());
-  return prepare_etcd_join(read_peer_url(settings), peer_urls, identity);
-}
-
 /// etcd reads its identity only from files.
 Status write_identity(Settings& settings) {
   const fs::path directory = settings.get_required_string("data_dir");
@@ -72,12 +61,30 @@ sigset_t make_signal_set(std::initializer_list<int> signal_numbers) {
   return signals;
 }
 
+bool sleep_unless_stopped() {
+  const sigset_t stop_signals = make_signal_set({SIGTERM, SIGINT});
+  return sigtimedwait(&stop_signals, nullptr, &kRestartDelay) <= 0;
+}
+
+StatusOr<EtcdStart> prepare_start(Settings& settings) {
+  // With a log, etcd ignores how it is told to start.
+  const fs::path log_directory = fs::path(settings.get_required_string("data_dir")) / "member/wal";
+  if (std::error_code error; fs::exists(log_directory, error)) return EtcdStart::kJoin;
+  EmptyEtcdMember self = {read_peer_url(settings), settings.get_required_string("peer_listen"),
+                          settings.get_list("members")};
+  for (std::string& url : self.configured_urls) url.erase(0, url.find('=') + 1);
+  ASSIGN_OR_RETURN(const auto secret, rpc::ClusterSecret::load(settings.get_required_string("secret_file")));
+  ASSIGN_OR_RETURN(self.identity, secret.get_etcd_identity());
+  return prepare_etcd_start(self, sleep_unless_stopped);
+}
+
 /// Runs etcd until it exits. Returns OK if this process was asked to stop, and Aborted if a signal killed
 /// etcd. Requires that SIGTERM, SIGINT and SIGCHLD are blocked.
 Status run_member(Settings& settings, std::vector<std::string> arguments) {
   RETURN_IF_ERROR(write_identity(settings));
-  ASSIGN_OR_RETURN(const bool is_joining, prepare_join_if_empty(settings));
-  if (is_joining) arguments.emplace_back("--initial-cluster-state=existing");
+  ASSIGN_OR_RETURN(const EtcdStart start, prepare_start(settings));
+  if (start == EtcdStart::kStopped) return OkStatus();
+  if (start == EtcdStart::kJoin) arguments.emplace_back("--initial-cluster-state=existing");
   ASSIGN_OR_RETURN(const Process process, spawn_process({.arguments = arguments,
                                                          .output_descriptor = STDOUT_FILENO,
                                                          .error_descriptor = STDERR_FILENO,
@@ -104,7 +111,6 @@ Status supervise_member(Settings& settings, const std::vector<std::string>& argu
   const fs::path directory = settings.get_required_string("data_dir");
   const sigset_t blocked_signals = make_signal_set({SIGTERM, SIGINT, SIGCHLD});
   pthread_sigmask(SIG_BLOCK, &blocked_signals, nullptr);
-  const sigset_t stop_signals = make_signal_set({SIGTERM, SIGINT});
   while (true) {
     const TimePoint start_time = Clock::now();
     Status status = run_member(settings, arguments);
@@ -113,7 +119,7 @@ Status supervise_member(Settings& settings, const std::vector<std::string>& argu
     spdlog::error("{}; restarting it once {} has {} MiB available", status, directory.string(),
                   kMinAvailableBytes / kMiB);
     do {
-      if (sigtimedwait(&stop_signals, nullptr, &kRestartDelay) > 0) return OkStatus();
+      if (!sleep_unless_stopped()) return OkStatus();
     } while (is_disk_full(directory));
   }
 }

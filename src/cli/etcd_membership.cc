@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/asio/thread_pool.hpp>
 #include <nlohmann/json.hpp>
-#include <thread>
 
 #include "http/client.h"
+#include "http/server.h"
+#include "rpc/server.h"
 
 namespace baton::cli {
 namespace {
@@ -43,68 +45,91 @@ StatusOr<std::vector<Member>> fetch_members(http::Client& client, const std::str
 Status change_members(http::Client& client, const std::string& client_url, std::string_view operation,
                       const Json& request) {
   const std::string body = request.dump();
-  const auto send_request = [&] {
-    return client.send({.method = "POST",
-                        .url = fmt::format("{}/v3/cluster/member/{}", client_url, operation),
-                        .body = body,
-                        .idle_timeout = kChangeTimeout});
-  };
-  const TimePoint deadline = Clock::now() + kChangeTimeout;
-  auto response = send_request();
-  // etcd answers 503 until the remaining members have been connected for 5 s.
-  while (response.ok() && response->status == 503 && Clock::now() < deadline) {
-    std::this_thread::sleep_for(500ms);
-    response = send_request();
-  }
+  const auto response = client.send({.method = "POST",
+                                     .url = fmt::format("{}/v3/cluster/member/{}", client_url, operation),
+                                     .body = body,
+                                     .idle_timeout = kChangeTimeout});
   if (response.ok() && response->status == 200) return OkStatus();
   return make_error(StatusCode::kUnavailable,
                     "cannot {} an etcd member at {}, which needs a majority of the members: {}", operation,
                     client_url, response.ok() ? response->body : response.status().ToString());
 }
 
-/// Returns the member whose position the one at `peer_url` takes, or null.
+/// Returns the member whose position `self` takes, or null.
 const Member* find_replaced_member(http::Client& client, const std::vector<Member>& members,
-                                   const std::string& peer_url,
-                                   const std::vector<std::string>& configured_urls) {
-  auto member = std::ranges::find(members, peer_url, &Member::peer_url);
+                                   const EmptyEtcdMember& self) {
+  auto member = std::ranges::find(members, self.peer_url, &Member::peer_url);
   if (member == members.end()) {
     member = std::ranges::find_if(members, [&](const Member& candidate) {
-      return std::ranges::count(configured_urls, candidate.peer_url) == 0 &&
+      return std::ranges::count(self.configured_urls, candidate.peer_url) == 0 &&
              !fetch_members(client, candidate.peer_url).ok();
     });
   }
   return member == members.end() ? nullptr : &*member;
 }
 
-}  // namespace
+/// `members` is the list of the running member at `responder_url`.
+StatusOr<EtcdStart> enter_cluster(http::Client& client, const std::vector<Member>& members,
+                                  const std::string& responder_url, const EmptyEtcdMember& self) {
+  const Member* replaced = find_replaced_member(client, members, self);
+  if (replaced != nullptr && replaced->peer_url == self.peer_url && replaced->client_url.empty())
+    return replaced->name.empty() ? EtcdStart::kJoin : EtcdStart::kBootstrap;
+  const auto responder = std::ranges::find(members, responder_url, &Member::peer_url);
+  if (responder == members.end() || responder->client_url.empty())
+    return make_error(StatusCode::kUnavailable, "{} serves no clients yet", responder_url);
+  if (replaced != nullptr) {
+    RETURN_IF_ERROR(
+        change_members(client, responder->client_url, "remove", {{"ID", std::to_string(replaced->id)}}));
+    spdlog::warn("data_dir is empty: a new etcd member replaces {}", replaced->peer_url);
+  } else if (members.size() >= self.configured_urls.size()) {
+    return make_error(StatusCode::kUnavailable, "etcd already has {} members: stop the one that {} replaces",
+                      members.size(), self.peer_url);
+  }
+  RETURN_IF_ERROR(
+      change_members(client, responder->client_url, "add", {{"peerURLs", Json::array({self.peer_url})}}));
+  return EtcdStart::kJoin;
+}
 
-StatusOr<bool> prepare_etcd_join(const std::string& peer_url, const std::vector<std::string>& configured_urls,
-                                 const TlsIdentity& identity) {
-  http::Client client({.identity = identity});
-  for (const std::string& url : configured_urls) {
-    if (url == peer_url) continue;
+StatusOr<EtcdStart> consult_peers(const EmptyEtcdMember& self) {
+  http::Client client({.identity = self.identity});
+  size_t empty_count = 1;
+  Status refusal;
+  for (const std::string& url : self.configured_urls) {
+    if (url == self.peer_url) continue;
     const auto members = fetch_members(client, url);
     if (!members.ok()) continue;
-    const auto responder = std::ranges::find(*members, url, &Member::peer_url);
-    if (responder == members->end() || responder->client_url.empty()) continue;
-
-    const Member* replaced = find_replaced_member(client, *members, peer_url, configured_urls);
-    if (replaced != nullptr && replaced->peer_url == peer_url && replaced->client_url.empty())
-      return replaced->name.empty();
-    if (replaced != nullptr) {
-      spdlog::warn("data_dir is empty: replacing the etcd member {} with a new one", replaced->peer_url);
-      RETURN_IF_ERROR(
-          change_members(client, responder->client_url, "remove", {{"ID", std::to_string(replaced->id)}}));
-    } else if (members->size() >= configured_urls.size()) {
-      return make_error(StatusCode::kFailedPrecondition,
-                        "etcd already has {} members: stop the one that {} replaces", members->size(),
-                        peer_url);
+    if (members->empty()) {
+      ++empty_count;
+      continue;
     }
-    RETURN_IF_ERROR(
-        change_members(client, responder->client_url, "add", {{"peerURLs", Json::array({peer_url})}}));
-    return true;
+    StatusOr<EtcdStart> start = enter_cluster(client, *members, url, self);
+    if (start.ok()) return start;
+    refusal = start.status();
   }
-  return false;
+  RETURN_IF_ERROR(refusal);
+  if (2 * empty_count > self.configured_urls.size()) return EtcdStart::kBootstrap;
+  return absl::UnavailableError("too few of the other members answer");
+}
+
+}  // namespace
+
+StatusOr<EtcdStart> prepare_etcd_start(const EmptyEtcdMember& self,
+                                       const std::function<bool()>& sleep_unless_stopped) {
+  if (self.configured_urls.size() <= 1) return EtcdStart::kBootstrap;
+  // Its destructor closes the listener, which leaves the port to etcd.
+  asio::thread_pool pool(1);
+  ASSIGN_OR_RETURN(auto listener, rpc::open_listener(pool.get_executor(), self.peer_listen));
+  ASSIGN_OR_RETURN(http::TlsContext context, http::make_tls_context(self.identity));
+  const auto send_empty_list = [](http::Exchange& exchange) { exchange.send_response({.body = "[]"}); };
+  http::start_server(std::move(listener), {}, send_empty_list, {.context = std::move(context)});
+  Status previous_cause;
+  do {
+    StatusOr<EtcdStart> start = consult_peers(self);
+    if (start.ok()) return start;
+    if (std::exchange(previous_cause, start.status()) != start.status())
+      spdlog::warn("data_dir is empty, so etcd waits for its peers: {}", start.status());
+  } while (sleep_unless_stopped());
+  return EtcdStart::kStopped;
 }
 
 }  // namespace baton::cli

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -7,13 +8,25 @@
 
 namespace baton::cli {
 
-/// Prepares the start of the etcd member at `peer_url`, whose data directory is empty. `configured_urls` has
-/// every member's peer URL. Returns false if the member is to bootstrap a new cluster, and true if it is to
-/// join the running one.
+struct EmptyEtcdMember {
+  std::string peer_url;
+  /// The "host:port" to bind for peer_url.
+  std::string peer_listen;
+  /// Every member's peer URL.
+  std::vector<std::string> configured_urls;
+  TlsIdentity identity;
+};
+
+enum class EtcdStart : uint8_t { kBootstrap, kJoin, kStopped };
+
+/// Waits until a member without a log can start safely. `sleep_unless_stopped` runs between attempts, and
+/// ends the wait by returning false.
 ///
-/// A member that lost its log must not vote under its former identifier, so this removes that identifier and
-/// adds a new one. A new host replaces a member that is neither configured nor reachable. Both need a quorum.
-StatusOr<bool> prepare_etcd_join(const std::string& peer_url, const std::vector<std::string>& configured_urls,
-                                 const TlsIdentity& identity);
+/// A member that lost its log must not vote under its former identifier. It therefore bootstraps only if a
+/// peer confirms that it has never run, or if a majority has no log; to show that, a waiting member serves an
+/// empty member list. Otherwise a quorum of its peers removes that identifier and adds a new one. A new host
+/// replaces a member that is neither configured nor reachable.
+StatusOr<EtcdStart> prepare_etcd_start(const EmptyEtcdMember& self,
+                                       const std::function<bool()>& sleep_unless_stopped);
 
 }  // namespace baton::cli

@@ -9,7 +9,7 @@ import pytest
 from support.addresses import BASE_PORT, reserve_loopback_host
 from support.cluster import BATON, Cluster, run_program
 from support.control_plane import call_etcd, encode_base64
-from support.processes import kill_tree
+from support.processes import freeze_tree, kill_tree, resume_processes
 from support.waiting import wait_until
 
 # With this, the members have the client port that call_etcd expects.
@@ -38,7 +38,8 @@ class Members:
         flags = ["--host", host, "--listen-host", host, "--base-port", MACHINE_BASE_PORT]
         machine.run("configure", "etcd", *flags)
         command = [BATON, "serve", "etcd", "--config", "etcd.toml", "--data_dir=data/etcd-1"]
-        self.processes[host] = subprocess.Popen(command, cwd=machine.directory)
+        with open(machine.directory / "log", "w") as log:
+            self.processes[host] = subprocess.Popen(command, cwd=machine.directory, stdout=log, stderr=log)
         return machine
 
     def kill_member(self, host):
@@ -73,7 +74,12 @@ def test_empty_member_replaces_the_lost_one(members, has_new_host):
     members.kill_member(members.hosts[0])
     if has_new_host:
         members.hosts[0] = reserve_loopback_host()
+    # Until its peers answer, the member cannot tell a lost disk from a new cluster.
+    frozen_processes = [child for process in members.processes.values() for child in freeze_tree(process.pid)]
     replacement = members.start_empty_member(members.hosts[0])
+    wait_until(lambda: "waits for its peers" in (replacement.directory / "log").read_text(), "the member to wait")
+    assert not (replacement.directory / "data/etcd-1/member").exists()
+    resume_processes(frozen_processes)
     reply = wait_for_reply(replacement, "kv/range", key)
     assert reply["kvs"][0]["value"] == encode_base64("north") and reply["header"]["member_id"] != old_id
     assert len(wait_for_reply(replacement, "cluster/member/list", {})["members"]) == 3
