@@ -35,10 +35,20 @@ fails. Removing the offer in the proxy fails too: libpq then sends the flag `y`,
 
 ## Cost
 
-`docs/security.md` has the table: +7% server CPU for client TLS and +17% for TLS everywhere, measured at a load average
-of 110, with ranges of up to 18%. Of the 68 µs, about 23 are in the proxy, 32 in the compute and 24 in three keepers
-(medians per role, so they do not add up exactly). At 1,000 transactions/s one run gave +15% and +54%: nothing is
-batched there, so every message is a TLS record of its own. Kernel TLS was not tried.
+`docs/security.md` has the table. A first measurement at a load average of 110 gave +7% server CPU for client TLS and
++17% for TLS everywhere. On an idle 8-core machine it is 0% and +10% at a fixed rate, and -21% of the saturated
+throughput (three earlier runs: -21%, -19%, -10%).
+
+Looking for something to cut:
+
+| Guess | Result |
+| --- | --- |
+| Extra system calls | One more `recv` per query in PostgreSQL, which reads a record's header and body separately. The proxy and the keepers make none |
+| A hot spot | None. OpenSSL has 8% of all samples, a sixth of them in the client, and its largest named function (`ERR_clear_error`) has 0.3%. Records are tens of bytes, so this is OpenSSL 3.0's overhead per record rather than AES |
+| Some role slows down more than the others | No: every process keeps its share of the profile. The part of the loss outside OpenSSL is unexplained; instruction cache misses would fit, but were not measured |
+
+Nothing was changed. What remains is a record layer of our own, which is not worth its risk, and kernel TLS, which was
+not tried.
 
 ## HTTP listeners and the blob service
 
