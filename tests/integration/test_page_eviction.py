@@ -320,18 +320,19 @@ def test_page_that_was_prefetched_twice_is_read_in_its_current_version(connect):
     writer.execute("CREATE EXTENSION IF NOT EXISTS pg_prewarm")
     writer.execute("CREATE TABLE twice (version int, payload text STORAGE PLAIN) WITH (fillfactor = 10)")
     writer.execute("INSERT INTO twice SELECT 0, repeat('x', 1000) FROM generate_series(0, 99) id")
-    select_version = "SELECT version FROM twice WHERE ctid = ANY (ARRAY['(0,1)', '(0,2)']::tid[])"
-    assert get_value(reader, select_version) == 0
+    sum_versions = "SELECT sum(version) FROM twice WHERE ctid < '(10,0)'"
+    assert get_value(reader, sum_versions) == 0
     evict_pages(writer, "twice")
 
     with reader.transaction():
-        # The requests for blocks 50 to 79 are outstanding, so prefetches of block 0 join one request.
-        for first_block, last_block in ((50, 79), *[(0, 0)] * 4, (80, 99)):
-            reader.execute("SELECT pg_prewarm('twice', 'prefetch', 'main', %s, %s)", [first_block, last_block])
-        writer.execute("UPDATE twice SET version = 1 WHERE ctid = '(0,1)'")
+        # Earlier requests are outstanding, so consecutive prefetches join one request.
+        reader.execute("SELECT pg_prewarm('twice', 'prefetch', 'main', 50, 79)")
+        reader.execute("SELECT pg_prewarm('twice', 'prefetch', 'main', n / 5, n / 5) FROM generate_series(0, 49) n")
+        reader.execute("SELECT pg_prewarm('twice', 'prefetch', 'main', 80, 99)")
+        writer.execute("UPDATE twice SET version = 1 WHERE ctid < '(10,0)'")
         evict_pages(writer, "twice")
 
-        assert get_value(reader, select_version) == 1
+        assert get_value(reader, sum_versions) == 10
 
 
 def test_bulk_write_stays_in_free_buffers(tenant_cluster, connect):
