@@ -68,3 +68,33 @@ loaded and vacuumed table fell from 13, 15 and 12 µs to 6, 8 and 9 µs (load av
 
 On an idle 32-core machine, before this change, small records reached 186 to 190 MB/s through sealing, and wide rows 605
 to 678. A single page took 1.3 bare round trips there, because waking an idle core made those 103 to 110 µs.
+
+## A second pass on sealing
+
+On an 8-core virtual machine, four rounds each; its speed varies by a third between rounds, so the best rounds are compared.
+
+| Change | Seal, MB/s | Both | Stored / WAL |
+| --- | --- | --- | --- |
+| Before | 169-238 | 137-199 | 0.46 |
+| All three below | 214-274 | 160-220 | 0.34 |
+| (and LZ4 acceleration 10, rejected) | 215-292 | 158-232 | 0.38 |
+
+- Stored records of up to 512 bytes have `xl_prev` and `xl_crc` cleared, which accounts for the smaller size. Copying wide rows
+  for that cost a sixth of their decoding speed, hence the limit.
+- An image of a hot page starts from the page at the memtable's start. Reading it at a position within the memtable followed the
+  key's whole list, 3% of the samples.
+- `compact_items` no longer branches per item. **Wrong guess:** that mispredictions dominated it. It takes about 2 ns per item;
+  the hot pages of this workload are full, and are pruned at almost every update.
+
+A seal now consists of LZ4 (a fifth), compacting pruned pages (a quarter), other redo (an eighth), and sorting and copying entries
+that have left the CPU cache (the rest). Two options would reach the target, and both were rejected:
+
+| Option | Why not |
+| --- | --- |
+| Replay a chain in a 32 kB page and compact only at its last prune | Free space and padding would differ from PostgreSQL's, and the tests could no longer compare all 8,192 bytes |
+| Build no images in a seal | The same redo moves to the merge, and until then a hot page's first read replays 70,000 records per run |
+
+## Many cold computes
+
+A request costs 24 to 26 µs with 300 or 32 branches. A sixth of that is LZ4, because each record of a chain is in another
+8 kB block. Blocks of 2 kB would save about 3 µs, but quadruple the indexes; they were not tried.

@@ -44,5 +44,6 @@ fails if a native record type has no sample. One connection cannot write `LOCK_U
 speculative tuple or a split with a vacuum cycle id: the first two are derived from real records, and the third is
 left to the integration tests.
 
-B-tree deduplication, deletion, vacuum and posting list splits still use the process. The benchmark's workload
-has no vacuum and no duplicate keys, so it understates their share.
+B-tree deduplication, deletion, vacuum and posting list splits became native later, because every index with duplicate keys and
+every vacuumed index needed the process. Their gain per page is that of the table and was not measured again. Page deletion,
+new roots and the other index types still use the process.
