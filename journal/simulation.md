@@ -126,3 +126,10 @@ itself stale again, and the log refused writes. The keeper cannot tell this from
 incarnation acknowledged commits after the recovery, so the refusal is right and is now a stated limit. The simulation counts
 such a keeper as lost. A second reader accepted that, and asked for the check that the witness is updated in the end, without
 which a bug could suppress all later disk losses.
+
+## A false alarm
+
+Seed 4054198 (10 s of faults) reported a lost commit. A flipped bit in a keeper's last synced batch looked like a torn write, which
+is the stated limit, and for which the simulation turns on `strict_recovery`. It had not: its trial replay met a sync failure that
+was still armed in the copied disk, and took the damage for evident. The first guess, a later batch that a power loss dropped, was
+wrong.

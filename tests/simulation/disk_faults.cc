@@ -11,6 +11,8 @@ using Marker = std::pair<uint64_t, uint64_t>;
 
 /// Returns the marker at which the journal ends, or nothing if it is evidently corrupt.
 std::optional<Marker> read_end_marker(keeper::MemoryStorage storage) {
+  // Replay ends with a sync, whose injected failure would be taken for corruption.
+  storage.should_fail_next_sync = false;
   proto::KeeperState state;
   const auto tail = keeper::replay_journal(storage, [&](const keeper::Record& record, const auto&) {
     if (record.type == keeper::RecordType::kKeeperState) state.ParseFromString(std::string(record.payload));
