@@ -120,7 +120,11 @@ StatusOr<EtcdStart> prepare_etcd_start(const EmptyEtcdMember& self,
   asio::thread_pool pool(1);
   ASSIGN_OR_RETURN(auto listener, rpc::open_listener(pool.get_executor(), self.peer_listen));
   ASSIGN_OR_RETURN(http::TlsContext context, http::make_tls_context(self.identity));
-  const auto send_empty_list = [](http::Exchange& exchange) { exchange.send_response({.body = "[]"}); };
+  const auto send_empty_list = [](http::Exchange& exchange) {
+    exchange.send_response({.body = "[]"});
+    // A peer that kept this connection would never reach etcd.
+    exchange.close_connection();
+  };
   http::start_server(std::move(listener), {}, send_empty_list, {.context = std::move(context)});
   Status previous_cause;
   do {
