@@ -92,6 +92,22 @@ def test_idle_tenant_that_the_copy_lacks_is_restored_too(new_cluster):
     assert get_digest(cluster, "idle") == expected
 
 
+def test_new_tenant_does_not_refer_to_a_lost_template(new_cluster):
+    cluster = new_cluster
+    cluster.start("--pageservers", "1")
+    cluster.create_tenant(TENANT)
+    cluster.kill_node("blob-1", wipe=True)
+    cluster.start_node("blob-1")
+
+    cluster.create_tenant("later")
+    create_items(cluster, "later", 100)
+    expected = get_digest(cluster, "later")
+    cluster.run("tenant", "flush", "later", timeout=60)
+
+    wipe_compute_and_pageservers(cluster, "later")
+    assert get_digest(cluster, "later") == expected
+
+
 def test_keepers_wal_replaces_layers_that_were_evicted(new_cluster):
     cluster = new_cluster
     start_with_items(cluster, {"pageserver.cache_size": "4MB"})

@@ -50,23 +50,28 @@ StatusOr<StoredManifest> TenantTemplate::create_template() {
   return read_manifest(objects, prefix);
 }
 
-StatusOr<proto::RunInfo> TenantTemplate::get_run() {
-  const std::lock_guard lock(mutex_);
-  if (run_) return *run_;
-  RETURN_IF_ERROR(
-      check_conditional_writes(storage_.layers.get_objects(), get_template_prefix() + "/condition-check"));
-  auto stored = read_manifest(storage_.layers.get_objects(), get_template_prefix());
-  if (absl::IsNotFound(stored.status())) {
-    spdlog::info("creating {}", get_template_prefix());
-    stored = create_template();
+StatusOr<StoredManifest> TenantTemplate::obtain_manifest() {
+  ObjectStore& objects = storage_.layers.get_objects();
+  // The manifest is not cached: a bucket that was replaced by an older copy may lack the template.
+  if (has_checked_conditions_) {
+    auto stored = read_manifest(objects, get_template_prefix());
+    if (!absl::IsNotFound(stored.status())) return stored;
   }
-  RETURN_IF_ERROR(add_context(stored.status(), "cannot obtain the tenant template"));
-  return *(run_ = stored->manifest.runs(0));
+  const std::lock_guard lock(mutex_);
+  if (!has_checked_conditions_)
+    RETURN_IF_ERROR(check_conditional_writes(objects, get_template_prefix() + "/condition-check"));
+  has_checked_conditions_ = true;
+  auto stored = read_manifest(objects, get_template_prefix());
+  if (!absl::IsNotFound(stored.status())) return stored;
+  spdlog::info("creating {}", get_template_prefix());
+  return create_template();
 }
 
 StatusOr<Lsn> TenantTemplate::create_shard(const ShardKey& key) {
+  const StatusOr<StoredManifest> source = obtain_manifest();
+  RETURN_IF_ERROR(add_context(source.status(), "cannot obtain the tenant template"));
   proto::Manifest manifest;
-  ASSIGN_OR_RETURN(*manifest.add_runs(), get_run());
+  *manifest.add_runs() = source->manifest.runs(0);
   const uint64_t start_lsn = manifest.runs(0).end_lsn();
   manifest.set_state(proto::Manifest::ACTIVE);
   manifest.set_family(key.timeline.value);

@@ -1,8 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <mutex>
-#include <optional>
 
 #include "common/postgres_runtime.h"
 #include "pageserver/remote/manifest.h"
@@ -22,14 +22,15 @@ class TenantTemplate {
   StatusOr<Lsn> create_shard(const ShardKey& key);
 
  private:
-  StatusOr<proto::RunInfo> get_run();
+  /// Reads the template's manifest, or creates the template.
+  StatusOr<StoredManifest> obtain_manifest();
   StatusOr<StoredManifest> create_template();
 
   const Storage& storage_;
   PostgresRuntime runtime_;
   std::filesystem::path scratch_directory_;
   std::mutex mutex_;
-  std::optional<proto::RunInfo> run_;
+  std::atomic<bool> has_checked_conditions_ = false;
 };
 
 }  // namespace baton::pageserver
