@@ -1,8 +1,10 @@
 """What agents do besides swaps: credentials, parameters, replicas, suspension, handover and admission."""
 
+import itertools
 import os
 import re
 import signal
+import struct
 
 import psutil
 import psycopg
@@ -230,6 +232,31 @@ def test_table_counters_survive_a_crash(shared_cluster):
     cluster.kill_primary("counted")
     statement = "SELECT n_mod_since_analyze FROM pg_stat_user_tables WHERE relname = 'items'"
     wait_until(lambda: try_query(cluster, statement, name="counted") == [(54321,)], "the restored counter")
+
+
+def test_list_of_hot_pages_puts_reused_pages_before_appended_ones(shared_cluster):
+    cluster = shared_cluster
+    cluster.create_tenant("ranked", settings={"autovacuum": "off", "shared_buffers": "256MB"})
+    options = {"name": "ranked", "admin": True, "dbname": "postgres", "options": "-c baton.tenant=ranked"}
+    with cluster.connect(**options) as connection:
+        wait_until(lambda: connection.execute("SELECT to_regnamespace('baton_agent')").fetchone()[0], "the schema")
+        connection.execute("CREATE TABLE appended (id int) WITH (fillfactor = 10)")
+        connection.execute("CREATE TABLE reused WITH (fillfactor = 10) AS SELECT generate_series(1, 60000) id")
+        names = dict(connection.execute("SELECT relfilenode, relname FROM pg_class WHERE relkind = 'r'"))
+
+        def list_tables_in_loading_order():
+            connection.execute("INSERT INTO appended SELECT generate_series(1, 5000)")
+            connection.execute("SELECT count(*) FROM reused;" * 4)
+            (value,) = connection.execute("SELECT baton_agent.export_hot_pages()").fetchone()
+            extents = struct.iter_unpack("<8xIH10xQ", value[4:])
+            pages = [(names.get(relation), mask) for relation, fork, mask in extents if fork == 0]
+            # Of the appended table, only the last page of the previous round is used again.
+            tables = [name for name, mask in pages if name in ("appended", "reused") and mask.bit_count() > 8]
+            return [name for name, _ in itertools.groupby(tables)]
+
+        assert list_tables_in_loading_order() == ["appended", "reused"]
+        # The agent's own export can lower the usage counts in between.
+        wait_until(lambda: list_tables_in_loading_order() == ["reused", "appended"], "the order", timeout=5)
 
 
 def test_busy_tenants_hot_pages_are_loaded_after_a_swap(shared_cluster):

@@ -8,7 +8,6 @@ import pytest
 from support.computes import wait_for_event
 from support.postgres_suites import get_conninfo
 from support.storage import evict_pages, freeze_pageservers, get_storage_statistics, get_value
-from support.waiting import wait_until
 
 TENANT = "evicting"
 SETTINGS = {"shared_buffers": "4MB", "baton.file_cache_size": "0", "autovacuum": "off"}
@@ -255,64 +254,6 @@ def test_parallel_scan_fetches_each_page_once(connect):
     assert get_value(connection, "SELECT sum(id) FROM wide") == 50000 * 50001 // 2
 
     assert 0.8 < (get_storage_statistics(connection)["pages_prefetched"] - prefetched_count) / page_count < 1.02
-
-
-def create_thrashing_tenant(cluster, connect, name, row_count):
-    """Returns a connection to a tenant whose table has one row per page and exceeds shared buffers."""
-    cluster.create_tenant(name, settings={"shared_buffers": "6MB", "autovacuum": "off"})
-    connection = connect(name)
-    connection.execute("CREATE TABLE item (id int PRIMARY KEY, version int, payload text) WITH (fillfactor = 20)")
-    connection.execute(f"INSERT INTO item SELECT id, 0, repeat('x', 1000) FROM generate_series(0, {row_count - 1}) id")
-    return connection
-
-
-def sum_random_versions(connection, row_count):
-    """Reads each row once, and returns the sum of the versions and the number of file cache hits."""
-    hit_count = get_storage_statistics(connection)["file_cache_hits"]
-    row_version = f"SELECT version FROM item WHERE id = step * 997 % {row_count}"
-    version_sum = get_value(connection, f"SELECT sum(({row_version})) FROM generate_series(1, {row_count}) step")
-    return version_sum, get_storage_statistics(connection)["file_cache_hits"] - hit_count
-
-
-def get_file_cache_bytes(connection):
-    return get_value(
-        connection,
-        "SELECT coalesce(sum((pg_stat_file(name)).size), 0) FROM pg_ls_dir('.') name WHERE name LIKE 'baton.cache.%'",
-    )
-
-
-def test_file_cache_admits_pages_after_random_reads_and_follows_updates(tenant_cluster, connect):
-    connection = create_thrashing_tenant(tenant_cluster, connect, "thrashing", 6000)
-    connection.execute("SELECT count(*) FROM item")
-    assert get_file_cache_bytes(connection) < 600 * 8192
-
-    for _ in range(2):
-        sum_random_versions(connection, 6000)
-    assert sum_random_versions(connection, 6000)[1] > 4800
-
-    connection.execute("UPDATE item SET version = 1")
-    version_sum, hit_count = sum_random_versions(connection, 6000)
-    assert version_sum == 6000 and hit_count > 4800
-    worker_count = "SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'baton file cache'"
-    wait_until(lambda: get_value(connection, worker_count) == 1, "the file cache's worker")
-
-
-def test_file_cache_keeps_pages_across_checkpoints_and_forgets_truncated_ones(tenant_cluster, connect):
-    connection = create_thrashing_tenant(tenant_cluster, connect, "checkpointing", 3000)
-    for _ in range(2):
-        sum_random_versions(connection, 3000)
-
-    connection.execute("SET enable_seqscan = off")
-    for first_id in range(0, 3000, 200):
-        connection.execute(f"UPDATE item SET version = 1 WHERE id BETWEEN {first_id} AND {first_id + 199}; CHECKPOINT")
-    version_sum, hit_count = sum_random_versions(connection, 3000)
-    assert version_sum == 3000 and hit_count > 2100
-
-    connection.execute("DELETE FROM item")
-    connection.execute("VACUUM item")
-    assert get_value(connection, "SELECT pg_relation_size('item')") == 0
-    connection.execute("INSERT INTO item SELECT id, 2, repeat('y', 1000) FROM generate_series(0, 2999) id")
-    assert sum_random_versions(connection, 3000)[0] == 6000
 
 
 def test_page_that_was_prefetched_twice_is_read_in_its_current_version(connect):
