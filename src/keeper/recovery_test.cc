@@ -359,6 +359,21 @@ TEST_F(RecoveryTest, CatchUpIsRateLimitedWhileQuorumDoesNotWait) {
   EXPECT_TRUE(wait_until_active(2, 3s));
 }
 
+TEST_F(RecoveryTest, CatchUpOutpacesFastWriterDespiteLongFetchCycle) {
+  cluster.object_store->has_outage = true;
+  hosts[2].wipe();
+  ASSERT_TRUE(commit_frames(writer_, 200, 50000));
+  hosts[2].options.segment_bytes = 16 * kMiB;
+  hosts[2].sync_latency = 20ms;
+  hosts[2].start();
+  // At 40 MB/s, the log grows by 800 kB during one fetch and its sync.
+  for (int index = 0; index < 2000; ++index) {
+    writer_.write(40000);
+    cluster.run_for(1ms);
+  }
+  EXPECT_LT(writer_.get_proposer().get_commit_lsn() - Lsn(get_state(2).flush_lsn()), 5 * kMiB);
+}
+
 TEST_F(RecoveryTest, RefusesJournalOfAnotherKeeper) {
   hosts[0].kill();
   Keeper keeper({.keeper_id = "other"}, hosts[0]);

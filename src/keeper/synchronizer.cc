@@ -17,6 +17,8 @@ constexpr Duration kFetchTimeout = 3s;
 constexpr size_t kMaxConcurrentFetches = 16;
 /// Small fetches keep the batches that they share with commits short.
 constexpr uint32_t kFetchBytes = 256 * kKiB;
+/// A log has one fetch in flight. Over a long round trip it grows, to copy this multiple of the write rate.
+constexpr uint64_t kCatchUpFactor = 2;
 constexpr uint32_t kUrgentFetchBytes = 4 * kMiB;
 /// After a fetch of this size the log is probably still behind, so the peers are polled again at once.
 constexpr uint64_t kLargeFetchBytes = 64 * kKiB;
@@ -273,14 +275,17 @@ void Synchronizer::start_fetch(Sync& sync, const Fetch& fetch) {
   if (is_rate_limited || running_fetch_count_ >= kMaxConcurrentFetches * (is_urgent ? 2 : 1) ||
       !store_.get_journal().has_space(0)) {
     throttled_timelines_.insert(log.timeline);
+    sync.fetch_commit_lsn = {};
     return;
   }
   proto::FetchWalRequest request;
   request.set_timeline(log.timeline.value);
   request.set_start_lsn(fetch.range.start_lsn.value);
+  const uint64_t fetch_bytes =
+      std::clamp<uint64_t>(kCatchUpFactor * sync.commit_growth_bytes, kFetchBytes, kUrgentFetchBytes);
   // A reply that exceeds the prepared segments could never be stored.
   request.set_max_bytes(
-      std::min<uint64_t>(is_urgent ? kUrgentFetchBytes : kFetchBytes, options_.segment_bytes / 4));
+      std::min<uint64_t>(is_urgent ? kUrgentFetchBytes : fetch_bytes, options_.segment_bytes / 4));
   const auto keepers = consensus::list_keepers(log.acceptor.get_configuration());
   const auto peer = std::ranges::find(keepers, fetch.peer_id, &proto::NodeAddress::id);
   if (peer == keepers.end()) {
@@ -297,6 +302,7 @@ void Synchronizer::start_fetch(Sync& sync, const Fetch& fetch) {
         // The common range was computed from these two histories.
         const bool is_current = reply.ok() && Term(reply->history_term()) == peer_term &&
                                 sync.log->acceptor.get_history_term() == own_term;
+        if (is_current) record_commit_growth(sync, Lsn(reply->commit_lsn()));
         if (!is_current || !store_fetched_wal(*sync.log, fetch, *reply, wal)) {
           sync.failed_peer_ids.insert(fetch.peer_id);
           sync.is_poll_requested = true;
@@ -305,6 +311,12 @@ void Synchronizer::start_fetch(Sync& sync, const Fetch& fetch) {
         }
         store_.get_journal().run_when_durable([this, &sync] { finish_fetch(sync); });
       });
+}
+
+void Synchronizer::record_commit_growth(Sync& sync, Lsn commit_lsn) {
+  const Lsn previous_lsn = std::exchange(sync.fetch_commit_lsn, commit_lsn);
+  if (previous_lsn == Lsn() || commit_lsn < previous_lsn) return;
+  sync.commit_growth_bytes = (7 * sync.commit_growth_bytes + (commit_lsn - previous_lsn)) / 8;
 }
 
 void Synchronizer::finish_fetch(Sync& sync) {

@@ -44,6 +44,10 @@ class Synchronizer {
     std::optional<consensus::RecoveryTarget> target;
     /// The index has no gap between uploaded_lsn and this position.
     Lsn contiguous_lsn;
+    /// The peer's commit position in the last fetch reply; 0 after a throttled fetch.
+    Lsn fetch_commit_lsn;
+    /// The moving average of that position's advance between two replies.
+    uint64_t commit_growth_bytes = 0;
     TimePoint poll_time;
     Duration poll_interval{};
     bool is_poll_requested = false;
@@ -67,6 +71,7 @@ class Synchronizer {
   [[nodiscard]] bool is_quorum_waiting(const Sync& sync) const;
   std::optional<Fetch> find_fetch(Sync& sync);
   void start_fetch(Sync& sync, const Fetch& fetch);
+  static void record_commit_growth(Sync& sync, Lsn commit_lsn);
   void finish_fetch(Sync& sync);
   /// Returns whether any WAL was stored.
   bool store_fetched_wal(Log& log, const Fetch& fetch, const proto::FetchWalReply& reply,
