@@ -244,8 +244,12 @@ const Proposer::Keeper& Proposer::find_keeper(const std::string& keeper_id) cons
 }
 
 Lsn Proposer::find_frame_end(const Stream& stream) const {
+  const uint64_t window_size_bytes =
+      stream.sent_lsn < commit_lsn_
+          ? std::min(options_.catch_up_window_size_bytes, options_.window_size_bytes)
+          : options_.window_size_bytes;
   if (stream.sent_lsn < retained_lsn_ || stream.sent_lsn >= end_lsn_ ||
-      stream.sent_lsn - stream.flush_lsn >= options_.window_size_bytes) {
+      stream.sent_lsn - stream.flush_lsn >= window_size_bytes) {
     return stream.sent_lsn;
   }
   if (end_lsn_ - stream.sent_lsn <= options_.frame_size_bytes) return end_lsn_;

@@ -26,6 +26,9 @@ struct ProposerOptions {
   uint64_t frame_size_bytes = 128 * kKiB;
   /// Limit on sent but unacknowledged WAL, per keeper.
   uint64_t window_size_bytes = 16 * kMiB;
+  /// The limit while a keeper is sent WAL that is already committed. A full window of that backlog would
+  /// occupy the writer's thread and its link, ahead of the appends that commits wait for.
+  uint64_t catch_up_window_size_bytes = kMiB;
 };
 
 /// Replicates the log of an elected term and computes its commit position. It works on LSN ranges: the

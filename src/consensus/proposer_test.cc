@@ -58,8 +58,10 @@ class ProposerTest : public ::testing::Test {
   }
 
   TimePoint now_ = kStartTime;
-  Proposer proposer_{
-      make_attach_request(), Lsn(kTermStart), Lsn(), {.frame_size_bytes = 100, .window_size_bytes = 300}};
+  Proposer proposer_{make_attach_request(),
+                     Lsn(kTermStart),
+                     Lsn(),
+                     {.frame_size_bytes = 100, .window_size_bytes = 300, .catch_up_window_size_bytes = 100}};
 };
 
 TEST_F(ProposerTest, CommitsWhatAMajorityHasFlushed) {
@@ -94,6 +96,16 @@ TEST_F(ProposerTest, SplitsABacklogAtDeclaredBoundariesWithinTheWindow) {
   EXPECT_THAT(take_frames(0), ElementsAre(Pair(1000, 1130), Pair(1130, 1333)));
   acknowledge(0, 1130);
   EXPECT_THAT(take_frames(0), ElementsAre(Pair(1333, 1500)));
+}
+
+TEST_F(ProposerTest, SendsCommittedBacklogWithinTheCatchUpWindow) {
+  attach_all_keepers();
+  for (const uint64_t lsn : {1100, 1200, 1300, 1400, 1500}) proposer_.extend_log(Lsn(lsn));
+  acknowledge(0, 1200);
+  acknowledge(1, 1200);
+  EXPECT_THAT(take_frames(2), ElementsAre(Pair(1000, 1100)));
+  acknowledge(2, 1100);
+  EXPECT_THAT(take_frames(2), ElementsAre(Pair(1100, 1200), Pair(1200, 1300), Pair(1300, 1400)));
 }
 
 TEST_F(ProposerTest, SendsOnlyHeartbeatsToAKeeperBelowTheRetainedPosition) {
