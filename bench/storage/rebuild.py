@@ -21,6 +21,7 @@ import psutil
 
 from recording import CHECKER_COMMAND, CHECKER_ENVIRONMENT, append_record, check_history
 from storage_cluster import (
+    POSTGRES_DIRECTORY,
     PROGRAM_DIRECTORY,
     WORKLOAD_DIRECTORY,
     LocalCluster,
@@ -34,6 +35,7 @@ WARMUP_SECONDS, BASELINE_SECONDS, DOWN_SECONDS = 5, 10, 3
 # A shorter rebuild is observed for this long, so that its p99 has enough samples.
 MIN_WINDOW_SECONDS = 2
 POLL_SECONDS = 0.25
+EXTRA_RECORD_BYTES = 40_000
 
 Interval = tuple[float, float]
 
@@ -62,8 +64,11 @@ def observe_rebuild(cluster: LocalCluster, arguments: argparse.Namespace, delay_
         print(f"wipe {arguments.keeper} in {delay_seconds} s or later", flush=True)
     else:
         threading.Timer(delay_seconds, wipe_local_keeper, (cluster, arguments.keeper)).start()
-    kill_time, _ = wait_for_state(cluster, arguments.keeper, lambda state: state == "down")
-    start_time, _ = wait_for_state(cluster, arguments.keeper, lambda state: state != "down")
+    kill_time = start_time = 0.0
+    # A single status request can time out.
+    while start_time - kill_time < DOWN_SECONDS - 1:
+        kill_time, _ = wait_for_state(cluster, arguments.keeper, lambda state: state == "down")
+        start_time, _ = wait_for_state(cluster, arguments.keeper, lambda state: state != "down")
     _, end_time = wait_for_state(cluster, arguments.keeper, lambda state: state == "up")
     print(f"rebuilt in {end_time - start_time:.1f} s")
     time.sleep(MIN_WINDOW_SECONDS)
@@ -76,8 +81,8 @@ def observe_rebuild(cluster: LocalCluster, arguments: argparse.Namespace, delay_
 
 def print_latencies(name: str, interval: Interval, writes: list[list[float]]) -> None:
     latencies = sorted((end - start) * 1000 for start, end in writes if interval[0] <= start < interval[1])
-    if latencies[0] < 0:
-        sys.exit(f"{name}: a write was not acknowledged")
+    if not latencies or latencies[0] < 0:
+        sys.exit(f"{name}: a write was not started or not acknowledged; is --rate above the cluster's capacity?")
     p50, p99 = (latencies[int(len(latencies) * rank)] for rank in (0.5, 0.99))
     print(f"{name}: {len(latencies) / (interval[1] - interval[0]):.0f} writes/s, p50 {p50:.2f} ms, p99 {p99:.2f} ms")
 
@@ -92,6 +97,28 @@ def record_history(url: str, directory: Path) -> Iterator[None]:
             recorder.terminate()
 
 
+@contextlib.contextmanager
+def write_extra_wal(url: str, mb_per_second: int) -> Iterator[None]:
+    """Adds WAL that needs almost no CPU time in the compute."""
+    if mb_per_second == 0:
+        yield
+        return
+    flags = ["-n", "-f-", "-c16", "-T86400", f"-R{mb_per_second * 10**6 // EXTRA_RECORD_BYTES}"]
+    command = [str(POSTGRES_DIRECTORY / "pgbench"), *flags, url]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, text=True) as pgbench:
+        assert pgbench.stdin
+        pgbench.stdin.write(
+            f"SELECT pg_logical_emit_message(true, 'extra', repeat('{'x' * 100}', {EXTRA_RECORD_BYTES // 100}));"
+        )
+        pgbench.stdin.close()
+        try:
+            yield
+            if pgbench.poll() is not None:
+                sys.exit(f"pgbench ended early: exit_status={pgbench.returncode}")
+        finally:
+            pgbench.terminate()
+
+
 def measure_rebuilds(cluster: LocalCluster, arguments: argparse.Namespace, history_directory: Path) -> None:
     url = cluster.get_url() + "?sslmode=disable"
     load_parcels(url, arguments.parcels)
@@ -100,6 +127,7 @@ def measure_rebuilds(cluster: LocalCluster, arguments: argparse.Namespace, histo
     command = [str(PROGRAM_DIRECTORY / "parcel_load"), *map(str, values)]
     with contextlib.ExitStack() as stack:
         stack.enter_context(record_history(url, history_directory))
+        stack.enter_context(write_extra_wal(url, arguments.extra_wal_mb_per_second))
         loads = [
             stack.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
             for _ in range(arguments.processes)
@@ -124,6 +152,7 @@ def main() -> int:
     parser.add_argument("--keeper", default="keeper-1")
     parser.add_argument("--rate", type=int, default=75_000, help="transactions/s")
     parser.add_argument("--read-weight", type=int, default=4, help="reads per write")
+    parser.add_argument("--extra-wal-mb-per-second", type=int, default=0, help="for a compute with too few cores")
     parser.add_argument("--clients", type=int, default=128)
     parser.add_argument("--processes", type=int, default=8, help="of the clients")
     parser.add_argument("--parcels", type=int, default=5_000_000)
