@@ -99,6 +99,8 @@ class Transfer {
     if (request_.method == "PUT" || request_.method == "POST") {
       curl_easy_setopt(handle_, CURLOPT_POSTFIELDS, request_.body.empty() ? "" : request_.body.data());
       curl_easy_setopt(handle_, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request_.body.size()));
+      curl_easy_setopt(handle_, CURLOPT_MAX_SEND_SPEED_LARGE,
+                       static_cast<curl_off_t>(request_.max_send_rate_bytes));
     }
     // A header without a value suppresses the one that libcurl would add.
     Fields headers = request_.headers;

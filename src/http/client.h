@@ -32,6 +32,8 @@ struct ClientRequest {
   Fields headers;
   /// Sent with PUT and POST.
   std::string_view body;
+  /// Limits the bytes per second at which `body` is sent; 0 is no limit.
+  uint64_t max_send_rate_bytes = 0;
   /// The request fails once no byte has been sent or received for this long.
   Duration idle_timeout = 10s;
   /// If no response has begun after this long, a copy is sent on another connection and the first

@@ -32,6 +32,8 @@ struct Options {
 
   uint64_t upload_bytes = 16 * kMiB;
   Duration upload_age = 5s;
+  /// Bytes per second of an upload that is not urgent; 0 is no limit.
+  uint64_t upload_rate_bytes = 64 * kMiB;
   /// Catch-up traffic per second while no quorum waits for it.
   uint64_t catch_up_rate_bytes = 160 * kMiB;
   /// A keeper that a quorum waits for skips a longer range of committed WAL and copies it afterwards.

@@ -146,6 +146,7 @@ bool Uploader::start_upload(Backlog& backlog) {
                                                                    get_upload_bytes(log)) == range.end_lsn;
   const Duration last_rank_delay = log.acceptor.get_configuration().members_size() * kTakeoverDelay;
   if (ends_at_gap && environment_.get_time() < backlog.progress_time + last_rank_delay) return false;
+  const uint64_t rate_bytes = get_upload_rate(backlog, range);
   log.has_taken_over_uploads = true;
   last_started_timeline_ = log.timeline;
   backlog.next_lsn = range.end_lsn;
@@ -154,22 +155,33 @@ bool Uploader::start_upload(Backlog& backlog) {
   ++running_count_;
   reader_.read(
       log, range,
-      [this, &backlog, range](StatusOr<std::string> wal) {
+      [this, &backlog, range, rate_bytes](StatusOr<std::string> wal) {
         if (wal.ok() && backlog.log->is_removed())
           wal = make_error(StatusCode::kCancelled, "the log was removed");
         if (!wal.ok()) return finish_upload(backlog, range, wal.status());
-        upload_buffer(backlog, range, *std::move(wal));
+        upload_buffer(backlog, range, *std::move(wal), rate_bytes);
       },
       take_buffer());
   return true;
 }
 
-void Uploader::upload_buffer(Backlog& backlog, LsnRange range, std::string buffer) {
+uint64_t Uploader::get_upload_rate(const Backlog& backlog, LsnRange range) const {
+  // At the speed of the link, an upload fills the queues that appends and acknowledgements pass through.
+  const Log& log = *backlog.log;
+  const double accumulation_seconds = to_seconds(environment_.get_time() - backlog.start_time);
+  const bool is_writer_fast = static_cast<double>(range.end_lsn - range.start_lsn) >
+                              accumulation_seconds * static_cast<double>(options_.upload_rate_bytes);
+  const bool is_urgent =
+      !backlog.waiters.empty() || log.readable_lsn - range.end_lsn >= get_upload_bytes(log);
+  return is_writer_fast || is_urgent ? 0 : options_.upload_rate_bytes;
+}
+
+void Uploader::upload_buffer(Backlog& backlog, LsnRange range, std::string buffer, uint64_t rate_bytes) {
   auto content = std::make_shared<std::string>(std::move(buffer));
   environment_.run_in_background(
       WorkKind::kUpload,
       [archive = log_client::WalArchive(environment_.get_object_store(), backlog.log->timeline), range,
-       content] { return archive.upload_in_place(range.start_lsn, *content); },
+       content, rate_bytes] { return archive.upload_in_place(range.start_lsn, *content, rate_bytes); },
       [this, &backlog, range, content](const Status& status) {
         unused_buffers_.push_back(std::move(*content));
         buffer_expiry_time_ = environment_.get_time() + kBufferRetention;

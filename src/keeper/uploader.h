@@ -68,7 +68,9 @@ class Uploader {
   [[nodiscard]] bool is_upload_due(const Backlog& backlog, TimePoint now) const;
   void start_due_uploads();
   bool start_upload(Backlog& backlog);
-  void upload_buffer(Backlog& backlog, LsnRange range, std::string buffer);
+  void upload_buffer(Backlog& backlog, LsnRange range, std::string buffer, uint64_t rate_bytes);
+  /// Returns 0, which is no limit, if the upload is urgent or the writer is faster than the limit.
+  [[nodiscard]] uint64_t get_upload_rate(const Backlog& backlog, LsnRange range) const;
   std::string take_buffer();
   void finish_upload(Backlog& backlog, LsnRange range, const Status& status);
   void answer_waiters(Backlog& backlog);

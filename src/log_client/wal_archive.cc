@@ -47,14 +47,14 @@ std::string WalArchive::get_key(const Segment& segment) const {
 
 Status WalArchive::upload(Lsn start_lsn, std::string_view wal) const {
   std::string content(kHeaderBytes, '\0');
-  return upload_in_place(start_lsn, content.append(wal));
+  return upload_in_place(start_lsn, content.append(wal), 0);
 }
 
-Status WalArchive::upload_in_place(Lsn start_lsn, std::string& content) const {
+Status WalArchive::upload_in_place(Lsn start_lsn, std::string& content, uint64_t rate_bytes) const {
   static_assert(sizeof(SegmentHeader) == kHeaderBytes);
   const std::string_view wal = std::string_view(content).substr(kHeaderBytes);
   content.replace(0, kHeaderBytes, view_bytes(make_header(timeline_, start_lsn, wal)));
-  return store_->put(get_key({start_lsn, start_lsn + wal.size()}), content);
+  return store_->put_paced(get_key({start_lsn, start_lsn + wal.size()}), content, rate_bytes);
 }
 
 StatusOr<std::vector<WalArchive::Segment>> WalArchive::list_segments(Lsn lsn, size_t max_count) const {

@@ -27,7 +27,8 @@ class WalArchive {
   /// Stores `wal`, which starts at `start_lsn`, is committed and ends at a frame end.
   Status upload(Lsn start_lsn, std::string_view wal) const;
   /// Saves a copy: the WAL follows the first kHeaderBytes of `content`, which this call overwrites.
-  Status upload_in_place(Lsn start_lsn, std::string& content) const;
+  /// `rate_bytes` is as in ObjectStore::put_paced.
+  Status upload_in_place(Lsn start_lsn, std::string& content, uint64_t rate_bytes) const;
 
   /// Returns up to `max_count` objects that end above `lsn`, ordered by their end.
   StatusOr<std::vector<Segment>> list_segments(Lsn lsn, size_t max_count = SIZE_MAX) const;

@@ -34,6 +34,10 @@ class ObjectStore {
   virtual ~ObjectStore() = default;
 
   virtual Status put(const std::string& key, std::string_view content) = 0;
+  /// Like `put`, but sends at most `rate_bytes` per second over a network; 0 is no limit.
+  virtual Status put_paced(const std::string& key, std::string_view content, uint64_t /*rate_bytes*/) {
+    return put(key, content);
+  }
 
   /// Writes only if the object has `expected_etag`, or without one, if it does not exist. Returns the
   /// new ETag, or FailedPrecondition. If the object already has exactly `content`, as after an

@@ -53,8 +53,10 @@ class S3Store : public ObjectStore {
  public:
   explicit S3Store(S3Options options) : transport_(std::move(options)) {}
 
-  Status put(const std::string& key, std::string_view content) override {
-    const S3Request request{.method = "PUT", .key = key, .body = content};
+  Status put(const std::string& key, std::string_view content) override { return put_paced(key, content, 0); }
+
+  Status put_paced(const std::string& key, std::string_view content, uint64_t rate_bytes) override {
+    const S3Request request{.method = "PUT", .key = key, .body = content, .max_send_rate_bytes = rate_bytes};
     ASSIGN_OR_RETURN(const http::Response response, transport_.send(request));
     return response.status == 200 ? OkStatus() : transport_.make_response_error(request, response);
   }

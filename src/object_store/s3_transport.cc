@@ -76,7 +76,7 @@ StatusOr<http::Response> S3Transport::send(const S3Request& request) {
   const TimePoint deadline = Clock::now() + options_.retry_timeout;
   for (Duration backoff = kInitialBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
     limiter_.acquire_slot();
-    StatusOr<http::Response> response = send_once(signed_request, request.body);
+    StatusOr<http::Response> response = send_once(signed_request, request.body, request.max_send_rate_bytes);
     limiter_.release_slot(response.ok() && response->status == 503 &&
                           get_error_code(*response) == "SlowDown");
     if (response.ok() && !is_transient(*response)) return response;
@@ -88,13 +88,15 @@ StatusOr<http::Response> S3Transport::send(const S3Request& request) {
   }
 }
 
-StatusOr<http::Response> S3Transport::send_once(SignedRequest signed_request, std::string_view body) {
+StatusOr<http::Response> S3Transport::send_once(SignedRequest signed_request, std::string_view body,
+                                                uint64_t max_send_rate_bytes) {
   signed_request.headers[kDateHeader] = absl::FormatTime(kDateFormat, absl::Now(), absl::UTCTimeZone());
   http::ClientRequest request{
       .method = signed_request.method,
       .url = options_.endpoint + http::encode_percent(signed_request.path, "/"),
       .headers = signed_request.headers,
       .body = body,
+      .max_send_rate_bytes = max_send_rate_bytes,
       .idle_timeout = kIdleTimeout + std::chrono::seconds(body.size() / kMinSyncBytesPerSecond)};
   if (!signed_request.query.empty()) request.url += "?" + http::encode_query(signed_request.query);
   request.headers["authorization"] = make_authorization(signed_request, credentials_);

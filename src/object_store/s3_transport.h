@@ -17,6 +17,8 @@ struct S3Request {
   http::Fields query;
   http::Fields headers;
   std::string_view body;
+  /// Bytes per second; 0 is no limit.
+  uint64_t max_send_rate_bytes = 0;
 };
 
 /// Returns the <Code> of an S3 error response, or an empty string.
@@ -51,7 +53,8 @@ class S3Transport {
   [[nodiscard]] Status make_response_error(const S3Request& request, const http::Response& response) const;
 
  private:
-  StatusOr<http::Response> send_once(SignedRequest signed_request, std::string_view body);
+  StatusOr<http::Response> send_once(SignedRequest signed_request, std::string_view body,
+                                     uint64_t max_send_rate_bytes);
   [[nodiscard]] std::string describe_request(const S3Request& request) const;
 
   S3Options options_;
