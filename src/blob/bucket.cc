@@ -18,6 +18,8 @@ namespace {
 
 constexpr const char* kObjectExtension = ".object";
 constexpr off_t kMaxTrailerBytes = 256;
+/// A follower downloads a layer within seconds of its upload.
+constexpr uint64_t kMaxCachedUploadBytes = 512 * kMiB;
 
 std::string get_file_name(const std::string& key) { return http::encode_percent(key) + kObjectExtension; }
 
@@ -51,12 +53,7 @@ Status check_condition(const WriteCondition& condition, const std::optional<prot
 Upload::~Upload() { unlink(path_.c_str()); }
 
 Status Upload::append_content(std::string_view content) {
-  // Direct I/O saves the copy into the page cache, and a burst of writeback at the final sync.
-  const bool is_aligned =
-      (reinterpret_cast<uintptr_t>(content.data()) | content.size() | metadata_.size_bytes()) % kBlockBytes ==
-      0;
-  fcntl(file_.get(), F_SETFL, is_aligned ? O_DIRECT : 0);
-  RETURN_IF_ERROR(write_at(file_.get(), content, metadata_.size_bytes()));
+  RETURN_IF_ERROR(write_in_small_requests(file_.get(), content, metadata_.size_bytes()));
   metadata_.set_size_bytes(metadata_.size_bytes() + content.size());
   metadata_.set_crc32c(compute_crc32c(content, metadata_.crc32c()));
   return OkStatus();
@@ -66,7 +63,6 @@ Status Upload::write_trailer_and_sync() {
   // Some clients compare an ETag of 32 hexadecimal digits with the content's MD5.
   metadata_.set_etag(fmt::format("\"{}\"", encode_hex(generate_random_bytes(12))));
   metadata_.set_modified_at_us(get_unix_time_us());
-  fcntl(file_.get(), F_SETFL, 0);
   std::string trailer = encode_stored_message(metadata_);
   append_value(trailer, static_cast<uint8_t>(trailer.size()));
   RETURN_IF_ERROR(write_at(file_.get(), trailer, metadata_.size_bytes()));
@@ -117,9 +113,23 @@ Status Bucket::commit_upload(Upload& upload, const std::string& key, const Write
   // The rename cannot be undone, and a repeated sync could succeed without making it durable.
   const Status sync_status = sync_directory(object_directory_);
   BATON_CHECK(sync_status.ok(), "{}", sync_status);
+  evict_old_uploads({key, upload.metadata_});
   const std::lock_guard index_lock(index_mutex_);
   index_[key] = upload.metadata_;
   return OkStatus();
+}
+
+void Bucket::evict_old_uploads(Entry new_upload) {
+  if (new_upload.second.size_bytes() < kBackgroundRequestBytes) return;
+  const std::lock_guard lock(cached_uploads_mutex_);
+  cached_upload_bytes_ += new_upload.second.size_bytes();
+  cached_uploads_.push_back(std::move(new_upload));
+  for (; cached_upload_bytes_ > kMaxCachedUploadBytes; cached_uploads_.pop_front()) {
+    const auto& [key, metadata] = cached_uploads_.front();
+    cached_upload_bytes_ -= metadata.size_bytes();
+    if (const auto file = open_file(get_object_path(key), O_RDONLY); file.ok())
+      posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
 }
 
 StatusOr<OpenObject> Bucket::open_object(const std::string& key) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <filesystem>
 #include <map>
 #include <memory>
@@ -17,9 +18,6 @@ namespace baton::blob {
 /// The content of an object that is not yet visible. Its file is removed unless it is committed.
 class Upload {
  public:
-  /// Content whose address and size are multiples of this bypasses the page cache.
-  static constexpr size_t kBlockBytes = 4096;
-
   Upload(std::filesystem::path path, FileDescriptor file) : path_(std::move(path)), file_(std::move(file)) {}
   Upload(const Upload&) = delete;
   ~Upload();
@@ -76,6 +74,8 @@ class Bucket {
   explicit Bucket(const std::filesystem::path& directory);
 
   Status load_index();
+  /// Only the latest uploads stay in the page cache, so that reading them needs no disk request.
+  void evict_old_uploads(Entry new_upload);
   [[nodiscard]] std::optional<proto::BlobMetadata> find_metadata(const std::string& key) const;
   [[nodiscard]] std::filesystem::path get_object_path(const std::string& key) const;
   std::mutex& get_key_mutex(const std::string& key);
@@ -87,6 +87,9 @@ class Bucket {
   mutable std::shared_mutex index_mutex_;
   /// A damaged file has an entry with an empty ETag, so that it never reads as absent.
   std::map<std::string, proto::BlobMetadata> index_;
+  std::mutex cached_uploads_mutex_;
+  std::deque<Entry> cached_uploads_;
+  uint64_t cached_upload_bytes_ = 0;
 };
 
 }  // namespace baton::blob

@@ -151,8 +151,7 @@ class S3Operation {
 
   Status receive_content(Upload& upload) {
     PayloadVerifier verifier(request_.headers);
-    struct alignas(Upload::kBlockBytes) Buffer : std::array<char, kUploadChunkBytes> {};
-    const auto buffer = std::make_unique_for_overwrite<Buffer>();
+    const auto buffer = std::make_unique_for_overwrite<std::array<char, kUploadChunkBytes>>();
     for (uint64_t offset = 0; offset < request_.content_length; offset += buffer->size()) {
       const std::string_view chunk(buffer->data(),
                                    std::min(kUploadChunkBytes, request_.content_length - offset));

@@ -127,6 +127,14 @@ TEST_F(S3ApiTest, ListsAndDeletesMoreKeysThanOnePage) {
   EXPECT_EQ(store_->list("").value().size(), 1);
 }
 
+TEST_F(S3ApiTest, PacedPutRespectsItsRate) {
+  const std::string content(4 * kMiB, 'x');
+  const TimePoint start_time = Clock::now();
+  ASSERT_OK(store_->put_paced("paced", content, 16 * kMiB));
+  EXPECT_GE(Clock::now() - start_time, 200ms);
+  EXPECT_TRUE(store_->get("paced").value().content == content);
+}
+
 TEST_F(S3ApiTest, InjectedErrorsChangeNoResult) {
   set_faults([](Faults& faults) { faults.set_error_rate(0.15); });
   std::vector<std::string> keys;
