@@ -86,6 +86,18 @@ TEST_F(SpaceTest, FailedUploadsLoseNothing) {
   EXPECT_TRUE(has_committed_wal(2, writer_));
 }
 
+TEST_F(SpaceTest, RetriesDuringOutageReadLittleWal) {
+  change_options([](Options& options) { options.upload_bytes = 8 * kMiB; });
+  cluster.object_store->has_outage = true;
+  write_within_quota(writer_, 500);
+  hosts[0].storage.read_bytes = 0;
+  cluster.run_for(5s);
+  EXPECT_LT(hosts[0].storage.read_bytes, 4 * kMiB);
+  cluster.object_store->has_outage = false;
+  cluster.run_for(1s);
+  EXPECT_EQ(Lsn(get_state(0).uploaded_lsn()), writer_.get_proposer().get_commit_lsn());
+}
+
 TEST_F(SpaceTest, RetainsWalFromRestartPositionOfReaderUpToCap) {
   change_options([](Options& options) { options.reader_retention_bytes = 2 * kMiB; });
   report_restart_lsn(kStartLsn);

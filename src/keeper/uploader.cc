@@ -15,6 +15,8 @@ constexpr size_t kMaxConcurrentUploadsPerLog = 4;
 constexpr Duration kTakeoverDelay = 2s;
 constexpr Duration kRequestedTakeoverDelay = 200ms;
 constexpr Duration kRetryDelay = 500ms;
+/// After a failure, uploads have this size until one succeeds, because every retry sends the content again.
+constexpr uint64_t kProbeBytes = 64 * kKiB;
 constexpr Duration kWaiterTimeout = 60s;
 constexpr Duration kWarningInterval = 10s;
 constexpr Duration kBufferRetention = 1s;
@@ -136,8 +138,10 @@ void Uploader::start_due_uploads() {
 bool Uploader::start_upload(Backlog& backlog) {
   Log& log = *backlog.log;
   backlog.next_lsn = std::max(backlog.next_lsn, log.uploaded_lsn);
-  const LsnRange range{backlog.next_lsn, WalReader::find_read_end(log, {backlog.next_lsn, log.readable_lsn},
-                                                                  get_upload_bytes(log))};
+  const uint64_t max_bytes =
+      backlog.last_error.ok() ? get_upload_bytes(log) : std::min(get_upload_bytes(log), kProbeBytes);
+  const LsnRange range{backlog.next_lsn,
+                       WalReader::find_read_end(log, {backlog.next_lsn, log.readable_lsn}, max_bytes)};
   // This keeper skipped that WAL; a peer uploads it, or this one does once it has copied it.
   if (range.end_lsn == range.start_lsn) return false;
   // Uploading each piece as it is copied would keep a peer that has all the WAL from taking over.
@@ -204,11 +208,13 @@ void Uploader::finish_upload(Backlog& backlog, LsnRange range, const Status& sta
   const TimePoint now = environment_.get_time();
   --backlog.running_count;
   --running_count_;
-  backlog.last_error = status;
+  const bool had_error = !std::exchange(backlog.last_error, status).ok();
   if (status.ok()) {
     statistics_.uploaded_bytes += range.end_lsn - range.start_lsn;
     Lsn& end_lsn = backlog.finished_ranges[range.start_lsn];
     end_lsn = std::max(end_lsn, range.end_lsn);
+    // The WAL after a probe has been due since the failure.
+    if (had_error) backlog.start_time = std::min(backlog.start_time, now - options_.upload_age);
   } else {
     ++statistics_.failure_count;
     backlog.next_lsn = std::max(log.uploaded_lsn, std::min(backlog.next_lsn, range.start_lsn));
