@@ -6,7 +6,7 @@ import tomllib
 
 import pytest
 
-from stored_data.make_fixture import FIXTURE_DIRECTORY, make_fixture
+from stored_data.make_fixture import FIXTURE_DIRECTORY, get_fixture_path, make_fixture
 from support.addresses import lock_host
 from support.cluster import run_program
 from support.waiting import wait_until
@@ -82,6 +82,10 @@ def open_fixture(cluster, fixture_path, is_catalog_lost):
 @pytest.mark.parametrize("fixture_path", FIXTURE_PATHS, ids=lambda path: path.name)
 def test_stored_cluster_opens(new_cluster, fixture_path, is_catalog_lost):
     open_fixture(new_cluster, fixture_path, is_catalog_lost)
+
+
+def test_current_version_has_a_fixture():
+    assert get_fixture_path() in FIXTURE_PATHS, "run `./baton make-fixture`"
 
 
 def test_new_fixture_opens(new_cluster, tmp_path):
