@@ -49,7 +49,7 @@ def wait_until_healthy(cluster):
 
 @pytest.mark.parametrize("page", LOCAL_PAGES)
 def test_examples_run(new_cluster, tmp_path, page):
-    url = new_cluster.start("--proxies", 2, "--keepers", 4 if "controller" in page else 3)
+    url = new_cluster.start("--keepers", 4 if "controller" in page else 3)
     directory = shutil.copytree(REPOSITORY / "packaging/prometheus", tmp_path / "checkout")
     (directory / "baton").symlink_to(BATON)
     (directory / ".baton").symlink_to(new_cluster.directory)
