@@ -60,7 +60,6 @@ Compute::Compute(Context& context, catalog::TenantPtr tenant, ReservationPtr res
   spec_.set_is_replica(is_replica);
   spec_.set_compute_id(fmt::format("{}/{}", context.node.get_id(), name));
   spec_.set_timeline_token(context.node.secret.get_timeline_credential(timeline).token);
-  spec_.set_log_start_lsn(tenant_->start_lsn());
   spec_.set_is_unconfined(!context.confinement.is_enabled);
   for (const std::string& path : context.confinement.shared_directories) spec_.add_shared_directories(path);
 }

@@ -3,11 +3,11 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <boost/asio/as_tuple.hpp>
-#include <thread>
 
 #include "agent/disk_check.h"
 #include "agent/handover.h"
 #include "agent/memory_limit.h"
+#include "agent/options.h"
 #include "agent/pageserver_client.h"
 #include "agent/tenant_supervisor.h"
 #include "runtime/metrics.h"
@@ -25,50 +25,6 @@ constexpr Duration kHandoverTimeout = 10s;
 constexpr Duration kExitTimeout = 3s;
 /// Far above any term that elections reach, and far below an overflow.
 constexpr uint64_t kMaxTerm = uint64_t{1} << 48;
-
-struct Options {
-  PortRange compute_ports;
-  std::string compute_user;
-  uint64_t compute_memory_bytes = 0;
-  uint64_t private_memory_limit_bytes = 0;
-  uint64_t min_free_disk_bytes = 0;
-  size_t max_compute_count = 0;
-  size_t max_concurrent_start_count = 0;
-  Duration hang_timeout;
-  uint64_t spare_wal_bytes_per_second = 0;
-  int prewarm_worker_count = 0;
-  consensus::SwapPolicyOptions policy;
-  Confinement confinement;
-};
-
-Duration read_timeout(Settings& settings, const std::string& key, Duration default_value) {
-  const Duration value = settings.get_duration(key, default_value);
-  if (value < 100ms || value > 1h) settings.reject(key, "expected a duration from 100ms to 1h");
-  return value;
-}
-
-Options read_options(Settings& settings) {
-  Options options;
-  const auto ports = parse_port_range(settings.get_string("compute_ports", "6532-6981"));
-  if (!ports.ok()) settings.reject("compute_ports", std::string(ports.status().message()));
-  options.compute_ports = ports.value_or(PortRange{});
-  options.compute_user = settings.get_string("compute_user", "nobody");
-  options.compute_memory_bytes = settings.get_size("compute_memory", get_memory_size_bytes() / 2);
-  options.private_memory_limit_bytes = settings.get_size("max_private_memory", get_memory_size_bytes() / 4);
-  if (options.private_memory_limit_bytes < 128 * kMiB)
-    settings.reject("max_private_memory", "the minimum is 128MB");
-  options.min_free_disk_bytes = settings.get_size("min_free_disk", 16 * kMiB);
-  options.max_compute_count = settings.get_integer("max_computes", 1000, 1, 65535);
-  options.max_concurrent_start_count = settings.get_integer(
-      "max_concurrent_starts", std::max(4U, std::thread::hardware_concurrency()), 1, 65535);
-  options.hang_timeout = read_timeout(settings, "hang_timeout", 5s);
-  options.spare_wal_bytes_per_second = settings.get_size("spare_wal_rate", 4 * kMiB);
-  options.prewarm_worker_count = static_cast<int>(settings.get_integer(
-      "prewarm_workers", std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U), 0, 64));
-  options.policy.start_timeout = read_timeout(settings, "start_timeout", options.policy.start_timeout);
-  options.confinement = read_confinement(settings);
-  return options;
-}
 
 Task<> poll_until(std::function<bool()> condition, Duration timeout) {
   const TimePoint deadline = Clock::now() + timeout;

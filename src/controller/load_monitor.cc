@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/page_key.h"
 #include "protocol/agent.pb.h"
 #include "protocol/pageserver.pb.h"
 
@@ -12,7 +13,6 @@ constexpr int kRoundsPerWindow = 30;
 /// A tenant's size is measured in one of this many rounds.
 constexpr uint64_t kRoundsPerSize = 6;
 constexpr Duration kRequestTimeout = 2s;
-constexpr uint64_t kBlockBytes = 8192;
 /// Every node receives each catalog write, so a size is stored only after it has changed by both amounts.
 constexpr uint64_t kMinSizeChangeBytes = 32 * kMiB;
 constexpr uint64_t kMinSizeChangeDivisor = 8;
@@ -48,7 +48,7 @@ Task<Status> store_size(Cluster* cluster, catalog::TenantPtr tenant) {
   if (!cluster->is_live(owner_id)) co_return OkStatus();
   CO_ASSIGN_OR_RETURN(const auto size,
                       co_await cluster->call_node<proto::DatabaseSize>(owner_id, request, kRequestTimeout));
-  const uint64_t size_bytes = size.block_count() * kBlockBytes;
+  const uint64_t size_bytes = size.block_count() * kPageSize;
   const auto [smaller_bytes, larger_bytes] = std::minmax({size_bytes, tenant->size_bytes()});
   if (larger_bytes - smaller_bytes < std::max(kMinSizeChangeBytes, larger_bytes / kMinSizeChangeDivisor))
     co_return OkStatus();

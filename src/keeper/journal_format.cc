@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/align/align_up.hpp>
 #include <cstring>
 
 #include "common/bytes.h"
@@ -64,7 +65,7 @@ bool can_merge_spans(const SegmentSpan& first, const SegmentSpan& second) {
 AlignedBuffer allocate_aligned_buffer(uint64_t size_bytes) {
   // A disk request has a limited number of physical segments, so a huge page needs fewer requests.
   const uint64_t alignment = size_bytes >= kHugePageBytes ? kHugePageBytes : kBlockBytes;
-  const uint64_t aligned_bytes = (size_bytes + alignment - 1) / alignment * alignment;
+  const uint64_t aligned_bytes = boost::alignment::align_up(size_bytes, alignment);
   AlignedBuffer buffer(static_cast<char*>(std::aligned_alloc(alignment, aligned_bytes)));
   BATON_CHECK(buffer != nullptr, "cannot allocate size_bytes={}", size_bytes);
   if (alignment == kHugePageBytes) ::madvise(buffer.get(), aligned_bytes, MADV_HUGEPAGE);

@@ -88,7 +88,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   [[nodiscard]] uint64_t get_received_frame_count() const { return received_frame_count_; }
   /// The only timeline that the peer may access, or 0 for a node of the cluster.
   [[nodiscard]] TimelineId get_peer_timeline() const { return peer_timeline_; }
-  [[nodiscard]] const std::string& get_peer_address() const { return peer_address_; }
   [[nodiscard]] Executor get_executor() { return socket_.get_executor(); }
 
   Connection(StreamSocket socket, std::shared_ptr<const Router> router, size_t max_frame_bytes);

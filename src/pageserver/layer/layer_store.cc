@@ -6,6 +6,8 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <boost/align/align_up.hpp>
+
 #include "runtime/metrics.h"
 
 namespace baton::pageserver {
@@ -106,8 +108,7 @@ std::invoke_result_t<Decode, std::string_view> LayerStore::read_range(const Laye
   if (!layer.is_uploaded()) return make_lost_layer_error(layer, result.status());
   if (mode == IoMode::kLocal) return make_miss();
 
-  const uint64_t min_end =
-      (offset + size_bytes + kFileSystemBlockBytes - 1) / kFileSystemBlockBytes * kFileSystemBlockBytes;
+  const uint64_t min_end = boost::alignment::align_up(offset + size_bytes, kFileSystemBlockBytes);
   const uint64_t end =
       std::min(std::max(min_end, begin + kChunkBytes + kChunkOverlapBytes), layer.info.size_bytes());
   {

@@ -143,7 +143,7 @@ Task<> run_compaction(TimelinePtr timeline) {
     Plan plan = choose_job(*timeline);
     const bool needs_generation =
         !plan.inputs.empty() && plan.kind != JobKind::kLocalMerge && timeline->generation == 0;
-    if (std::exchange(timeline->wants_compaction, needs_generation) != needs_generation)
+    if (std::exchange(timeline->is_compaction_waiting, needs_generation) != needs_generation)
       timeline->changed.notify_all();
     if (plan.inputs.empty() || needs_generation) {
       co_await timeline->changed.wait();

@@ -92,7 +92,7 @@ class SyncTask {
       return poll_time_ + (needs_manifest ? kFrozenPollInterval : kPollInterval);
     }
     if (!layers.get_local_runs().empty() || !timeline_->compaction_results.empty()) return {};
-    if (timeline_->generation == 0 && (timeline_->wants_compaction || !timeline_->ingester)) {
+    if (timeline_->generation == 0 && (timeline_->is_compaction_waiting || !timeline_->ingester)) {
       return poll_time_ + kFrozenPollInterval;
     }
     return get_maintenance_time();

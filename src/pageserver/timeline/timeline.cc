@@ -61,7 +61,7 @@ bool Timeline::is_idle() const {
 
 bool Timeline::has_pending_work() const {
   if (!layers.get_frozen_memtables().empty() || run_change_count != persisted_change_count) return true;
-  if (is_rolled_back || is_sync_running || is_warming || wants_compaction || compaction_job_count > 0)
+  if (is_rolled_back || is_sync_running || is_warming || is_compaction_waiting || compaction_job_count > 0)
     return true;
   if (get_role() != Role::kOwner) return false;
   return !layers.get_local_runs().empty() || get_next_maintenance_us() <= get_unix_time_us();

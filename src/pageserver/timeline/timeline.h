@@ -135,7 +135,7 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
   bool is_sync_running = false;
   bool is_warming = false;
   /// A compaction job awaits `generation`.
-  bool wants_compaction = false;
+  bool is_compaction_waiting = false;
 
   struct CompactionResult {
     RunStep step;
