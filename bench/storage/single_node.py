@@ -56,7 +56,8 @@ def measure_keeper(arguments: argparse.Namespace) -> None:
 def measure_page_reads(arguments: argparse.Namespace) -> None:
     with start_cluster(arguments) as cluster:
         flags = ["--load", "--parcels=1000000", "--rate=10000", "--read-weight=0", "--seconds=3", "--warmup=1"]
-        run_parcel_workload(cluster.run("tenant", "url", "main"), *flags)
+        # Many clients would extend scan_event by pages that stay empty, and are cheap to serve.
+        run_parcel_workload(cluster.run("tenant", "url", "main"), *flags, "--clients=8")
         for relation in ("parcel", "parcel_pkey", "scan_event"):
             output = run_program(REPOSITORY / "bench/pageserver/read", cluster.directory, relation)
             print(f"{relation}: {output.splitlines()[-1]}")
