@@ -40,6 +40,8 @@ class JournalStorage {
   /// The data is durable on return; until then, a power loss keeps any subset of the sectors. The address and
   /// size of `data` and `offset` are multiples of kBlockBytes. One thread at a time calls `write` and `sync`.
   virtual Status write(uint64_t segment_id, uint64_t offset, std::string_view data) = 0;
+  /// Blocks while a further `write` would exceed the request rate that the disk sustains.
+  virtual void wait_for_write_capacity() {}
   /// Makes durable what a killed process has written.
   virtual Status sync(uint64_t segment_id) = 0;
 

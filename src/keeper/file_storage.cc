@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <charconv>
 #include <cstring>
+#include <thread>
 
 #include "common/background_io.h"
 #include "keeper/journal_format.h"
@@ -49,7 +50,10 @@ FileStorage::FileStorage(const fs::path& data_directory)
     : directory_(data_directory / "journal"),
       quarantine_directory_(data_directory / "journal.corrupt"),
       sync_latency_(metrics::get_latency_histogram("baton_keeper_journal_sync_seconds",
-                                                   "Time to write and sync one journal batch.")) {}
+                                                   "Time to write and sync one journal batch.")),
+      write_interval_(
+          metrics::get_gauge("baton_keeper_journal_pacing_seconds",
+                             "Minimum time between journal batches, while the disk limits their rate.")) {}
 
 StatusOr<std::vector<uint64_t>> FileStorage::list_segments() {
   RETURN_IF_ERROR(make_directories(directory_));
@@ -90,9 +94,14 @@ Status FileStorage::write(uint64_t segment_id, uint64_t offset, std::string_view
   const TimePoint start_time = Clock::now();
   RETURN_IF_ERROR(open_for_writing(segment_id));
   const Status status = write_at(write_file_.get(), data, offset);
-  sync_latency_.Observe(to_seconds(Clock::now() - start_time));
+  const TimePoint end_time = Clock::now();
+  sync_latency_.Observe(to_seconds(end_time - start_time));
+  pacer_.record_write(start_time, end_time, data.size());
+  write_interval_.Set(to_seconds(pacer_.get_interval()));
   return status.ok() ? status : add_context(status, get_path(segment_id).string());
 }
+
+void FileStorage::wait_for_write_capacity() { std::this_thread::sleep_until(pacer_.get_next_write_time()); }
 
 Status FileStorage::sync(uint64_t segment_id) {
   RETURN_IF_ERROR(open_for_writing(segment_id));

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <prometheus/gauge.h>
 #include <prometheus/histogram.h>
 
 #include <filesystem>
 
 #include "common/file.h"
 #include "keeper/environment.h"
+#include "keeper/write_pacer.h"
 
 namespace baton::keeper {
 
@@ -17,6 +19,7 @@ class FileStorage : public JournalStorage {
   StatusOr<std::vector<uint64_t>> list_segments() override;
   StatusOr<std::string> read(uint64_t segment_id, uint64_t offset, uint64_t size_bytes) override;
   Status write(uint64_t segment_id, uint64_t offset, std::string_view data) override;
+  void wait_for_write_capacity() override;
   Status sync(uint64_t segment_id) override;
   Status create_segment(uint64_t segment_id, uint64_t size_bytes,
                         const std::atomic<bool>& should_fill) override;
@@ -37,7 +40,9 @@ class FileStorage : public JournalStorage {
   const std::filesystem::path directory_;
   const std::filesystem::path quarantine_directory_;
   prometheus::Histogram& sync_latency_;
+  prometheus::Gauge& write_interval_;
   /// These belong to the thread that writes.
+  WritePacer pacer_;
   FileDescriptor write_file_;
   uint64_t write_segment_id_ = 0;
 };

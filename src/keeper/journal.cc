@@ -120,6 +120,7 @@ void Journal::submit_batches() {
 }
 
 void Journal::write_batch(Batch& batch) {
+  environment_.get_storage().wait_for_write_capacity();
   {
     const std::lock_guard lock(batch.mutex);
     batch.is_sealed = true;
