@@ -9,7 +9,6 @@ and start it again after a few seconds.
 
 import argparse
 import contextlib
-import shutil
 import subprocess
 import sys
 import threading
@@ -43,7 +42,8 @@ Interval = tuple[float, float]
 def wipe_local_keeper(cluster: LocalCluster, keeper_id: str) -> None:
     psutil.Process(cluster.get_node(keeper_id)["pid"]).kill()
     time.sleep(0.2)
-    shutil.rmtree(cluster.get_data_directory(keeper_id))
+    # Deleting the journal now would stall the disk that the other keepers share.
+    cluster.get_data_directory(keeper_id).rename(cluster.directory / f"wiped-{time.monotonic_ns()}")
     time.sleep(DOWN_SECONDS)
     cluster.run("node", "start", keeper_id)
 
