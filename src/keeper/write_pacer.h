@@ -27,6 +27,9 @@ class WritePacer {
   TimePoint window_start_time_;
   int64_t window_write_count_ = 0;
   Duration window_stall_duration_{};
+  Duration window_long_stall_duration_{};
+  /// The interval that the last long stalls have shown to be safe.
+  Duration safe_interval_{};
   /// Consecutive windows with stalls.
   int stalled_window_count_ = 0;
   TimePoint last_increase_time_;

@@ -61,6 +61,12 @@ TEST_F(WritePacerTest, IgnoresIsolatedStalls) {
   }
 }
 
+TEST_F(WritePacerTest, IgnoresFrequentShortStalls) {
+  int write_count = 0;
+  write_for(10s, [&] { return now_ + (++write_count % 50 == 0 ? 10ms : 0ms); });
+  EXPECT_EQ(pacer_.get_interval(), Duration::zero());
+}
+
 TEST_F(WritePacerTest, IgnoresUniformlySlowDisk) {
   write_for(10s, [this] { return now_ + 8ms; });
   EXPECT_EQ(pacer_.get_interval(), Duration::zero());
