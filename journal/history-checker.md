@@ -129,3 +129,41 @@ Two faults of the run itself remain. The checker's cancel requests have no timeo
 kept the recorder from exiting after its clients had finished; the final content was read separately. And the last wipe
 came just after the clients had stopped, though before that read. `tenant swap` also failed three times, with a clear
 error, because it chose a partitioned agent and tried no other.
+
+## The third check
+
+A third reader listed the promises again from the design, the interface and `docs/`, without reading the implementation.
+
+| Promise that no rule covered | Added |
+| --- | --- |
+| Commits of any kind are durable, not only row updates | Aborted and committed subtransactions, multixacts, TOAST, and a table that is truncated, recreated, vacuumed and rewritten, also in open and prepared transactions |
+| A tag survives `ROLLBACK TO`; a resolved token is refused | Tags inside an aborted subtransaction; `P5.reused_token` |
+| A position also carries from a replica | Every session publishes positions and waits for those of others |
+| Nothing is answered without a quorum | `P4.no_quorum` covers every statement, not only reads and writes |
+| Reads continue at the log quota | `53100` is accepted only for writes |
+| `tenant swap` starts a new term | Its return counts as a report of a later term |
+| One keeper, one page server, object storage and the control plane cause no swap | `P4.needless_swap` |
+| Replicas are replaced | `P4.not_repaired` counts them |
+| A branch is its source as of a point, and independent of it | `branch.*` |
+| `status` answers within 3 s | `status.slow` |
+
+These remain outside the checker: the refusal of connections that bypass a proxy, `COPY FROM`, `LISTEN`, the survival of
+replica connections through a swap, that a flush suffices without the keepers, `branch --at TIME`, disaster recovery, and
+isolation between tenants.
+
+| | Finding | State |
+| --- | --- | --- |
+| 6 | With `--retention=10s`, new replicas waited forever for WAL at their start checkpoint, which had been deleted. The new replica count found it in its first run | Fixed |
+| 7 | Finding 4 again: a prepared transaction kept a hot row's versions beyond 4MB of buffers, and the median point read rose from 0.03 s to 3 s for six minutes, across five swaps | Gone since the file cache admits pages from the first random read |
+| 8 | After a vacuum, `count(*)` over 20 MB changed to an index-only scan, which fetched the same pages repeatedly and one at a time: 18 to 27 s instead of 1.3 s. The first guess was a cold page server; `EXPLAIN` showed the plan. This probably was the 19 s scan above | The same fix; no scan has since taken over 4 s in 15 minutes |
+| 9 | On a full agent disk, a starting primary raised `53100` for a shared memory file, and a backend crashed after that error | The session ends with `57P01`. The crash remains, and causes the handover that is due anyway |
+| 10 | `tenant create` fails with `RequestTimeTooSkewed` while a page server's clock is over 15 minutes off | Open; S3 refuses such a node as if it were down |
+
+Changes to the checker itself:
+
+- The table's reader got `40P01` on a replica: it held a lock that replay needed, and waited for one that replay held.
+  That is PostgreSQL's own recovery conflict, so it is accepted like `40001`, for that statement on replicas only. A second
+  reader agreed.
+- Reading the final registers in one statement took most of its 60 s timeout at a round trip of 5 ms. Ranges of keys are
+  now read in parallel, with the same comparison.
+- libpq 15 has no timeout for a cancel request, so it runs in a daemon thread. `--think-ms 0` divided by zero.
