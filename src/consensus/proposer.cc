@@ -257,9 +257,10 @@ Lsn Proposer::find_frame_end(const Stream& stream) const {
   return split_lsn == split_lsns_.end() ? end_lsn_ : *split_lsn;
 }
 
+/// A backlog of several frames is never deferred: one frame per heartbeat would hardly shorten it.
 bool Proposer::has_deferrable_wal(const Stream& stream) const {
   return stream.is_outside_quorum && stream.pressure.is_crowded() && !is_commit_awaited_ && !is_isolated_ &&
-         deferral_.allows_deferral() && find_frame_end(stream) != stream.sent_lsn;
+         deferral_.allows_deferral() && stream.sent_lsn < end_lsn_ && find_frame_end(stream) == end_lsn_;
 }
 
 void Proposer::record_commit(TimePoint now) {

@@ -195,6 +195,11 @@ TEST_F(DeferralTest, LateCommitChangesTheQuorum) {
   EXPECT_THAT(take_frames(2), ElementsAre(Pair(1020, 1030)));
 }
 
+TEST_F(DeferralTest, BacklogIsSentAtOnceUpToItsLastFrame) {
+  for (const uint64_t lsn : {1100, 1200, 1250}) proposer_.extend_log(Lsn(lsn));
+  EXPECT_THAT(take_frames(2), ElementsAre(Pair(1010, 1100), Pair(1100, 1200)));
+}
+
 TEST_F(DeferralTest, EndsWhenAKeeperDisconnects) {
   proposer_.handle_disconnect(1);
   EXPECT_THAT(take_frames(2), ElementsAre(Pair(1010, 1020)));
