@@ -39,6 +39,8 @@ is that a node full of cold data counts like one that is busy with ingest.
   after one request. Storing the primary's agent would put etcd on the path of every resume.
 - **Sizes are in the catalog,** since asking for a suspended tenant's size would attach its shards.
 - **Rates are means over the whole window and rounded down,** so a burst of seconds moves nothing.
+- **Some traffic is disregarded.** Without that, 30 machines with equal tenants made 63 moves in four minutes, because the
+  machines' speeds differ. Most moved the first rank away from a running primary, which gains nothing and is no longer done.
 - **Primaries stay by default.** Moving one closes its connections, and right after a zone loss every surviving agent looks
   overloaded. `balance_primaries` turns it on. In the planner's test, 30 Zipf-distributed primaries on three agents leave the
   busiest at over twice the mean after three agents are added; with the setting, the busiest tenant ends up alone.

@@ -73,18 +73,20 @@ void Inventory::count_assignments(const proto::TenantRecord& tenant, int sign) {
   std::vector<size_t> hosts;
   visit_assignments(tenant, [&](const std::string& node_id, bool is_first_rank) {
     const NodeUsage& usage = get_node(node_id);
-    add_load(node_id, sign * get_weight(tenant, usage.role), is_first_rank);
+    const int64_t traffic_weight = usage.role == kAgent ? 0 : get_wal_weight(tenant);
+    add_load(node_id, sign * get_weight(tenant, usage.role), sign * traffic_weight, is_first_rank);
     add_host(hosts, usage);
   });
   affinity_.count_tenant(hosts, sign);
-  if (const std::string& agent_id = get_primary_agent_id(tenant); !agent_id.empty())
-    add_load(agent_id, sign * get_primary_weight(tenant), /*is_first_rank=*/true);
+  const int64_t primary_load = sign * get_primary_weight(tenant);
+  add_load(get_primary_agent_id(tenant), primary_load, primary_load, /*is_first_rank=*/true);
 }
 
-void Inventory::add_load(const std::string& node_id, int64_t load, bool is_first_rank) {
+void Inventory::add_load(const std::string& node_id, int64_t load, int64_t traffic_load, bool is_first_rank) {
   const auto usage = nodes_.find(node_id);
   if (usage == nodes_.end()) return;
   usage->second.load += load;
+  usage->second.traffic_load += traffic_load;
   if (is_first_rank) usage->second.first_rank_load += load;
 }
 
@@ -94,11 +96,14 @@ const TenantTraffic& Inventory::get_traffic(const proto::TenantRecord& tenant) c
   return traffic == traffic_->end() ? no_traffic : traffic->second;
 }
 
+int64_t Inventory::get_wal_weight(const proto::TenantRecord& tenant) const {
+  return get_rate_weight(get_traffic(tenant).wal_bytes_per_second, kNodeWalBytesPerSecond);
+}
+
 int64_t Inventory::get_weight(const proto::TenantRecord& tenant, const std::string& role) const {
   if (role == kAgent) return 1;
   // Every shard reads the whole log.
-  const int64_t weight =
-      1 + get_rate_weight(get_traffic(tenant).wal_bytes_per_second, kNodeWalBytesPerSecond);
+  const int64_t weight = 1 + get_wal_weight(tenant);
   if (role != kPageServer || unit_size_bytes_ == 0) return weight;
   return weight + static_cast<int64_t>(static_cast<double>(tenant.size_bytes()) / tenant.shards_size() /
                                        unit_size_bytes_);
@@ -178,7 +183,7 @@ bool Inventory::is_overloaded(const Demand& demand, const NodeUsage& source, int
   const double advantage = std::clamp(affinity_.get_affinity(source.host_index, demand.hosts) -
                                           affinity_.get_affinity(target.host_index, demand.hosts),
                                       0.0, 1.0);
-  return source.get_utilization(static_cast<double>(added_load)) >
+  return source.get_utilization(static_cast<double>(added_load - source.get_tolerated_load())) >
          (kImbalanceFactor + advantage * kAffinityImbalance) *
              target.get_utilization(static_cast<double>(demand.weight) + advantage * kAffinityLoad);
 }

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,8 @@ NodeIds list_ids(const auto& keepers) {
 
 /// A node keeps an assignment unless its utilization exceeds the receiver's by this factor.
 inline constexpr double kImbalanceFactor = 1.1;
+/// 2.5% of a node.
+inline constexpr int64_t kMaxToleratedLoad = 100;
 
 struct NodeUsage {
   proto::NodeAddress node;
@@ -42,7 +45,12 @@ struct NodeUsage {
   /// The part for which the node is first: as a shard's owner, as the best candidate, or as a primary's
   /// agent.
   int64_t first_rank_load = 0;
+  /// The part that is due to traffic.
+  int64_t traffic_load = 0;
 
+  /// Returns how much load is disregarded before anything moves away. Rates fluctuate, and a node with little
+  /// traffic gains nothing from less.
+  [[nodiscard]] int64_t get_tolerated_load() const { return std::min(traffic_load / 3, kMaxToleratedLoad); }
   /// Returns the load per capacity with `added_load`.
   [[nodiscard]] double get_utilization(double added_load) const {
     return (static_cast<double>(load) + added_load) / capacity;
@@ -107,7 +115,8 @@ class Inventory {
                                    const NodeUsage& target) const;
 
  private:
-  void add_load(const std::string& node_id, int64_t load, bool is_first_rank);
+  void add_load(const std::string& node_id, int64_t load, int64_t traffic_load, bool is_first_rank);
+  [[nodiscard]] int64_t get_wal_weight(const proto::TenantRecord& tenant) const;
   [[nodiscard]] const TenantTraffic& get_traffic(const proto::TenantRecord& tenant) const;
 
   absl::btree_map<std::string, NodeUsage> nodes_;

@@ -187,12 +187,14 @@ class GroupPlanner {
 
   [[nodiscard]] std::optional<Move> plan_rank_exchange() const {
     if (group_.kind == GroupKind::kKeepers) return std::nullopt;
+    // A running primary would stay, and URLs would then begin with a proxy on another host.
+    if (nodes_.front() == inventory_.get_primary_agent_id(*group_.tenant)) return std::nullopt;
     const NodeUsage& first = get_node(nodes_.front());
     const int64_t weight = inventory_.get_weight(*group_.tenant, first.role);
     for (size_t index = 1; index < nodes_.size(); ++index) {
       const NodeUsage& other = get_node(nodes_[index]);
       if (other.health.duration < options_.balance_delay ||
-          first.get_first_rank_utilization(0) <=
+          first.get_first_rank_utilization(-first.get_tolerated_load()) <=
               kImbalanceFactor * other.get_first_rank_utilization(weight)) {
         continue;
       }

@@ -317,15 +317,28 @@ TEST_F(PlanningTest, BalancingEvensOutZipfDistributedSizes) {
 }
 
 TEST_F(PlanningTest, BalancingEvensOutZipfDistributedWalRates) {
-  add_nodes_of_each_role(12);
+  add_nodes_of_each_role(18);
   create_tenants(300);
-  set_zipf_traffic(40 * kMiB, 0);
-  ASSERT_GT(get_imbalance(kKeeper), 1.25);
+  set_zipf_traffic(80 * kMiB, 0);
+  ASSERT_GT(get_imbalance(kKeeper), 1.5);
 
   run_planner(plan_balancing);
 
-  EXPECT_LT(get_imbalance(kKeeper), 1.15);
-  EXPECT_LT(get_imbalance(kPageServer), 1.25);
+  EXPECT_LT(get_imbalance(kKeeper), 1.25);
+  EXPECT_LT(get_imbalance(kPageServer), 1.5);
+}
+
+TEST_F(PlanningTest, FluctuatingLightTrafficMovesNothing) {
+  add_nodes_of_each_role(30);
+  create_tenants(120);
+  run_planner(plan_balancing);
+  for (const auto& tenant : tenants_) {
+    const double speed =
+        1 + 0.05 * static_cast<double>(make_inventory().get_node(tenant->agents(0)).host_index % 11);
+    (*traffic_)[TimelineId(tenant->timeline())] = {speed * 200 * kKiB, speed * 300, tenant->agents(0)};
+  }
+
+  EXPECT_EQ(run_planner(plan_balancing), 0);
 }
 
 TEST_F(PlanningTest, NewTenantsAvoidTheNodesOfABusyTenant) {

@@ -1,5 +1,6 @@
 """The commands of bench/fleet at a small size, and a deployment from `baton configure`."""
 
+import itertools
 import json
 import subprocess
 import sys
@@ -7,6 +8,8 @@ import sys
 import pytest
 
 from support.cluster import BATON, REPOSITORY, Cluster, run_program
+from support.load import WriteLoad
+from support.monitoring import get_http_addresses, list_metric_values
 from support.processes import freeze_tree, kill_trees, resume_processes
 from support.waiting import wait_until
 
@@ -20,7 +23,7 @@ secret_key = "secret"
 access_key = "access"
 secret_key = "secret"
 """
-STORAGE_ROLES = ["etcd", "keeper", "pageserver", "agent", "proxy", "controller"]
+MACHINE_ROLES = ["keeper", "pageserver", "agent", "proxy"]
 
 
 def make_command(name, cluster, *arguments):
@@ -29,28 +32,28 @@ def make_command(name, cluster, *arguments):
 
 
 @pytest.fixture
-def machines(suite_directory):
-    """Three machines in three zones, each a loopback address. Yields the CLI and each zone's node processes."""
+def machines(suite_directory, request):
+    """Three machines, or request.param, in three zones, each a loopback address. Yields the CLI and each zone's processes."""
     cli = Cluster(suite_directory / "site")
-    hosts = [Cluster(suite_directory).host for _ in range(3)]
-    etcd_urls = ",".join(f"https://{host}:31002" for host in hosts)
+    hosts = [Cluster(suite_directory).host for _ in range(getattr(request, "param", 3))]
+    etcd_urls = ",".join(f"https://{host}:31002" for host in hosts[:3])
     cli.run("credentials", "--etcd", etcd_urls, "--proxy-host", ",".join(hosts))
     (cli.directory / "site.toml").write_text(SITE.format(host=hosts[0]))
-    processes = {}
+    processes = {zone: [] for zone in "abc"}
     try:
-        for zone, host in zip("abc", hosts):
-            machine = Cluster(suite_directory / zone)
+        for index, (zone, host) in enumerate(zip(itertools.cycle("abc"), hosts)):
+            machine = Cluster(suite_directory / host)
             run_program("cp", "-a", cli.directory, machine.directory)
-            roles = STORAGE_ROLES + ["blob"] * (zone == "a")
+            roles = MACHINE_ROLES + ["etcd", "controller"] * (index < 3) + ["blob"] * (index == 0)
             addresses = ("--host", host, "--listen-host", host, "--base-port", 31000)
             machine.run("configure", *roles, *addresses, "--zone", zone, "--data-dir", machine.directory / "data")
             commands = [[BATON, "serve", role, "--config", machine.directory / f"{role}.toml"] for role in roles]
-            processes[zone] = list(map(subprocess.Popen, commands))
+            processes[zone] += map(subprocess.Popen, commands)
 
         def count_live_nodes():
             return cli.run("status", "--json", check=False).stdout.count('"up"')
 
-        wait_until(lambda: count_live_nodes() == 3 * len(STORAGE_ROLES) + 1, "all nodes to be up")
+        wait_until(lambda: count_live_nodes() == sum(map(len, processes.values())), "all nodes to be up")
         yield cli, processes
     finally:
         kill_trees([process.pid for zone_processes in processes.values() for process in zone_processes])
@@ -72,6 +75,49 @@ def test_configured_fleet_replaces_exactly_the_computes_of_a_lost_zone(machines)
     assert report["lost_compute_count"] == 4
     assert report["lost_outage_s"]["max"] < 10
     assert report["other_swapped_count"] == 0
+
+
+@pytest.mark.parametrize("machines", [6], indirect=True)
+def test_tenants_form_cells_and_urls_begin_with_the_primarys_machine(machines):
+    cli, _ = machines
+    urls = run_program(*make_command("create_tenants.py", cli, "--count=12")).stdout.split()
+    for index in range(len(urls)):
+        cli.query("SELECT 1", name=f"tenant{index}")
+
+    status = cli.get_status()
+    hosts = {node["id"]: node["address"].rpartition(":")[0] for node in status["nodes"]}
+    cells = set()
+    for tenant in status["tenants"]:
+        node_ids = [*tenant["keepers"], *tenant["pageservers"], tenant["primary"]["agent"]]
+        cells.add(frozenset(hosts[node_id] for node_id in node_ids))
+        assert f"@{hosts[tenant['primary']['agent']]}:" in cli.get_url(tenant["name"])
+    assert sorted(map(len, cells)) == [3, 3]
+
+
+def test_slow_tenant_on_crowded_keepers_skips_one_and_survives_the_freeze_of_each(new_cluster):
+    new_cluster.start(node_options={"keeper.crowded_logs": "1"})
+    term = new_cluster.wait_for_primary()["term"]
+
+    def count_syncs():
+        return sum(list_metric_values(get_http_addresses(new_cluster).values(), "baton_keeper_journal_syncs_total"))
+
+    with WriteLoad(new_cluster.get_url(), client_count=1) as load:
+
+        def measure_syncs_per_commit():
+            sync_count, commit_count = count_syncs(), len(load.acknowledged)
+            load.wait_for_progress(row_count=1000)
+            return (count_syncs() - sync_count) / (len(load.acknowledged) - commit_count)
+
+        wait_until(lambda: measure_syncs_per_commit() < 2.4, "commits to skip a keeper")
+        for node in new_cluster.list_nodes("keeper"):
+            frozen_processes = freeze_tree(node["pid"])
+            load.wait_for_progress()
+            resume_processes(frozen_processes)
+            load.wait_for_progress(row_count=200)
+
+    assert not load.errors and new_cluster.get_tenant()["term"] == term
+    new_cluster.kill_primary()
+    load.check_durability()
 
 
 def test_configure_writes_nothing_if_a_setting_is_invalid(new_cluster):
