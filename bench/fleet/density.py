@@ -25,8 +25,9 @@ def wait_until(condition: Callable[[], bool], interval_seconds: float) -> None:
         time.sleep(interval_seconds)
 
 
-def count_primaries(fleet: Fleet) -> int:
-    return sum(tenant["primary"] is not None for tenant in fleet.get_status()["tenants"])
+def count_primaries(fleet: Fleet, prefix: str = "") -> int:
+    tenants = fleet.get_status()["tenants"]
+    return sum(tenant["primary"] is not None and tenant["name"].startswith(prefix) for tenant in tenants)
 
 
 def read_process_usage(pid: int) -> dict[str, float]:
@@ -99,7 +100,6 @@ def main() -> None:
     fleet = Fleet(arguments.dir, arguments.bin_dir)
     names = [f"{arguments.prefix}{index}" for index in range(arguments.tenants)]
     print_step("empty_cluster", measure_idle_usage(fleet))
-    primary_count = count_primaries(fleet)
 
     sample_count = len(names) // 30
     fleet.create_tenants(names[sample_count:], ["--suspend-after=1s"], concurrency=4)
@@ -111,11 +111,11 @@ def main() -> None:
     with ThreadPoolExecutor(1) as pool:
         options = ("--tenant-rate=1", f"--zipf-rate={arguments.zipf_rate}", f"--seconds={arguments.seconds}")
         load = pool.submit(fleet.run_load, urls[: arguments.active], *options)
-        wait_until(lambda: load.done() or count_primaries(fleet) >= primary_count + arguments.active, 1)
+        wait_until(lambda: load.done() or count_primaries(fleet, arguments.prefix) >= arguments.active, 1)
         print_step("operations_under_load", measure_operations(fleet))
         print_step("load", load.result())
 
-    wait_until(lambda: count_primaries(fleet) <= primary_count, 1)
+    wait_until(lambda: count_primaries(fleet, arguments.prefix) == 0, 1)
     time.sleep(arguments.settle_seconds)
     print_step("suspended_cluster", measure_idle_usage(fleet))
 
