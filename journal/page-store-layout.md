@@ -45,9 +45,15 @@ no read, and every tier wrote them three times: owner, object storage and follow
 | Merges of 32 runs | One tier fewer, but a hot page is read from up to 31 runs |
 | Reusing input files whose key ranges overlap no other | Concurrent inserters and vacuums make every range overlap |
 | Separate files for chains that start with an initialization | Reused empty pages qualify, so the files overlap without bound |
-| Separate files for the pages above the fork's previous size | Chosen. They are disjoint by construction, so a read consults at most one per run |
+| Separate files for the pages above the fork's previous size | Disjoint by construction, and 1.13 layer writes per byte of WAL in the first run. On a slower machine it was 1.6: see below |
+| Separate files for dense ranges of initialized pages that no current bulk layer covers | Chosen. A read consults at most one per run |
 
-Only a truncation makes two overlap, and that merge rewrites them all. A bulk layer is half as large as a merged one, which
+When inserters queue for the extension lock, each adds 64 pages, and the next memtables fill those on two fronts. Up to
+all of a seal then lay below the previous size. Two corrections changed nothing, because a range still spanned the unfilled
+pages: an extension logs them as zero images, which looked initialized. Ignoring those cut a seal's merged part from a mean
+of 8 MB to 3 of 29. Ranges still overlap after a failover, a branch or concurrent seals; that merge rewrites them all.
+
+A bulk layer is half as large as a merged one, which
 doubles the manifest of an append-only shard.
 
 ## Compaction in steps

@@ -16,8 +16,8 @@ struct Layer {
   Layer(proto::LayerInfo layer_info, FilePtr cached_file);
 
   [[nodiscard]] bool is_uploaded() const { return !info.object_key().empty(); }
-  /// A bulk layer holds pages by which a fork grew. It overlaps its run's merged layers, and merges pass it
-  /// on without rewriting it.
+  /// A bulk layer holds a range of newly filled pages. It overlaps its run's merged layers, and merges pass
+  /// it on without rewriting it.
   [[nodiscard]] bool is_bulk() const { return info.bulk_end_lsn() != 0; }
 
   proto::LayerInfo info;

@@ -9,7 +9,7 @@ class BulkLayerTest : public FamilyTest {
   void append_pages(TestShard& shard, uint32_t page_count) {
     if (size_ > 0) shard.write_page(make_page_key(size_ - 1, kRelation));
     shard.set_size(size_ + page_count, kRelation);
-    while (page_count-- > 0) shard.write_page(make_page_key(size_++, kRelation), 20);
+    while (page_count-- > 0) shard.write_page(make_page_key(size_++, kRelation), 20, true);
   }
   void write_appending_runs(int run_count) {
     for (int run = 0; run < run_count; ++run) {
@@ -44,12 +44,39 @@ TEST_F(BulkLayerTest, MergeDoesNotRewriteAppendedPages) {
   expect_cold_content(kKey, shard_.lsn);
 }
 
-TEST_F(BulkLayerTest, MergeRewritesPagesThatWereAppendedAgainAfterATruncation) {
+TEST_F(BulkLayerTest, PagesThatFillAnEarlierExtensionAreNotRewritten) {
+  shard_.set_size(400, kRelation);
+  for (uint32_t block = 0; block < 400; ++block) shard_.write_zero_page(make_page_key(block, kRelation));
+  for (uint32_t block = 0; block < 400; block += 64) shard_.write_page(make_page_key(block, kRelation));
+  ASSERT_OK(shard_.flush());
+  for (uint32_t block = 0; block < 400; ++block) {
+    shard_.write_page(make_page_key(block, kRelation), 20);
+    if (block % 100 == 99) ASSERT_OK(shard_.flush());
+  }
+
+  shard_.compact(false);
+
+  const pageserver::Run& run = *shard_.layers.get_remote_runs().back();
+  EXPECT_LT(sum_raw_bytes(run.get_merged_layers()), run.get_raw_bytes() / 20);
+  expect_cold_content(kKey, shard_.lsn);
+}
+
+TEST_F(BulkLayerTest, MergeRewritesBulkLayersThatOverlap) {
   write_appending_runs(2);
   const Lsn old_lsn = shard_.lsn;
-  shard_.set_size(size_ = 50, kRelation);
+  shard_.set_size(size_ += 100, kRelation);
+  for (uint32_t block = size_ - 100; block < size_; ++block)
+    shard_.write_page(make_page_key(block, kRelation));
+  shard_.set_size(size_ -= 50, kRelation);
+  shard_.freeze();
+  append_pages(shard_, 100);
+  shard_.freeze();
+  // A seal that is concurrent with the one before a truncation does not see its bulk layers.
+  const ViewPtr view = shard_.layers.make_view();
+  for (const MemtablePtr& memtable : std::span(view->memtables).first(2))
+    shard_.layers.add_local_run(
+        get_value(seal_memtable({node_.storage, *view, make_syncer(node_.layers)}, *memtable)));
   ASSERT_OK(shard_.flush());
-  write_appending_runs(2);
 
   shard_.compact(false);
 

@@ -199,7 +199,7 @@ StatusOr<RunPtr> seal_memtable(const RunJob& job, const Memtable& memtable) {
   ChainShortener shortener(job, memtable.get_start_lsn());
   std::vector<Version> versions;
   const auto [entries, keys] = memtable.sort_entries();
-  SealWriter writers(job, memtable, keys);
+  SealWriter writers(job, memtable, keys, entries);
   size_t index = 0;
   for (const auto& [key, end_index] : keys) {
     for (versions.clear(); index < end_index; ++index) {

@@ -41,7 +41,7 @@ struct RunStep {
 StatusOr<RunPtr> seal_memtable(const RunJob& job, const Memtable& memtable);
 
 /// Writes consecutive delta runs as one, keeping every version of the view's shard. The last step adds
-/// their bulk layers as they are, unless a truncation has made them overlap.
+/// their bulk layers as they are, unless two overlap.
 StatusOr<RunStep> merge_runs(const RunJob& job, std::span<const RunPtr> runs);
 
 /// Writes a base run from a base run and the delta runs that follow it. It omits dropped and truncated

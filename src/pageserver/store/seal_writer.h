@@ -6,11 +6,12 @@
 
 namespace baton::pageserver {
 
-/// Distributes a memtable's keys over the layers of its run. The pages by which a fork has grown get bulk
-/// layers if there are at least Storage::min_bulk_page_count. Destruction before `finish` discards the files.
+/// Distributes a memtable's keys over the layers of its run. Each dense range of at least
+/// Storage::min_bulk_page_count new pages gets bulk layers. Destruction before `finish` discards the files.
 class SealWriter {
  public:
-  SealWriter(const RunJob& job, const Memtable& memtable, std::span<const std::pair<PageKey, uint32_t>> keys);
+  SealWriter(const RunJob& job, const Memtable& memtable, std::span<const std::pair<PageKey, uint32_t>> keys,
+             std::span<const Memtable::Entry* const> entries);
 
   /// Returns the writer for the versions of `key`. Keys ascend.
   RunWriter& select_writer(const PageKey& key) {
@@ -23,7 +24,7 @@ class SealWriter {
 
  private:
   const Memtable& memtable_;
-  /// The first and last key of each fork's new pages.
+  /// The first and last key of each range of new pages.
   std::vector<std::pair<PageKey, PageKey>> ranges_;
   size_t range_index_ = 0;
   /// The writer of the merged layers, then one per range.

@@ -38,7 +38,7 @@ struct Storage {
   ValueCache& values;
   Redo& redo;
   uint64_t max_layer_bytes = 0;
-  /// A seal writes bulk layers for each fork that has grown by this many pages.
+  /// A seal writes bulk layers for each dense range of this many new pages.
   size_t min_bulk_page_count = SIZE_MAX;
 };
 

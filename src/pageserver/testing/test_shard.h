@@ -36,7 +36,7 @@ class DigestRedo final : public Redo {
     uint64_t digest = 0;
     for (const Version& version : versions) {
       if (version.kind != VersionKind::kImage) {
-        digest = apply_record(digest, version.lsn);
+        digest = apply_record(version.kind == VersionKind::kRecord ? digest : 0, version.lsn);
       } else if (!version.bytes.empty()) {
         digest = load_value<uint64_t>(version.bytes.data());
       }
@@ -98,16 +98,17 @@ class TestShard {
   void drop_relation(uint32_t relation) {
     add_version(wal::get_size_key(make_page_key(0, relation)), VersionKind::kImage, {});
   }
-  /// The first record of a page initializes it.
-  void write_page(const PageKey& page, size_t record_count = 1) {
+  void write_zero_page(const PageKey& page) { add_version(page, VersionKind::kImage, {}); }
+  /// The first record of a page initializes it, as does the first of this call with `should_initialize`.
+  void write_page(const PageKey& page, size_t record_count = 1, bool should_initialize = false) {
     for (size_t index = 0; index < record_count; ++index) {
       auto& digests = history[page];
       std::array<uint64_t, 8> record{};
       std::ranges::generate(
           record, [&, count = 0U]() mutable { return hash_key(make_page_key(lsn.value, ++count)); });
-      add_version(page, digests.empty() ? VersionKind::kInitialRecord : VersionKind::kRecord,
-                  view_bytes(record));
-      const uint64_t digest = DigestRedo::apply_record(digests.empty() ? 0 : digests.rbegin()->second, lsn);
+      const bool is_initial = digests.empty() || (should_initialize && index == 0);
+      add_version(page, is_initial ? VersionKind::kInitialRecord : VersionKind::kRecord, view_bytes(record));
+      const uint64_t digest = DigestRedo::apply_record(is_initial ? 0 : digests.rbegin()->second, lsn);
       digests[lsn] = digest;
     }
   }
