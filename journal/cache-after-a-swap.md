@@ -1,6 +1,7 @@
 # The cache after a swap
 
-Target: write p99 within twice its normal value 5 s after a compute is lost at the peak. **It is missed.**
+Target: write p99 within twice its normal value 5 s after a compute is lost at the peak. The first design missed it;
+[the second pass](#the-second-pass) meets it after a crash, and misses it after a machine's loss.
 Figures are from `bench/failover/run` on an idle 32-core virtual machine unless marked.
 
 ## Problem
@@ -23,8 +24,8 @@ because it costs almost nothing. These runs did not record how many pages the wo
 
 The upper bound of a warm standby was measured by terminating all backends of a primary that keeps its cache
 (`reconnect`). Writes paused for 0.02 to 0.04 s, and in two of three runs an existing backlog kept shrinking through it.
-With 0.15 s for the election, such a standby would be normal again after about 1 s (extrapolated). **A warm standby is the
-only option that can meet the target on this hardware.** It needs a replica that follows the primary's list of hot pages,
+With 0.15 s for the election, such a standby would be normal again after about 1 s (extrapolated). A warm standby then seemed the
+only option that could meet the target, which proved wrong. It needs a replica that follows the primary's list of hot pages,
 and a promotion into a new term without a restart, which the rule of one fresh postmaster per term does not allow today.
 
 ## Profile
@@ -53,3 +54,37 @@ a page loaded during a truncation could otherwise outlive it.
 
 The first client ran 8 threads in one process. It showed outages of 0.5 to 0.65 s, and 0.7 s of latency even for
 `reconnect`: during SCRAM the threads spent 3.6 cores on one lock in OpenSSL. With 8 processes the outage is 0.15 s.
+
+## The second pass
+
+These runs are from 8-core virtual machines, with a quarter of the parcels and clients, at 21,000 transactions/s: 70 to 85% of
+their saturation. The backlog drains at the difference, so the time to recover is the cold start's extra work divided by a small
+number, and every cost counts several times.
+
+| What the new primary waited for | Change |
+| --- | --- |
+| Page faults in shared memory, then the collapse of those pages into huge ones while backends used them | The spare allocates its buffers as huge pages while it waits, at up to 400 MB/s, if the agent's memory budget has room |
+| Demand reads, at several times the CPU time of a batched page, because one worker per 8 cores prewarmed | A worker per 2 cores, each with two connections, and readahead that ends with its batch |
+| Prewarming of `scan_event`, which is smaller than `parcel` at first and therefore came before it | An export lowers usage counts to 3. Pages that the next export finds in the same buffer with a higher count come first |
+| New connections and catalog caches | Nothing: `reconnect` costs 0.12 to 0.14 s of backlog |
+
+The first two changes alone gave no gain at 15,000/s (backlog 0.30 against 0.19 s, one pair): more workers loaded more useless
+pages. With the third, and nothing else changed, two pairs gave 2.0 and 2.0 s against 4.5 and 6.5 s.
+
+Three alternating rounds follow. "Before" lacks the other changes of the same day too, among them a faster PostgreSQL. Two runs
+did not hold the rate before the crash, under 6 and 11% steal.
+
+| Variant | Highest write p99, s | Normal again after, s |
+| --- | --- | --- |
+| Before | not held, 1.34, 0.57 | not held, over 12, 8.0 |
+| Defaults | 0.41, 0.49, 0.67 | 1.5, 2.5, 4.0 |
+| Without prewarming | not held, 0.44, 0.66 | not held, 6.0, over 12 |
+| Without a spare | 1.12, 0.82, 0.97 | 6.0, 4.5, 4.5 |
+| `reconnect`: the bound of a warm standby, without its election | 0.14, 0.14, 0.12 | 0.5, 1.0, 0.5 |
+
+Prewarming does not lower the highest latency; it ends the demand reads that slow the drain. A warm standby would gain about 2 s
+more, for a second cache and 0.65 cores of replay at all times, so it stays unbuilt.
+
+For 0.8 s after a crash, page servers use 2.2 of the 8 cores: about 30 µs per hot page, whose records lie in many runs. After a
+machine's loss the silence timeout alone builds 1.4 s of backlog, and the successor has no spare. A warm standby would not meet
+the target there either, unless the machine had at least 40% more capacity than the load.

@@ -26,11 +26,15 @@ differ by up to 25%; `docs/performance.md` has the alternating runs.
 The last row also had 5 s more warm-up and a machine whose memory had been touched once. The first touch of a page costs 14 µs
 there, which the first design paid while it held the inode lock.
 
+Three alternating pairs on a slower machine, with all changes of that day, gave 5,500 to 6,400 before and 16,900 to 19,400 after.
+
 - **Entry at eviction** needs a hook (patch 18). A page that never leaves shared buffers is then never written, and only
   one process can store a given page, which is what lets the index do without locks.
 - **Admission.** Each random read lets two new pages in. An append-only tenant or a bulk load therefore writes almost nothing,
   and no threshold delays a tenant that needs the cache. Ghost entries would also exclude uniform reads of data far larger
   than the cache, but cost one more remote read per page.
+- **A trap.** Lookups return at once while the table has no used slot, so that an unused cache touches no memory. Shrinking
+  to zero skips a slot that is being written, and that shortcut then skipped its invalidation. A review found it.
 - **Hints.** The first read of a new row sets a hint bit and dirties its page. Rewriting the slot for that would turn an
   append-only table into random writes, so a copy with the same page LSN stays valid.
 

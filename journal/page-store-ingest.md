@@ -79,6 +79,9 @@ On an 8-core virtual machine, four rounds each; its speed varies by a third betw
 | All three below | 214-274 | 160-220 | 0.34 |
 | (and LZ4 acceleration 10, rejected) | 215-292 | 158-232 | 0.38 |
 
+Twelve further rounds of each, in alternation, had medians of 158 and 176 MB/s for both steps. The benchmark now counts CPU time,
+because seals pace their writes; that change of method is part of the difference.
+
 - Stored records of up to 512 bytes have `xl_prev` and `xl_crc` cleared, which accounts for the smaller size. Copying wide rows
   for that cost a sixth of their decoding speed, hence the limit.
 - An image of a hot page starts from the page at the memtable's start. Reading it at a position within the memtable followed the
