@@ -27,6 +27,11 @@ def get_overlap(request, faults):
     return total
 
 
+def may_lack_pages(request, fault):
+    """A replica can be ahead of every page server, which needs the keepers to catch up."""
+    return fault.has_no_pageserver or (fault.has_no_quorum and request.is_replica and request.kind != "connect")
+
+
 def is_expected_error(request, history, transactions):
     if request.error == "53100":
         quota_faults = [fault for fault in history.faults if history.tenant in fault.over_quota_tenants]
@@ -34,7 +39,7 @@ def is_expected_error(request, history, transactions):
     if request.kind == "reuse_token" and request.error in ("23505", "55000"):
         return True
     if request.error == "58030":
-        return get_overlap(request, [f for f in history.faults if f.has_no_pageserver or f.stalls_replicas]) > 0
+        return get_overlap(request, [f for f in history.faults if may_lack_pages(request, f) or f.stalls_replicas]) > 0
     if request.error == "40001":  # A recovery conflict.
         return request.is_replica
     if (
@@ -67,7 +72,7 @@ def check_request_durations(history, transactions):
             continue
         uses_replica = request.is_replica and request.kind != "connect"
         stalls = [f for f in history.faults if request.proxy in f.stalled_proxies or uses_replica and f.stalls_replicas]
-        if get_overlap(request, [fault for fault in history.faults if fault.has_no_pageserver]):
+        if get_overlap(request, [fault for fault in history.faults if may_lack_pages(request, fault)]):
             limit += PAGESERVER_TIMEOUT_SECONDS
         duration = request.end - request.start - get_overlap(request, stalls)
         if duration > limit or (request.error == CLIENT_TIMEOUT and not get_overlap(request, stalls)):

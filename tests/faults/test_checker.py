@@ -274,6 +274,15 @@ def test_reports_hang_unless_the_proxy_is_stalled(history):
     assert history.get_rules() == set()
 
 
+def test_only_a_replica_read_may_wait_for_pages_without_quorum(history):
+    history.connect_replica(1.5, "s")
+    history.add_fault(3, 16, is_outage=True, has_no_quorum=True)
+    read = history.add("read", 3.5, "s", duration=21, is_replica=True, error="58030")
+    assert history.get_rules() == set()
+    read.is_replica = False
+    assert history.get_rules() == {"P4.hang", "errors.undocumented"}
+
+
 def test_pipelined_request_is_timed_from_the_previous_reply(history):
     history.add("begin", 3, "s", duration=7)
     second_request = history.add("begin", 3.001, "s", duration=14)
