@@ -49,6 +49,9 @@ Each has a unit test of its scenario.
 7. **The same symptom** in a paused writer that learned of a keeper's removal and return in one batch. It had dropped that
    keeper's notification, and then preferred the one before it to the attach reply.
    `ProposerTest.CountsKeepersThatLeaveAndReturnOnTheSameConnection`
+8. **A keeper that exits after every start,** once in 260,000 schedules of 10 s or more. A batch ended at a sector boundary, and a
+   power loss kept all of it but its padding. Replay accepted it, and each later read across it took the recycled segment's old
+   bytes for a damaged record. Such a batch now counts as torn. `JournalTest.BatchWithOldContentInPlaceOfItsPaddingIsTorn`
 
 **A wrong guess.** The schedules that lose two keepers at first allowed any kind of loss, expecting a refusal rather
 than a wrong log. Three of 300,000 lost a commit: a rollback that the witness cannot see, a second lost disk and a

@@ -115,6 +115,9 @@ StatusOr<std::optional<BatchHeader>> parse_batch_header(std::string_view bytes) 
 bool has_intact_body(std::string_view bytes, const BatchHeader& header) {
   std::string_view body = bytes.substr(kBatchHeaderBytes, header.body_bytes);
   if (body.size() != header.body_bytes) return false;
+  // A torn write can miss only the padding. RecordCursor would take the old content there for a record.
+  const uint64_t end_offset = kBatchHeaderBytes + header.body_bytes;
+  if (end_offset % kBlockBytes != 0 && end_offset < bytes.size() && bytes[end_offset] != '\0') return false;
   uint32_t body_crc = 0;
   while (body.size() >= kRecordHeaderBytes) {
     const auto record = load_value<RecordHeader>(body.data());

@@ -102,7 +102,8 @@ class BatchBuilder {
 /// Returns the header at the start of `bytes`, nullopt if there is no intact one, or FailedPrecondition
 /// for an unknown format version.
 StatusOr<std::optional<BatchHeader>> parse_batch_header(std::string_view bytes);
-/// Returns whether `bytes`, which starts with `header`, contains the intact body.
+/// Returns whether `bytes`, which starts with `header`, contains the intact body and the start of its
+/// padding.
 bool has_intact_body(std::string_view bytes, const BatchHeader& header);
 
 /// Iterates over the records of a part of a segment that starts at a record. Skips padding and batch

@@ -77,6 +77,13 @@ TEST(JournalTest, BatchWithIntactRecordOfOverwrittenBatchIsTorn) {
   EXPECT_THAT(replay_positions(storage).value(), testing::ElementsAre(1, 2));
 }
 
+TEST(JournalTest, BatchWithOldContentInPlaceOfItsPaddingIsTorn) {
+  MemoryStorage storage;
+  write_segment(storage, 1, 1);
+  storage.segments[1][2 * kBlockBytes + kBatchHeaderBytes + kRecordHeaderBytes + 7] = 'x';
+  EXPECT_THAT(replay_positions(storage).value(), testing::ElementsAre(1, 2));
+}
+
 TEST(JournalTest, MissingOrZeroedSegmentIsCorruption) {
   for (const uint64_t segment_id : {1, 2}) {
     MemoryStorage storage;
