@@ -4,6 +4,7 @@
 #include <string>
 
 #include "common/units.h"
+#include "runtime/settings.h"
 
 namespace baton::keeper {
 
@@ -49,6 +50,8 @@ struct Options {
   /// (journal/keeper-recovery.md).
   bool is_strict_recovery = false;
 };
+
+Options read_options(Settings& settings);
 
 /// The driver calls Keeper::tick at this interval.
 inline constexpr Duration kTickInterval = 50ms;
