@@ -115,7 +115,7 @@ void run_round(std::string_view name, wal::TestTimeline& timeline, std::string_v
 void run_benchmark(int round_count) {
   const auto directory = std::filesystem::temp_directory_path() / fmt::format("baton-bench-{}", getpid());
   const absl::Cleanup remove_directory = [&] { remove_tree(directory).IgnoreError(); };
-  FileCache cache(directory / "layers", {});
+  DiskCache cache(directory / "layers", {});
   BATON_CHECK(cache.load({}).ok());
   LayerStore layers(cache, nullptr);
   ValueCache values(0);

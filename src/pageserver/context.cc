@@ -13,7 +13,7 @@ constexpr size_t kMinBulkPageCount = 16;
 /// Indexes, blocks, and one more for blocks that continue a chain.
 constexpr int kDownloadRoundCount = 3;
 
-FileCacheLimits get_cache_limits(const Options& options, const std::filesystem::path& directory) {
+DiskCacheLimits get_cache_limits(const Options& options, const std::filesystem::path& directory) {
   std::error_code error;
   const uint64_t disk_bytes = std::filesystem::space(directory, error).capacity;
   rlimit descriptor_limit{};

@@ -27,7 +27,7 @@ struct Context {
   const std::filesystem::path timeline_directory;
   const std::shared_ptr<object_store::ObjectStore> objects;
   const std::unique_ptr<Redo> redo;
-  FileCache cache;
+  DiskCache cache;
   LayerStore layers;
   ValueCache values;
   const Storage storage;

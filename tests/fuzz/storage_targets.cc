@@ -115,7 +115,7 @@ bool parse_manifest(std::string_view input) {
   BATON_CHECK(write_manifest(objects, to_string(key), manifest, std::nullopt).ok());
   const auto stored = read_active_manifest(objects, key);
   if (!stored.ok()) return false;
-  FileCache cache("unused", {});
+  DiskCache cache("unused", {});
   const RunList runs = decode_runs(stored->manifest.runs(), cache);
   for (const RunPtr& run : get_current_runs(runs)) {
     for (const LayerPtr& layer : find_layers(run->get_merged_layers(), kKey)) {

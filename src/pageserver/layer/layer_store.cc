@@ -47,7 +47,7 @@ Status verify_layer(const proto::LayerInfo& info, std::string_view content) {
 
 bool is_local_layer_lost(const Status& status) { return status.GetPayload(kLostLayerPayload).has_value(); }
 
-LayerStore::LayerStore(FileCache& cache, std::shared_ptr<object_store::ObjectStore> objects)
+LayerStore::LayerStore(DiskCache& cache, std::shared_ptr<object_store::ObjectStore> objects)
     : cache_(cache),
       objects_(std::move(objects)),
       chunks_(kChunkBufferBytes,

@@ -35,7 +35,7 @@ class LayerStore {
   /// The unit of downloads on demand. A chunk has the blocks that start in it.
   static constexpr uint64_t kChunkBytes = 256 * kKiB;
 
-  LayerStore(FileCache& cache, std::shared_ptr<object_store::ObjectStore> objects);
+  LayerStore(DiskCache& cache, std::shared_ptr<object_store::ObjectStore> objects);
 
   StatusOr<IndexPtr> get_index(const Layer& layer, IoMode mode);
   /// Returns the decoded block as a view of `buffer`.
@@ -60,7 +60,7 @@ class LayerStore {
   StatusOr<LayerPtr> upload(const Layer& layer, const std::string& object_key);
   Status sync_file(const Layer& layer);
 
-  [[nodiscard]] FileCache& get_cache() const { return cache_; }
+  [[nodiscard]] DiskCache& get_cache() const { return cache_; }
   [[nodiscard]] object_store::ObjectStore& get_objects() const { return *objects_; }
 
  private:
@@ -70,7 +70,7 @@ class LayerStore {
                                                             uint64_t size_bytes, IoMode mode, Decode decode);
   void cache_chunk(const Layer& layer, uint64_t offset, const ChunkBuffer::ChunkPtr& chunk);
 
-  FileCache& cache_;
+  DiskCache& cache_;
   std::shared_ptr<object_store::ObjectStore> objects_;
   std::mutex mutex_;
   std::condition_variable download_finished_;

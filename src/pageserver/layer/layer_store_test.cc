@@ -153,7 +153,7 @@ TEST_F(LayerStoreTest, RestartKeepsReferencedFilesAndRemovesTheRest) {
   const auto files = node_.list_files();
   ASSERT_GT(files.size(), 1);
   const uint64_t kept_id = shard_.layers.get_remote_runs().back()->layers.front()->info.id();
-  FileCache cache(node_.directory.get_path(), {});
+  DiskCache cache(node_.directory.get_path(), {});
 
   ASSERT_OK(cache.load({kept_id}));
 

@@ -35,7 +35,7 @@ LayerSpan find_layers(LayerSpan layers, const PageKey& key) {
           std::find_if(begin, layers.end(), [&](const LayerPtr& layer) { return layer->first_key > key; })};
 }
 
-RunPtr Run::decode(const proto::RunInfo& info, FileCache& cache) {
+RunPtr Run::decode(const proto::RunInfo& info, DiskCache& cache) {
   Run run{Lsn(info.start_lsn()), Lsn(info.end_lsn()), info.is_base(), info.logical_bytes()};
   for (const proto::LayerInfo& layer : info.layers()) {
     run.layers.push_back(std::make_shared<Layer>(layer, cache.get_file(layer.id())));
@@ -74,7 +74,7 @@ void Run::discard_files() const {
   for (const LayerPtr& layer : layers) layer->file->discard_if_unused();
 }
 
-RunList decode_runs(const RunInfoList& runs, FileCache& cache) {
+RunList decode_runs(const RunInfoList& runs, DiskCache& cache) {
   RunList decoded_runs;
   for (const proto::RunInfo& run : runs) decoded_runs.push_back(Run::decode(run, cache));
   return decoded_runs;

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "pageserver/layer/file_cache.h"
+#include "pageserver/layer/disk_cache.h"
 
 namespace baton::pageserver {
 
@@ -36,7 +36,7 @@ LayerSpan find_layers(LayerSpan layers, const PageKey& key);
 
 /// The in-memory form of proto::RunInfo.
 struct Run {
-  static std::shared_ptr<const Run> decode(const proto::RunInfo& info, FileCache& cache);
+  static std::shared_ptr<const Run> decode(const proto::RunInfo& info, DiskCache& cache);
   [[nodiscard]] proto::RunInfo encode() const;
 
   /// Both are in key order.
@@ -67,7 +67,7 @@ using RunList = std::vector<RunPtr>;
 
 using RunInfoList = google::protobuf::RepeatedPtrField<proto::RunInfo>;
 
-RunList decode_runs(const RunInfoList& runs, FileCache& cache);
+RunList decode_runs(const RunInfoList& runs, DiskCache& cache);
 
 /// Returns the runs that reads of the newest position need: the last base run and all later ones.
 std::span<const RunPtr> get_current_runs(const RunList& runs);

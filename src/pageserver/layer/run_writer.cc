@@ -28,7 +28,7 @@ char* write_varint(char* output, uint64_t value) {
 
 }  // namespace
 
-RunWriter::RunWriter(FileCache& cache, uint64_t max_layer_bytes, LayerHandler handle_layer)
+RunWriter::RunWriter(DiskCache& cache, uint64_t max_layer_bytes, LayerHandler handle_layer)
     : cache_(cache), max_layer_bytes_(max_layer_bytes), handle_layer_(std::move(handle_layer)) {}
 
 RunWriter::~RunWriter() {

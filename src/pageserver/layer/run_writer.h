@@ -15,7 +15,7 @@ class RunWriter {
   /// Receives each complete file and returns the layer for the run, such as its uploaded form.
   using LayerHandler = std::function<StatusOr<LayerPtr>(LayerPtr)>;
 
-  RunWriter(FileCache& cache, uint64_t max_layer_bytes, LayerHandler handle_layer);
+  RunWriter(DiskCache& cache, uint64_t max_layer_bytes, LayerHandler handle_layer);
   RunWriter(const RunWriter&) = delete;
   ~RunWriter();
 
@@ -31,7 +31,7 @@ class RunWriter {
   Status write_output();
   Status finish_layer();
 
-  FileCache& cache_;
+  DiskCache& cache_;
   uint64_t max_layer_bytes_;
   LayerHandler handle_layer_;
   Run run_;

@@ -4,7 +4,7 @@
 
 namespace baton::pageserver {
 
-/// A shard with helpers for its branches and for cold readers.
+/// A shard with functions that create its branches and cold readers.
 class FamilyTest : public ShardTest {
  protected:
   /// Branches `source` at `lsn` without a run of its own.

@@ -55,7 +55,7 @@ using BucketPtr = std::shared_ptr<object_store::MemoryStore>;
 
 /// One page server's caches.
 struct TestNode {
-  explicit TestNode(BucketPtr shared_bucket, FileCacheLimits limits = {}, uint64_t value_cache_bytes = 0)
+  explicit TestNode(BucketPtr shared_bucket, DiskCacheLimits limits = {}, uint64_t value_cache_bytes = 0)
       : bucket(std::move(shared_bucket)), cache(directory.get_path(), limits), values(value_cache_bytes) {}
 
   [[nodiscard]] std::vector<std::filesystem::path> list_files() const {
@@ -64,7 +64,7 @@ struct TestNode {
 
   BucketPtr bucket;
   TemporaryDirectory directory;
-  FileCache cache;
+  DiskCache cache;
   LayerStore layers{cache, bucket};
   ValueCache values;
   DigestRedo redo;

@@ -18,7 +18,7 @@ class LayerSet {
     TimePoint frozen_at;
   };
 
-  LayerSet(FileCache& cache, ShardKey key) : cache_(cache), key_(key) {}
+  LayerSet(DiskCache& cache, ShardKey key) : cache_(cache), key_(key) {}
 
   void load(const proto::LocalTimeline& stored);
   [[nodiscard]] proto::LocalTimeline encode() const;
@@ -65,7 +65,7 @@ class LayerSet {
   void set_manifest(const proto::Manifest& manifest);
   void record_file_uses() const;
 
-  FileCache& cache_;
+  DiskCache& cache_;
   ShardKey key_;
   proto::Manifest manifest_;
   RunList remote_runs_;

@@ -52,7 +52,7 @@ class CachedFile {
   std::atomic<bool> is_pinned = false;
 
  private:
-  friend class FileCache;
+  friend class DiskCache;
 
   void update_flags();
 
@@ -70,7 +70,7 @@ class CachedFile {
 
 using FilePtr = std::shared_ptr<CachedFile>;
 
-struct FileCacheLimits {
+struct DiskCacheLimits {
   uint64_t disk_bytes = UINT64_MAX;
   /// The cache shrinks while its file system has less space available.
   uint64_t min_available_bytes = 0;
@@ -80,9 +80,9 @@ struct FileCacheLimits {
 
 /// The layer files of all timelines on this node's disk, with their descriptors and indexes. Evicts
 /// whole files, least recently used first. Thread-safe.
-class FileCache {
+class DiskCache {
  public:
-  FileCache(std::filesystem::path directory, FileCacheLimits limits)
+  DiskCache(std::filesystem::path directory, DiskCacheLimits limits)
       : directory_(std::move(directory)), limits_(limits) {}
 
   /// Adopts the files of `referenced_ids` that an earlier process left, and removes the others.
@@ -110,7 +110,7 @@ class FileCache {
   /// The file system's available space at the last sweep.
   [[nodiscard]] uint64_t get_available_bytes() const { return available_bytes_; }
   [[nodiscard]] uint64_t get_disk_bytes() const { return disk_bytes_; }
-  [[nodiscard]] const FileCacheLimits& get_limits() const { return limits_; }
+  [[nodiscard]] const DiskCacheLimits& get_limits() const { return limits_; }
 
   /// Removes obsolete files, closes unused ones and enforces the limits. Call it about once a second.
   void sweep();
@@ -126,7 +126,7 @@ class FileCache {
   void close_excess_files();
 
   std::filesystem::path directory_;
-  FileCacheLimits limits_;
+  DiskCacheLimits limits_;
   std::atomic<uint64_t> disk_bytes_ = 0;
   /// The size limit, lowered while the file system is nearly full.
   std::atomic<uint64_t> capacity_bytes_ = limits_.disk_bytes;

@@ -1,4 +1,4 @@
-#include "pageserver/layer/file_cache.h"
+#include "pageserver/layer/disk_cache.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -58,7 +58,7 @@ void CachedFile::update_flags() {
   is_history_ = std::ranges::all_of(uses_, [](const auto& use) { return use.second == FileUse::kHistory; });
 }
 
-Status FileCache::load(const absl::flat_hash_set<uint64_t>& referenced_ids) {
+Status DiskCache::load(const absl::flat_hash_set<uint64_t>& referenced_ids) {
   RETURN_IF_ERROR(make_directories(directory_));
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(directory_, error)) {
@@ -75,44 +75,44 @@ Status FileCache::load(const absl::flat_hash_set<uint64_t>& referenced_ids) {
   return error ? make_errno_error(error.value(), "cannot list " + directory_.string()) : OkStatus();
 }
 
-FilePtr FileCache::get_file(uint64_t layer_id) {
+FilePtr DiskCache::get_file(uint64_t layer_id) {
   const std::lock_guard lock(mutex_);
   FilePtr& file = files_[layer_id];
   if (!file) file = std::make_shared<CachedFile>(layer_id);
   return file;
 }
 
-std::filesystem::path FileCache::get_path(const CachedFile& file) const {
+std::filesystem::path DiskCache::get_path(const CachedFile& file) const {
   return directory_ / fmt::format("{:016x}", file.id);
 }
 
-void FileCache::record_use(CachedFile& file) {
+void DiskCache::record_use(CachedFile& file) {
   const uint64_t tick = tick_.load(std::memory_order_relaxed);
   if (file.last_use_tick_.load(std::memory_order_relaxed) == tick) return;
   file.last_use_tick_ = tick;
   file.unused_sweep_count_ = 0;
 }
 
-DescriptorPtr FileCache::find_descriptor(CachedFile& file) {
+DescriptorPtr DiskCache::find_descriptor(CachedFile& file) {
   record_use(file);
   const std::shared_lock lock(file.mutex_);
   return file.descriptor_;
 }
 
-IndexPtr FileCache::find_index(CachedFile& file) {
+IndexPtr DiskCache::find_index(CachedFile& file) {
   record_use(file);
   const std::shared_lock lock(file.mutex_);
   return file.index_;
 }
 
-void FileCache::set_index(CachedFile& file, IndexPtr index) {
+void DiskCache::set_index(CachedFile& file, IndexPtr index) {
   const std::lock_guard lock(file.mutex_);
   file.index_ = std::move(index);
 }
 
-StatusOr<DescriptorPtr> FileCache::open_descriptor(CachedFile& file) { return open_with_flags(file, O_RDWR); }
+StatusOr<DescriptorPtr> DiskCache::open_descriptor(CachedFile& file) { return open_with_flags(file, O_RDWR); }
 
-StatusOr<DescriptorPtr> FileCache::open_with_flags(CachedFile& file, int flags) {
+StatusOr<DescriptorPtr> DiskCache::open_with_flags(CachedFile& file, int flags) {
   if (DescriptorPtr descriptor = find_descriptor(file)) return descriptor;
   const std::lock_guard lock(file.mutex_);
   if (!file.descriptor_) {
@@ -122,7 +122,7 @@ StatusOr<DescriptorPtr> FileCache::open_with_flags(CachedFile& file, int flags) 
   return file.descriptor_;
 }
 
-Status FileCache::write(CachedFile& file, std::string_view bytes, uint64_t offset, WriteMode mode) {
+Status DiskCache::write(CachedFile& file, std::string_view bytes, uint64_t offset, WriteMode mode) {
   ++tick_;
   record_use(file);
   if (disk_bytes_ + bytes.size() > capacity_bytes_) shrink_to(get_low_watermark(capacity_bytes_));
@@ -132,7 +132,7 @@ Status FileCache::write(CachedFile& file, std::string_view bytes, uint64_t offse
   return try_write(file, bytes, offset, mode);
 }
 
-Status FileCache::try_write(CachedFile& file, std::string_view bytes, uint64_t offset, WriteMode mode) {
+Status DiskCache::try_write(CachedFile& file, std::string_view bytes, uint64_t offset, WriteMode mode) {
   ASSIGN_OR_RETURN(const DescriptorPtr descriptor, open_with_flags(file, O_RDWR | O_CREAT));
   Status status = write_bytes(descriptor->get(), bytes, offset, mode);
   const std::lock_guard lock(file.mutex_);
@@ -147,7 +147,7 @@ Status FileCache::try_write(CachedFile& file, std::string_view bytes, uint64_t o
   return status;
 }
 
-void FileCache::evict(CachedFile& file) {
+void DiskCache::evict(CachedFile& file) {
   if (file.is_pinned || file.disk_bytes_ == 0) return;
   // Renaming moves the release of the blocks out of the lock that readers take.
   const std::filesystem::path path = directory_ / fmt::format("removed-{:016x}", generate_random_id());
@@ -160,11 +160,11 @@ void FileCache::evict(CachedFile& file) {
   remove_file_in_steps(path).IgnoreError();
 }
 
-bool FileCache::has_room(uint64_t size_bytes) const {
+bool DiskCache::has_room(uint64_t size_bytes) const {
   return disk_bytes_ + size_bytes <= get_low_watermark(capacity_bytes_);
 }
 
-std::vector<FilePtr> FileCache::list_least_recent_first() {
+std::vector<FilePtr> DiskCache::list_least_recent_first() {
   std::vector<std::pair<uint64_t, FilePtr>> ranked_files;
   {
     const std::lock_guard lock(mutex_);
@@ -179,7 +179,7 @@ std::vector<FilePtr> FileCache::list_least_recent_first() {
   return files;
 }
 
-void FileCache::shrink_to(uint64_t target_bytes) {
+void DiskCache::shrink_to(uint64_t target_bytes) {
   static auto& evictions =
       metrics::get_counter("baton_pageserver_evicted_bytes_total", "Bytes evicted from the disk cache");
   const std::lock_guard lock(eviction_mutex_);
@@ -191,7 +191,7 @@ void FileCache::shrink_to(uint64_t target_bytes) {
   }
 }
 
-void FileCache::release_unreferenced_files() {
+void DiskCache::release_unreferenced_files() {
   std::vector<FilePtr> removed_files;
   std::vector<FilePtr> unreferenced_files;
   {
@@ -217,7 +217,7 @@ void FileCache::release_unreferenced_files() {
   }
 }
 
-void FileCache::close_excess_files() {
+void DiskCache::close_excess_files() {
   uint64_t index_bytes = 0;
   size_t open_file_count = 0;
   const std::vector<FilePtr> files = list_least_recent_first();
@@ -231,7 +231,7 @@ void FileCache::close_excess_files() {
   }
 }
 
-void FileCache::sweep() {
+void DiskCache::sweep() {
   static auto& size_gauge = metrics::get_gauge("baton_pageserver_cache_bytes", "Size of the disk cache");
   const LowPriority priority(has_room(0));
   ++tick_;
