@@ -60,8 +60,46 @@ PostgreSQL and its modules, and so all of `src/compute` outside its unit tests, 
   checkpoint) would treat an unlogged relation as permanent if it got the number of a permanent one that was dropped
   less than 30 s earlier. That needs an OID wraparound that lands on that number. Since this
   finding, every write looks the persistence up again; the case itself has no test.
-- As in PostgreSQL, a relation created by a transaction that was running at a crash is never removed. Swaps make that
-  more frequent, and it costs only space.
 - etcd 3.4 can omit a deletion from a watch that resumes exactly at the compacted revision. Here the watcher would have
   to lag by a whole compaction interval.
 - The condition check runs when a page server creates its first tenant, so it misses a later change of the store.
+- After the bucket is replaced by an older copy, the catalog's backup is written again only at the catalog's next change.
+  If the secret was rotated in between, an operator must first delete that object (`docs/operations.md`).
+
+## Second reading, after the I/O work
+
+This reading covered the new file cache, the journal's writer thread, history objects, compaction steps and bulk layers,
+the repair of a rolled-back bucket, the dropping of uncommitted relations, lazy commit notices, deferred appends and secret
+rotation.
+
+| Defect | Effect | Evidence |
+| --- | --- | --- |
+| `TenantTemplate` cached the template's run | After the bucket was emptied, a new tenant listed layers that existed only in one disk cache. `tenant flush` succeeded, and the tenant was lost with that disk | `test_new_tenant_does_not_refer_to_a_lost_template` failed before the fix. Its first version passed, because the second page server created the tenant |
+| `SlotTable` skipped lookups while its used count was 0 | A slot that was being written during the last shrink step kept its page and missed invalidations. Once the cache grew again, a read could return the old version | Reproduced in `SlotTableTest`, not on a cluster |
+| The proposer deferred a keeper's whole backlog | One frame of 128 kB per heartbeat hardly exceeds a writer of 1 MB/s, so the third copy could lag for minutes | Reproduced in `DeferralTest` |
+| A waiting etcd member kept its accepted connections | A peer's kept-alive connection would have reached the launcher instead of etcd | Reading |
+
+The first two have one cause: a shortcut assumed that a state never returns (a bucket has its template; an empty table has
+never been used), and a later feature made it return.
+
+Wrong guesses, each refuted by reading:
+
+| Suspicion | Why it does not happen |
+| --- | --- |
+| The file cache keeps a copy across a write with the same LSN, and so loses `PD_ALL_VISIBLE` or a sequence's value | Patch 15 advances the heap page's LSN, and a spilled page is always invalidated. Any copy with the same LSN is as good as the page server's |
+| Eviction without a WAL flush lets a read miss a change | The read flushes up to the last-written LSN, and a prefetch is checked against that LSN |
+| The term-start checkpoint drops a committed relation | Subtransactions, prepared transactions and relation map updates all withdraw theirs |
+| The orphan search deletes a layer that only a history object lists | It only proposes candidates; every deletion reads the family's manifests and history objects again |
+| Stepwise truncation shortens a file under a reader | It needs a write lease on the unlinked file, which fails while the file is open or mapped. The blob service opens under the key's lock, and a keeper rechecks the segment after its read |
+| A reply's payload outlives the channel's buffer | Payloads are copied before each receive and before a close |
+
+## Design review
+
+A commit, a page read and a swap were followed through the code. A search for repeated runs of six lines found only
+declarations and constant lists. A search for unreferenced names found one accessor and one field of `ComputeSpec`, both
+removed. The agent's and the keeper's settings moved to `options.cc`, as in the other roles. The page server's `FileCache` became
+`DiskCache`, its name in the manual, where the file cache is the compute's. The manual had fallen behind on prewarming, the
+`hot_pages` format, the keeper's write and the read path.
+
+Left as they are: `sync_task.cc` both uploads and expires, because one coroutine must own the manifest's ETag; and
+`compaction.cc` seals and merges, which share their image policy.
