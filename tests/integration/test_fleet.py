@@ -33,7 +33,7 @@ def make_command(name, cluster, *arguments):
 
 @pytest.fixture
 def machines(suite_directory, request):
-    """Three machines, or request.param, in three zones, each a loopback address. Yields the CLI and each zone's processes."""
+    """Yields the CLI and each zone's processes: three machines, or request.param, each a loopback address."""
     cli = Cluster(suite_directory / "site")
     hosts = [Cluster(suite_directory).host for _ in range(getattr(request, "param", 3))]
     etcd_urls = ",".join(f"https://{host}:31002" for host in hosts[:3])
