@@ -107,3 +107,11 @@ With a replica attached, `create_index` chose other plans: `hot_standby_feedback
 The eviction tests were run against a build with patches 13 to 15 disabled. The command id, combo id, speculative token and cycle
 id tests failed as predicted. The all-visible test did not: a thawed page server ingests before it answers. It
 now also asserts the page's LSN, which does fail.
+
+## A cold start over a slow network
+
+Open. With 20 ms of added delay and 10% loss, the history checker saw each session's first read on a new compute take 11 s. A cold
+compute reads about 300 catalog pages and up to 100 sizes, mostly one per round trip. `baton.cold_read_blocks` should help little
+when several sessions start together, because a prefetched group belongs to the backend that missed, and the next miss falls to
+another (by reasoning, not measured). Shipping the core catalogs' sizes and pages in the start-up archive would remove those round
+trips; it was not tried.
