@@ -101,3 +101,7 @@ that have left the CPU cache (the rest). Two options would reach the target, and
 
 A request costs 24 to 26 µs with 300 or 32 branches. A sixth of that is LZ4, because each record of a chain is in another
 8 kB block. Blocks of 2 kB would save about 3 µs, but quadruple the indexes; they were not tried.
+
+In three alternating pairs with 32 branches, saturation fell from 113,000 to 123,000 requests/s before that day's changes to 93,000
+to 120,000 after them. Requests for the next commit now wait longer and fill more of the clients' windows; whether that explains
+all of it is unknown. Wide rows fell from about 580 to 390 MB/s, probably because seals now write in small paced requests.
