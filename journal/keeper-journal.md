@@ -108,3 +108,33 @@ own figure, 8 MiB synced overwrites, varied from 1,800 to 4,400 MB/s between con
 | Appends wait for a segment; uploads start at once | No gain | In 4 runs of 7 the old code outran the creation of segments and dropped appends, which stalls a writer until its next heartbeat |
 | The batch checksum covers the records' checksums; one reused upload buffer | 890 to 1,083 against 836 to 989, at 2 to 9% steal | The writer thread read each byte between two writes, and page faults were a third of all busy samples |
 | Limit of 0.5, 1, 2 and 4 MiB; medians of six runs on three machines | 708, 1,037, 1,160, 1,251 | 4 MiB was kept |
+
+## Disks with an IOPS limit
+
+The limiter of the test machines admits 300 requests per 100 ms and then blocks: back-to-back synced writes took 0.13 ms,
+and every 147th took 80 ms. At 1,400 writes/s the stalls were 8 ms, and at 1,000 there were none. Group commit does not
+adapt to that, because the disk looks fast until it blocks. `WritePacer` detects the stalls and spaces the batches.
+
+`keeper_bench --rate=3000 --seconds=10` on 3,000 IOPS and 125 MiB/s, twice on each of three new keepers:
+
+| ms | First 10 s: p50 | p99 | Second 10 s: p50 | p99 |
+| --- | --- | --- | --- | --- |
+| Without pacing | 9.0 to 10.7 | 66 to 67 | 2.0 to 2.6 | 53 |
+| With pacing | 1.2 to 1.6 | 39 to 52 | 1.0 to 1.1 | 3.8 to 12.6 |
+
+The first run includes the detection and the journal's growth.
+
+- **A setting for the disk's IOPS** would be simpler, but the budget that other processes leave is unknown, and the default
+  would stay bad.
+- **The first version reacted to stalls of 4 ms.** A busy shared disk has those too, and pacing would have stayed on and added
+  1 ms to every commit. Now only stalls of 15 ms start it.
+- **Slowing the zero-fill of segments while pacing** gave a p99 of 5.1 to 9.4 ms, no better. Removed.
+- Pacing cannot help when a page server on the same disk exhausts the limit.
+
+## Power loss
+
+Three machines with journaled ext4. One keeper was stopped, so that the other two held every commit, and both lost power
+four times under 24 MB/s of WAL and the history checker; once during an object storage outage, with 70 files in the journal.
+Each restarted with an intact journal, and the 20,127 recorded commits passed. The test discards unsynced page cache and
+metadata but keeps direct writes, so it covers extent conversions and renames, not the disk's cache. The simulation covers
+torn batches.
