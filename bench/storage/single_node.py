@@ -45,12 +45,14 @@ def measure_keeper(arguments: argparse.Namespace) -> None:
             def run_appends(*load_flags: str) -> dict[str, float]:
                 return dict(json.loads(run_program(PROGRAM_DIRECTORY / "keeper_bench", *flags, *load_flags)))
 
-            result = run_appends("--rate=0", "--frame_bytes=131072", "--seconds=4")
-            print(f"bulk {result['mb_per_s']:.0f} MB/s; dd {measure_disk_bandwidth(cluster):.0f} MB/s", end="")
+            # The latencies come first, because the files of the bulk run are deleted in the background.
+            run_appends("--seconds=3")
             for log_count in (1, 1000):
-                result = run_appends(f"--logs={log_count}", "--seconds=4")
-                print(f"; {log_count} logs: p50 {result['p50_us']} us, p99 {result['p99_us']} us", end="")
-            print()
+                result = run_appends(f"--logs={log_count}", "--seconds=5")
+                print(f"{log_count} logs: p50 {result['p50_us']} us, p99 {result['p99_us']} us")
+            print(f"dd {measure_disk_bandwidth(cluster):.0f} MB/s")
+            result = run_appends("--rate=0", "--frame_bytes=131072", "--seconds=4")
+            print(f"bulk {result['mb_per_s']:.0f} MB/s")
 
 
 def measure_page_reads(arguments: argparse.Namespace) -> None:
