@@ -105,7 +105,7 @@ own figure, 8 MiB synced overwrites, varied from 1,800 to 4,400 MB/s between con
 | --- | --- | --- |
 | Before | 575, 575, and one stall | One batch took the whole window, so receiving and writing alternated |
 | Batches of at most 2 MiB, queued on the writer thread | 1,068 to 1,097 | |
-| Appends wait for a segment; uploads start at once | No gain | In 4 runs of 7 the old code outran the creation of segments and dropped appends, which stalls a writer until its next heartbeat |
+| Appends wait for a segment; uploads start at once | No gain | In 4 runs of 8 the old code outran the creation of segments and dropped appends, which stalls a writer until its next heartbeat |
 | The batch checksum covers the records' checksums; one reused upload buffer | 890 to 1,083 against 836 to 989, at 2 to 9% steal | The writer thread read each byte between two writes, and page faults were a third of all busy samples |
 | Limit of 0.5, 1, 2 and 4 MiB; medians of six runs on three machines | 708, 1,037, 1,160, 1,251 | 4 MiB was kept |
 
@@ -138,3 +138,16 @@ four times under 24 MB/s of WAL and the history checker; once during an object s
 Each restarted with an intact journal, and the 20,127 recorded commits passed. The test discards unsynced page cache and
 metadata but keeps direct writes, so it covers extent conversions and renames, not the disk's cache. The simulation covers
 torn batches.
+
+## Background traffic
+
+| Change | Reason | Gain by itself |
+| --- | --- | --- |
+| WAL uploads are paced at 64 MB/s | A 16 MB burst queues ahead of appends; write p99 across zones was 78 ms with uploads and 35 without (one run) | Not shown. On one machine p99 was 5.1 to 11.2 ms with it and 5.5 to 10.7 without (six runs each) |
+| After a failed upload, the next has 64 kB | Every retry sent 16 MB again, from each keeper, for the whole outage | Not timed |
+| The blob service keeps its latest 512 MB in the page cache | Reading layers back took 9% of the disk's time at the peak on 32 cores | Not shown. On 8 cores p99 was 5.1 to 11.2 ms with it and 4.4 to 11.0 without, and worse in five pairs of six |
+| Reno instead of BBR; uploads of 512 kB | Guess: BBR's pacing, or bursts, set the tail across zones | None at 10,000 transactions/s: write p99 was 6 to 17 ms in every variant (two runs each). Not kept |
+
+With huge pages for large batches, the final bandwidth is 1,220 to 1,830 MB/s; that change was not timed alone. What remains
+is on the keeper's thread: it copies each byte from the socket, into the batch and into the cache. Sharing batch buffers with
+the cache would save one copy, but lets one log's record pin another's megabytes. Not tried.

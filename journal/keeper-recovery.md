@@ -45,3 +45,19 @@ has to copy only what is not in object storage.
 outage, the keeper that had skipped WAL ranked first and uploaded each piece as it copied it, at `catch_up_rate`. That
 counted as progress, so the peer with all the WAL never took over. Twelve concurrent runs failed 6 times. An upload that
 ends at a gap now waits longer than any peer's takeover delay, and none of twelve failed.
+
+## A rebuild under load
+
+`docs/performance.md` has the runs. The target, a write p99 within 1.2 times, is missed while a backlog is copied.
+
+- **One fetch of 256 kB in flight cannot outrun the writer** once a fetch and its sync take 7 ms, which a loaded network
+  exceeds. Found by calculation. A fetch now has twice the size of what the peer commits meanwhile. On one machine a keeper
+  copies about 150 MB/s, and across the tunnel 60 to 75 MB/s.
+- **The writer sent its whole window of 16 MiB** when a keeper reached its retained WAL, encrypting it ahead of the next
+  commit. Committed WAL now has a window of 1 MiB. Neither change was timed alone.
+- **The benchmark deleted the wiped journal** on the disk of the other keepers, and the discards raised p99 to 34 to 194 ms
+  while the keeper was down. It now renames the directory.
+- **15,000 writes/s were out of reach:** a compute machine of 8 cores with the tunnel saturates at 8,500.
+
+Not tried: copying from the peer that does not share the compute's machine, and lowering the rate when the donor's
+acknowledgements slow down.
