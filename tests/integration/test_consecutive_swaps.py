@@ -40,9 +40,20 @@ def request_swap(cluster, tenant):
     return []
 
 
+def list_segments():
+    """Returns (segment id, creator pid, attachment count) of each System V segment of the machine."""
+    rows = [line.split() for line in Path("/proc/sysvipc/shm").read_text().splitlines()[1:]]
+    return [(int(row[1]), int(row[4]), int(row[6])) for row in rows]
+
+
 def run_swap(cluster, load, cause_swap):
-    """Returns the pid of the replaced postmaster and the longest time without an acknowledged write."""
+    """Returns the replaced postmaster's segment ids and the longest time without an acknowledged write."""
     tenant = cluster.wait_for_primary()
+    # Pids are reused, so the creator identifies a segment only while it is attached.
+    segment_ids = {
+        segment_id for segment_id, pid, count in list_segments() if pid == tenant["primary"]["pid"] and count > 0
+    }
+    assert segment_ids
     load.wait_for_progress()
     start_time = time.monotonic()
     frozen_processes = cause_swap(cluster, tenant)
@@ -53,7 +64,7 @@ def run_swap(cluster, load, cause_swap):
     cluster.wait_for_primary(above_term=tenant["term"])
     send_times = sorted(send_time for send_time in list(load.acknowledged.values()) if send_time > start_time)
     outage = max(later - earlier for earlier, later in zip([start_time, *send_times], send_times))
-    return tenant["primary"]["pid"], outage
+    return segment_ids, outage
 
 
 def count_descriptors(cluster):
@@ -65,16 +76,15 @@ def count_descriptors(cluster):
     return counts
 
 
-def find_leaks(cluster, initial_descriptor_counts, replaced_pids):
+def find_leaks(cluster, initial_descriptor_counts, replaced_segment_ids):
     primary = cluster.wait_for_primary()["primary"]
     agents = cluster.list_nodes("agent")
     descendants = {process.pid for agent in agents for process in list_process_tree(agent["pid"])[1:]}
     directories = {str(path) for agent in agents for path in Path(agent["data_dir"], "computes").iterdir()}
-    segments = [line.split() for line in Path("/proc/sysvipc/shm").read_text().splitlines()[1:]]
     leaks = {
         "processes": descendants - {process.pid for process in list_process_tree(primary["pid"])},
         "directories": directories - {primary["data_dir"]},
-        "shared memory": [segment[1] for segment in segments if int(segment[4]) in replaced_pids and segment[6] == "0"],
+        "shared memory": replaced_segment_ids & {segment_id for segment_id, _, _ in list_segments()},
         "descriptors": {
             node_id: (initial_descriptor_counts[node_id], count)
             for node_id, count in count_descriptors(cluster).items()
@@ -90,15 +100,15 @@ def test_consecutive_swaps_are_fast_and_leak_nothing(cluster):
     schedule = [causes[index % len(causes)] for index in range(SWAP_COUNT)]
     random.Random(1).shuffle(schedule)
     outages = {cause.__name__: [] for cause in causes}
-    replaced_pids = set()
+    replaced_segment_ids = set()
     with WriteLoad(cluster.get_url()) as load:
         # Each agent opens its connections at its first start.
         for _ in cluster.list_nodes("agent"):
             run_swap(cluster, load, request_swap)
         descriptor_counts = count_descriptors(cluster)
         for cause in schedule:
-            pid, outage = run_swap(cluster, load, cause)
-            replaced_pids.add(pid)
+            segment_ids, outage = run_swap(cluster, load, cause)
+            replaced_segment_ids |= segment_ids
             outages[cause.__name__].append(outage)
     for name, values in outages.items():
         print(f"{name}: {len(values)} swaps, outage median {statistics.median(values):.3f} s, max {max(values):.3f} s")
@@ -106,6 +116,6 @@ def test_consecutive_swaps_are_fast_and_leak_nothing(cluster):
     load.check_durability()
     assert max(map(max, outages.values())) < OUTAGE_LIMIT_SECONDS
     try:
-        wait_until(lambda: not find_leaks(cluster, descriptor_counts, replaced_pids), "the clean-up", timeout=20)
+        wait_until(lambda: not find_leaks(cluster, descriptor_counts, replaced_segment_ids), "the clean-up", timeout=20)
     except AssertionError:
-        assert not find_leaks(cluster, descriptor_counts, replaced_pids)
+        assert not find_leaks(cluster, descriptor_counts, replaced_segment_ids)
