@@ -241,6 +241,30 @@ def test_replica_started_during_a_prepared_transaction_sees_its_commit(tenant):
     assert get_value(replica, "SELECT count(*) FROM events") == 200
 
 
+def test_swap_releases_replica_locks_of_all_but_prepared_transactions(tenant):
+    primary = tenant.connect()
+    primary.execute("CREATE TABLE prepared (id int); CREATE TABLE nested (id int); CREATE TABLE interrupted (id int)")
+    primary.execute("INSERT INTO interrupted VALUES (1)")
+    replica = tenant.connect(replica=True)
+    primary.execute("BEGIN; TRUNCATE prepared; SAVEPOINT point; TRUNCATE nested; PREPARE TRANSACTION 'pending'")
+    tenant.connect().execute("BEGIN; TRUNCATE interrupted")
+    primary.execute("CREATE TABLE marker ()")
+    locked_tables = """SELECT coalesce(array_agg(relname::text ORDER BY relname), '{}') FROM pg_locks
+        JOIN pg_class ON oid = relation WHERE mode = 'AccessExclusiveLock'"""
+    carry_position(primary, replica)
+    assert get_value(replica, locked_tables) == ["interrupted", "nested", "prepared"]
+
+    tenant.crash_primary()
+    primary = tenant.connect()
+    carry_position(primary, replica)
+    assert get_value(replica, locked_tables) == ["nested", "prepared"]
+    assert get_value(replica, "SELECT count(*) FROM interrupted") == 1
+
+    primary.execute("COMMIT PREPARED 'pending'")
+    carry_position(primary, replica)
+    assert get_value(replica, locked_tables) == []
+
+
 def test_replica_follows_a_raised_max_connections(tenant):
     tenant.cluster.run("tenant", "set", tenant.name, "max_connections=400")
     tenant.cluster.swap(tenant.name)
