@@ -4,7 +4,7 @@
 
 Keeper space, the disk cache, expiry and catch-up had only been tested for seconds, with tiny layers. A 30-minute
 fault at 40 MB/s is 72 GB of WAL, and the test machine had 15 GB of disk and 45 GB of tmpfs to spare, at load averages
-of 90 to 250 from other work. `docs/performance.md` has the results.
+of 90 to 250 from other work. `docs/performance.md` has the results of their [repetition](#on-separate-machines).
 
 ## Fitting the runs
 
@@ -30,6 +30,47 @@ Both failed attempts were the workload's, and no server was changed for them.
 
 A keeper's journal levels off at about 1.2 GB, not at `reader_retention=512MB`: a segment with an idle tenant's WAL is
 relocated only once the journal is twice its live size.
+
+## On separate machines
+
+The first runs had a read p50 of 33 to 85 ms on a small cache, and a write of 33 s. The same code on a machine of its own
+gave 13 to 23 ms for 31 minutes, with a p99 that rose from 75 to 300 ms. Findings:
+
+| Finding | Change |
+| --- | --- |
+| The table had no statistics, so until the first autovacuum each read started two parallel workers: 14 ms for one row | The load runs `ANALYZE` |
+| Every downloaded chunk was written to the disk, after waiting for the previous writeback, and evicted unread: 180 MB/s of writes for 5 MB/s of WAL | A full cache keeps 32 MB of chunks in memory, and admits a chunk on its second download: 57 MB/s |
+| A block across a chunk boundary downloaded two chunks | A chunk has the blocks that start in it |
+| Readahead filled the page cache with the holes of sparse files | `POSIX_FADV_RANDOM` on partial files |
+| Scattering: 1.1 to 2.3 extents per group in an hour, not the 13 of the overloaded run | The report has the extents, and the latency of a one-row read |
+
+The changes were measured only together. On the same machine a row read stayed at 6 to 7 ms; the lower figures in
+`docs/performance.md` are from a faster one. Smaller chunks were not tried: they would cut the downloads of random reads, but
+on a real object store the number of requests matters more. Delta depth makes the download rate a sawtooth, from 60 MB/s
+after a base run to 300 MB/s before the next.
+
+Wrong assumption: that a virtual machine that runs nothing else is quiet. Its steal rose from 1 to 10% during the final hour,
+and the tail followed it. Steal was recorded only from minute 9, by a separate script.
+
+An outage is limited by the keepers' disks: 24 GB, with throttling from 64%. A compressing file system could have held 72 GB,
+but only of a payload that makes the layers unrealistically small. The drain over the tunnel reached 195 of the 250 MB/s that
+plain TCP gives.
+
+## Background I/O
+
+Parcel writes at 22 MB/s on one machine of 8 cores, three runs each. The first two rows alternated; the third ran later. The
+later rows include the keeper's changes of the same day. The machine is nearly saturated, so the p99 says little.
+
+| Version | Page servers write | Blob service writes | Blob service reads | Page server CPU, ns per byte | Write p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Before | 5.4 to 5.5 | 3.7 | 2.7 | 26 to 31 | 3,110, 1,590, 694 |
+| Bulk layers by fork size, small requests | 3.1 to 3.6 | 2.6 to 2.7 | 1.4 to 1.7 | 19 to 21 | 1,081, 80, 534 |
+| Bulk layers by density | 2.2 | 2.1 | 1.1 | 13 to 16 | 48, 444, 542 |
+
+One pair on a faster machine gave a p99 of 1,213 and 14 ms. Background jobs first used the idle I/O class. That was withdrawn
+without a measurement: mq-deadline holds an idle request for up to 10 s while any other is outstanding, and a seal that waits
+so long blocks ingest. The long runs still had it. Rate limits were not added: with one small request in flight they change
+when a journal write collides with one, not how often.
 
 ## Many cold clients
 
