@@ -39,7 +39,7 @@ gave 13 to 23 ms for 31 minutes, with a p99 that rose from 75 to 300 ms. Finding
 | Finding | Change |
 | --- | --- |
 | The table had no statistics, so until the first autovacuum each read started two parallel workers: 14 ms for one row | The load runs `ANALYZE` |
-| Every downloaded chunk was written to the disk, after waiting for the previous writeback, and evicted unread: 180 MB/s of writes for 5 MB/s of WAL | A full cache keeps 32 MB of chunks in memory, and admits a chunk on its second download: 57 MB/s |
+| Every downloaded chunk was written to the disk, after waiting for the previous writeback, and evicted unread: 180 MB/s of writes for 5 MB/s of WAL | A full cache keeps 32 MB of chunks in memory, and admits a chunk on its second download: 57 MB/s (one sample of 5 s each) |
 | A block across a chunk boundary downloaded two chunks | A chunk has the blocks that start in it |
 | Readahead filled the page cache with the holes of sparse files | `POSIX_FADV_RANDOM` on partial files |
 | Scattering: 1.1 to 2.3 extents per group in an hour, not the 13 of the overloaded run | The report has the extents, and the latency of a one-row read |
