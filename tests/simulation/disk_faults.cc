@@ -50,7 +50,7 @@ void DiskFaults::wipe_disk(SimulatedHost& host) {
 void DiskFaults::restore_snapshot(SimulatedHost& host) {
   const auto snapshot = snapshots_.find(host.get_machine_index());
   if (snapshot == snapshots_.end() || is_corrupt(host)) return;
-  const bool is_undetectable = passes_witness(host, read_end_marker(snapshot->second));
+  const bool is_undetectable = passes_witness(host, read_end_marker(snapshot->second.storage));
   if (!allows_rollback(!is_undetectable)) return;
   // Such a copy of a clean shutdown counts without its peers even with strict recovery.
   if ((is_undetectable && host.witness_marker->is_clean_shutdown()) || !begin_loss(host)) return;
@@ -58,7 +58,8 @@ void DiskFaults::restore_snapshot(SimulatedHost& host) {
   world_.record_event(is_file_copy ? "fault_file_rollback" : "fault_block_rollback",
                       host.get_machine_index());
   host.kill();
-  host.storage = snapshot->second;
+  host.storage = snapshot->second.storage;
+  if (snapshot->second.is_corrupt) corrupt_hosts_.insert(&host);
   if (is_file_copy) {
     host.storage.identity = fmt::format("copy {}", world_.random());
   } else if (is_undetectable) {

@@ -17,7 +17,7 @@ class DiskFaults {
         needs_witness_(may_lose_majority_ && world.pick_event(2)) {}
 
   void take_snapshot(SimulatedHost& host) {
-    snapshots_.insert_or_assign(host.get_machine_index(), host.storage);
+    snapshots_.insert_or_assign(host.get_machine_index(), Snapshot{host.storage, is_corrupt(host)});
   }
   /// These two leave the keeper stopped if they have an effect.
   void wipe_disk(SimulatedHost& host);
@@ -35,6 +35,11 @@ class DiskFaults {
   [[nodiscard]] bool is_witness_updated() const;
 
  private:
+  struct Snapshot {
+    keeper::MemoryStorage storage;
+    bool is_corrupt = false;
+  };
+
   /// Returns whether `host` may be damaged, and then counts it as lost.
   bool begin_loss(SimulatedHost& host);
   [[nodiscard]] bool allows_rollback(bool is_detectable) const {
@@ -50,7 +55,7 @@ class DiskFaults {
   SimulatedHost* lost_host_ = nullptr;
   /// Corruption can stay latent, so these keepers count as lost until their disk is wiped.
   std::set<const SimulatedHost*> corrupt_hosts_;
-  std::map<size_t, keeper::MemoryStorage> snapshots_;
+  std::map<size_t, Snapshot> snapshots_;
 };
 
 }  // namespace baton::simulation
