@@ -36,6 +36,11 @@ One ASan run of the `rebuild` scenario failed at a load average of 240 on 32 cor
 primary, while clients were served. A timeout of the instrumented CLI is the likely cause, but is not proven. The next
 run passed.
 
+On `619bcf1`, the unit tests, the simulation and the fault tests ran again under both builds, without a sanitizer report. One TSan
+scenario, `pageservers`, missed P4 by 1 s at a load average of about 100: after all page servers were wiped, the instrumented
+ones did not build the start-up archive within the 4 s start timeout, so the swap took two terms. It had passed under TSan on
+`8b94d1a`.
+
 PostgreSQL and its modules, and so all of `src/compute` outside its unit tests, are not instrumented.
 
 ## Checked and found right

@@ -13,3 +13,11 @@ existing relation. A relation map update takes effect without a commit, so it en
 
 `CREATE INDEX` creates its storage before it has a transaction id, so the first version still leaked indexes. Assigning the
 id in the storage manager came too late, after the record; the patch of `RelationCreateStorage` now does it.
+
+## Their locks on replicas
+
+A fault run had a replica read that took 15 s. A standby releases the locks of a crashed primary's transactions only if they precede the
+oldest prepared transaction, so an interrupted `TRUNCATE` blocked readers until that transaction ended. Patch 44 releases all but the
+prepared transactions' locks at a term's first checkpoint. Calling `StandbyReleaseOldLocks` with the next transaction id would be
+shorter and wrong: it recognizes a prepared transaction by a state file that a standby may not have written yet, and never its
+subtransactions.

@@ -83,8 +83,12 @@ One million schedules with 1 s of faults each (`simulate --seconds 1`, seeds 0 t
 that fix and 9.48 s after it. Later changes to the code change what a seed does.
 
 All million were then run again on commit `b29f96e`, which has the fix below: **none failed,** and the longest recovery
-took 9.74 s. Term-history compaction and the witness check for two lost keepers came later; they have had only
-shorter runs.
+took 9.74 s.
+
+With all eight fixes and the rule for a lost tail, on commit `619bcf1`, **none of the million failed.** They had 11.6 million faults,
+2.0 million won terms, 13.5 million commits, 596,000 membership changes and 125,000 reads sent to a replaced primary, and the
+longest recovery took 4.68 s. 100,000 schedules with 10 s of faults had one false alarm (below). Longer schedules are the better
+search: 360,000 of 10 s or more found bug 8, bug 6 again and both false alarms, and 750,000 of 3 s found nothing new.
 
 ### A forgotten vote depended on the clock
 
@@ -103,7 +107,7 @@ list its disk's lineage, and a state stops counting once another keeper names an
 seeds failed on the commit before and pass with it. The cost is liveness in one rare case: a peer that knows only an
 incarnation of a lost disk disqualifies the keeper until the two have exchanged a poll.
 
-`plant_bugs.py` found all 20 of its bugs, each within 6,000 schedules (before fix 4). Three more were tried and are left to unit tests:
+`plant_bugs.py` found all 22 of its bugs on `619bcf1`, each within 10,000 schedules. Three more were tried and are left to unit tests:
 
 | Bug | Result |
 | --- | --- |
@@ -130,9 +134,12 @@ incarnation acknowledged commits after the recovery, so the refusal is right and
 such a keeper as lost. A second reader accepted that, and asked for the check that the witness is updated in the end, without
 which a bug could suppress all later disk losses.
 
-## A false alarm
+## Two false alarms
 
 Seed 4054198 (10 s of faults) reported a lost commit. A flipped bit in a keeper's last synced batch looked like a torn write, which
 is the stated limit, and for which the simulation turns on `strict_recovery`. It had not: its trial replay met a sync failure that
 was still armed in the copied disk, and took the damage for evident. The first guess, a later batch that a power loss dropped, was
 wrong.
+
+In seed 7090017 a keeper exited without an injected fault, it seemed. Its disk had been wiped after a bit flip and then restored from
+a snapshot with that flip. Snapshots now carry that mark.
