@@ -27,8 +27,16 @@ def measure_lookups(connection):
     return time.monotonic() - start_time
 
 
-def test_lost_page_requests_and_replies_are_retransmitted_early():
-    with run_in_namespaces() as cluster, cluster.connect("small") as connection:
+@pytest.fixture
+def cluster():
+    with run_in_namespaces() as deployment:
+        # The file cache would answer the repeated lookups without a packet.
+        deployment.create_tenant("uncached", settings={"shared_buffers": "2MB", "baton.file_cache_size": "0"})
+        yield deployment
+
+
+def test_lost_page_requests_and_replies_are_retransmitted_early(cluster):
+    with cluster.connect("uncached") as connection:
         connection.execute("CREATE TABLE item (id int PRIMARY KEY, payload text)")
         connection.execute(f"INSERT INTO item SELECT i, repeat('x', 380) FROM generate_series(1, {ROW_COUNT}) i")
         lossless_seconds = measure_lookups(connection)
