@@ -2,6 +2,7 @@
 """Runs stock PostgreSQL clusters, each a primary and two standbys (ANY 1), on several machines.
 
 Run each step on every machine of --hosts before the next one; run `proxy` wherever HAProxy should be.
+On one machine, use three loopback addresses, each with its own --dir.
 The servers trust every client, so use a private network.
 """
 
@@ -17,7 +18,6 @@ from pathlib import Path
 
 PROXY_PORT_OFFSET = 1000
 SERVER_SETTINGS = [
-    "listen_addresses='*'",
     "unix_socket_directories=''",
     "max_connections=300",
     "wal_compression=lz4",
@@ -50,7 +50,9 @@ class Peer:
             list(pool.map(action, clusters))
 
     def start_server(self, cluster: int) -> None:
-        self.run_program("pg_ctl", "-D", cluster, "-l", f"{cluster}.log", "-w", "start")
+        self.run_program(
+            "pg_ctl", "-D", cluster, "-l", f"{cluster}.log", "-o", f"-h {self.options.host}", "-w", "start"
+        )
 
     def start_primary(self, cluster: int) -> None:
         self.run_program("initdb", "-D", cluster, "-U", "postgres", "-A", "trust", "--no-sync")
