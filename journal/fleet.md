@@ -38,7 +38,26 @@ Commits per machine fall from 1,160 at 3 machines to 850 at 9 and 640 at 99, wit
 kernel and the network's tunnel. At 3 machines a third of the messages stay on the machine. At 99 none does, and a proxy
 pings up to 12 keepers instead of 3, so fewer messages share a packet. A commit of a
 lightly loaded tenant costs three appends, three commit notifications, three pings and the replies to all of them.
-Untried: notifying only the keepers that have a waiting reader, and placing tenants in cells of a few machines.
+Both ideas that followed were built: [fewer messages](messages-per-commit.md) and [cells](placement.md). Together they
+raised 99 machines from 63,000 commits/s to 79,000 with the same placement of clients, and to 112,000 with clients beside their
+primaries. The two were not measured apart. What remains of the loss is the clients: in a small fleet many are local by chance.
+
+With cells, three further zone losses took at most 4.0, 4.8 and 4.8 s, and the read gap above did not recur in 13 swapped
+tenants under the checker. Its cause is still not proven.
+
+## 3,000 tenants on one machine
+
+`density.py` waited for a count of primaries that included tenant `main`. In a run of over five minutes `main` is suspended, so
+the restarts were timed after the load, amid 300 simultaneous suspensions. With that fixed, one machine of 8 cores is simply
+saturated by 300 computes and every other role, and misses the 3 s. In such a burst of suspensions it left keepers without CPU
+time for 2 s, 91 terms ended by a timeout or as hung, and those tenants were started again before they were suspended.
+
+## Creation
+
+A creation took 220 to 270 ms over the network, and 400 ms with `--set` beside 200 running tenants. The guess was the controller's
+round trips to etcd. Two other things were larger: two runs of `postgres` to validate the settings, over 100 ms, and the CLI's own
+TLS connection to etcd, only to find a controller. Both results are now remembered, and the median is 81 to 108 ms. The first
+creation on each page server still checks object storage and reads the template, and the cluster's first runs `initdb`.
 
 ## Term histories
 

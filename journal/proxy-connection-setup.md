@@ -21,6 +21,13 @@ an overloaded postmaster still forks for abandoned attempts, so retries lengthen
 need 800,000 timer events per second. An attempt now lasts until the wait limit or until the keepers report a later term.
 A swap is requested only after 4 s in which no attempt got any response.
 
+## Threads
+
+One thread set up all connections. Their state (held clients, located primaries, limits) is shared and cheap, so only the TLS
+handshakes moved to a pool, and only while several run. At 194 TLS connections a second on 8 cores, the pool spent 4.2 ms on each
+and the main thread 0.6 ms. By those costs the limit rose from about 210 to 950 a second with the pool's four threads; the
+machine's backends saturated first, so that is not measured.
+
 ## Errors
 
 - A passed term check does not show that a commit will finish: the quorum can be lost afterwards. Each relay thread
