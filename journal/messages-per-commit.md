@@ -20,6 +20,9 @@ A lightly loaded tenant batches nothing by itself. Each commit cost:
 | The same, in alternation with the next row (six runs) | 9,600 to 12,800, mean 11,300 | 6.1 |
 | And the deferred third copy (six runs) | 11,400 to 13,300, mean 12,500 | 4.4 |
 
+Against the peer the result is 1.3 to 1.4 times, not 2. The earlier comparison also favored Baton, whose idle computes kept
+sending 4,000 packets a second from each server during the peer's runs; the peer gained about a tenth or more once they were suspended.
+
 The first three changes were measured only together. The proxy's share is visible on its own machine, where packets per commit
 fell from 2.0 to 1.4.
 

@@ -20,6 +20,11 @@ like a silent keeper; they must then not report the queue as a gap.
 undisturbed p99 itself varies by a factor of two or more, so only the direction is certain. The share costs the bulk
 load a quarter to a half of its rate while other tenants write.
 
+On other machines, and with a later build whose bulk load ran at 121 to 158 MB/s instead of 73 to 97, the ratio was 2.0 to 6.7
+instead of 1.5 to 2.0. A share of 32 kB slowed the load to 65 to 100 MB/s and gave no clear result. The likely cause is the
+network's tunnel, which the bulk load fills; that was not verified. Untried: lowering a bulk writer's rate while the other
+tenants' commits are slow.
+
 ## Memory of a compute
 
 A control group per compute is the exact tool, but needs a delegated hierarchy, which containers and ordinary users
