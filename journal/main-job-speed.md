@@ -67,20 +67,59 @@ falls within a round as the tables grow and compactions start, so differences be
 Thirty further runs of pinning and priorities were lost to 35 to 47% steal, under which everything gave 10,000 to 34,000
 transactions/s. **Wrong guess:** that scheduling was the largest gap. Pinning left the machine as idle as before.
 
-Not tried: io_uring, which the compute's sandbox forbids; a shared-memory ring between proxy and backend; PostgreSQL
-with profile-guided optimization, whose code is a third of the busy samples and whose first build would take twice as long.
-The experiments' switches were never on the main branch.
+The experiments' switches were never on the main branch. `server-compilation.md` has profile-guided optimization.
 
-## What remains
+## Where a commit waits
 
-Without any journal I/O, write p50 fell from 2.9 to 2.0 ms and throughput rose by about 12% (one run each). A commit
-has eight wake-ups in series: proposer, keeper loop, journal thread three times, keeper loop, proposer, backend. On an idle
-machine they and the disk add 0.6 ms to the ceiling's 0.28 ms.
+The half-peak write p99 had risen from 6.5 to 20 ms. **Wrong guesses:** huge page collapsing, and polling. A block trace
+showed journal writes queued behind 4 MB requests on the one disk queue: the blob service's readahead, the follower's
+writeback, and discards of up to 27 MB. With all background I/O in requests of 256 kB (`keeper-journal.md`,
+`storage-endurance.md`) the stalls of 100 to 230 ms disappeared. Those changes landed together, so their gains are not separated here.
+
+Three timestamps per commit then split its wait, in µs:
+
+| Load | Until the proposer sends | Until a quorum answers | Until the backend runs |
+| --- | --- | --- | --- |
+| Half the peak | 50–85 | 950–1,200 | 95–125 |
+| Saturated | 230–450 | 2,100–2,600 | 430–490 |
+
+A scheduler trace showed 22 backends in run queues while 9 CPUs were idle. The largest share waited behind the relay thread
+that had woken them and then kept polling: a socket's wake-up tells the kernel that the waker is about to sleep.
+
+Variants alternated inside one pgbench run, in windows of 0.3 s. The table has the median of 8 or 9 windows in thousands of
+transactions/s, for five runs with 3 to 15% of steal; windows of one variant differed by up to a factor of three.
+
+| Variant | Runs 1 to 4 | Run 5, after the I/O changes | Read p99 in runs 1 to 4, ms |
+| --- | --- | --- | --- |
+| Polling without yielding | 60, 88, 88, 88 | | 4.1–5.0 |
+| **Yielding between polls (kept)**; all later rows include it | 64, 109, 94, 94 | 91 | 2.6–3.8 |
+| A futex instead of the socket wakes the backend | 62, 92, 92, 96 | | 2.3–3.6 |
+| Slices of 100 µs for proposer, keepers and relays | 66, 114, 94, 91 | | 2.3–3.7 |
+| Backends and storage on 20 CPUs | 72, 126, 91, 104 | | 2.4–3.4 |
+| The same on 16 | 76, 132, 99, 105 | | 2.3–3.5 |
+| The same without polling | 64, 100, 90, 93 | | 2.5–4.0 |
+| Each backend pinned to one of 18 CPUs | 78, 106, 92, 103 | | 2.6–3.9 |
+| Separate CPUs for relays, for proposer and keepers, and for backends | 78, 93, 95, 90 | | 2.4–3.1 |
+| Backends alone on the first 14, 18, 22 CPUs; on the last 18 | | 101, 99, 91; 91 | |
+| Backends on 18, and proposer, keepers and relays on the others | | 102 | |
+
+**Kept:** backends on half of the CPUs and the proposer on the other half, worth about 10%. That exact combination has no
+measurement of its own. A fixed split would halve the speed of CPU-bound queries, so a backend restricts itself only while it
+runs for less than 200 µs between sleeps and its proxy is local.
+
+**Rejected:** a shared-memory ring between proxy and backend. The futex row has its wake-up path and gained nothing, and the
+socket calls that remain are about 14 µs. Passing the client's socket to the backend would remove the relay, but not with TLS
+or across machines, and the proxy could no longer report a lost compute; it was not built.
+
+The first two 10-minute runs each had one stall, with a p99 above 600 ms in their last minute.
+
+Without any journal I/O, write p50 fell from 2.9 to 2.0 ms and throughput rose by about 12% (one run each, before these changes).
 
 ## Earlier comparisons
 
-The comparison in `docs/performance.md` (commit 1219962) supersedes these parcel figures. It is less favorable than
-either: 1.3 times the peer's throughput instead of 1.4 to 1.7, and a write p99 at the peak of 47 and 63 ms instead of 14.
+The comparison in `docs/performance.md` supersedes these figures. The one before it (commit 1219962, quiet host) had Baton
+saturate at 81,900 transactions/s and the peer at 64,600. Write p99 at half the peak was 19.8 ms (4.0 to 20.8) against the peer's
+5.4 (3.9 to 33.9), and at the peak 63 ms against the ceiling's 14.
 
 ### In alternation, on a contended host
 
