@@ -158,12 +158,29 @@ isolation between tenants.
 | 8 | After a vacuum, `count(*)` over 20 MB changed to an index-only scan, which fetched the same pages repeatedly and one at a time: 18 to 27 s instead of 1.3 s. The first guess was a cold page server; `EXPLAIN` showed the plan. This probably was the 19 s scan above | The same fix; no scan has since taken over 4 s in 15 minutes |
 | 9 | On a full agent disk, a starting primary raised `53100` for a shared memory file, and a backend crashed after that error | The session ends with `57P01`. The crash remains, and causes the handover that is due anyway |
 | 10 | `tenant create` fails with `RequestTimeTooSkewed` while a page server's clock is over 15 minutes off | Open; S3 refuses such a node as if it were down |
+| 11 | With all three of a tenant's keepers cut off for 13 s, point reads on its replica waited that long, probably for a page at a position that no page server had ingested | A stated limit |
+| 12 | A planned swap put a primary on a machine with 10% packet loss and 20 ms of delay. Its first write took 10.3 s, because a cold compute reads its catalog in about 400 serial round trips | Open, and a stated limit. The catalog's pages could come with the start-up archive |
+| 13 | A replica's read took 14.8 s. The first guess was a timer of the compute on the wall clock. In fact, with an older prepared transaction open, replicas kept the locks of DDL that a swap had interrupted, and a clock step disarmed the reader's `lock_timeout`. `PREPARE`, `TRUNCATE` and a swap reproduced the lock | Fixed |
+| 14 | After a power loss of all servers, writes resumed after 12 to 13 s. The keepers were up after 4 s, but the blob service took 9.3 s to listen, against 0.2 to 3.2 s in earlier starts, and the restarted page servers served no start-up archive until then | Open |
+| 15 | After its machine's power loss, a tenant's first reads of the six hot rows took 12.2 to 12.5 s, although the term was ready in 0.3 s. On a branch of that moment, the same read fetches 705 pages one at a time, most of them for dead versions, in 2.3 s. Slower round trips while several cold computes started would explain the rest; that is not established | Open; finding 4 on a cold compute |
 
 Changes to the checker itself:
 
 - The table's reader got `40P01` on a replica: it held a lock that replay needed, and waited for one that replay held.
   That is PostgreSQL's own recovery conflict, so it is accepted like `40001`, for that statement on replicas only. A second
   reader agreed.
+- A replica's statement may take the page server timeout while there is no keeper quorum (finding 11). That is less strict,
+  by the stated limit; a second reader agreed. The rules were not changed for findings 12 to 15.
 - Reading the final registers in one statement took most of its 60 s timeout at a round trip of 5 ms. Ranges of keys are
   now read in parallel, with the same comparison.
 - libpq 15 has no timeout for a cancel request, so it runs in a daemon thread. `--think-ms 0` divided by zero.
+
+[The manual](../tests/faults/README.md) describes the runs on separate machines. None violated a rule of P1, P2, P3 or P5.
+
+| Run | Minutes | Faults | Requests | Longest write gap | Result |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 10 | About 165 | Not recorded | 5.6 s | Failed: etcd's exit and `53100` on full disks, and two injections that needed etcd. Finding 7 |
+| 2 | 11 | 168 | 1,168,000 | 6.1 s | Failed: finding 8 and the `40P01`. Findings 9 and 10 |
+| 3 | 15 | 222 | 2,643,000 | 8.8 s | Passed |
+| 4 | 9 | 142 | 818,000 | 6.5 s | Failed: finding 11 |
+| 5 | 25 | 373 | 2,622,000 | 12.8 s | Failed: findings 12 to 14 |
