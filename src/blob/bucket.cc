@@ -87,10 +87,7 @@ Status Bucket::load_index() {
   std::error_code error;
   for (const auto& file : std::filesystem::directory_iterator(object_directory_, error)) {
     const StatusOr<std::string> key = http::decode_percent(file.path().stem().string());
-    if (!key.ok() || file.path().extension() != kObjectExtension) continue;
-    const StatusOr<proto::BlobMetadata> metadata = read_trailer(file.path());
-    if (!metadata.ok()) spdlog::error("{} is damaged: {}", file.path().string(), metadata.status());
-    index_[*key] = metadata.value_or(proto::BlobMetadata());
+    if (key.ok() && file.path().extension() == kObjectExtension) index_.try_emplace(*key);
   }
   return error ? make_errno_error(error.value(), "cannot list " + object_directory_.string()) : OkStatus();
 }
@@ -145,9 +142,28 @@ StatusOr<OpenObject> Bucket::open_object(const std::string& key) {
 }
 
 std::optional<Bucket::Entry> Bucket::find_lower_bound(const std::string& key) const {
-  const std::shared_lock index_lock(index_mutex_);
-  const auto entry = index_.lower_bound(key);
-  return entry == index_.end() ? std::nullopt : std::optional<Entry>(*entry);
+  while (true) {
+    std::shared_lock index_lock(index_mutex_);
+    const auto entry = index_.lower_bound(key);
+    if (entry == index_.end()) return std::nullopt;
+    if (entry->second) return Entry(entry->first, *entry->second);
+    const std::string found_key = entry->first;
+    index_lock.unlock();
+    if (auto metadata = load_metadata(found_key)) return Entry(found_key, *std::move(metadata));
+  }
+}
+
+/// A writer looks its key up before it changes the file, so a trailer that races with it is never stored.
+std::optional<proto::BlobMetadata> Bucket::load_metadata(const std::string& key) const {
+  const StatusOr<proto::BlobMetadata> metadata = read_trailer(get_object_path(key));
+  const std::lock_guard index_lock(index_mutex_);
+  const auto entry = index_.find(key);
+  if (entry == index_.end()) return std::nullopt;
+  if (entry->second) return entry->second;
+  if (metadata.ok()) return entry->second = *metadata;
+  // The failure may be temporary, so the next lookup reads the file again.
+  spdlog::error("{} is damaged: {}", get_object_path(key).string(), metadata.status());
+  return proto::BlobMetadata();
 }
 
 Status Bucket::remove_object(const std::string& key) {

@@ -73,7 +73,10 @@ class Bucket {
  private:
   explicit Bucket(const std::filesystem::path& directory);
 
+  /// Reads only the file names, so that starting takes no disk request per object.
   Status load_index();
+  /// Returns nullopt if the object no longer exists.
+  [[nodiscard]] std::optional<proto::BlobMetadata> load_metadata(const std::string& key) const;
   /// Only the latest uploads stay in the page cache, so that reading them needs no disk request.
   void evict_old_uploads(Entry new_upload);
   [[nodiscard]] std::optional<proto::BlobMetadata> find_metadata(const std::string& key) const;
@@ -85,8 +88,9 @@ class Bucket {
   /// A key's mutex keeps its file and its index entry consistent, and is taken before index_mutex_.
   std::array<std::mutex, 1024> key_mutexes_;
   mutable std::shared_mutex index_mutex_;
-  /// A damaged file has an entry with an empty ETag, so that it never reads as absent.
-  std::map<std::string, proto::BlobMetadata> index_;
+  /// A value is nullopt until its file's trailer has been read. A lookup gives a damaged file an empty ETag,
+  /// so that it never reads as absent.
+  mutable std::map<std::string, std::optional<proto::BlobMetadata>> index_;
   std::mutex cached_uploads_mutex_;
   std::deque<Entry> cached_uploads_;
   uint64_t cached_upload_bytes_ = 0;

@@ -64,6 +64,21 @@ TEST_F(S3ApiTest, ObjectsSurviveRestart) {
   EXPECT_EQ(store_->get("missing").status().code(), StatusCode::kNotFound);
 }
 
+TEST_F(S3ApiTest, ReadsMetadataAtFirstUseInsteadOfAtStart) {
+  const std::string etag = store_->put_conditionally("key", "old", std::nullopt).value();
+  ASSERT_OK(store_->put("removed", "content"));
+  const std::string file_content = read_file(get_object_path("key")).value();
+  std::filesystem::resize_file(get_object_path("key"), 0);
+
+  start_server();
+  ASSERT_OK(write_file_atomically(get_object_path("key"), file_content));
+
+  ASSERT_OK(store_->put_conditionally("key", "new", etag));
+  ASSERT_OK(store_->remove({"removed"}));
+  EXPECT_EQ(store_->get("key").value().content, "new");
+  EXPECT_EQ(store_->list("").value().size(), 1);
+}
+
 TEST_F(S3ApiTest, RangeMustLieInsideObject) {
   ASSERT_OK(store_->put("key", "0123456789"));
 
