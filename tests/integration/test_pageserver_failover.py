@@ -166,6 +166,8 @@ def test_stopped_follower_catches_up_from_the_manifest(cluster):
 
     def has_deleted_initial_layers():
         update_items(cluster, TENANT, "id % 4 = 0")
+        # Merges never rewrite the layers of appended pages, so updates alone leave them in use.
+        cluster.query("VACUUM FULL item", name=TENANT)
         cluster.query("CHECKPOINT", name=TENANT, admin=True)
         return not initial_layers & set(list_objects(cluster))
 
