@@ -111,7 +111,10 @@ runs for less than 200 µs between sleeps and its proxy is local.
 socket calls that remain are about 14 µs. Passing the client's socket to the backend would remove the relay, but not with TLS
 or across machines, and the proxy could no longer report a lost compute; it was not built.
 
-The first two 10-minute runs each had one stall, with a p99 above 600 ms in their last minute.
+All three 10-minute runs had a p99 of 615 to 669 ms in their last minute, at about 23 GB of WAL and 60 of 79 GB of disk.
+**Wrong guesses:** the balancer, which does not move a lone tenant, and the first etcd compaction at 600 s, which the third run
+postponed. Not yet excluded: a size threshold in the compute or a page server, kernel writeback of the file cache, and the
+end of the benchmark itself.
 
 Without any journal I/O, write p50 fell from 2.9 to 2.0 ms and throughput rose by about 12% (one run each, before these changes).
 
