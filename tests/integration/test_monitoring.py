@@ -57,7 +57,13 @@ def test_metrics_follow_the_load_and_include_all_that_alerts_and_the_manual_name
     assert 202 * 10e-6 < get_maximum("baton_compute_commit_seconds_sum") < 60
     assert get_maximum("baton_compute_buffer_hits_total") > get_maximum("baton_compute_buffer_misses_total") > 0
     assert get_maximum("baton_compute_page_wait_seconds_count") > 0
-    assert get_maximum("baton_keeper_log_upload_lag_bytes") > 0
+
+    def has_upload_lag_after_write():
+        shared_cluster.query("INSERT INTO item VALUES (0)", name="measured")
+        return get_maximum("baton_keeper_log_upload_lag_bytes") > 0
+
+    # The lag is 0 whenever a periodic upload ends between the write and the scrape.
+    wait_until(has_upload_lag_after_write, "WAL that is not yet uploaded")
     assert get_maximum("baton_compute_term") == shared_cluster.get_tenant("measured")["term"]
     wait_until(lambda: get_maximum("baton_keeper_log_replica_lag_bytes") == 0, "the replica to catch up")
 
