@@ -64,6 +64,7 @@ def test_metrics_follow_the_load_and_include_all_that_alerts_and_the_manual_name
 
     # The lag is 0 whenever a periodic upload ends between the write and the scrape.
     wait_until(has_upload_lag_after_write, "WAL that is not yet uploaded")
+    wait_until(lambda: get_maximum("baton_keeper_log_upload_lag_bytes") == 0, "the upload")
     assert get_maximum("baton_compute_term") == shared_cluster.get_tenant("measured")["term"]
     wait_until(lambda: get_maximum("baton_keeper_log_replica_lag_bytes") == 0, "the replica to catch up")
 
