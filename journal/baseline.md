@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `e9d5a5b`, tagged `baseline`, is the first that passes `tests/integration/test_main_job.py`: the parcel
+Commit `e9d5a5b`, tagged `baseline`, is the first that passes `tests/integration/swaps/test_main_job.py`: the parcel
 workload and pgbench with a full and a tenth-size cache, a killed compute, a frozen compute, wiped storage
 nodes, two keepers down, and a restart of the cluster. All speed work is measured against it.
 

@@ -48,7 +48,7 @@ wake the rest of their batch.
   keep a fetched block after a failed transaction, and swaps are far more frequent than crashes.
 
 With id reservation and the sequence flush disabled, the five tests for them in
-`tests/integration/test_commit_durability.py` fail.
+`tests/integration/log/test_commit_durability.py` fail.
 
 ## Replicas
 

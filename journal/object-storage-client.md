@@ -31,7 +31,7 @@ Two bugs that the tests found: Abseil's `%Y` consumes every digit of `20270106`,
 an injected empty first page produced an empty continuation token.
 
 ## Other implementations
-- boto3 1.26 runs against the blob service in `tests/integration/test_blob_service.py`.
+- boto3 1.26 runs against the blob service in `tests/integration/storage/test_blob_service.py`.
 - The main job ran once on MinIO `RELEASE.2025-01-20T14-49-07Z` (conda-forge), with the blob service stopped and
   only `object_store.endpoint`, `access_key` and `secret_key` changed. The parcel workload (200,000 parcels, 5,000
   transactions/s for 15 s) reported `"correct": true`. After a flush and a branch, both page servers and one keeper

@@ -42,7 +42,7 @@ Later runs gave 1,226 and 1,761. The profile is now flat: no function has more t
 | 10,000 tables, on a cluster | 313 MB, 68 MB, 27 MB |
 | 1,000 connections, on a cluster | 82 MB, 31 MB, 54 MB |
 
-The cluster figures are single runs of `tests/integration/test_large_inputs.py`.
+The cluster figures are single runs of `tests/integration/compute/test_large_inputs.py`.
 Commit and prepare records are buffered whole, up to PostgreSQL's limit of 1 GB.
 
 ## Not done

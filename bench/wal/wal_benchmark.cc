@@ -7,8 +7,8 @@
 #include "common/crypto.h"
 #include "common/file.h"
 #include "common/units.h"
-#include "wal/cluster_state.h"
-#include "wal/redo_process.h"
+#include "wal/ingest/cluster_state.h"
+#include "wal/redo/redo_process.h"
 #include "wal/testing/test_timeline.h"
 
 namespace baton::wal {

@@ -6,7 +6,7 @@
 #include <charconv>
 #include <fstream>
 
-#include "agent/memory_limit.h"
+#include "agent/process/memory_limit.h"
 #include "common/address.h"
 #include "rpc/server.h"
 

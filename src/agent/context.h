@@ -3,9 +3,9 @@
 #include <filesystem>
 
 #include "agent/admission.h"
-#include "agent/compute_monitor.h"
-#include "agent/confinement.h"
-#include "agent/process_reaper.h"
+#include "agent/health/compute_monitor.h"
+#include "agent/process/confinement.h"
+#include "agent/process/process_reaper.h"
 #include "common/postgres_runtime.h"
 #include "consensus/swap_policy.h"
 #include "log_client/log_watcher.h"

@@ -3,7 +3,7 @@
 #include <string>
 
 #include "agent/admission.h"
-#include "agent/confinement.h"
+#include "agent/process/confinement.h"
 #include "consensus/swap_policy.h"
 #include "runtime/settings.h"
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "agent/health_probe.h"
-#include "agent/pageserver_client.h"
+#include "agent/health/health_probe.h"
+#include "agent/term/pageserver_client.h"
 #include "log_client/log_reader.h"
 #include "runtime/metrics.h"
 

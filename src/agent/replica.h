@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "agent/compute.h"
+#include "agent/process/compute.h"
 
 namespace baton::agent {
 

@@ -4,11 +4,11 @@
 
 #include <boost/asio/as_tuple.hpp>
 
-#include "agent/disk_check.h"
-#include "agent/handover.h"
-#include "agent/memory_limit.h"
+#include "agent/health/disk_check.h"
+#include "agent/term/handover.h"
+#include "agent/process/memory_limit.h"
 #include "agent/options.h"
-#include "agent/pageserver_client.h"
+#include "agent/term/pageserver_client.h"
 #include "agent/tenant_supervisor.h"
 #include "runtime/metrics.h"
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "agent/handover.h"
+#include "agent/term/handover.h"
 #include "common/crypto.h"
 #include "consensus/term_check.h"
 #include "runtime/metrics.h"

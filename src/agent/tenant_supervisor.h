@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "agent/primary.h"
+#include "agent/term/primary.h"
 #include "agent/replica.h"
 
 namespace baton::agent {

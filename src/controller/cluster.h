@@ -5,9 +5,9 @@
 #include <set>
 #include <string>
 
-#include "controller/inventory.h"
-#include "controller/node_monitor.h"
-#include "controller/parameter_validator.h"
+#include "controller/placement/inventory.h"
+#include "controller/placement/node_monitor.h"
+#include "controller/tenant/parameter_validator.h"
 #include "node/node.h"
 
 namespace baton::controller {

@@ -3,12 +3,12 @@
 #include <functional>
 #include <string_view>
 
-#include "keeper/append_scheduler.h"
-#include "keeper/read_server.h"
-#include "keeper/silence_detector.h"
-#include "keeper/space_manager.h"
-#include "keeper/streams.h"
-#include "keeper/synchronizer.h"
+#include "keeper/journal/append_scheduler.h"
+#include "keeper/serving/read_server.h"
+#include "keeper/serving/silence_detector.h"
+#include "keeper/store/space_manager.h"
+#include "keeper/serving/streams.h"
+#include "keeper/recovery/synchronizer.h"
 
 namespace baton::keeper {
 

@@ -3,7 +3,7 @@
 #include <cstdlib>
 
 #include "common/crypto.h"
-#include "keeper/uploader.h"
+#include "keeper/store/uploader.h"
 
 namespace baton::keeper {
 namespace {

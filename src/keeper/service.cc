@@ -2,7 +2,7 @@
 
 #include "keeper/keeper.h"
 #include "keeper/node_environment.h"
-#include "keeper/tenant_metrics.h"
+#include "keeper/serving/tenant_metrics.h"
 #include "runtime/metrics.h"
 
 namespace baton::keeper {

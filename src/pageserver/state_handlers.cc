@@ -2,7 +2,7 @@
 
 #include "pageserver/read_handlers.h"
 #include "pageserver/timeline_handlers.h"
-#include "wal/startup.h"
+#include "wal/startup/startup.h"
 
 namespace baton::pageserver {
 namespace {

@@ -1,4 +1,4 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cc native/*.cc)
+file(GLOB sources CONFIGURE_DEPENDS *.cc ingest/*.cc native/*.cc record/*.cc redo/*.cc startup/*.cc)
 baton_add_library(wal SOURCES ${sources}
                   DEPENDS baton_common baton_protocol absl::flat_hash_map PkgConfig::lz4 PkgConfig::zstd
                   TEST_DEPENDS baton_wal_testing)

@@ -4,7 +4,7 @@
 
 #include "common/bytes.h"
 #include "wal/postgres_headers.h"
-#include "wal/record.h"
+#include "wal/record/record.h"
 
 // The header of a relation page. The page may have any alignment.
 namespace baton::wal {

@@ -4,7 +4,7 @@
 
 #include "common/checksum.h"
 #include "common/file.h"
-#include "keeper/journal_replay.h"
+#include "keeper/journal/journal_replay.h"
 #include "keeper/testing/memory_storage.h"
 #include "object_store/memory_store.h"
 #include "pageserver/remote/manifest.h"

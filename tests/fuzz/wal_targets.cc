@@ -4,9 +4,9 @@
 
 #include "common/crypto.h"
 #include "targets.h"
-#include "wal/cluster_state.h"
+#include "wal/ingest/cluster_state.h"
 #include "wal/native/native_redo.h"
-#include "wal/page_delta.h"
+#include "wal/redo/page_delta.h"
 #include "wal/testing/test_timeline.h"
 #include "wal/testing/workload.h"
 

@@ -1,7 +1,7 @@
 #include "simulation/disk_faults.h"
 
 #include "consensus/quorum.h"
-#include "keeper/journal_replay.h"
+#include "keeper/journal/journal_replay.h"
 
 namespace baton::simulation {
 namespace {

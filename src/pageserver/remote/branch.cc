@@ -4,7 +4,7 @@
 #include "pageserver/remote/family.h"
 #include "pageserver/remote/history.h"
 #include "pageserver/store/compaction.h"
-#include "wal/ingester.h"
+#include "wal/ingest/ingester.h"
 
 namespace baton::pageserver {
 namespace {

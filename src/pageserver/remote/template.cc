@@ -6,7 +6,7 @@
 
 #include "pageserver/layer/run_writer.h"
 #include "pageserver/remote/family.h"
-#include "wal/startup.h"
+#include "wal/startup/startup.h"
 
 namespace baton::pageserver {
 namespace {

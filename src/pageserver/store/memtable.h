@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "pageserver/layer/format.h"
-#include "wal/ingester.h"
+#include "wal/ingest/ingester.h"
 
 namespace baton::pageserver {
 

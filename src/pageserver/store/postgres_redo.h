@@ -1,7 +1,7 @@
 #pragma once
 
 #include "pageserver/store/view.h"
-#include "wal/redo.h"
+#include "wal/redo/redo.h"
 
 namespace baton::pageserver {
 

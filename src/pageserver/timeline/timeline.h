@@ -11,7 +11,7 @@
 #include "pageserver/timeline/layer_set.h"
 #include "pageserver/timeline/read_gate.h"
 #include "rpc/client.h"
-#include "wal/ingester.h"
+#include "wal/ingest/ingester.h"
 
 namespace baton::pageserver {
 

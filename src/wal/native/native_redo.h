@@ -1,6 +1,6 @@
 #pragma once
 
-#include "wal/record.h"
+#include "wal/record/record.h"
 #include "wal/version.h"
 
 // Redo of the common records without a redo process. Every result equals PostgreSQL's byte for byte, and no

@@ -3,9 +3,9 @@
 #include <set>
 
 #include "common/testing.h"
-#include "wal/page_delta.h"
+#include "wal/redo/page_delta.h"
 #include "wal/postgres_headers.h"
-#include "wal/redo_process.h"
+#include "wal/redo/redo_process.h"
 #include "wal/testing/test_records.h"
 #include "wal/testing/test_timeline.h"
 #include "wal/testing/workload.h"

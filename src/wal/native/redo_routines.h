@@ -1,8 +1,8 @@
 #pragma once
 
-#include "wal/byte_reader.h"
+#include "wal/record/byte_reader.h"
 #include "wal/native/slotted_page.h"
-#include "wal/record.h"
+#include "wal/record/record.h"
 
 namespace baton::wal {
 

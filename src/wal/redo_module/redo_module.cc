@@ -6,7 +6,7 @@
 #include <cstring>
 
 #include "wal/redo_module/sandbox.h"
-#include "wal/redo_protocol.h"
+#include "wal/redo/redo_protocol.h"
 
 // clang-format off
 extern "C" {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "common/bytes.h"
-#include "wal/encoder.h"
+#include "wal/record/encoder.h"
 
 // Bodies of synthetic WAL records, for Encoder::add_record.
 namespace baton::wal {

@@ -6,7 +6,7 @@
 #include <regex>
 
 #include "common/file.h"
-#include "wal/cluster_state.h"
+#include "wal/ingest/cluster_state.h"
 
 namespace baton::wal {
 namespace {

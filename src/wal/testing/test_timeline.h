@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
-#include "wal/encoder.h"
-#include "wal/ingester.h"
-#include "wal/redo.h"
-#include "wal/startup.h"
+#include "wal/record/encoder.h"
+#include "wal/ingest/ingester.h"
+#include "wal/redo/redo.h"
+#include "wal/startup/startup.h"
 
 namespace baton::wal {
 

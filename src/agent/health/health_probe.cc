@@ -1,0 +1,158 @@
+#include "agent/health/health_probe.h"
+
+#include "agent/term/pageserver_client.h"
+#include "agent/term/provisioning.h"
+#include "log_client/log_reader.h"
+
+namespace baton::agent {
+namespace {
+
+constexpr Duration kProbeInterval = 500ms;
+/// Only a new connection shows that the postmaster still works.
+constexpr Duration kReconnectInterval = 10s;
+/// A process that a signal has stopped for this long is frozen.
+constexpr Duration kStopTimeout = 750ms;
+constexpr int kStorageCheckIntervalCount = 4;
+constexpr Duration kStorageCheckTimeout = 1s;
+/// Backends learn of a reload from the postmaster, asynchronously.
+constexpr Duration kReloadDuration = 5s;
+
+constexpr std::string_view kTooManyConnectionsState = "53300";
+constexpr std::string_view kCannotConnectNowState = "57P03";
+
+bool is_stopped_state(char state) { return state == 'T' || state == 't'; }
+
+}  // namespace
+
+HealthProbe::HealthProbe(Context& context, std::shared_ptr<Compute> compute, HangHandler handle_hang)
+    : context_(context),
+      compute_(std::move(compute)),
+      handle_hang_(std::move(handle_hang)),
+      connection_(context.node.executor, compute_->get_sql_target(),
+                  [this](int interval_count) { return handle_stall(interval_count); }),
+      reconnect_time_(Clock::now() + kReconnectInterval) {}
+
+Task<bool> HealthProbe::run_once() {
+  // A user may terminate the probe's backend, so a closed connection alone means nothing.
+  (co_await connection_.wait_while_open(kProbeInterval)).IgnoreError();
+  if (connection_.has_seen_server_crash()) compute_->kill(absl::UnavailableError("a backend crashed"));
+  if (!compute_->get_end_cause().ok()) co_return false;
+  check_postmaster();
+  const Status status = co_await query_compute();
+  if (status.ok()) {
+    failed_probe_count_ = 0;
+    if (context_.monitor.is_due(*compute_)) co_await sample_statistics();
+  } else {
+    handle_error(status);
+  }
+  co_return status.ok();
+}
+
+Task<bool> HealthProbe::is_restart_needed() {
+  const std::optional<TimePoint> reload_time = compute_->get_reload_time();
+  if (reload_time == checked_reload_time_) co_return is_restart_needed_;
+  const bool is_reload_complete = Clock::now() > *reload_time + kReloadDuration;
+  const auto rows = co_await connection_.execute("SELECT name FROM pg_settings WHERE pending_restart");
+  if (rows.ok()) {
+    is_restart_needed_ = !rows->empty();
+    if (is_reload_complete) checked_reload_time_ = reload_time;
+  }
+  co_return is_restart_needed_;
+}
+
+Task<Status> HealthProbe::query_compute() {
+  if (Clock::now() >= reconnect_time_) {
+    reconnect_time_ = Clock::now() + kReconnectInterval;
+    connection_.close();
+    check_system_processes();
+  }
+  if (compute_->is_replica()) co_return (co_await connection_.execute("SELECT 1")).status();
+
+  CO_ASSIGN_OR_RETURN(const auto rows, co_await connection_.execute(
+                                           "SELECT pg_current_wal_flush_lsn(), pg_current_wal_insert_lsn() - "
+                                           "pg_current_wal_flush_lsn() > 40"));
+  // WAL that stays unflushed (beyond a page header) is either not urgent or stuck behind a hung process.
+  CO_ASSIGN_OR_RETURN(const Lsn flush_lsn, parse_lsn(rows[0][0]));
+  const bool is_flush_pending = has_unflushed_wal_ && flush_lsn == flush_lsn_;
+  has_unflushed_wal_ = rows[0][1] == "t";
+  flush_lsn_ = flush_lsn;
+  co_return is_flush_pending ? (co_await flush_wal(&connection_)).status() : OkStatus();
+}
+
+Task<> HealthProbe::sample_statistics() {
+  const auto rows = co_await connection_.execute("SHOW baton.statistics");
+  if (rows.ok() && rows->size() == 1) context_.monitor.record_statistics(compute_, rows->front().at(0));
+}
+
+Status HealthProbe::handle_stall(int interval_count) {
+  RETURN_IF_ERROR(compute_->get_end_cause());
+  check_postmaster();
+  if (interval_count == 1) stall_ = std::make_shared<Stall>();
+  if (interval_count % kStorageCheckIntervalCount == 0) {
+    spawn(context_.node.executor, check_storage(&context_.node, compute_, stall_));
+  }
+  const pid_t backend_pid = connection_.get_backend_pid();
+  const char state = read_process_state(backend_pid != 0 ? backend_pid : compute_->get_pid());
+  stall_->stopped_interval_count = is_stopped_state(state) ? stall_->stopped_interval_count + 1 : 0;
+  if (state != 'R') ++stall_->unexplained_interval_count;
+
+  if (stall_->stopped_interval_count * SqlConnection::kStallInterval >= kStopTimeout) {
+    handle_hang_("the compute's backends are stopped");
+  } else if (stall_->unexplained_interval_count * SqlConnection::kStallInterval >= context_.hang_timeout) {
+    handle_hang_("the compute does not answer queries");
+  }
+  return compute_->get_end_cause();
+}
+
+void HealthProbe::handle_error(const Status& error) {
+  const std::string sql_state = get_sql_state(error);
+  if (sql_state == kCannotConnectNowState) {
+    compute_->kill(add_context(error, "the postmaster is shutting down"));
+  } else if (connection_.is_open() || sql_state == kTooManyConnectionsState || is_agent_locked_out(error)) {
+    failed_probe_count_ = 0;
+  } else if (++failed_probe_count_ * kProbeInterval >= context_.hang_timeout) {
+    handle_hang_(fmt::format("the compute refuses connections: {}", error));
+  }
+}
+
+void HealthProbe::check_postmaster() {
+  const std::optional<TimePoint> stop_time = context_.reaper.get_stop_time(compute_->get_pid());
+  if (stop_time && Clock::now() >= *stop_time + kStopTimeout) handle_hang_("the postmaster is stopped");
+}
+
+void HealthProbe::check_system_processes() {
+  // Queries still work while replay or the checkpointer is frozen.
+  const bool is_stopped = std::ranges::any_of(list_child_processes(compute_->get_pid()), [&](pid_t pid) {
+    return std::ranges::count(compute_->get_system_pids(), pid) > 0 &&
+           is_stopped_state(read_process_state(pid));
+  });
+  if (std::exchange(has_stopped_system_process_, is_stopped) && is_stopped)
+    handle_hang_("a system process is stopped");
+}
+
+Task<> HealthProbe::check_storage(node::Node* node, std::shared_ptr<Compute> compute,
+                                  std::shared_ptr<Stall> stall) {
+  const catalog::TenantPtr tenant = compute->get_tenant();
+  const auto states = co_await log_client::read_quorum_states(
+      node->client.get(), TimelineId(tenant->timeline()), tenant->keepers(), kStorageCheckTimeout);
+  Lsn flush_lsn = stall->keeper_flush_lsn;
+  for (const proto::LogState& state : states.value_or(std::vector<proto::LogState>())) {
+    flush_lsn = std::max(flush_lsn, Lsn(state.flush_lsn()));
+  }
+  const Lsn previous_lsn = std::exchange(stall->keeper_flush_lsn, flush_lsn);
+  const bool is_writing = !compute->is_replica() && previous_lsn != Lsn() && flush_lsn > previous_lsn;
+  if (is_writing || !states.ok() || !(co_await check_pageservers(node, tenant, kStorageCheckTimeout)).ok()) {
+    stall->unexplained_interval_count = 0;
+  }
+}
+
+Task<StatusOr<Lsn>> flush_wal(SqlConnection* connection) {
+  // A non-transactional message needs no transaction id, so the log quota does not refuse it.
+  CO_ASSIGN_OR_RETURN(
+      const auto rows,
+      co_await connection->execute(
+          "SELECT pg_logical_emit_message(false, 'baton', '', true); SELECT pg_current_wal_flush_lsn()"));
+  co_return parse_lsn(rows[0][0]);
+}
+
+}  // namespace baton::agent

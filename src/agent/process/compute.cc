@@ -1,0 +1,297 @@
+#include "agent/process/compute.h"
+
+#include <unistd.h>
+
+#include <boost/asio/as_tuple.hpp>
+#include <boost/asio/local/connect_pair.hpp>
+#include <csignal>
+#include <fstream>
+
+#include "agent/process/control_file.h"
+#include "agent/term/pageserver_client.h"
+#include "common/address.h"
+#include "common/crypto.h"
+#include "wal/startup/startup.h"
+
+namespace baton::agent {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kReadinessPollInterval = 1ms;
+constexpr Duration kSlowReadinessPollInterval = 10ms;
+constexpr int kFastReadinessPollCount = 500;
+constexpr const char* kAuthorityFile = "authority.crt";
+constexpr int kPidFileStatusLine = 8;
+constexpr Duration kRemovalDelay = 200ms;
+constexpr int kRemovalAttemptCount = 10;
+
+/// The delay keeps the removal off the swap path and lets killed backends stop creating files.
+Task<> remove_data_directory(Executor blocking_executor, fs::path directory) {
+  Status status;
+  for (int attempt = 0; attempt < kRemovalAttemptCount; ++attempt) {
+    co_await sleep_for(kRemovalDelay);
+    status = co_await run_blocking(blocking_executor, [&] { return remove_tree(directory); });
+    if (status.ok()) co_return;
+  }
+  spdlog::error("{}", status);
+}
+
+}  // namespace
+
+Compute::Compute(Context& context, catalog::TenantPtr tenant, ReservationPtr reservation, bool is_replica)
+    : context_(context),
+      tenant_(std::move(tenant)),
+      reservation_(std::move(reservation)),
+      gate_(context.node.executor),
+      gate_reached_(context.node.executor) {
+  const TimelineId timeline(tenant_->timeline());
+  const std::string name =
+      fmt::format("{}-{}", is_replica ? "replica" : "primary", encode_hex(generate_random_bytes(4)));
+  local_ = {.label = fmt::format("{} {}", tenant_->name(), name),
+            .listen_host = context.node.listen_host,
+            .port = reservation_->port,
+            .shared_buffers_bytes = reservation_->shared_buffers_bytes,
+            .is_replica = is_replica};
+  directory_ = context.computes_directory / fmt::format("{}-{}", timeline, name);
+
+  spec_.set_is_placeholder(true);
+  spec_.set_timeline(timeline.value);
+  spec_.set_is_replica(is_replica);
+  spec_.set_compute_id(fmt::format("{}/{}", context.node.get_id(), name));
+  spec_.set_timeline_token(context.node.secret.get_timeline_credential(timeline).token);
+  spec_.set_is_unconfined(!context.confinement.is_enabled);
+  for (const std::string& path : context.confinement.shared_directories) spec_.add_shared_directories(path);
+}
+
+Compute::~Compute() {
+  send_signal(SIGKILL);
+  spawn(context_.node.executor, remove_data_directory(context_.node.blocking_executor, directory_));
+}
+
+void Compute::prestart() {
+  if (!std::exchange(is_prestarted_, true))
+    spawn(context_.node.executor, run_to_start_gate(shared_from_this()));
+}
+
+void Compute::prestart_as_spare() {
+  spec_.set_preallocates_buffers(reservation_->is_within_budget);
+  prestart();
+}
+
+Task<Status> Compute::wait_for_start_gate(TimePoint deadline) {
+  if (!co_await gate_reached_.wait_until([&] { return is_at_gate_ || !end_cause_.ok(); }, deadline)) {
+    kill(absl::DeadlineExceededError("the postmaster did not initialize its shared memory in time"));
+  }
+  co_return end_cause_;
+}
+
+bool Compute::can_serve(const proto::TenantRecord& tenant) const {
+  return end_cause_.ok() && !context_.reaper.get_stop_time(pid_) &&
+         make_compute_parameters(tenant, local_) == make_compute_parameters(*tenant_, local_);
+}
+
+Task<Status> Compute::install_archive(std::string archive, proto::AttachRequest attach, Lsn start_lsn) {
+  if (!is_replica()) CO_RETURN_IF_ERROR(co_await wait_for_start_gate());
+  CO_RETURN_IF_ERROR(co_await run_blocking(context_.node.blocking_executor, [&]() -> Status {
+    if (is_replica()) RETURN_IF_ERROR(create_directory());
+    RETURN_IF_ERROR(wal::extract_archive(archive, directory_));
+    return context_.runtime.transfer_ownership(directory_);
+  }));
+  spec_.set_is_placeholder(false);
+  spec_.set_start_lsn(start_lsn.value);
+  const auto secrets = context_.node.secret.list_accepted_secrets();
+  const TimelineId timeline(spec_.timeline());
+  const Term term(attach.writer().term());
+  spec_.set_proxy_token(secrets[0].get_proxy_token(timeline, term));
+  if (secrets.size() > 1) spec_.set_second_proxy_token(secrets[1].get_proxy_token(timeline, term));
+  if (!is_replica()) {
+    *spec_.mutable_keepers() = attach.configuration();
+    *spec_.mutable_attach() = std::move(attach);
+  }
+  co_return OkStatus();
+}
+
+std::optional<int> Compute::find_excess_prepared_transactions() const {
+  std::error_code error;
+  const auto count =
+      static_cast<int>(std::distance(fs::directory_iterator(directory_ / "pg_twophase", error), {}));
+  if (count == 0) return std::nullopt;
+  const std::string limit = make_compute_parameters(*tenant_, local_)["max_prepared_transactions"];
+  return count > std::strtol(limit.c_str(), nullptr, 0) ? std::optional(count) : std::nullopt;
+}
+
+Task<Status> Compute::start(TimePoint deadline) {
+  CO_RETURN_IF_ERROR(end_cause_);
+  CO_RETURN_IF_ERROR(write_changed_files());
+  if (is_replica()) {
+    CO_RETURN_IF_ERROR(spawn_postmaster(-1));
+  } else {
+    // If this fails the postmaster has exited, which the reaper reports.
+    (void)co_await gate_.async_write_some(asio::buffer("", 1), asio::as_tuple(asio::use_awaitable));
+    gate_.close();
+  }
+  for (int poll_count = 0; !is_postmaster_ready(); ++poll_count) {
+    co_await sleep_for(poll_count < kFastReadinessPollCount ? kReadinessPollInterval
+                                                            : kSlowReadinessPollInterval);
+    if (Clock::now() >= deadline) kill(absl::DeadlineExceededError("the postmaster did not become ready"));
+    CO_RETURN_IF_ERROR(end_cause_);
+  }
+  // From now on the kernel frees the segment, even if this process and the compute are both killed.
+  remove_shared_memory_segment(pid_);
+  system_pids_ = list_child_processes(pid_);
+  is_ready_ = true;
+  update_tenant(tenant_);
+  co_return OkStatus();
+}
+
+void Compute::kill(const Status& cause) {
+  if (!end_cause_.ok()) return;
+  end_cause_ = cause;
+  send_signal(SIGKILL);
+  reservation_.reset();
+  gate_reached_.notify_all();
+  if (handle_end_) std::exchange(handle_end_, nullptr)(end_cause_);
+}
+
+void Compute::send_signal(int signal_number) const {
+  if (is_running_) ::kill(pid_, signal_number);
+}
+
+void Compute::update_tenant(catalog::TenantPtr tenant) {
+  tenant_ = std::move(tenant);
+  // `start` catches up on changes, because SIGHUP terminates a postmaster that has no handler yet.
+  if (!is_ready_ || !end_cause_.ok()) return;
+  if (const Status status = write_changed_files(); !status.ok()) {
+    spdlog::warn("{}: cannot update the configuration: {}", get_label(), status);
+  }
+}
+
+void Compute::set_minimums(PrimaryLimits limits) {
+  if (std::exchange(local_.minimums, std::move(limits)) != local_.minimums) update_tenant(tenant_);
+}
+
+void Compute::set_autovacuum_expedited(bool is_expedited) {
+  if (std::exchange(local_.is_autovacuum_expedited, is_expedited) != is_expedited) update_tenant(tenant_);
+}
+
+SqlConnection::Target Compute::get_sql_target() const {
+  const bool is_wildcard = local_.listen_host == "0.0.0.0" || local_.listen_host == "::";
+  const std::string loopback_host = local_.listen_host == "::" ? "::1" : "127.0.0.1";
+  const std::string host = is_wildcard ? loopback_host : local_.listen_host;
+  return {host, local_.port, spec_.proxy_token(), is_loopback_host(host) ? "" : directory_ / kAuthorityFile};
+}
+
+proto::ComputeInfo Compute::get_info() const {
+  proto::ComputeInfo info;
+  info.set_timeline(spec_.timeline());
+  info.set_is_replica(is_replica());
+  info.set_term(spec_.attach().writer().term());
+  info.set_pid(pid_);
+  info.set_address(to_string(HostPort{context_.node.advertised_host, local_.port}));
+  info.set_data_directory(directory_);
+  return info;
+}
+
+Task<> Compute::run_to_start_gate(std::shared_ptr<Compute> self) {
+  Status status = co_await run_blocking(self->context_.node.blocking_executor, [&]() -> Status {
+    RETURN_IF_ERROR(self->create_directory());
+    RETURN_IF_ERROR(write_placeholder_files(self->directory_));
+    return self->context_.runtime.transfer_ownership(self->directory_);
+  });
+  asio::local::stream_protocol::socket child_socket(self->context_.node.executor);
+  boost::system::error_code error;
+  if (asio::local::connect_pair(self->gate_, child_socket, error))
+    status.Update(make_errno_error(error.value(), "cannot create a socket pair"));
+  status.Update(self->end_cause_);
+  if (status.ok()) status = self->write_changed_files();
+  if (status.ok()) status = self->spawn_postmaster(child_socket.native_handle());
+  if (!status.ok()) {
+    self->kill(status);
+    co_return;
+  }
+  child_socket.close();
+  char byte = 0;
+  const auto [read_error, size_bytes] =
+      co_await self->gate_.async_read_some(asio::buffer(&byte, 1), asio::as_tuple(asio::use_awaitable));
+  self->is_at_gate_ = !read_error;
+  self->gate_reached_.notify_all();
+}
+
+Status Compute::create_directory() const {
+  RETURN_IF_ERROR(context_.runtime.create_private_directory(directory_));
+  RETURN_IF_ERROR(
+      write_file_atomically(directory_ / "pg_hba.conf", make_hba_configuration(), Durability::kUnsynced));
+  if (!is_loopback_host(local_.listen_host)) {
+    ASSIGN_OR_RETURN(const TlsIdentity identity,
+                     context_.node.secret.get_compute_identity(TimelineId(spec_.timeline())));
+    RETURN_IF_ERROR(
+        write_file_atomically(directory_ / "server.crt", identity.certificate, Durability::kUnsynced));
+    RETURN_IF_ERROR(
+        write_file_atomically(directory_ / "server.key", identity.private_key, Durability::kUnsynced));
+    RETURN_IF_ERROR(write_file_atomically(directory_ / kAuthorityFile, identity.authority_certificate,
+                                          Durability::kUnsynced));
+  }
+  // PostgreSQL logs the absence of these.
+  RETURN_IF_ERROR(write_file_atomically(directory_ / "pg_ident.conf", "", Durability::kUnsynced));
+  return write_file_atomically(directory_ / "postgresql.auto.conf", "", Durability::kUnsynced);
+}
+
+Status Compute::spawn_postmaster(int input_descriptor) {
+  ProcessOptions options =
+      context_.runtime.make_options("postgres", {"-D", PostgresRuntime::kDataDirectory}, directory_);
+  options.input_descriptor = input_descriptor;
+  options.error_descriptor = STDERR_FILENO;
+  // An immediate shutdown, unlike SIGKILL, also ends the backends.
+  options.parent_death_signal = SIGQUIT;
+  const auto handle_exit = [weak_self = weak_from_this()](const std::string& description) {
+    if (const auto self = weak_self.lock()) {
+      self->is_running_ = false;
+      self->kill(make_error(StatusCode::kUnavailable, "the postmaster {}", description));
+    }
+  };
+  ASSIGN_OR_RETURN(pid_, context_.reaper.spawn(options, handle_exit));
+  is_running_ = true;
+  return OkStatus();
+}
+
+Status Compute::write_changed_files() {
+  if (tenant_->keepers().generation() >= spec_.keepers().generation())
+    *spec_.mutable_keepers() = tenant_->keepers();
+  spec_.clear_shards();
+  for (proto::ShardRoute& route : make_shard_routes(*context_.node.catalog, *tenant_)) {
+    *spec_.add_shards() = std::move(route);
+  }
+  std::string spec = encode_stored_message(spec_);
+  std::string configuration = catalog::render_configuration(make_compute_parameters(*tenant_, local_));
+  // A postmaster that has read its configuration can be told of a new one only once it is ready.
+  if (is_running_ && !is_ready_) configuration = written_configuration_;
+  if (spec == written_spec_ && configuration == written_configuration_) return OkStatus();
+  RETURN_IF_ERROR(replace_file("baton.spec", spec));
+  RETURN_IF_ERROR(replace_file("postgresql.conf", configuration));
+  if (is_running_ && configuration != written_configuration_) reload_time_ = Clock::now();
+  written_spec_ = std::move(spec);
+  written_configuration_ = std::move(configuration);
+  if (is_ready_) send_signal(SIGHUP);
+  return OkStatus();
+}
+
+Status Compute::replace_file(const std::string& name, const std::string& content) const {
+  // The file gets its final name only once the compute's user can read it.
+  const fs::path new_path = directory_ / (name + ".new");
+  RETURN_IF_ERROR(write_file_atomically(new_path, content, Durability::kUnsynced));
+  RETURN_IF_ERROR(context_.runtime.transfer_ownership(new_path));
+  if (rename(new_path.c_str(), (directory_ / name).c_str()) == 0) return OkStatus();
+  return make_errno_error(errno, "cannot rename " + new_path.string());
+}
+
+bool Compute::is_postmaster_ready() const {
+  std::ifstream file(directory_ / "postmaster.pid");
+  std::string line;
+  for (int line_number = 0; line_number < kPidFileStatusLine; ++line_number) {
+    if (!std::getline(file, line)) return false;
+  }
+  return line.starts_with("ready");
+}
+
+}  // namespace baton::agent

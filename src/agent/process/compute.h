@@ -1,0 +1,104 @@
+#pragma once
+
+#include <boost/asio/local/stream_protocol.hpp>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "agent/process/compute_configuration.h"
+#include "agent/context.h"
+#include "agent/sql_connection.h"
+#include "protocol/agent.pb.h"
+#include "protocol/compute.pb.h"
+
+namespace baton::agent {
+
+/// One postmaster and its data directory. It starts at most once. Destroying the object kills the
+/// processes and removes the directory.
+///
+/// A primary calls prestart, which needs no term, then install_archive and start. A replica omits prestart.
+class Compute : public std::enable_shared_from_this<Compute> {
+ public:
+  using ReservationPtr = std::shared_ptr<const ResourcePool::Reservation>;
+
+  Compute(Context& context, catalog::TenantPtr tenant, ReservationPtr reservation, bool is_replica);
+  Compute(const Compute&) = delete;
+  ~Compute();
+
+  /// `handle_end` runs once, when the postmaster exits or is killed.
+  void set_end_handler(std::function<void(const Status& cause)> handle_end) {
+    handle_end_ = std::move(handle_end);
+  }
+
+  /// Runs the postmaster up to its start gate (compute/start_gate.h), in the background. Idempotent. A
+  /// failure ends the compute.
+  void prestart();
+  /// The same for a long wait, during which the postmaster allocates its buffers if the memory budget allows.
+  void prestart_as_spare();
+  Task<Status> wait_for_start_gate(TimePoint deadline = TimePoint::max());
+  /// Whether a prestarted compute is alive and has the parameters that `tenant` calls for.
+  [[nodiscard]] bool can_serve(const proto::TenantRecord& tenant) const;
+
+  /// Fills the data directory. `attach` is empty for a replica.
+  Task<Status> install_archive(std::string archive, proto::AttachRequest attach, Lsn start_lsn);
+  /// Returns the number of the archive's prepared transactions if it exceeds max_prepared_transactions.
+  [[nodiscard]] std::optional<int> find_excess_prepared_transactions() const;
+  /// Returns once the postmaster accepts connections, or with an error once it has ended.
+  Task<Status> start(TimePoint deadline = TimePoint::max());
+  /// Kills all processes and returns the reservation. Does nothing once get_end_cause is an error.
+  void kill(const Status& cause);
+  void send_signal(int signal_number) const;
+
+  /// Rewrites the configuration and the spec from the catalog, and has the postmaster reload what changed.
+  void update_tenant(catalog::TenantPtr tenant);
+  /// The parameters are at least `limits`.
+  void set_minimums(PrimaryLimits limits);
+  void set_autovacuum_expedited(bool is_expedited);
+
+  /// OK until the compute has ended.
+  [[nodiscard]] const Status& get_end_cause() const { return end_cause_; }
+  [[nodiscard]] const catalog::TenantPtr& get_tenant() const { return tenant_; }
+  [[nodiscard]] const std::string& get_label() const { return local_.label; }
+  [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
+  [[nodiscard]] pid_t get_pid() const { return pid_; }
+  /// The postmaster's children from before any client could connect, such as the proposer.
+  [[nodiscard]] const std::vector<pid_t>& get_system_pids() const { return system_pids_; }
+  [[nodiscard]] bool is_replica() const { return local_.is_replica; }
+  [[nodiscard]] uint64_t get_shared_buffers_bytes() const { return local_.shared_buffers_bytes; }
+  /// When postgresql.conf last changed under the running postmaster.
+  [[nodiscard]] std::optional<TimePoint> get_reload_time() const { return reload_time_; }
+  [[nodiscard]] SqlConnection::Target get_sql_target() const;
+  /// Leaves is_ready unset.
+  [[nodiscard]] proto::ComputeInfo get_info() const;
+
+ private:
+  static Task<> run_to_start_gate(std::shared_ptr<Compute> self);
+  [[nodiscard]] Status create_directory() const;
+  Status spawn_postmaster(int input_descriptor);
+  Status write_changed_files();
+  Status replace_file(const std::string& name, const std::string& content) const;
+  [[nodiscard]] bool is_postmaster_ready() const;
+
+  Context& context_;
+  catalog::TenantPtr tenant_;
+  ReservationPtr reservation_;
+  std::function<void(const Status&)> handle_end_;
+  LocalParameters local_;
+  proto::ComputeSpec spec_;
+  std::filesystem::path directory_;
+  std::string written_configuration_;
+  std::string written_spec_;
+  std::optional<TimePoint> reload_time_;
+  asio::local::stream_protocol::socket gate_;
+  AsyncCondition gate_reached_;
+  bool is_prestarted_ = false;
+  bool is_at_gate_ = false;
+  pid_t pid_ = 0;
+  std::vector<pid_t> system_pids_;
+  bool is_running_ = false;
+  bool is_ready_ = false;
+  Status end_cause_;
+};
+
+}  // namespace baton::agent

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "agent/process/control_file.h"
+#include "catalog/parameters.h"
+
+namespace baton::agent {
+
+/// What distinguishes one compute's parameters from those of the tenant's other computes.
+struct LocalParameters {
+  /// Prefixes the compute's log lines.
+  std::string label;
+  std::string listen_host;
+  uint16_t port = 0;
+  /// Used unless the tenant sets shared_buffers.
+  uint64_t shared_buffers_bytes = 0;
+  bool is_replica = false;
+  PrimaryLimits minimums;
+  /// Makes autovacuum visit every database within a second.
+  bool is_autovacuum_expedited = false;
+};
+
+/// Returns the tenant's own value of shared_buffers, if it has one.
+std::optional<uint64_t> find_shared_buffers_bytes(const proto::TenantRecord& tenant);
+
+catalog::Parameters make_compute_parameters(const proto::TenantRecord& tenant, const LocalParameters& local);
+
+/// The content of pg_hba.conf. The compute checks the proxy token before these rules apply.
+std::string make_hba_configuration();
+
+}  // namespace baton::agent

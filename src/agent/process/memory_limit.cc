@@ -1,0 +1,38 @@
+#include "agent/process/memory_limit.h"
+
+#include <csignal>
+#include <fstream>
+#include <map>
+
+#include "agent/process/process_reaper.h"
+#include "common/units.h"
+
+namespace baton::agent {
+
+uint64_t read_proc_size_bytes(const std::string& path, const std::string& key, uint64_t default_bytes) {
+  std::ifstream file(path);
+  std::string word;
+  while (file >> word && word != key) {
+  }
+  uint64_t size_kib = 0;
+  return file >> size_kib ? size_kib * kKiB : default_bytes;
+}
+
+bool is_memory_limit_reachable(uint64_t limit_bytes) {
+  return read_proc_size_bytes("/proc/meminfo", "AnonPages:", UINT64_MAX) > limit_bytes;
+}
+
+size_t enforce_memory_limit(pid_t postmaster_pid, uint64_t limit_bytes) {
+  std::multimap<uint64_t, pid_t> pids_by_size;
+  for (const pid_t pid : list_child_processes(postmaster_pid))
+    pids_by_size.emplace(read_proc_size_bytes(fmt::format("/proc/{}/status", pid), "RssAnon:", 0), pid);
+  uint64_t total_bytes = 0;
+  size_t terminated_count = 0;
+  for (const auto& [size_bytes, pid] : pids_by_size) {
+    total_bytes += size_bytes;
+    if (total_bytes > limit_bytes && kill(pid, SIGTERM) == 0) ++terminated_count;
+  }
+  return terminated_count;
+}
+
+}  // namespace baton::agent

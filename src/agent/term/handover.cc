@@ -1,0 +1,70 @@
+#include "agent/term/handover.h"
+
+#include "agent/term/pageserver_client.h"
+
+namespace baton::agent {
+namespace {
+
+constexpr Duration kLivenessTimeout = 500ms;
+constexpr Duration kHandoverTimeout = 10s;
+constexpr Duration kAccessCheckInterval = 2s;
+constexpr Duration kAccessCheckTimeout = 2s;
+
+Task<bool> request_takeover(node::Node* node, std::shared_ptr<const Primary> primary,
+                            proto::NodeAddress successor, std::string reason) {
+  if (!primary->is_serving()) co_return true;
+  proto::StartPrimaryRequest request;
+  request.set_timeline(primary->get_tenant()->timeline());
+  request.set_replaces_term(primary->get_term()->value);
+  request.set_reason(std::move(reason));
+  const auto writer =
+      co_await node->client->call<proto::Writer>(successor.address(), request, kHandoverTimeout);
+  if (!writer.ok()) {
+    spdlog::debug("{}: {} did not take the primary over: {}", primary->get_tenant()->name(), successor.id(),
+                  writer.status());
+  }
+  co_return writer.ok();
+}
+
+}  // namespace
+
+std::vector<proto::NodeAddress> list_successors(const node::Node& node, const proto::TenantRecord& tenant) {
+  std::vector<proto::NodeAddress> successors;
+  for (const std::string& agent_id : tenant.agents()) {
+    const catalog::NodePtr agent = node.catalog->find_node(agent_id);
+    if (agent && !agent->is_draining() && agent_id != node.get_id()) successors.push_back(agent->node());
+  }
+  return successors;
+}
+
+Task<> hand_over_primary(node::Node* node, std::shared_ptr<const Primary> primary, std::string reason) {
+  for (const proto::NodeAddress& successor : list_successors(*node, *primary->get_tenant())) {
+    // A frozen successor would cost the whole handover timeout.
+    const auto status = co_await node->client->call<proto::NodeStatus>(
+        successor.address(), proto::GetNodeStatusRequest(), kLivenessTimeout);
+    if (!status.ok() || !status->health_error().empty()) continue;
+    if (co_await request_takeover(node, primary, successor, reason)) co_return;
+  }
+}
+
+Task<> watch_pageserver_access(node::Node* node, std::shared_ptr<const Primary> primary) {
+  while (true) {
+    co_await sleep_for(kAccessCheckInterval);
+    if (!primary->is_serving()) co_return;
+    const catalog::TenantPtr tenant = primary->get_tenant();
+    if ((co_await check_pageservers(node, tenant, kAccessCheckTimeout)).ok()) continue;
+    proto::CheckPageserversRequest request;
+    request.set_timeline(tenant->timeline());
+    for (const proto::NodeAddress& successor : list_successors(*node, *tenant)) {
+      if (!(co_await node->client->call<proto::Empty>(successor.address(), request, kAccessCheckTimeout))
+               .ok())
+        continue;
+      // The page servers may have come back for everyone.
+      if ((co_await check_pageservers(node, tenant, kAccessCheckTimeout)).ok()) break;
+      if (co_await request_takeover(node, primary, successor, node->get_id() + " reaches no page server"))
+        break;
+    }
+  }
+}
+
+}  // namespace baton::agent

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "agent/term/primary.h"
+
+namespace baton::agent {
+
+/// Returns the tenant's other candidates that are not draining, best first.
+std::vector<proto::NodeAddress> list_successors(const node::Node& node, const proto::TenantRecord& tenant);
+
+/// Asks the successors in turn to replace `primary`, until one has done so.
+Task<> hand_over_primary(node::Node* node, std::shared_ptr<const Primary> primary, std::string reason);
+
+/// Runs while `primary` is serving, and hands it over if this machine reaches no page server but a
+/// successor does. An outage of the page servers themselves causes no swap.
+Task<> watch_pageserver_access(node::Node* node, std::shared_ptr<const Primary> primary);
+
+}  // namespace baton::agent

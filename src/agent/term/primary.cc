@@ -1,0 +1,304 @@
+#include "agent/term/primary.h"
+
+#include "agent/term/pageserver_client.h"
+#include "agent/term/provisioning.h"
+#include "common/crypto.h"
+#include "consensus/term_check.h"
+#include "runtime/metrics.h"
+
+namespace baton::agent {
+namespace {
+
+constexpr Duration kPageserverCheckTimeout = 3s;
+constexpr Duration kRepublishTimeout = 400ms;
+
+/// Uses its own connection, because a keeper sends every acknowledgement to all attached connections.
+Task<> send_attach_request(rpc::Credential credential, std::string address, proto::AttachRequest request) {
+  const auto connection =
+      co_await rpc::Connection::connect(std::move(address), std::move(credential), kRepublishTimeout);
+  if (!connection.ok()) co_return;
+  (co_await (*connection)->call<proto::LogState>(std::move(request), kRepublishTimeout)).IgnoreError();
+  (*connection)->close(absl::CancelledError("the request is complete"));
+}
+
+}  // namespace
+
+Primary::Primary(Context& context, catalog::TenantPtr tenant, Parameters parameters, Handlers handlers)
+    : context_(context),
+      tenant_(std::move(tenant)),
+      parameters_(std::move(parameters)),
+      handlers_(std::move(handlers)),
+      spare_(context) {}
+
+void Primary::start() { spawn(context_.node.executor, run(shared_from_this())); }
+
+void Primary::abandon(const Status& cause) {
+  if (end_cause_) return;
+  end_cause_ = cause;
+  start_permit_.reset();
+  if (compute_) compute_->kill(cause);
+  if (driver_) driver_->abandon(cause);
+  handlers_.handle_change();
+}
+
+void Primary::update_tenant(catalog::TenantPtr tenant) {
+  tenant_ = std::move(tenant);
+  if (compute_) compute_->update_tenant(tenant_);
+}
+
+std::optional<Term> Primary::get_term() const {
+  if (!driver_ || !driver_->get_sequence().is_elected()) return std::nullopt;
+  return driver_->get_sequence().get_term();
+}
+
+bool Primary::is_serving() const {
+  return was_ready_ && driver_->get_sequence().get_phase() == Phase::kReady;
+}
+
+Task<> Primary::run(std::shared_ptr<Primary> self) {
+  if (const Status status = co_await self->start_term(); !status.ok()) {
+    self->abandon(status);
+    co_return;
+  }
+  co_await self->supervise_compute();
+  // Keeps the handlers alive until a suspension has ended.
+  (co_await self->driver_->wait_for_phase(Phase::kSuspended)).IgnoreError();
+}
+
+Task<Status> Primary::start_term() {
+  CO_RETURN_IF_ERROR(context_.disk_status);
+  CO_RETURN_IF_ERROR(co_await check_pageservers(&context_.node, tenant_, kPageserverCheckTimeout));
+  record_step("pageserver_check");
+  CO_RETURN_IF_ERROR(co_await admit_compute());
+  record_step("admission");
+  // An election that replaces no live writer may be refused, so it comes before the costly prestart.
+  if (parameters_.decision.is_planned) {
+    compute_->prestart();
+    CO_RETURN_IF_ERROR(
+        co_await compute_->wait_for_start_gate(Clock::now() + parameters_.decision.start_timeout));
+    record_step("prestart");
+  }
+  start_election();
+  CO_RETURN_IF_ERROR(co_await driver_->wait_for_phase(Phase::kCommittingTail));
+  const TimePoint lease_expiry_time = Clock::now() + consensus::kReadLeaseWait;
+  compute_->prestart();
+  CO_RETURN_IF_ERROR(co_await start_compute());
+  CO_RETURN_IF_ERROR(co_await provision_compute());
+  if (Clock::now() < lease_expiry_time) co_await sleep_for(lease_expiry_time - Clock::now());
+  proto::Writer writer = describe_writer();
+  writer.set_address(compute_->get_info().address());
+  writer.set_pid(compute_->get_pid());
+  driver_->publish_compute(writer);
+  co_return co_await driver_->wait_for_phase(Phase::kReady);
+}
+
+Task<Status> Primary::admit_compute() {
+  StartQueue::Permit permit = co_await context_.start_queue.acquire(parameters_.priority);
+  if (end_cause_) co_return *end_cause_;
+  start_permit_ = std::move(permit);
+  std::shared_ptr<Compute> spare = std::exchange(parameters_.spare, nullptr);
+  if (spare && spare->can_serve(*tenant_)) {
+    spare->update_tenant(tenant_);
+    adopt_compute(std::move(spare));
+    co_return OkStatus();
+  }
+  spare.reset();
+  co_return create_compute();
+}
+
+Status Primary::create_compute() {
+  ASSIGN_OR_RETURN(auto reservation, context_.resources.reserve(find_shared_buffers_bytes(*tenant_),
+                                                                parameters_.replaced_buffers_bytes));
+  adopt_compute(std::make_shared<Compute>(context_, tenant_, std::move(reservation), false));
+  return OkStatus();
+}
+
+void Primary::adopt_compute(std::shared_ptr<Compute> compute) {
+  compute_ = std::move(compute);
+  compute_->set_end_handler([weak_self = weak_from_this()](const Status& cause) {
+    const auto self = weak_self.lock();
+    if (self && !absl::IsCancelled(cause)) self->abandon(cause);
+  });
+}
+
+void Primary::start_election() {
+  const TimelineId timeline(tenant_->timeline());
+  const consensus::QuorumView& view = *context_.watcher.find_view(timeline);
+  for (const auto& [keeper_id, state] : view.get_states()) {
+    if (!state.writer().has_credentials_version()) continue;
+    applied_credentials_version_ =
+        std::max(applied_credentials_version_.value_or(0), state.writer().credentials_version());
+  }
+  consensus::TermSequence sequence({.timeline = timeline,
+                                    .configuration = view.get_configuration(),
+                                    .nonce = generate_random_id(),
+                                    .known_term = consensus::get_highest_term(view),
+                                    .replaces_term = parameters_.decision.replaces_term},
+                                   context_.node.get_id(), parameters_.decision.start_timeout, Clock::now());
+  driver_ = std::make_shared<TermDriver>(context_.node, std::move(sequence),
+                                         [weak_self = weak_from_this()](Phase previous_phase) {
+                                           if (const auto self = weak_self.lock())
+                                             self->handle_phase_change(previous_phase);
+                                         });
+  driver_->start();
+}
+
+Task<Status> Primary::start_compute() {
+  CO_RETURN_IF_ERROR(co_await driver_->wait_for_phase(Phase::kFetchingArchive));
+  const consensus::TermSequence& sequence = driver_->get_sequence();
+  CO_ASSIGN_OR_RETURN(auto startup,
+                      co_await fetch_startup_archive(&context_.node, tenant_, sequence.get_term_start_lsn(),
+                                                     false, parameters_.decision.start_timeout));
+  CO_RETURN_IF_ERROR(sequence.get_error());
+  const Lsn start_lsn(startup.message.start_lsn());
+  if (start_lsn != sequence.get_term_start_lsn() + startup.message.term_start_wal().size()) {
+    co_return make_error(StatusCode::kInternal,
+                         "the archive's start_lsn={} does not follow {} bytes of WAL at {}", start_lsn,
+                         startup.message.term_start_wal().size(), sequence.get_term_start_lsn());
+  }
+  driver_->append_term_start(std::move(*startup.message.mutable_term_start_wal()));
+  CO_RETURN_IF_ERROR(co_await install_archive(std::move(startup.payload), start_lsn));
+  CO_RETURN_IF_ERROR(co_await driver_->wait_for_phase(Phase::kStartingCompute));
+  record_step("data_directory");
+  CO_RETURN_IF_ERROR(co_await compute_->start());
+  record_step("postmaster");
+  co_return OkStatus();
+}
+
+Task<Status> Primary::install_archive(std::string archive, Lsn start_lsn) {
+  const proto::AttachRequest attach = driver_->get_sequence().get_attach_request();
+  CO_RETURN_IF_ERROR(co_await compute_->install_archive(archive, attach, start_lsn));
+  const std::optional<int> prepared_count = compute_->find_excess_prepared_transactions();
+  if (!prepared_count || end_cause_) co_return OkStatus();
+  // Otherwise the tenant could never start to finish them.
+  spdlog::warn("{}: raising max_prepared_transactions to {}, the number of prepared transactions",
+               tenant_->name(), *prepared_count);
+  compute_->kill(absl::CancelledError("max_prepared_transactions is too low"));
+  CO_RETURN_IF_ERROR(create_compute());
+  compute_->set_minimums({{"max_prepared_transactions", *prepared_count}});
+  compute_->prestart();
+  co_return co_await compute_->install_archive(std::move(archive), attach, start_lsn);
+}
+
+Task<Status> Primary::provision_compute() {
+  probe_.emplace(context_, compute_, [this](const std::string& reason) {
+    if (was_ready_) handlers_.request_replacement(*get_term(), reason);
+  });
+  SqlConnection* connection = &probe_->get_connection();
+  saved_state_.emplace(connection, context_.prewarm_worker_count);
+  idle_monitor_.emplace(context_.reaper, compute_, connection, &*saved_state_);
+  const catalog::TenantPtr tenant = tenant_;
+  if (applied_credentials_version_ >= tenant->credentials_version()) co_return OkStatus();
+  const Status status = co_await connection->connect();
+  if (is_agent_locked_out(status)) {
+    spdlog::error("{}: running without probes, password changes or suspension: {}", compute_->get_label(),
+                  status);
+    co_return OkStatus();
+  }
+  CO_RETURN_IF_ERROR(status);
+  CO_RETURN_IF_ERROR(
+      add_context(co_await provision_tenant(connection, tenant), "cannot provision the tenant"));
+  applied_credentials_version_ = tenant->credentials_version();
+  record_step("provisioning");
+  co_return OkStatus();
+}
+
+Task<> Primary::supervise_compute() {
+  // Prewarming starts now. maintain_compute retries after an error, and reports it.
+  (co_await saved_state_->synchronize()).IgnoreError();
+  Status last_error;
+  while (is_serving()) {
+    if (!co_await probe_->run_once() || !is_serving()) continue;
+    republish_writer();
+    const Status status = co_await maintain_compute();
+    if (status.ok() || !is_serving() || std::exchange(last_error, status) == status) continue;
+    spdlog::warn("{}: {}", compute_->get_label(), status);
+  }
+}
+
+Task<Status> Primary::maintain_compute() {
+  spare_.update(*compute_, probe_->get_flush_lsn());
+  if (co_await probe_->is_restart_needed()) {
+    handlers_.request_replacement(*get_term(), "a changed parameter needs a restart");
+  }
+  if (const catalog::TenantPtr tenant = tenant_;
+      applied_credentials_version_ < tenant->credentials_version()) {
+    CO_RETURN_IF_ERROR(
+        add_context(co_await provision_tenant(&probe_->get_connection(), tenant), "cannot change passwords"));
+    applied_credentials_version_ = tenant->credentials_version();
+  }
+  CO_RETURN_IF_ERROR(add_context(co_await saved_state_->synchronize(), "cannot save or restore its state"));
+  CO_ASSIGN_OR_RETURN(auto final_state, co_await idle_monitor_->try_stop_compute());
+  if (!final_state) co_return OkStatus();
+
+  proto::Writer writer = describe_writer();
+  if (final_state->logins) {
+    *writer.mutable_logins() = *std::move(final_state->logins);
+    writer.mutable_logins()->set_credentials_version(*applied_credentials_version_);
+  }
+  compute_->kill(absl::CancelledError("the tenant is being suspended"));
+  driver_->suspend(final_state->commit_lsn, writer);
+  co_return OkStatus();
+}
+
+proto::Writer Primary::describe_writer() const {
+  proto::Writer writer;
+  if (applied_credentials_version_) writer.set_credentials_version(*applied_credentials_version_);
+  return writer;
+}
+
+void Primary::republish_writer() {
+  // A keeper that missed the publication learns the term from the compute, which says STARTING.
+  const consensus::QuorumView& view = *context_.watcher.find_view(TimelineId(tenant_->timeline()));
+  for (const proto::NodeAddress& keeper : consensus::list_keepers(view.get_configuration())) {
+    const proto::LogState* state = view.find_counting_state(keeper.id());
+    if (state == nullptr || state->term() != get_writer().term() || state->writer().term() != state->term() ||
+        state->writer().phase() != proto::Writer::STARTING) {
+      continue;
+    }
+    proto::AttachRequest request = driver_->get_sequence().get_attach_request();
+    *request.mutable_configuration() = view.get_configuration();
+    spawn(context_.node.executor,
+          send_attach_request(context_.node.client->get_credential(), keeper.address(), std::move(request)));
+  }
+}
+
+void Primary::handle_phase_change(Phase previous_phase) {
+  const consensus::TermSequence& sequence = driver_->get_sequence();
+  if (sequence.get_phase() == Phase::kAbandoned) {
+    abandon(sequence.get_error());
+    return;
+  }
+  if (!was_ready_ && previous_phase != Phase::kStartingCompute) record_step(get_phase_name(previous_phase));
+  if (sequence.get_phase() == Phase::kReady) {
+    was_ready_ = true;
+    start_permit_.reset();
+    const Duration duration = Clock::now() - start_time_;
+    metrics::get_latency_histogram("baton_agent_swap_seconds", "Time from the decision to elect to READY")
+        .Observe(to_seconds(duration));
+    spdlog::info("{}: term {} is ready after {} ms; reason: {}; steps in ms:{}", compute_->get_label(),
+                 *get_term(), to_milliseconds(duration), parameters_.decision.reason, step_summary_);
+    const std::string description =
+        fmt::format("ready after {} ms; reason: {}", to_milliseconds(duration), parameters_.decision.reason);
+    context_.node.events->record_event(TimelineId(tenant_->timeline()), "swap", description, *get_term())
+        .mutable_steps()
+        ->Swap(&steps_);
+  } else if (sequence.get_phase() == Phase::kSuspended) {
+    end_cause_ = OkStatus();
+  }
+  handlers_.handle_change();
+}
+
+void Primary::record_step(std::string_view name) {
+  const TimePoint now = Clock::now();
+  const double seconds = to_seconds(now - std::exchange(step_time_, now));
+  metrics::get_latency_histogram("baton_agent_swap_step_seconds", "Time of each step of a primary's start",
+                                 {{"step", std::string(name)}})
+      .Observe(seconds);
+  proto::Event::Step& step = *steps_.Add();
+  step.set_name(std::string(name));
+  step.set_seconds(seconds);
+  step_summary_ += fmt::format(" {}={:.1f}", name, seconds * 1000);
+}
+
+}  // namespace baton::agent

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "agent/process/compute.h"
+#include "agent/health/health_probe.h"
+#include "agent/process/spare_compute.h"
+#include "agent/term/suspension.h"
+#include "agent/term/term_driver.h"
+
+namespace baton::agent {
+
+/// One attempt to run a tenant's primary: admission, election, start, supervision and suspension.
+class Primary : public std::enable_shared_from_this<Primary> {
+ public:
+  struct Handlers {
+    /// One of the getters changed. Must not call back synchronously.
+    std::function<void()> handle_change;
+    /// The READY compute should be replaced. Repeated while the reason persists.
+    std::function<void(Term term, const std::string& reason)> request_replacement;
+  };
+  struct Parameters {
+    consensus::SwapPolicy::Decision decision;
+    /// For the StartQueue.
+    double priority = 0;
+    /// Set if this agent runs the primary that is being replaced.
+    std::optional<uint64_t> replaced_buffers_bytes;
+    /// The previous primary's take_spare.
+    std::shared_ptr<Compute> spare;
+  };
+
+  Primary(Context& context, catalog::TenantPtr tenant, Parameters parameters, Handlers handlers);
+
+  void start();
+  /// Kills the compute and gives up the term.
+  void abandon(const Status& cause);
+  void update_tenant(catalog::TenantPtr tenant);
+
+  /// Returns the prestarted compute that a busy primary keeps for its successor, or null.
+  std::shared_ptr<Compute> take_spare() { return spare_.take(); }
+
+  [[nodiscard]] const catalog::TenantPtr& get_tenant() const { return tenant_; }
+  /// Unset until the election is won.
+  [[nodiscard]] std::optional<Term> get_term() const;
+  /// Whether a quorum stored the phase READY; stays true after the end.
+  [[nodiscard]] bool was_ready() const { return was_ready_; }
+  /// Whether clients can use the compute now.
+  [[nodiscard]] bool is_serving() const;
+  /// Requires was_ready.
+  [[nodiscard]] const proto::Writer& get_writer() const {
+    return driver_->get_sequence().get_attach_request().writer();
+  }
+  /// Unset while the attempt lasts, OK after a suspension.
+  [[nodiscard]] const std::optional<Status>& get_end_cause() const { return end_cause_; }
+  /// Null until the attempt has been admitted.
+  [[nodiscard]] const Compute* get_compute() const { return compute_.get(); }
+
+ private:
+  using Phase = TermDriver::Phase;
+
+  static Task<> run(std::shared_ptr<Primary> self);
+  Task<Status> start_term();
+  Task<Status> admit_compute();
+  Status create_compute();
+  void adopt_compute(std::shared_ptr<Compute> compute);
+  void start_election();
+  Task<Status> start_compute();
+  Task<Status> install_archive(std::string archive, Lsn start_lsn);
+  Task<Status> provision_compute();
+  Task<> supervise_compute();
+  Task<Status> maintain_compute();
+  [[nodiscard]] proto::Writer describe_writer() const;
+  void republish_writer();
+  void handle_phase_change(Phase previous_phase);
+  void record_step(std::string_view name);
+
+  Context& context_;
+  catalog::TenantPtr tenant_;
+  Parameters parameters_;
+  Handlers handlers_;
+  std::shared_ptr<TermDriver> driver_;
+  std::shared_ptr<Compute> compute_;
+  SpareCompute spare_;
+  std::optional<HealthProbe> probe_;
+  std::optional<SavedState> saved_state_;
+  std::optional<IdleMonitor> idle_monitor_;
+  std::optional<uint64_t> applied_credentials_version_;
+  StartQueue::Permit start_permit_;
+  TimePoint start_time_ = Clock::now();
+  TimePoint step_time_ = start_time_;
+  /// The duration of each step of the start, for the log.
+  std::string step_summary_;
+  google::protobuf::RepeatedPtrField<proto::Event::Step> steps_;
+  bool was_ready_ = false;
+  std::optional<Status> end_cause_;
+};
+
+}  // namespace baton::agent

@@ -1,0 +1,86 @@
+#include "controller/placement/load_monitor.h"
+
+#include <algorithm>
+
+#include "common/page_key.h"
+#include "protocol/agent.pb.h"
+#include "protocol/pageserver.pb.h"
+
+namespace baton::controller {
+namespace {
+
+constexpr int kRoundsPerWindow = 30;
+/// A tenant's size is measured in one of this many rounds.
+constexpr uint64_t kRoundsPerSize = 6;
+constexpr Duration kRequestTimeout = 2s;
+/// Every node receives each catalog write, so a size is stored only after it has changed by both amounts.
+constexpr uint64_t kMinSizeChangeBytes = 32 * kMiB;
+constexpr uint64_t kMinSizeChangeDivisor = 8;
+
+Task<TrafficMap> collect_traffic(Cluster* cluster, Duration window) {
+  NodeIds agent_ids;
+  for (const auto& record : cluster->node.catalog->list_nodes(kAgent))
+    agent_ids.push_back(record->node().id());
+  proto::ListTrafficRequest request;
+  request.set_window_ms(to_milliseconds(window));
+  const auto lists =
+      co_await cluster->call_live_nodes<proto::TrafficList>(agent_ids, request, kRequestTimeout);
+  TrafficMap traffic_map;
+  for (size_t index = 0; index < lists.size(); ++index) {
+    if (!lists[index].ok()) continue;
+    for (const proto::TrafficList::Primary& primary : lists[index]->primaries()) {
+      TenantTraffic& traffic = traffic_map[TimelineId(primary.timeline())];
+      traffic.wal_bytes_per_second += primary.wal_bytes_per_second();
+      traffic.transactions_per_second += primary.transactions_per_second();
+      if (primary.is_running()) traffic.primary_agent_id = agent_ids[index];
+    }
+  }
+  co_return traffic_map;
+}
+
+Task<Status> store_size(Cluster* cluster, catalog::TenantPtr tenant) {
+  proto::GetDatabaseSizeRequest request;
+  request.set_timeline(tenant->timeline());
+  request.mutable_shard()->set_count(tenant->shards_size());
+  request.mutable_position()->set_request_lsn(tenant->start_lsn());
+  request.mutable_position()->set_not_modified_since(tenant->start_lsn());
+  const std::string& owner_id = tenant->shards(0).pageservers(0);
+  if (!cluster->is_live(owner_id)) co_return OkStatus();
+  CO_ASSIGN_OR_RETURN(const auto size,
+                      co_await cluster->call_node<proto::DatabaseSize>(owner_id, request, kRequestTimeout));
+  const uint64_t size_bytes = size.block_count() * kPageSize;
+  const auto [smaller_bytes, larger_bytes] = std::minmax({size_bytes, tenant->size_bytes()});
+  if (larger_bytes - smaller_bytes < std::max(kMinSizeChangeBytes, larger_bytes / kMinSizeChangeDivisor))
+    co_return OkStatus();
+  const auto result = co_await cluster->modify_active_tenant(*tenant, [&](proto::TenantRecord& current) {
+    current.set_size_bytes(size_bytes);
+    return OkStatus();
+  });
+  co_return result.status();
+}
+
+Task<> store_sizes(Cluster* cluster, uint64_t round) {
+  std::vector<Task<Status>> measurements;
+  for (const auto& [timeline, traffic] : *cluster->traffic) {
+    if (timeline.value % kRoundsPerSize != round % kRoundsPerSize || traffic.wal_bytes_per_second <= 0)
+      continue;
+    const catalog::TenantPtr tenant = cluster->node.catalog->find_tenant(timeline);
+    if (tenant && tenant->state() == proto::TenantRecord::ACTIVE)
+      measurements.push_back(store_size(cluster, tenant));
+  }
+  for (const Status& status : co_await await_all(std::move(measurements))) {
+    if (!status.ok()) spdlog::debug("cannot store the size of a tenant: {}", status);
+  }
+}
+
+}  // namespace
+
+Task<> monitor_load(Cluster* cluster, const LeaderElection* election, Duration window) {
+  for (uint64_t round = 0;; ++round) {
+    co_await sleep_for(window / kRoundsPerWindow);
+    cluster->traffic = std::make_shared<const TrafficMap>(co_await collect_traffic(cluster, window));
+    if (election->is_leader()) co_await store_sizes(cluster, round);
+  }
+}
+
+}  // namespace baton::controller

@@ -1,0 +1,91 @@
+#include "controller/recovery/catalog_backup.h"
+
+#include "common/crypto.h"
+#include "runtime/metrics.h"
+
+namespace baton::controller {
+namespace {
+
+constexpr const char* kBackupKey = "catalog.backup";
+constexpr std::string_view kFormatHeader = "baton catalog backup 1\n";
+constexpr Duration kBackupInterval = 1s;
+
+/// The records contain passwords, which the bucket's other readers must not learn.
+std::string get_encryption_secret(const rpc::ClusterSecret& secret) {
+  return secret.derive_secret("catalog backup");
+}
+
+StatusOr<CatalogBackup> read_backup(const node::Node& node) {
+  if (!node.object_store) return absl::NotFoundError("this controller has no object_store settings");
+  ASSIGN_OR_RETURN(const object_store::Object object, node.object_store->get(kBackupKey));
+  CatalogBackup backup{.etag = object.etag};
+  for (const rpc::ClusterSecret& secret : node.secret.list_accepted_secrets()) {
+    if (!object.content.starts_with(kFormatHeader)) break;
+    if (const auto content =
+            decrypt_bytes(get_encryption_secret(secret), object.content.substr(kFormatHeader.size()))) {
+      RETURN_IF_ERROR(decode_stored_message(*content, backup.snapshot));
+      return backup;
+    }
+    backup.has_second_secret = true;
+  }
+  return make_error(StatusCode::kDataLoss,
+                    "object {} is damaged, has an unknown format or belongs to a cluster with another secret",
+                    kBackupKey);
+}
+
+Status write_backup(const node::Node& node) {
+  proto::CatalogSnapshot snapshot = node.catalog->get_snapshot();
+  const StatusOr<CatalogBackup> stored = read_backup(node);
+  if (!absl::IsNotFound(stored.status())) {
+    RETURN_IF_ERROR(stored.status());
+    if (stored->snapshot.catalog_id() != snapshot.catalog_id())
+      return make_error(StatusCode::kFailedPrecondition, "object {} holds another catalog", kBackupKey);
+    if (catalog::get_version(stored->snapshot) >= catalog::get_version(snapshot)) {
+      if (!stored->has_second_secret) return OkStatus();
+      snapshot = stored->snapshot;
+    }
+  }
+  const std::string content = std::string(kFormatHeader) + encrypt_bytes(get_encryption_secret(node.secret),
+                                                                         encode_stored_message(snapshot));
+  return node.object_store
+      ->put_conditionally(kBackupKey, content, stored.ok() ? std::optional(stored->etag) : std::nullopt)
+      .status();
+}
+
+}  // namespace
+
+Task<StatusOr<CatalogBackup>> read_catalog_backup(Cluster* cluster) {
+  return run_blocking(cluster->node.blocking_executor, [cluster] { return read_backup(cluster->node); });
+}
+
+Task<StatusOr<proto::Empty>> back_up_catalog_now(Cluster* cluster, proto::BackUpCatalogRequest /*request*/) {
+  const node::Node& node = cluster->node;
+  if (!node.object_store) co_return proto::Empty();
+  if (node.catalog->get_header().catalog_id() == 0)
+    co_return absl::UnavailableError("this controller has no copy of the catalog yet");
+  CO_RETURN_IF_ERROR(co_await run_blocking(node.blocking_executor, [&] { return write_backup(node); }));
+  co_return proto::Empty();
+}
+
+Task<> back_up_catalog(Cluster* cluster, const LeaderElection* election) {
+  auto& gauge = metrics::get_gauge("baton_controller_is_catalog_backed_up",
+                                   "1 if the leader's latest backup of the catalog succeeded");
+  const node::Node& node = cluster->node;
+  if (!node.object_store) {
+    spdlog::warn("the catalog is not backed up, because this controller has no object_store settings");
+    co_return;
+  }
+  catalog::Version saved_version;
+  for (bool has_failed = false;; co_await sleep_for(kBackupInterval)) {
+    const proto::CatalogSnapshot header = node.catalog->get_header();
+    if (!election->is_leader() || header.catalog_id() == 0 || catalog::get_version(header) == saved_version)
+      continue;
+    const Status status = co_await run_blocking(node.blocking_executor, [&] { return write_backup(node); });
+    if (status.ok()) saved_version = catalog::get_version(header);
+    if (!std::exchange(has_failed, !status.ok()) && !status.ok())
+      spdlog::warn("cannot back up the catalog: {}", status);
+    gauge.Set(status.ok() ? 1 : 0);
+  }
+}
+
+}  // namespace baton::controller

@@ -1,0 +1,280 @@
+#include "controller/recovery/catalog_restoration.h"
+
+#include "consensus/membership.h"
+#include "controller/recovery/catalog_backup.h"
+#include "controller/placement/placement.h"
+#include "controller/tenant/tenant_creation.h"
+#include "controller/tenant/tenant_options.h"
+#include "node/catalog_peers.h"
+
+namespace baton::controller {
+namespace {
+
+using proto::TenantRecord;
+
+constexpr Duration kRequestTimeout = 5s;
+/// Each restoration starts owner epochs at a multiple of 2^32, above any that the lost catalog had.
+constexpr int kOwnerEpochShift = 32;
+
+/// What the keepers report about one log.
+struct LogReport {
+  proto::Configuration configuration;
+  uint64_t start_lsn = 0;
+  uint64_t credentials_version = 0;
+  int keeper_count = 0;
+};
+
+class Restoration {
+ public:
+  explicit Restoration(Cluster& cluster) : cluster_(cluster), client_(*cluster.node.client) {}
+
+  Task<StatusOr<proto::CatalogRestoration>> run(bool skips_unreachable_keepers) {
+    CO_ASSIGN_OR_RETURN(const catalog::KeyRange range,
+                        co_await cluster_.call_etcd([](catalog::EtcdClient& etcd) {
+                          return etcd.get_prefix(catalog::kCatalogPrefix);
+                        }));
+    CO_ASSIGN_OR_RETURN(const proto::CatalogSnapshot stored, catalog::decode_catalog(range));
+    if (stored.catalog_id() != 0) {
+      co_return make_error(StatusCode::kFailedPrecondition,
+                           "etcd holds a catalog with {} tenants; a restoration needs an empty etcd",
+                           stored.tenants_size());
+    }
+    add_nodes(stored);
+    CO_RETURN_IF_ERROR(co_await find_newest_copy());
+    CO_RETURN_IF_ERROR(co_await survey_keepers(skips_unreachable_keepers));
+    for (TenantRecord& tenant : *copy_.mutable_tenants()) co_await correct_tenant(&tenant);
+    for (const auto& [timeline, log] : logs_)
+      CO_RETURN_IF_ERROR(co_await adopt_log(TimelineId(timeline), log));
+    CO_RETURN_IF_ERROR(co_await remove_tenant_records(&range));
+    CO_RETURN_IF_ERROR(co_await write_records());
+    co_return result_;
+  }
+
+ private:
+  /// Earlier records take precedence.
+  void add_nodes(const proto::CatalogSnapshot& snapshot) {
+    for (const proto::NodeRecord& record : snapshot.nodes()) nodes_.try_emplace(record.node().id(), record);
+  }
+
+  Task<Status> find_newest_copy() {
+    const StatusOr<CatalogBackup> backup = co_await read_catalog_backup(&cluster_);
+    std::vector<std::string> addresses;
+    const auto add_addresses = [&](const proto::CatalogSnapshot& snapshot) {
+      for (const auto& record : snapshot.nodes()) addresses.push_back(record.node().address());
+    };
+    add_addresses(cluster_.node.catalog->get_snapshot());
+    if (backup.ok()) add_addresses(backup->snapshot);
+    std::ranges::sort(addresses);
+    addresses.erase(std::ranges::unique(addresses).begin(), addresses.end());
+    copy_ = (co_await node::fetch_cached_catalog(&client_, addresses, kRequestTimeout)).value_or(copy_);
+    result_.set_source("the nodes' caches");
+
+    if (!backup.ok()) {
+      if (copy_.catalog_id() == 0)
+        co_return add_context(backup.status(), "no node has a copy of the catalog");
+      result_.add_corrections(fmt::format("the backup in object storage was not used: {}", backup.status()));
+    } else if (copy_.catalog_id() != 0 && copy_.catalog_id() != backup->snapshot.catalog_id()) {
+      co_return absl::FailedPreconditionError(
+          "the nodes and object storage have copies of different catalogs");
+    } else if (copy_.catalog_id() == 0 ||
+               catalog::get_version(backup->snapshot) >= catalog::get_version(copy_)) {
+      copy_ = backup->snapshot;
+      result_.set_source("object storage");
+    }
+    add_nodes(copy_);
+    for (const auto& record : copy_.nodes()) nodes_[record.node().id()].set_is_draining(record.is_draining());
+    co_return OkStatus();
+  }
+
+  /// A keeper that does not answer may hold a configuration that the restored catalog would contradict.
+  Task<Status> survey_keepers(bool skips_unreachable_keepers) {
+    NodeIds keeper_ids;
+    std::vector<Task<StatusOr<proto::LogStateList>>> calls;
+    for (const auto& [id, record] : nodes_) {
+      if (record.role() != kKeeper) continue;
+      keeper_ids.push_back(id);
+      calls.push_back(client_.call<proto::LogStateList>(record.node().address(), proto::ListLogsRequest(),
+                                                        kRequestTimeout));
+    }
+    const auto lists = co_await await_all(std::move(calls));
+    for (size_t index = 0; index < lists.size(); ++index) {
+      if (lists[index].ok()) {
+        for (const proto::LogState& state : lists[index]->logs()) add_log_state(state);
+      } else if (skips_unreachable_keepers) {
+        result_.add_corrections(
+            fmt::format("{} was not asked: {}", keeper_ids[index], lists[index].status()));
+      } else {
+        co_return make_error(
+            StatusCode::kUnavailable,
+            "{} does not answer ({}); start it, or pass --skip-unreachable if its disk is lost",
+            keeper_ids[index], lists[index].status());
+      }
+    }
+    co_return OkStatus();
+  }
+
+  void add_log_state(const proto::LogState& state) {
+    LogReport& log = logs_[state.timeline()];
+    if (state.configuration().generation() > log.configuration.generation())
+      log.configuration = state.configuration();
+    log.start_lsn = std::max(log.start_lsn, state.start_lsn());
+    log.credentials_version = std::max(log.credentials_version, state.writer().credentials_version());
+    ++log.keeper_count;
+  }
+
+  /// A tombstone of a keeper that its configuration still lists stems from a deletion.
+  Task<bool> is_log_deleted(uint64_t timeline, proto::Configuration configuration) {
+    proto::GetLogStateRequest request;
+    request.set_timeline(timeline);
+    for (const proto::NodeAddress& keeper : consensus::list_keepers(configuration)) {
+      const auto state = co_await client_.call<proto::LogState>(keeper.address(), request, kRequestTimeout);
+      if (state.ok() && state->status() == proto::LogState::REMOVED &&
+          consensus::is_listed(state->configuration(), keeper.id())) {
+        co_return true;
+      }
+    }
+    co_return false;
+  }
+
+  void report_correction(const TenantRecord& tenant, std::string_view description) {
+    result_.add_corrections(fmt::format("{}: {}", tenant.name(), description));
+  }
+
+  Task<> correct_tenant(TenantRecord* tenant) {
+    const auto entry = logs_.extract(tenant->timeline());
+    const LogReport log = entry ? entry.mapped() : LogReport();
+    if (tenant->state() == TenantRecord::DELETING) co_return;
+    if (log.keeper_count == 0 && co_await is_log_deleted(tenant->timeline(), tenant->keepers())) {
+      tenant->set_state(TenantRecord::DELETING);
+      co_return report_correction(*tenant, "was deleted");
+    }
+    if (tenant->state() == TenantRecord::CREATING && log.start_lsn != 0) {
+      tenant->set_state(TenantRecord::ACTIVE);
+      tenant->set_start_lsn(log.start_lsn);
+      report_correction(*tenant, "its creation has finished");
+    }
+    if (log.configuration.generation() > tenant->keepers().generation()) {
+      adopt_configuration(*tenant, log.configuration);
+      report_correction(
+          *tenant, fmt::format("has keepers {}", fmt::join(list_ids(log.configuration.members()), ", ")));
+    }
+    if (log.credentials_version > tenant->credentials_version()) {
+      tenant->set_credentials_version(log.credentials_version);
+      generate_passwords(*tenant);
+      report_correction(*tenant, "its latest passwords are lost, so it has new ones");
+    }
+  }
+
+  /// The target of a begun change is lost, so the change is aborted; the repairer plans it again.
+  static void adopt_configuration(TenantRecord& tenant, const proto::Configuration& configuration) {
+    *tenant.mutable_keepers() = consensus::is_stable(configuration)
+                                    ? configuration
+                                    : consensus::abort_membership_change(configuration);
+    *tenant.mutable_keeper_change()->mutable_target() = configuration.members();
+  }
+
+  /// Returns 0 if object storage has no shard of `timeline`.
+  Task<StatusOr<uint32_t>> find_shard_count(TimelineId timeline) {
+    if (!cluster_.node.object_store)
+      co_return absl::FailedPreconditionError("this controller has no object_store settings");
+    for (uint32_t count = kMaxShardCount; count > 0; count /= 2) {
+      CO_ASSIGN_OR_RETURN(const auto objects, co_await run_blocking(cluster_.node.blocking_executor, [&] {
+                            return cluster_.node.object_store->list(
+                                fmt::format("{}/shard-0-{}/", timeline, count), {}, 1);
+                          }));
+      if (!objects.empty()) co_return count;
+    }
+    co_return 0;
+  }
+
+  /// Gives a log that is newer than every copy of the catalog a record with default options.
+  Task<Status> adopt_log(TimelineId timeline, LogReport log) {
+    if (log.start_lsn == 0 || co_await is_log_deleted(timeline.value, log.configuration))
+      co_return OkStatus();
+    CO_ASSIGN_OR_RETURN(const uint32_t shard_count, co_await find_shard_count(timeline));
+    if (shard_count == 0) co_return OkStatus();
+    TenantRecord tenant = make_initial_record(fmt::format("restored-{}", timeline), std::nullopt);
+    tenant.set_timeline(timeline.value);
+    tenant.set_state(TenantRecord::ACTIVE);
+    tenant.set_start_lsn(log.start_lsn);
+    tenant.set_credentials_version(log.credentials_version + 1);
+    std::vector<catalog::NodePtr> nodes;
+    nodes.reserve(nodes_.size());
+    for (const auto& [id, record] : nodes_) nodes.push_back(std::make_shared<proto::NodeRecord>(record));
+    Inventory inventory(nodes, [this](const std::string& id) { return cluster_.monitor.get_health(id); });
+    CO_RETURN_IF_ERROR(place_tenant(inventory, shard_count, tenant));
+    adopt_configuration(tenant, log.configuration);
+    report_correction(tenant, "no copy of the catalog has its name, passwords or options");
+    *copy_.add_tenants() = std::move(tenant);
+    co_return OkStatus();
+  }
+
+  /// They stem from an older copy of etcd's data or from an interrupted restoration.
+  Task<Status> remove_tenant_records(const catalog::KeyRange* range) {
+    return cluster_.call_etcd([range](catalog::EtcdClient& etcd) -> Status {
+      for (const catalog::KeyValue& entry : range->entries) {
+        if (entry.key.starts_with(catalog::kTenantPrefix))
+          RETURN_IF_ERROR(etcd.remove(entry.key, entry.revision));
+      }
+      return OkStatus();
+    });
+  }
+
+  /// A key that exists stems from a concurrent restoration.
+  Task<Status> create_key(std::string key, std::string value) {
+    const Status status = co_await cluster_.call_etcd(
+        [&](catalog::EtcdClient& etcd) { return etcd.put(key, value, 0).status(); });
+    co_return absl::IsAborted(status) ? OkStatus() : status;
+  }
+
+  Task<Status> restore_node(proto::NodeRecord record) {
+    co_return co_await cluster_.call_etcd([&](catalog::EtcdClient& etcd) {
+      const auto merge_record = [&](std::optional<proto::NodeRecord>& current) {
+        current = current.value_or(record);
+        current->set_is_draining(record.is_draining());
+        return OkStatus();
+      };
+      return catalog::modify_record<proto::NodeRecord>(etcd, catalog::get_node_key(record.node().id()),
+                                                       merge_record)
+          .status();
+    });
+  }
+
+  Task<Status> write_records() {
+    proto::CatalogIdentity identity;
+    identity.set_id(copy_.catalog_id());
+    identity.set_restore_count(copy_.restore_count() + 1);
+    std::vector<Task<Status>> writes;
+    writes.reserve(nodes_.size() + copy_.tenants_size());
+    for (const auto& [id, record] : nodes_) writes.push_back(restore_node(record));
+    for (TenantRecord& tenant : *copy_.mutable_tenants()) {
+      for (proto::ShardPlacement& shard : *tenant.mutable_shards())
+        shard.set_owner_epoch(uint64_t{identity.restore_count()} << kOwnerEpochShift);
+      writes.push_back(create_key(catalog::get_tenant_key(tenant.name()), encode_stored_message(tenant)));
+    }
+    for (const Status& status : co_await await_all(std::move(writes))) CO_RETURN_IF_ERROR(status);
+    CO_RETURN_IF_ERROR(co_await create_key(catalog::kIdentityKey, encode_stored_message(identity)));
+    result_.set_node_count(nodes_.size());
+    result_.set_tenant_count(std::ranges::count(copy_.tenants(), TenantRecord::ACTIVE, &TenantRecord::state));
+    spdlog::warn("restored a catalog of {} tenants from {}", result_.tenant_count(), result_.source());
+    co_return OkStatus();
+  }
+
+  Cluster& cluster_;
+  rpc::Client& client_;
+  proto::CatalogSnapshot copy_;
+  std::map<std::string, proto::NodeRecord> nodes_;
+  /// By timeline; correct_tenant removes those that have a record.
+  std::map<uint64_t, LogReport> logs_;
+  proto::CatalogRestoration result_;
+};
+
+}  // namespace
+
+Task<StatusOr<proto::CatalogRestoration>> restore_catalog(Cluster* cluster,
+                                                          proto::RestoreCatalogRequest request) {
+  Restoration restoration(*cluster);
+  co_return co_await restoration.run(request.skips_unreachable_keepers());
+}
+
+}  // namespace baton::controller

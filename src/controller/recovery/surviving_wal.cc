@@ -1,0 +1,168 @@
+#include "controller/recovery/surviving_wal.h"
+
+#include "consensus/quorum.h"
+#include "log_client/log_reader.h"
+#include "protocol/keeper_peer.pb.h"
+#include "protocol/pageserver.pb.h"
+
+namespace baton::controller {
+namespace {
+
+constexpr Duration kRequestTimeout = 3s;
+constexpr Duration kFlushTimeout = 60s;
+/// Above the 16 MiB that a writer leaves uncommitted, and below the size limit of a request.
+constexpr uint64_t kMaxTailBytes = 24 * kMiB;
+
+/// A keeper that restarted empty may have copied the same WAL and know less of it as committed.
+auto get_donor_rank(const proto::LogState& state) {
+  return std::tuple(state.last_log_term(), state.flush_lsn(), state.commit_lsn());
+}
+
+class WalSearch {
+ public:
+  WalSearch(Cluster& cluster, const proto::TenantRecord& tenant) : cluster_(cluster), tenant_(tenant) {}
+
+  Task<StatusOr<SurvivingWal>> run() {
+    result_.committed_lsn = Lsn(tenant_.start_lsn());
+    CO_RETURN_IF_ERROR(co_await read_archive_end());
+    CO_RETURN_IF_ERROR(co_await read_ingested_positions());
+    co_await read_keeper_states();
+    if (ingested_lsn_ > result_.committed_lsn) CO_RETURN_IF_ERROR(co_await upload_ingested_wal());
+    CO_RETURN_IF_ERROR(co_await fetch_tail());
+    co_return std::move(result_);
+  }
+
+ private:
+  void add_source(const std::string& name, uint64_t lsn, const std::string& remark) {
+    proto::TenantRecovery::Source& source = result_.sources.emplace_back();
+    source.set_name(name);
+    source.set_lsn(lsn);
+    source.set_remark(remark);
+  }
+
+  Task<Status> read_archive_end() {
+    if (!cluster_.node.object_store)
+      co_return absl::FailedPreconditionError("a recovery needs a controller with object_store settings");
+    const log_client::WalArchive archive(cluster_.node.object_store, TimelineId(tenant_.timeline()));
+    CO_ASSIGN_OR_RETURN(const auto segments, co_await run_blocking(cluster_.node.blocking_executor, [&] {
+                          return archive.list_segments(Lsn());
+                        }));
+    const Lsn end_lsn = segments.empty() ? Lsn() : segments.back().end_lsn;
+    add_source("object storage", end_lsn.value, "committed");
+    result_.committed_lsn = std::max(result_.committed_lsn, end_lsn);
+    co_return OkStatus();
+  }
+
+  template <class Request>
+  Task<StatusOr<proto::TimelineStatus>> call_shard_owner(Request request, int shard_index, Duration timeout) {
+    request.set_timeline(tenant_.timeline());
+    request.mutable_shard()->set_index(shard_index);
+    request.mutable_shard()->set_count(tenant_.shards_size());
+    return cluster_.call_node<proto::TimelineStatus>(tenant_.shards(shard_index).pageservers(0), request,
+                                                     timeout);
+  }
+
+  Task<Status> read_ingested_positions() {
+    std::set<Lsn> positions;
+    for (int index = 0; index < tenant_.shards_size(); ++index) {
+      CO_ASSIGN_OR_RETURN(const auto status,
+                          co_await call_shard_owner(proto::GetTimelineStatusRequest(), index, kFlushTimeout));
+      add_source(tenant_.shards(index).pageservers(0), status.ingested_lsn(),
+                 fmt::format("committed; shard {}", index));
+      positions.emplace(status.ingested_lsn());
+    }
+    // Without the WAL, a shard that is ahead cannot return to the position of another.
+    if (positions.size() == 1) ingested_lsn_ = *positions.begin();
+    co_return OkStatus();
+  }
+
+  Task<Status> upload_ingested_wal() {
+    proto::FlushTimelineRequest request;
+    request.set_lsn(ingested_lsn_.value);
+    Lsn uploaded_lsn = ingested_lsn_;
+    for (int index = 0; index < tenant_.shards_size(); ++index) {
+      CO_ASSIGN_OR_RETURN(const auto status, co_await call_shard_owner(request, index, kFlushTimeout));
+      uploaded_lsn = std::min(uploaded_lsn, Lsn(status.uploaded_lsn()));
+    }
+    result_.committed_lsn = std::max(result_.committed_lsn, uploaded_lsn);
+    co_return OkStatus();
+  }
+
+  Task<StatusOr<rpc::Response<proto::FetchWalReply>>> fetch_wal(std::string address, Lsn lsn) {
+    proto::FetchWalRequest request;
+    request.set_timeline(tenant_.timeline());
+    request.set_start_lsn(lsn.value);
+    request.set_max_bytes(kMiB);
+    return cluster_.node.client->call_with_payload<proto::FetchWalReply>(address, request, kRequestTimeout);
+  }
+
+  Task<> read_keeper_states() {
+    proto::GetLogStateRequest request;
+    request.set_timeline(tenant_.timeline());
+    const Lsn known_lsn = std::max(result_.committed_lsn, ingested_lsn_);
+    for (const proto::NodeAddress& keeper : consensus::list_keepers(tenant_.keepers())) {
+      const auto state =
+          co_await cluster_.node.client->call<proto::LogState>(keeper.address(), request, kRequestTimeout);
+      if (!state.ok() || state->flush_lsn() <= state->start_lsn()) {
+        add_source(keeper.id(), 0, state.ok() ? "has no WAL" : "unreachable");
+      } else if (Lsn(state->commit_lsn()) > known_lsn &&
+                 !(co_await fetch_wal(keeper.address(), known_lsn)).ok()) {
+        add_source(keeper.id(), state->flush_lsn(), fmt::format("unusable: lacks the WAL at {}", known_lsn));
+      } else {
+        add_source(keeper.id(), state->flush_lsn(),
+                   fmt::format("{}term {}; committed up to {}",
+                               state->status() == proto::LogState::ACTIVE ? "" : "recovering; ",
+                               state->last_log_term(), Lsn(state->commit_lsn())));
+        result_.committed_lsn = std::max(result_.committed_lsn, Lsn(state->commit_lsn()));
+        if (get_donor_rank(*state) > get_donor_rank(donor_)) {
+          donor_ = *state;
+          donor_address_ = keeper.address();
+        }
+      }
+    }
+  }
+
+  Task<Status> fetch_tail() {
+    // Beyond its own commit position, the donor's WAL may diverge from what another source committed.
+    if (Lsn(donor_.commit_lsn()) != result_.committed_lsn) co_return OkStatus();
+    const uint64_t size_bytes = std::min(donor_.flush_lsn() - donor_.commit_lsn(), kMaxTailBytes);
+    std::optional<uint64_t> history_term;
+    while (result_.tail.size() < size_bytes) {
+      CO_ASSIGN_OR_RETURN(const auto response,
+                          co_await fetch_wal(donor_address_, result_.committed_lsn + result_.tail.size()));
+      const uint64_t term = response.message.history_term();
+      if (std::exchange(history_term, term).value_or(term) != term)
+        co_return make_error(StatusCode::kUnavailable, "the log of {} has changed", donor_.keeper_id());
+      result_.tail += response.payload;
+    }
+    result_.tail.resize(size_bytes);
+    co_return OkStatus();
+  }
+
+  Cluster& cluster_;
+  const proto::TenantRecord& tenant_;
+  SurvivingWal result_;
+  /// The position of every shard's owner; 0 if they differ.
+  Lsn ingested_lsn_;
+  /// The keeper that an election would copy from.
+  proto::LogState donor_;
+  std::string donor_address_;
+};
+
+}  // namespace
+
+Task<StatusOr<SurvivingWal>> find_surviving_wal(Cluster* cluster, proto::TenantRecord tenant) {
+  CO_RETURN_IF_ERROR(co_await check_quorum_is_lost(cluster, tenant));
+  WalSearch search(*cluster, tenant);
+  co_return co_await search.run();
+}
+
+Task<Status> check_quorum_is_lost(Cluster* cluster, proto::TenantRecord tenant) {
+  const auto states = co_await log_client::read_quorum_states(
+      cluster->node.client.get(), TimelineId(tenant.timeline()), tenant.keepers(), kRequestTimeout);
+  if (!states.ok()) co_return OkStatus();
+  co_return make_error(StatusCode::kFailedPrecondition,
+                       "tenant {:?} has a quorum of keepers and needs no recovery", tenant.name());
+}
+
+}  // namespace baton::controller

@@ -1,0 +1,178 @@
+#include "controller/recovery/tenant_recovery.h"
+
+#include "common/crypto.h"
+#include "consensus/quorum.h"
+#include "controller/placement/placement.h"
+#include "controller/recovery/surviving_wal.h"
+#include "controller/tenant/tenant_creation.h"
+#include "controller/tenant/tenant_deletion.h"
+#include "protocol/pageserver.pb.h"
+#include "survey/events.h"
+
+namespace baton::controller {
+namespace {
+
+using proto::TenantRecord;
+
+constexpr Duration kRetryTimeout = 10s;
+constexpr Duration kBranchTimeout = 30min;
+constexpr Duration kConfirmationTimeout = 5s;
+constexpr std::string_view kMissingKeepersAdvice = "for the new log, first start keepers with empty disks";
+
+/// Returns the nodes through which a client could reach the tenant's computes.
+NodeIds list_serving_nodes(const Cluster& cluster, const TenantRecord& tenant) {
+  NodeIds node_ids;
+  for (const char* role : {"proxy", kAgent}) {
+    for (const catalog::NodePtr& record : cluster.node.catalog->list_nodes(role)) {
+      if (record->role() != kAgent || survey::is_tenant_agent(tenant, record->node().id()))
+        node_ids.push_back(record->node().id());
+    }
+  }
+  return node_ids;
+}
+
+/// A proxy ends a timeline's sessions, and an agent kills its computes, when it leaves their catalog.
+Task<Status> check_timeline_is_dropped(Cluster* cluster, std::string node_id, uint64_t timeline) {
+  CO_ASSIGN_OR_RETURN(const auto snapshot, co_await cluster->call_node<proto::CatalogSnapshot>(
+                                               node_id, proto::GetCatalogRequest(), kConfirmationTimeout));
+  const bool is_listed = std::ranges::count(snapshot.tenants(), timeline, &TenantRecord::timeline) > 0;
+  co_return is_listed ? absl::UnavailableError("the node's catalog is outdated") : OkStatus();
+}
+
+Task<NodeIds> list_unconfirmed_nodes(Cluster* cluster, TenantRecord old_tenant) {
+  const NodeIds node_ids = list_serving_nodes(*cluster, old_tenant);
+  std::vector<Task<Status>> checks;
+  for (const std::string& node_id : node_ids) {
+    checks.push_back(
+        retry_until(Clock::now() + kConfirmationTimeout,
+                    std::bind_front(check_timeline_is_dropped, cluster, node_id, old_tenant.timeline())));
+  }
+  const std::vector<Status> results = co_await await_all(std::move(checks));
+  NodeIds unconfirmed_ids;
+  for (size_t index = 0; index < results.size(); ++index) {
+    if (!results[index].ok()) unconfirmed_ids.push_back(node_ids[index]);
+  }
+  co_return unconfirmed_ids;
+}
+
+/// Returns a record with a new timeline and its nodes, and nothing else.
+StatusOr<TenantRecord> place_successor(const Cluster& cluster, const TenantRecord& tenant) {
+  TenantRecord successor;
+  successor.set_name(tenant.name());
+  successor.set_timeline(generate_random_id());
+  successor.set_size_bytes(tenant.size_bytes());
+  Inventory inventory = cluster.make_inventory();
+  inventory.count_assignments(tenant, -1);
+  RETURN_IF_ERROR(place_tenant(inventory, tenant.shards_size(), successor));
+  RETURN_IF_ERROR(place_replicas(inventory, tenant.replica_agents_size(), successor));
+  if (!consensus::has_quorum(successor.keepers(), std::bind_front(&Cluster::is_live, &cluster))) {
+    return make_error(StatusCode::kFailedPrecondition, "{}: too few of {} are running", kMissingKeepersAdvice,
+                      fmt::join(list_ids(successor.keepers().members()), ", "));
+  }
+  return successor;
+}
+
+/// Keeps the name, the passwords and the options.
+void adopt_successor(TenantRecord& tenant, const TenantRecord& successor) {
+  TenantRecord abandoned_record = tenant;
+  abandoned_record.clear_abandoned_record();
+  *tenant.mutable_abandoned_record() = std::move(abandoned_record);
+  tenant.add_former_timelines(tenant.timeline());
+  tenant.set_timeline(successor.timeline());
+  tenant.set_start_lsn(successor.start_lsn());
+  tenant.set_created_at_us(get_unix_time_us());
+  *tenant.mutable_keepers() = successor.keepers();
+  *tenant.mutable_shards() = successor.shards();
+  *tenant.mutable_agents() = successor.agents();
+  *tenant.mutable_replica_agents() = successor.replica_agents();
+  tenant.clear_keeper_change();
+  tenant.clear_pending_shard_count();
+  tenant.clear_obsolete_shard_counts();
+}
+
+/// Creates the timeline and the log of `successor`, and sets its start_lsn.
+Task<Status> create_successor(Cluster* cluster, TenantRecord tenant, SurvivingWal wal,
+                              TenantRecord* successor) {
+  proto::CreateTimelineRequest request;
+  request.set_timeline(successor->timeline());
+  request.set_shard_count(successor->shards_size());
+  request.set_source_timeline(tenant.timeline());
+  request.set_source_lsn(wal.committed_lsn.value);
+  request.set_source_tail_wal(std::move(wal.tail));
+  CO_ASSIGN_OR_RETURN(const auto branch, co_await cluster->call_any_pageserver<proto::TimelineCreated>(
+                                             tenant, request, kBranchTimeout));
+  successor->set_start_lsn(branch.start_lsn());
+  co_return add_context(
+      co_await retry_until(Clock::now() + kRetryTimeout, [&] { return create_log(cluster, *successor); }),
+      kMissingKeepersAdvice);
+}
+
+Task<StatusOr<TenantRecord>> switch_timeline(Cluster* cluster, TenantRecord tenant, SurvivingWal wal) {
+  CO_ASSIGN_OR_RETURN(TenantRecord successor, place_successor(*cluster, tenant));
+  Status status = co_await create_successor(cluster, tenant, std::move(wal), &successor);
+  if (status.ok()) status = co_await check_quorum_is_lost(cluster, tenant);
+  if (!status.ok()) {
+    (co_await abandon_tenant(cluster, successor)).IgnoreError();
+    co_return status;
+  }
+  const auto replace_record = [&](OptionalTenant& current) {
+    if (current && current->timeline() == successor.timeline()) return OkStatus();
+    if (!current || current->timeline() != tenant.timeline() || current->state() != TenantRecord::ACTIVE)
+      return absl::CancelledError("another request has recovered or deleted the tenant");
+    adopt_successor(*current, successor);
+    return OkStatus();
+  };
+  const auto result = co_await cluster->modify_tenant(tenant.name(), replace_record);
+  // After any other error, the write may still take effect.
+  if (absl::IsCancelled(result.status())) (co_await abandon_tenant(cluster, successor)).IgnoreError();
+  CO_RETURN_IF_ERROR(result.status());
+  co_return **result;
+}
+
+}  // namespace
+
+Task<StatusOr<proto::TenantRecovery>> recover_tenant(Cluster* cluster, proto::RecoverTenantRequest request) {
+  CO_RETURN_IF_ERROR(co_await cluster->refresh_catalog());
+  CO_ASSIGN_OR_RETURN(const TenantRecord tenant, co_await cluster->read_active_tenant(request.name()));
+  CO_ASSIGN_OR_RETURN(SurvivingWal wal, co_await find_surviving_wal(cluster, tenant));
+  proto::TenantRecovery recovery;
+  recovery.set_old_timeline(tenant.timeline());
+  recovery.mutable_sources()->Assign(wal.sources.begin(), wal.sources.end());
+  recovery.set_committed_lsn(wal.committed_lsn.value);
+  recovery.set_end_lsn(wal.committed_lsn.value + wal.tail.size());
+  if (!request.has_abandoned_timeline()) {
+    for (const std::string& node_id : list_serving_nodes(*cluster, tenant)) {
+      if (!cluster->is_live(node_id)) recovery.add_unconfirmed_nodes(node_id);
+    }
+    co_return recovery;
+  }
+  if (request.abandoned_timeline() != tenant.timeline())
+    co_return absl::FailedPreconditionError("the tenant has changed its timeline since the plan was made");
+
+  if (tenant.has_abandoned_record()) CO_RETURN_IF_ERROR(co_await delete_abandoned_timeline(cluster, tenant));
+  CO_ASSIGN_OR_RETURN(const TenantRecord result, co_await switch_timeline(cluster, tenant, std::move(wal)));
+  const std::string description =
+      fmt::format("timeline {} lost its keeper quorum; timeline {} continues from {}",
+                  TimelineId(tenant.timeline()), TimelineId(result.timeline()), Lsn(result.start_lsn()));
+  spdlog::warn("tenant {}: {}", tenant.name(), description);
+  cluster->node.events->record_event(TimelineId(result.timeline()), "recovery", description);
+  // The repairer repeats this after a failure.
+  (co_await delete_abandoned_timeline(cluster, result)).IgnoreError();
+
+  recovery.set_new_timeline(result.timeline());
+  recovery.set_end_lsn(result.start_lsn());
+  for (const std::string& node_id : co_await list_unconfirmed_nodes(cluster, tenant))
+    recovery.add_unconfirmed_nodes(node_id);
+  co_return recovery;
+}
+
+Task<Status> delete_abandoned_timeline(Cluster* cluster, TenantRecord tenant) {
+  CO_RETURN_IF_ERROR(co_await abandon_tenant(cluster, tenant.abandoned_record()));
+  const auto result = co_await cluster->modify_active_tenant(tenant, [](TenantRecord& current) {
+    current.clear_abandoned_record();
+    return OkStatus();
+  });
+  co_return result.status();
+}
+
+}  // namespace baton::controller

@@ -1,0 +1,129 @@
+#include "controller/repair/keeper_change.h"
+
+#include <algorithm>
+
+#include "consensus/membership.h"
+
+namespace baton::controller {
+namespace {
+
+using proto::TenantRecord;
+
+constexpr Duration kRequestTimeout = 3s;
+/// A step without a quorum gives its slot to another tenant after this long.
+constexpr Duration kQuorumTimeout = 5s;
+/// So does any other step; the keepers continue to copy meanwhile.
+constexpr Duration kStepTimeout = 5min;
+
+void set_configuration(TenantRecord& tenant, const proto::Configuration& configuration) {
+  proto::KeeperChange& change = *tenant.mutable_keeper_change();
+  for (const proto::NodeAddress& keeper : consensus::list_keepers(tenant.keepers())) {
+    if (!consensus::is_listed(configuration, keeper.id())) change.add_removed_keepers(keeper.id());
+  }
+  if (consensus::is_stable(configuration)) *change.mutable_target() = configuration.members();
+  *tenant.mutable_keepers() = configuration;
+}
+
+/// Applies `modify` unless the stored generation has changed, and returns the current record.
+Task<StatusOr<TenantRecord>> modify_generation(Cluster* cluster, TenantRecord tenant,
+                                               std::function<void(TenantRecord&)> modify) {
+  co_return co_await cluster->modify_active_tenant(tenant, [&](TenantRecord& current) {
+    if (current.keepers().generation() == tenant.keepers().generation()) modify(current);
+    return OkStatus();
+  });
+}
+
+Task<StatusOr<TenantRecord>> store_configuration(Cluster* cluster, TenantRecord tenant,
+                                                 proto::Configuration configuration) {
+  return modify_generation(cluster, std::move(tenant),
+                           [configuration = std::move(configuration)](TenantRecord& current) {
+                             set_configuration(current, configuration);
+                           });
+}
+
+bool should_abort(const Cluster& cluster, const TenantRecord& tenant, Duration failover_timeout) {
+  const auto is_usable = [&](const std::string& keeper_id) {
+    return !cluster.monitor.get_health(keeper_id).is_down_for(failover_timeout);
+  };
+  const proto::Configuration& configuration = tenant.keepers();
+  if (configuration.new_members().empty())
+    return !std::ranges::all_of(list_ids(configuration.learners()), is_usable);
+  return !consensus::has_quorum(configuration, is_usable) &&
+         consensus::has_quorum(consensus::abort_membership_change(configuration), is_usable);
+}
+
+/// A removed keeper that is down learns the configuration from the catalog or its peers when it returns.
+Task<StatusOr<TenantRecord>> complete_change(Cluster* cluster, TenantRecord tenant,
+                                             proto::SetConfigurationRequest request) {
+  const auto& removed_keepers = tenant.keeper_change().removed_keepers();
+  co_await cluster->call_live_nodes<proto::LogState>(NodeIds(removed_keepers.begin(), removed_keepers.end()),
+                                                     request, kRequestTimeout);
+  const std::string description =
+      fmt::format("tenant {} has keepers {} in generation {}", tenant.name(),
+                  fmt::join(list_ids(tenant.keepers().members()), ", "), tenant.keepers().generation());
+  spdlog::info("{}", description);
+  cluster->node.events->record_event(TimelineId(tenant.timeline()), "keeper_change", description);
+  co_return co_await modify_generation(cluster, tenant,
+                                       [](TenantRecord& current) { current.clear_keeper_change(); });
+}
+
+/// Returns the record once it has advanced beyond the step that `tenant` describes.
+Task<StatusOr<TenantRecord>> run_step(Cluster* cluster, TenantRecord tenant, Duration failover_timeout) {
+  const TimelineId timeline(tenant.timeline());
+  const NodeIds keeper_ids = list_ids(consensus::list_keepers(tenant.keepers()));
+  consensus::MembershipStep step(timeline, tenant.keepers(), tenant.keeper_change().target());
+  const TimePoint start_time = Clock::now();
+  for (Duration delay = 5ms;; delay = std::min<Duration>(2 * delay, 200ms)) {
+    for (const auto& state : co_await cluster->call_live_nodes<proto::LogState>(
+             keeper_ids, step.make_request(), kRequestTimeout)) {
+      if (state.ok()) step.handle_reply(*state);
+    }
+    if (const auto next = step.get_next_configuration())
+      co_return co_await store_configuration(cluster, tenant, *next);
+    if (consensus::is_stable(tenant.keepers()) && step.is_installed())
+      co_return co_await complete_change(cluster, tenant, step.make_request());
+    if (should_abort(*cluster, tenant, failover_timeout)) {
+      spdlog::warn("tenant {} returns to its old keepers, because a new one is down", tenant.name());
+      co_return co_await store_configuration(cluster, tenant,
+                                             consensus::abort_membership_change(tenant.keepers()));
+    }
+    const bool has_quorum =
+        step.is_installed() &&
+        consensus::has_quorum(tenant.keepers(), std::bind_front(&Cluster::is_live, cluster));
+    if (step.is_outdated() || !cluster->node.catalog->find_tenant(timeline) ||
+        Clock::now() - start_time > (has_quorum ? kStepTimeout : kQuorumTimeout)) {
+      co_return make_error(StatusCode::kUnavailable, "keepers {} have not completed generation {}",
+                           fmt::join(keeper_ids, ", "), tenant.keepers().generation());
+    }
+    co_await sleep_for(delay);
+  }
+}
+
+}  // namespace
+
+Task<Status> begin_keeper_change(Cluster* cluster, catalog::TenantPtr tenant, Move move) {
+  consensus::KeeperList target;
+  std::ranges::sort(move.new_nodes);
+  for (const std::string& keeper_id : move.new_nodes) {
+    const catalog::NodePtr keeper = cluster->node.catalog->find_node(keeper_id);
+    if (!keeper) co_return make_error(StatusCode::kAborted, "keeper {} is not registered", keeper_id);
+    *target.Add() = keeper->node();
+  }
+  CO_ASSIGN_OR_RETURN(
+      const TenantRecord result, co_await modify_generation(cluster, *tenant, [&](TenantRecord& current) {
+        if (current.has_keeper_change()) return;
+        *current.mutable_keeper_change()->mutable_target() = target;
+        set_configuration(current, consensus::begin_membership_change(current.keepers(), target));
+      }));
+  co_return result.has_keeper_change() ? OkStatus() : absl::AbortedError("the keepers have changed");
+}
+
+Task<Status> finish_keeper_change(Cluster* cluster, catalog::TenantPtr tenant, Duration failover_timeout) {
+  CO_ASSIGN_OR_RETURN(TenantRecord current, co_await cluster->read_active_tenant(tenant->name()));
+  while (current.has_keeper_change()) {
+    CO_ASSIGN_OR_RETURN(current, co_await run_step(cluster, current, failover_timeout));
+  }
+  co_return OkStatus();
+}
+
+}  // namespace baton::controller

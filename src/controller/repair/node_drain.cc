@@ -1,0 +1,105 @@
+#include "controller/repair/node_drain.h"
+
+#include <algorithm>
+
+#include "consensus/quorum.h"
+#include "protocol/agent.pb.h"
+#include "protocol/proxy.pb.h"
+
+namespace baton::controller {
+namespace {
+
+constexpr const char* kProxy = "proxy";
+
+bool has_assignment(const proto::TenantRecord& tenant, const std::string& node_id) {
+  bool is_assigned = consensus::is_listed(tenant.keepers(), node_id) ||
+                     std::ranges::count(tenant.keeper_change().removed_keepers(), node_id) > 0;
+  visit_assignments(tenant,
+                    [&](const std::string& assigned_id, bool) { is_assigned |= assigned_id == node_id; });
+  return is_assigned;
+}
+
+/// A tenant may end up with fewer page servers or agents, but never with fewer keepers.
+Status check_remaining_nodes(const Cluster& cluster, const proto::NodeRecord& record) {
+  const std::string& node_id = record.node().id();
+  const auto is_other_proxy = [&](const catalog::NodePtr& proxy) {
+    return proxy->node().id() != node_id && !proxy->is_draining() && cluster.is_live(proxy->node().id());
+  };
+  if (record.role() == kProxy && cluster.is_live(node_id) &&
+      std::ranges::none_of(cluster.node.catalog->list_nodes(kProxy), is_other_proxy)) {
+    return make_error(StatusCode::kFailedPrecondition, "cannot drain {}: no other proxy accepts clients",
+                      node_id);
+  }
+  const size_t remaining_count = cluster.make_inventory().count_nodes(record.role()) - 1;
+  for (const catalog::TenantPtr& tenant : cluster.node.catalog->list_tenants()) {
+    const size_t required_count = record.role() == kKeeper ? tenant->keepers().members_size() : 1;
+    if (remaining_count >= required_count || !has_assignment(*tenant, node_id)) continue;
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "cannot drain {}: tenant {:?} needs {} nodes of role {}, and {} would remain; add one first", node_id,
+        tenant->name(), required_count, record.role(), remaining_count);
+  }
+  return OkStatus();
+}
+
+Task<StatusOr<size_t>> count_remaining_tenants(Cluster* cluster, catalog::NodePtr record) {
+  const std::string& node_id = record->node().id();
+  const size_t tenant_count =
+      std::ranges::count_if(cluster->node.catalog->list_tenants(),
+                            [&](const auto& tenant) { return has_assignment(*tenant, node_id); });
+  if (tenant_count > 0 || record->role() != kAgent || !cluster->is_live(node_id)) co_return tenant_count;
+  CO_ASSIGN_OR_RETURN(const auto list, co_await cluster->call_node<proto::ComputeList>(
+                                           node_id, proto::ListComputesRequest(), 5s));
+  co_return list.computes_size();
+}
+
+Task<Status> modify_node(Cluster* cluster, std::string node_id,
+                         std::function<void(std::optional<proto::NodeRecord>&)> modify) {
+  co_return co_await cluster->call_etcd([&](catalog::EtcdClient& etcd) {
+    return catalog::modify_record<proto::NodeRecord>(etcd, catalog::get_node_key(node_id),
+                                                     [&](auto& current) {
+                                                       if (current) modify(current);
+                                                       return OkStatus();
+                                                     })
+        .status();
+  });
+}
+
+}  // namespace
+
+Task<StatusOr<proto::DrainProgress>> drain_node(Cluster* cluster, proto::DrainNodeRequest request) {
+  const std::string& node_id = request.node_id();
+  CO_RETURN_IF_ERROR(co_await cluster->refresh_catalog());
+  const catalog::NodePtr record = cluster->node.catalog->find_node(node_id);
+  if (!record) co_return make_error(StatusCode::kNotFound, "node {:?} is not registered", node_id);
+  // The monitor notices a node that was just stopped only at its next probe.
+  const TimePoint stop_deadline = Clock::now() + 1s;
+  while (request.unregister() && cluster->is_live(node_id) && Clock::now() < stop_deadline)
+    co_await sleep_for(50ms);
+  if (request.unregister() && cluster->is_live(node_id)) {
+    co_return make_error(StatusCode::kFailedPrecondition,
+                         "cannot unregister {}: it is running; drain and stop it first", node_id);
+  }
+  const bool should_drain = !request.cancel();
+  if (record->is_draining() != should_drain) {
+    if (should_drain) CO_RETURN_IF_ERROR(check_remaining_nodes(*cluster, *record));
+    CO_RETURN_IF_ERROR(co_await modify_node(cluster, node_id,
+                                            [&](auto& current) { current->set_is_draining(should_drain); }));
+    spdlog::info("{} is {}", node_id, should_drain ? "draining" : "no longer draining");
+  }
+  CO_ASSIGN_OR_RETURN(const size_t tenant_count, co_await count_remaining_tenants(cluster, record));
+  if (should_drain && request.unregister() && tenant_count == 0) {
+    CO_RETURN_IF_ERROR(co_await modify_node(cluster, node_id, [](auto& current) { current.reset(); }));
+    spdlog::info("{} is unregistered", node_id);
+  }
+  proto::DrainProgress progress;
+  if (record->role() == kProxy && cluster->is_live(node_id)) {
+    CO_ASSIGN_OR_RETURN(const auto count, co_await cluster->call_node<proto::SessionCount>(
+                                              node_id, proto::CountSessionsRequest(), 5s));
+    progress.set_remaining_session_count(count.session_count());
+  }
+  progress.set_remaining_tenant_count(tenant_count);
+  co_return progress;
+}
+
+}  // namespace baton::controller

@@ -1,0 +1,278 @@
+#include "controller/repair/repair_planner.h"
+
+#include <algorithm>
+
+#include "controller/placement/placement.h"
+
+namespace baton::controller {
+namespace {
+
+struct GroupPolicy {
+  const char* role;
+  size_t node_count;
+  const char* description;
+};
+
+GroupPolicy get_policy(GroupKind kind) {
+  if (kind == GroupKind::kKeepers) return {kKeeper, kKeeperCount, "keepers"};
+  if (kind == GroupKind::kPageServers) return {kPageServer, kPageServerCount, "page servers"};
+  return kind == GroupKind::kAgents ? GroupPolicy{kAgent, kCandidateAgentCount, "candidate agents"}
+                                    : GroupPolicy{kAgent, 0, "replica agents"};
+}
+
+NodeIds remove_node(NodeIds node_ids, const std::string& node_id) {
+  std::erase(node_ids, node_id);
+  return node_ids;
+}
+
+NodeIds append_node(NodeIds node_ids, const NodeUsage& usage) {
+  node_ids.push_back(usage.node.id());
+  return node_ids;
+}
+
+std::string describe_defect(const Inventory& inventory, const std::string& node_id) {
+  return node_id + (inventory.get_node(node_id).is_draining ? " is draining" : " is down");
+}
+
+class GroupPlanner {
+ public:
+  GroupPlanner(const Group& group, const Inventory& inventory, const RepairOptions& options)
+      : group_(group), inventory_(inventory), options_(options), nodes_(group.get_node_ids()) {}
+
+  [[nodiscard]] std::optional<Move> plan_repair() const {
+    if (group_.kind == GroupKind::kReplicaAgents) return plan_replica_replacement();
+    if (auto move = plan_owner_failover()) return move;
+    if (auto move = plan_address_update()) return move;
+    // A membership change needs a quorum of the old keepers.
+    if (group_.kind == GroupKind::kKeepers && count_tolerated_failures(group_, inventory_) < 0)
+      return std::nullopt;
+    if (auto move = plan_replacement()) return move;
+    if (nodes_.size() < get_policy(group_.kind).node_count) {
+      if (const NodeUsage* spare = select_spare(nodes_))
+        return Move{nodes_, append_node(nodes_, *spare), spare->node.id() + " is available"};
+    }
+    return std::nullopt;
+  }
+
+  [[nodiscard]] std::optional<Move> plan_balancing() const {
+    if (!std::ranges::all_of(nodes_, [&](const std::string& id) { return get_node(id).accepts_tenants(); })) {
+      return std::nullopt;
+    }
+    if (group_.kind == GroupKind::kReplicaAgents) return plan_replica_spreading();
+    for (const std::string& node_id : nodes_) {
+      if (auto move = plan_relief(get_node(node_id))) return move;
+    }
+    return plan_rank_exchange();
+  }
+
+ private:
+  [[nodiscard]] const NodeUsage& get_node(const std::string& node_id) const {
+    return inventory_.get_node(node_id);
+  }
+
+  [[nodiscard]] Inventory::Demand make_demand(const NodeIds& peers) const {
+    return inventory_.make_demand(*group_.tenant, get_policy(group_.kind).role, peers, nodes_);
+  }
+
+  [[nodiscard]] const NodeUsage* select_spare(const NodeIds& peers) const {
+    return select_spare(make_demand(peers));
+  }
+
+  [[nodiscard]] const NodeUsage* select_spare(const Inventory::Demand& demand) const {
+    const NodeUsage* spare = inventory_.select_node(demand);
+    return spare != nullptr && spare->health.is_live ? spare : nullptr;
+  }
+
+  [[nodiscard]] NodeIds order_live_first(NodeIds node_ids) const {
+    std::ranges::stable_partition(node_ids,
+                                  [&](const std::string& id) { return get_node(id).health.is_live; });
+    return node_ids;
+  }
+
+  [[nodiscard]] std::optional<Move> plan_owner_failover() const {
+    if (group_.kind != GroupKind::kPageServers ||
+        !get_node(nodes_.front()).health.is_down_for(options_.failover_timeout))
+      return std::nullopt;
+    const NodeIds new_nodes = order_live_first(nodes_);
+    if (new_nodes == nodes_) return std::nullopt;
+    return Move{nodes_, new_nodes, nodes_.front() + " is down", /*is_failover=*/true};
+  }
+
+  [[nodiscard]] std::optional<Move> plan_replacement() const {
+    // Page servers and agents hold no state that their replacement would need.
+    const bool is_stateless = group_.kind != GroupKind::kKeepers;
+    const bool is_failover = is_stateless && std::ranges::all_of(nodes_, [&](const std::string& id) {
+                               return get_node(id).health.is_down_for(options_.failover_timeout);
+                             });
+    const NodeIds candidates = order_live_first(nodes_);
+    const auto leaving = std::find_if(candidates.rbegin(), candidates.rend(), [&](const std::string& id) {
+      return is_failover || get_node(id).is_draining ||
+             get_node(id).health.is_down_for(options_.dead_timeout);
+    });
+    if (leaving == candidates.rend()) return std::nullopt;
+
+    NodeIds new_nodes = remove_node(nodes_, *leaving);
+    if (const NodeUsage* spare = select_spare(new_nodes)) {
+      new_nodes = append_node(new_nodes, *spare);
+    } else if (!is_stateless || !get_node(*leaving).is_draining ||
+               std::ranges::none_of(new_nodes,
+                                    [&](const std::string& id) { return get_node(id).accepts_tenants(); })) {
+      return std::nullopt;
+    }
+    return Move{nodes_, order_live_first(new_nodes), describe_defect(inventory_, *leaving), is_failover};
+  }
+
+  [[nodiscard]] std::optional<Move> plan_replica_replacement() const {
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      const NodeUsage& agent = get_node(nodes_[index]);
+      if (!agent.is_draining && !agent.health.is_down_for(options_.failover_timeout)) continue;
+      const NodeUsage* spare = select_replica_agent(inventory_, *group_.tenant);
+      if (spare == nullptr) break;
+      Move move{nodes_, nodes_, describe_defect(inventory_, nodes_[index]), /*is_failover=*/true};
+      move.new_nodes[index] = spare->node.id();
+      return move;
+    }
+    return std::nullopt;
+  }
+
+  /// Separates replicas that share an agent because no other was live when they were placed.
+  [[nodiscard]] std::optional<Move> plan_replica_spreading() const {
+    const auto shared = std::ranges::find_if(
+        nodes_, [&](const std::string& id) { return std::ranges::count(nodes_, id) > 1; });
+    const NodeUsage* spare = shared == nodes_.end() ? nullptr : select_spare(nodes_);
+    if (spare == nullptr || spare->health.duration < options_.balance_delay) return std::nullopt;
+    Move move{
+        .old_nodes = nodes_, .new_nodes = nodes_, .reason = *shared + " runs several", .is_optional = true};
+    move.new_nodes[shared - nodes_.begin()] = spare->node.id();
+    return move;
+  }
+
+  /// Unlike the other groups, a configuration holds addresses.
+  [[nodiscard]] std::optional<Move> plan_address_update() const {
+    if (group_.kind != GroupKind::kKeepers) return std::nullopt;
+    for (const proto::NodeAddress& member : group_.tenant->keepers().members()) {
+      const NodeUsage& keeper = get_node(member.id());
+      if (keeper.health.is_live && keeper.node.address() != member.address()) {
+        return Move{nodes_, nodes_, member.id() + " has a new address", /*is_failover=*/true};
+      }
+    }
+    return std::nullopt;
+  }
+
+  [[nodiscard]] std::optional<Move> plan_relief(const NodeUsage& source) const {
+    const NodeIds peers = remove_node(nodes_, source.node.id());
+    Inventory::Demand demand = make_demand(peers);
+    const bool is_swap = source.node.id() == inventory_.get_primary_agent_id(*group_.tenant);
+    if (is_swap) {
+      const int64_t primary_weight = inventory_.get_primary_weight(*group_.tenant);
+      if (!options_.balances_primaries || primary_weight == 0) return std::nullopt;
+      demand.weight += primary_weight;
+    }
+    const NodeUsage* spare = select_spare(demand);
+    if (spare == nullptr || spare->health.duration < options_.balance_delay) return std::nullopt;
+    const size_t old_zone_count = inventory_.count_in_zone(peers, source.node.zone());
+    const size_t new_zone_count = inventory_.count_in_zone(peers, spare->node.zone());
+    if (new_zone_count > old_zone_count ||
+        (new_zone_count == old_zone_count && !inventory_.is_overloaded(demand, source, 0, *spare)))
+      return std::nullopt;
+    Move move{
+        .old_nodes = nodes_,
+        .new_nodes = append_node(peers, *spare),
+        .reason = source.node.id() + (new_zone_count < old_zone_count ? " shares a zone" : " has more load"),
+        .is_optional = true,
+        .is_swap = is_swap};
+    if (is_swap) std::swap(move.new_nodes.front(), move.new_nodes.back());
+    return move;
+  }
+
+  [[nodiscard]] std::optional<Move> plan_rank_exchange() const {
+    if (group_.kind == GroupKind::kKeepers) return std::nullopt;
+    // A running primary would stay, and URLs would then begin with a proxy on another host.
+    if (nodes_.front() == inventory_.get_primary_agent_id(*group_.tenant)) return std::nullopt;
+    const NodeUsage& first = get_node(nodes_.front());
+    const int64_t weight = inventory_.get_weight(*group_.tenant, first.role);
+    for (size_t index = 1; index < nodes_.size(); ++index) {
+      const NodeUsage& other = get_node(nodes_[index]);
+      if (other.health.duration < options_.balance_delay ||
+          first.get_first_rank_utilization(-first.get_tolerated_load()) <=
+              kImbalanceFactor * other.get_first_rank_utilization(weight)) {
+        continue;
+      }
+      Move move{.old_nodes = nodes_,
+                .new_nodes = nodes_,
+                .reason = nodes_.front() + " has more load of the first rank",
+                .is_optional = true};
+      std::swap(move.new_nodes.front(), move.new_nodes[index]);
+      return move;
+    }
+    return std::nullopt;
+  }
+
+  const Group& group_;
+  const Inventory& inventory_;
+  const RepairOptions& options_;
+  const NodeIds nodes_;
+};
+
+}  // namespace
+
+NodeIds Group::get_node_ids() const {
+  if (kind == GroupKind::kKeepers) return list_ids(tenant->keepers().members());
+  if (kind == GroupKind::kPageServers) {
+    return {tenant->shards(shard_index).pageservers().begin(),
+            tenant->shards(shard_index).pageservers().end()};
+  }
+  const auto& agents = kind == GroupKind::kAgents ? tenant->agents() : tenant->replica_agents();
+  return {agents.begin(), agents.end()};
+}
+
+google::protobuf::RepeatedPtrField<std::string>& Group::get_stateless_nodes(
+    proto::TenantRecord& record) const {
+  if (kind == GroupKind::kPageServers) return *record.mutable_shards(shard_index)->mutable_pageservers();
+  return kind == GroupKind::kAgents ? *record.mutable_agents() : *record.mutable_replica_agents();
+}
+
+std::string Group::get_description() const {
+  const std::string shard = kind == GroupKind::kPageServers ? fmt::format(" of shard {}", shard_index) : "";
+  return fmt::format("{}{} of tenant {}", get_policy(kind).description, shard, tenant->name());
+}
+
+std::vector<Group> list_groups(const catalog::TenantPtr& tenant) {
+  std::vector<Group> groups = {{tenant, GroupKind::kKeepers}, {tenant, GroupKind::kAgents}};
+  if (!tenant->replica_agents().empty()) groups.push_back({tenant, GroupKind::kReplicaAgents});
+  for (int index = 0; index < tenant->shards_size(); ++index)
+    groups.push_back({tenant, GroupKind::kPageServers, index});
+  return groups;
+}
+
+proto::TenantRecord preview_move(const Group& group, const Move& move, const Inventory& inventory) {
+  proto::TenantRecord tenant = *group.tenant;
+  if (group.kind != GroupKind::kKeepers) {
+    group.get_stateless_nodes(tenant).Assign(move.new_nodes.begin(), move.new_nodes.end());
+    return tenant;
+  }
+  tenant.mutable_keepers()->clear_members();
+  for (const std::string& id : move.new_nodes)
+    *tenant.mutable_keepers()->add_members() = inventory.get_node(id).node;
+  return tenant;
+}
+
+std::optional<Move> plan_repair(const Group& group, const Inventory& inventory,
+                                const RepairOptions& options) {
+  return GroupPlanner(group, inventory, options).plan_repair();
+}
+
+std::optional<Move> plan_balancing(const Group& group, const Inventory& inventory,
+                                   const RepairOptions& options) {
+  return GroupPlanner(group, inventory, options).plan_balancing();
+}
+
+int count_tolerated_failures(const Group& group, const Inventory& inventory) {
+  const NodeIds node_ids = group.get_node_ids();
+  const auto live_count = std::ranges::count_if(
+      node_ids, [&](const std::string& id) { return inventory.get_node(id).health.is_live; });
+  return static_cast<int>(live_count) -
+         (group.kind == GroupKind::kKeepers ? static_cast<int>(node_ids.size()) / 2 + 1 : 1);
+}
+
+}  // namespace baton::controller

@@ -1,0 +1,199 @@
+#include "controller/tenant/tenant_creation.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <bit>
+
+#include "common/crypto.h"
+#include "consensus/quorum.h"
+#include "controller/placement/placement.h"
+#include "controller/tenant/tenant_deletion.h"
+#include "controller/tenant/tenant_options.h"
+#include "log_client/log_reader.h"
+#include "protocol/pageserver.pb.h"
+#include "runtime/metrics.h"
+
+namespace baton::controller {
+namespace {
+
+using proto::TenantRecord;
+
+constexpr uint64_t kDefaultRetentionSeconds = 7 * 24 * 3600;
+constexpr uint64_t kDefaultSuspendAfterSeconds = 5 * 60;
+/// How long each step repeats after transient errors.
+constexpr Duration kRetryTimeout = 10s;
+/// The first creation runs initdb.
+constexpr Duration kCreateTimelineTimeout = 90s;
+constexpr Duration kCreateLogTimeout = 5s;
+constexpr Duration kMaxCreationDuration = 5min;
+
+struct Creation {
+  TenantRecord tenant;
+  OptionalTenant source;
+  proto::CreateTimelineRequest timeline_request;
+};
+
+Status make_exists_error(const TenantRecord& tenant) {
+  return make_error(
+      StatusCode::kAlreadyExists, "tenant {:?} {}", tenant.name(),
+      tenant.state() == TenantRecord::ACTIVE ? "already exists" : "is being created or deleted");
+}
+
+StatusOr<uint32_t> get_shard_count(const proto::CreateTenantRequest& request, const OptionalTenant& source) {
+  const uint32_t min_count = source ? source->shards_size() : 1;
+  const uint32_t count = request.shard_count() == 0 ? min_count : request.shard_count();
+  if (std::has_single_bit(count) && count >= min_count && count <= kMaxShardCount) return count;
+  return make_error(StatusCode::kInvalidArgument, "shard_count={} is not a power of two between {} and {}",
+                    count, min_count, kMaxShardCount);
+}
+
+Task<Status> select_branch_point(Cluster* cluster, proto::CreateTenantRequest request, Creation* creation) {
+  const TenantRecord& source = *creation->source;
+  CO_ASSIGN_OR_RETURN(const Lsn commit_lsn, co_await log_client::find_current_commit_lsn(
+                                                cluster->node.client.get(), TimelineId(source.timeline()),
+                                                source.keepers(), kRetryTimeout));
+  if (request.source_lsn() > commit_lsn.value) {
+    co_return make_error(StatusCode::kInvalidArgument,
+                         "LSN {} is beyond the commit position {} of tenant {:?}", Lsn(request.source_lsn()),
+                         commit_lsn, source.name());
+  }
+  proto::CreateTimelineRequest& timeline_request = creation->timeline_request;
+  timeline_request.set_source_timeline(source.timeline());
+  timeline_request.set_source_lsn(request.has_source_lsn() ? request.source_lsn() : commit_lsn.value);
+  if (request.has_source_time_us()) timeline_request.set_source_time_us(request.source_time_us());
+  co_return OkStatus();
+}
+
+/// Checks the request and places the tenant, without any side effect.
+Task<StatusOr<Creation>> plan_creation(Cluster* cluster, proto::CreateTenantRequest request) {
+  CO_RETURN_IF_ERROR(validate_tenant_name(request.name()));
+  CO_RETURN_IF_ERROR(co_await cluster->refresh_catalog());
+  CO_RETURN_IF_ERROR(co_await retry_until(Clock::now() + kRetryTimeout, [&]() -> Task<Status> {
+    if (cluster->node.catalog->get_header().catalog_id() != 0) co_return OkStatus();
+    co_return absl::UnavailableError(
+        "etcd has no catalog yet; if it lost its data, run `baton catalog restore`");
+  }));
+  Creation creation;
+  if (!request.source_name().empty()) {
+    CO_ASSIGN_OR_RETURN(creation.source, co_await cluster->read_active_tenant(request.source_name()));
+    CO_RETURN_IF_ERROR(co_await select_branch_point(cluster, request, &creation));
+  }
+  TenantRecord& tenant = creation.tenant = make_initial_record(request.name(), creation.source);
+  tenant.set_controller_id(cluster->node.get_id());
+  CO_ASSIGN_OR_RETURN(const uint32_t shard_count, get_shard_count(request, creation.source));
+  creation.timeline_request.set_timeline(tenant.timeline());
+  creation.timeline_request.set_shard_count(shard_count);
+
+  Inventory inventory = cluster->make_inventory();
+  CO_RETURN_IF_ERROR(place_tenant(inventory, shard_count, tenant));
+  CO_RETURN_IF_ERROR(apply_options(request.options(), inventory, tenant));
+  co_return creation;
+}
+
+Task<Status> reserve_name(Cluster* cluster, TenantRecord tenant) {
+  const catalog::TenantPtr previous = cluster->node.catalog->find_tenant(tenant.name());
+  if (previous && is_abandoned(*cluster, *previous))
+    CO_RETURN_IF_ERROR(co_await abandon_tenant(cluster, *previous));
+  const auto result = co_await cluster->modify_tenant(tenant.name(), [&](OptionalTenant& current) {
+    if (!current) current = tenant;
+    return current->timeline() == tenant.timeline() ? OkStatus() : make_exists_error(*current);
+  });
+  co_return result.status();
+}
+
+Task<StatusOr<TenantRecord>> run_creation(Cluster* cluster, Creation creation) {
+  TenantRecord& tenant = creation.tenant;
+  CO_RETURN_IF_ERROR(co_await reserve_name(cluster, tenant));
+  CO_RETURN_IF_ERROR(co_await retry_until(Clock::now() + kRetryTimeout, [&]() -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const auto timeline, co_await cluster->call_any_pageserver<proto::TimelineCreated>(
+                                                 creation.source.value_or(tenant), creation.timeline_request,
+                                                 kCreateTimelineTimeout));
+    tenant.set_start_lsn(timeline.start_lsn());
+    co_return OkStatus();
+  }));
+  CO_RETURN_IF_ERROR(
+      co_await retry_until(Clock::now() + kRetryTimeout, [&] { return create_log(cluster, tenant); }));
+
+  tenant.set_state(TenantRecord::ACTIVE);
+  const auto activate = [&](OptionalTenant& current) {
+    if (!current || current->timeline() != tenant.timeline() || current->state() == TenantRecord::DELETING) {
+      return absl::CancelledError("another request cancelled the creation");
+    }
+    if (current->state() == TenantRecord::CREATING) current = tenant;
+    return OkStatus();
+  };
+  CO_RETURN_IF_ERROR(co_await retry_until(Clock::now() + kRetryTimeout, [&]() -> Task<Status> {
+    co_return (co_await cluster->modify_tenant(tenant.name(), activate)).status();
+  }));
+  co_return tenant;
+}
+
+}  // namespace
+
+TenantRecord make_initial_record(const std::string& name, const OptionalTenant& source) {
+  TenantRecord tenant;
+  tenant.set_name(name);
+  tenant.set_timeline(generate_random_id());
+  tenant.set_created_at_us(get_unix_time_us());
+  tenant.set_retention_seconds(source ? source->retention_seconds() : kDefaultRetentionSeconds);
+  tenant.set_suspend_after_seconds(source ? source->suspend_after_seconds() : kDefaultSuspendAfterSeconds);
+  if (source) {
+    tenant.set_log_quota_bytes(source->log_quota_bytes());
+    tenant.set_size_bytes(source->size_bytes());
+    *tenant.mutable_settings() = source->settings();
+  }
+  generate_passwords(tenant);
+  return tenant;
+}
+
+Task<Status> create_log(Cluster* cluster, TenantRecord tenant) {
+  proto::CreateLogRequest request;
+  request.set_timeline(tenant.timeline());
+  request.set_start_lsn(tenant.start_lsn());
+  *request.mutable_configuration() = tenant.keepers();
+  request.set_is_new(true);
+  const NodeIds keeper_ids = list_ids(tenant.keepers().members());
+  consensus::QuorumView view(tenant.keepers());
+  std::vector<Status> errors;
+  for (const auto& state :
+       co_await cluster->call_live_nodes<proto::LogState>(keeper_ids, request, kCreateLogTimeout)) {
+    state.ok() ? view.update_state(*state) : errors.push_back(state.status());
+  }
+  if (view.has_quorum([](const proto::LogState&) { return true; })) co_return OkStatus();
+  co_return make_error(StatusCode::kUnavailable, "no quorum of keepers created the log: {}",
+                       fmt::join(errors, "; "));
+}
+
+Task<StatusOr<TenantRecord>> create_tenant(Cluster* cluster, proto::CreateTenantRequest request) {
+  const TimePoint start_time = Clock::now();
+  CO_ASSIGN_OR_RETURN(const Creation creation, co_await plan_creation(cluster, request));
+  const TimelineId timeline(creation.tenant.timeline());
+  const BusyTimeline busy_timeline(*cluster, timeline);
+  cluster->planned_tenants[timeline] = creation.tenant;
+  const absl::Cleanup forget_plan = [&] { cluster->planned_tenants.erase(timeline); };
+  CO_RETURN_IF_ERROR(co_await run_blocking(cluster->node.blocking_executor,
+                                           [&] { return validate_settings(*cluster, creation.tenant); }));
+
+  const StatusOr<TenantRecord> tenant = co_await run_creation(cluster, creation);
+  if (tenant.ok()) {
+    spdlog::info("created tenant {} with timeline {} in {} ms", request.name(), timeline,
+                 to_milliseconds(Clock::now() - start_time));
+    metrics::get_latency_histogram("baton_controller_create_seconds", "Duration of tenant creations")
+        .Observe(to_seconds(Clock::now() - start_time));
+    co_return tenant;
+  }
+  if (absl::IsAlreadyExists(tenant.status())) co_return tenant;
+  // If this fails too, the repairer finds the abandoned record.
+  (co_await abandon_tenant(cluster, creation.tenant)).IgnoreError();
+  co_return add_context(tenant.status(), fmt::format("cannot create tenant {:?}", request.name()));
+}
+
+bool is_abandoned(const Cluster& cluster, const TenantRecord& tenant) {
+  if (tenant.state() == TenantRecord::ACTIVE || cluster.is_busy(TimelineId(tenant.timeline()))) return false;
+  const std::string& controller_id = tenant.controller_id();
+  return tenant.state() == TenantRecord::DELETING || controller_id == cluster.node.get_id() ||
+         !cluster.is_live(controller_id) ||
+         std::chrono::microseconds(get_unix_time_us() - tenant.created_at_us()) > kMaxCreationDuration;
+}
+
+}  // namespace baton::controller

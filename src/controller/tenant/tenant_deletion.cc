@@ -1,0 +1,129 @@
+#include "controller/tenant/tenant_deletion.h"
+
+#include "consensus/quorum.h"
+#include "protocol/pageserver.pb.h"
+
+namespace baton::controller {
+namespace {
+
+using proto::TenantRecord;
+
+constexpr Duration kDeleteLogTimeout = 10s;
+constexpr Duration kDeleteTimelineTimeout = 10min;
+
+std::string get_deletion_key(const TenantRecord& tenant) {
+  return kDeletionPrefix + to_string(TimelineId(tenant.timeline()));
+}
+
+Task<Status> store_deletion(Cluster* cluster, proto::Deletion deletion) {
+  co_return co_await cluster->call_etcd([&](catalog::EtcdClient& etcd) {
+    return etcd.put(get_deletion_key(deletion.tenant()), encode_stored_message(deletion)).status();
+  });
+}
+
+/// Moves the record of `tenant`'s timeline out of the catalog. An ACTIVE one is an error unless
+/// `may_be_active` is set.
+Task<StatusOr<proto::Deletion>> begin_deletion(Cluster* cluster, TenantRecord tenant, bool may_be_active) {
+  const auto is_same_timeline = [&](const OptionalTenant& current) {
+    return current && current->timeline() == tenant.timeline();
+  };
+  CO_ASSIGN_OR_RETURN(const OptionalTenant marked,
+                      co_await cluster->modify_tenant(tenant.name(), [&](OptionalTenant& current) {
+                        if (!is_same_timeline(current)) return OkStatus();
+                        if (current->state() == TenantRecord::ACTIVE && !may_be_active)
+                          return absl::AlreadyExistsError("the tenant is active");
+                        current->set_state(TenantRecord::DELETING);
+                        return OkStatus();
+                      }));
+
+  proto::Deletion deletion;
+  TenantRecord& record = *deletion.mutable_tenant() = is_same_timeline(marked) ? *marked : tenant;
+  record.clear_owner_password();
+  record.clear_admin_password();
+  if (record.has_abandoned_record())
+    CO_RETURN_IF_ERROR(co_await abandon_tenant(cluster, record.abandoned_record()));
+  record.clear_abandoned_record();
+  for (const auto& keeper : consensus::list_keepers(record.keepers()))
+    deletion.add_pending_keepers(keeper.id());
+  for (const std::string& keeper_id : record.keeper_change().removed_keepers())
+    deletion.add_pending_keepers(keeper_id);
+  deletion.set_has_objects(true);
+  CO_RETURN_IF_ERROR(co_await store_deletion(cluster, deletion));
+
+  const auto result = co_await cluster->modify_tenant(tenant.name(), [&](OptionalTenant& current) {
+    if (is_same_timeline(current)) current.reset();
+    return OkStatus();
+  });
+  CO_RETURN_IF_ERROR(result.status());
+  co_return deletion;
+}
+
+/// Returns whether any keeper has left deletion->pending_keepers.
+Task<bool> delete_logs(Cluster* cluster, proto::Deletion* deletion) {
+  proto::DeleteLogRequest request;
+  request.set_timeline(deletion->tenant().timeline());
+  const NodeIds keeper_ids(deletion->pending_keepers().begin(), deletion->pending_keepers().end());
+  const auto replies =
+      co_await cluster->call_live_nodes<proto::Empty>(keeper_ids, request, kDeleteLogTimeout);
+  deletion->clear_pending_keepers();
+  for (size_t index = 0; index < keeper_ids.size(); ++index) {
+    const catalog::NodePtr keeper = cluster->node.catalog->find_node(keeper_ids[index]);
+    const bool is_retired = !keeper || (keeper->is_draining() && !cluster->is_live(keeper_ids[index]));
+    if (!replies[index].ok() && !is_retired) deletion->add_pending_keepers(keeper_ids[index]);
+  }
+  co_return std::cmp_less(deletion->pending_keepers_size(), keeper_ids.size());
+}
+
+Task<Status> delete_data(Cluster* cluster, proto::Deletion deletion) {
+  const TenantRecord& tenant = deletion.tenant();
+  // A keeper may upload WAL until it learns of the deletion, so objects are deleted after each one.
+  if (!co_await delete_logs(cluster, &deletion) && !deletion.has_objects()) co_return OkStatus();
+  proto::DeleteTimelineRequest request;
+  request.set_timeline(tenant.timeline());
+  request.set_shard_count(tenant.shards_size());
+  CO_RETURN_IF_ERROR(
+      (co_await cluster->call_any_pageserver<proto::Empty>(tenant, request, kDeleteTimelineTimeout))
+          .status());
+  spdlog::info("deleted the objects of tenant {} with timeline {}", tenant.name(),
+               TimelineId(tenant.timeline()));
+  deletion.set_has_objects(false);
+  if (!deletion.pending_keepers().empty()) co_return co_await store_deletion(cluster, deletion);
+  co_return co_await cluster->call_etcd(
+      [&](catalog::EtcdClient& etcd) { return etcd.remove(get_deletion_key(tenant)); });
+}
+
+}  // namespace
+
+Task<StatusOr<proto::Empty>> delete_tenant(Cluster* cluster, proto::DeleteTenantRequest request) {
+  CO_ASSIGN_OR_RETURN(const TenantRecord tenant, co_await cluster->read_active_tenant(request.name()));
+  const TimelineId timeline(tenant.timeline());
+  const BusyTimeline busy_timeline(*cluster, timeline);
+  CO_ASSIGN_OR_RETURN(const proto::Deletion deletion,
+                      co_await begin_deletion(cluster, tenant, /*may_be_active=*/true));
+  if (const Status status = co_await delete_data(cluster, deletion); !status.ok()) {
+    spdlog::warn("the data of tenant {} will be deleted later: {}", tenant.name(), status);
+  }
+  co_return proto::Empty();
+}
+
+Task<Status> abandon_tenant(Cluster* cluster, TenantRecord tenant) {
+  const Status status =
+      (co_await begin_deletion(cluster, std::move(tenant), /*may_be_active=*/false)).status();
+  co_return absl::IsAlreadyExists(status) ? OkStatus() : status;
+}
+
+Task<Status> resume_deletions(Cluster* cluster) {
+  CO_ASSIGN_OR_RETURN(const catalog::KeyRange range,
+                      co_await cluster->call_etcd(
+                          [](catalog::EtcdClient& etcd) { return etcd.get_prefix(kDeletionPrefix); }));
+  Status status;
+  for (const catalog::KeyValue& entry : range.entries) {
+    proto::Deletion deletion;
+    CO_RETURN_IF_ERROR(decode_stored_message(entry.value, deletion));
+    if (cluster->is_busy(TimelineId(deletion.tenant().timeline()))) continue;
+    status.Update(co_await delete_data(cluster, deletion));
+  }
+  co_return status;
+}
+
+}  // namespace baton::controller

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "keeper/journal/journal_replay.h"
+#include "keeper/journal/segment_pool.h"
+
+namespace baton::keeper {
+
+/// The append-only journal that all logs of a keeper share. Records that arrive while one batch is being
+/// written form the next, so one write and one sync serve any number of logs. A record is reported only
+/// after its batch has been synced. After a failed write or sync nothing is written or reported again.
+///
+/// A batch is submitted to the writer thread while it is still open. That thread seals it when the previous
+/// batch is durable, so the disk does not wait for the keeper's thread between two batches.
+class Journal {
+ public:
+  struct Handlers {
+    RecordHandler handle_record;
+    /// Runs after the records of a batch, and before the actions that wait for it.
+    std::function<void()> handle_batch_end;
+    std::function<void()> handle_new_segment;
+  };
+  struct Statistics {
+    uint64_t batch_count = 0;
+    uint64_t written_bytes = 0;
+  };
+
+  Journal(const Options& options, Environment& environment, const JournalTail& tail, Handlers handlers);
+
+  /// Returns whether `size_bytes` of WAL fit into the write queue and into the prepared segments, less
+  /// one that is reserved for votes and for trimming unless `may_use_reserve` is set.
+  [[nodiscard]] bool has_space(uint64_t size_bytes, bool may_use_reserve = false) const;
+  /// Returns how much more the journal can grow, the rest of its current segment included, without the
+  /// reserve.
+  [[nodiscard]] uint64_t get_available_bytes() const;
+  /// Copies `record`. If no segment is ready for it, it and all later records wait for one.
+  void append(const Record& record);
+  /// Runs `action` once every record appended so far is durable, which may be at once.
+  void run_when_durable(std::function<void()> action);
+  /// Gives up the segments below `segment_id`. They are reused once the records appended so far are durable.
+  void release_segments_below(uint64_t segment_id);
+  /// Submits no further batch, and runs `action` once the submitted ones are durable.
+  void stop(std::function<void()> action);
+  void tick();
+
+  /// Segments below this one may already have other content.
+  [[nodiscard]] uint64_t get_first_segment_id() const { return first_segment_id_; }
+  /// The segment of the last durable batch: earlier segments get no further records.
+  [[nodiscard]] uint64_t get_durable_segment_id() const { return durable_segment_id_; }
+  [[nodiscard]] uint64_t get_durable_sequence() const { return durable_sequence_; }
+  [[nodiscard]] const SegmentPool& get_segments() const { return segments_; }
+  [[nodiscard]] const Statistics& get_statistics() const { return statistics_; }
+
+ private:
+  struct Batch {
+    /// Guards `is_sealed`, and `builder` and `header` until it is set.
+    std::mutex mutex;
+    bool is_sealed = false;
+    BatchBuilder builder;
+    BatchHeader header;
+    uint64_t offset = 0;
+    /// Set by the writer thread.
+    Status status;
+    std::vector<std::function<void()>> actions;
+  };
+
+  /// Locks the last batch, after adding one unless the last is open and has space for `record_bytes`.
+  std::unique_lock<std::mutex> lock_open_batch(uint64_t record_bytes);
+  void add_batch(uint64_t record_bytes);
+  void submit_batches();
+  /// Runs on the writer thread.
+  void write_batch(Batch& batch);
+  void finish_batch();
+  void apply_batch(const Batch& batch);
+
+  const Options& options_;
+  Environment& environment_;
+  Handlers handlers_;
+  SegmentPool segments_;
+  uint64_t journal_id_;
+  uint64_t first_segment_id_;
+  uint64_t durable_segment_id_;
+  uint64_t durable_sequence_;
+  /// The end of the last queued record.
+  uint64_t tail_segment_id_;
+  uint64_t tail_offset_;
+  /// The batches that are not yet reported as durable. The first `submitted_count_` are submitted.
+  std::deque<std::shared_ptr<Batch>> batches_;
+  size_t submitted_count_ = 0;
+  uint64_t last_sequence_;
+  std::vector<std::shared_ptr<Batch>> unused_batches_;
+  uint64_t queued_bytes_ = 0;
+  bool is_submission_scheduled_ = false;
+  bool is_stopped_ = false;
+  /// The first error. It belongs to the writer thread.
+  Status write_status_;
+  /// Of the segment `durable_segment_id_`; null if an earlier process wrote its first batch.
+  std::shared_ptr<SummaryBuilder> summary_;
+  std::function<void()> stop_action_;
+  Statistics statistics_;
+};
+
+}  // namespace baton::keeper

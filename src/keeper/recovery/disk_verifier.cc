@@ -1,0 +1,224 @@
+#include "keeper/recovery/disk_verifier.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace baton::keeper {
+namespace {
+
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kRecoveryCheckInterval = 1s;
+
+}  // namespace
+
+DiskVerifier::DiskVerifier(const Options& options, Environment& environment, LogStore& store,
+                           Handlers handlers)
+    : options_(options), environment_(environment), store_(store), handlers_(std::move(handlers)) {}
+
+Status DiskVerifier::start() {
+  ASSIGN_OR_RETURN(storage_identity_, environment_.get_storage().get_identity());
+  start_time_ = environment_.get_time();
+  proto::KeeperState& state = store_.get_state();
+
+  if (state.storage_identity().empty()) state.set_storage_identity(storage_identity_);
+  store_.start_incarnation(store_.get_incarnation(options_.keeper_id));
+  store_.save_state();
+  run_next_step();
+  return OkStatus();
+}
+
+void DiskVerifier::check_peer_marker(const proto::DiskMarker& marker) {
+  if (!consensus::contains_marker(store_.get_state().lineage(), marker)) mark_disk_stale(marker);
+}
+
+std::optional<proto::DiskMarker> DiskVerifier::get_marker() const {
+  proto::DiskMarker marker = store_.get_durable_marker();
+  if (marker.incarnation() != store_.get_incarnation(options_.keeper_id)) return std::nullopt;
+  return marker;
+}
+
+void DiskVerifier::tick() {
+  const TimePoint now = environment_.get_time();
+  if (step_ > Step::kWriteFirstMarker && trust_time_ && now >= *trust_time_) trust_disk();
+  if (step_ == Step::kPublishMarkers && !is_recovery_finished_ && now >= next_recovery_check_time_) {
+    next_recovery_check_time_ = now + kRecoveryCheckInterval;
+    if (std::ranges::all_of(store_.get_logs(), [](const auto& entry) {
+          return entry.second->is_active() || entry.second->is_removed();
+        })) {
+      finish_recovery();
+    }
+  }
+  run_next_step();
+}
+
+void DiskVerifier::publish_shutdown(std::function<void()> finish) {
+  std::optional<proto::DiskMarker> marker = get_marker();
+  if (std::exchange(step_, Step::kStopped) <= Step::kWriteFirstMarker || !marker) return finish();
+  marker->set_is_clean_shutdown(!has_unproven_log());
+  environment_.run_in_background(
+      WorkKind::kControlPlane,
+      [control_plane = &environment_.get_control_plane(), marker] {
+        return control_plane->write_marker(*marker);
+      },
+      [finish = std::move(finish)](const Status& status) {
+        if (!status.ok()) spdlog::warn("cannot record a clean shutdown in the witness: {}", status);
+        finish();
+      });
+}
+
+bool DiskVerifier::is_verdict_imminent() const {
+  return !is_verdict_known_ && store_.get_state().has_all_logs() &&
+         environment_.get_time() < start_time_ + options_.unverified_timeout;
+}
+
+bool DiskVerifier::is_verdict_pending() const {
+  const bool is_copy = store_.get_state().storage_identity() != storage_identity_;
+  return !is_verdict_known_ && (is_copy || !has_reported_failure_) &&
+         environment_.get_time() < start_time_ + options_.unverified_timeout;
+}
+
+void DiskVerifier::run_next_step() {
+  if (is_request_running_ || step_ == Step::kStopped || environment_.get_time() < next_request_time_) return;
+  if (step_ == Step::kReadMarker) return read_marker();
+  if (step_ == Step::kListTenants || (step_ == Step::kPublishMarkers && !has_all_logs()))
+    return list_tenants();
+  write_marker();
+}
+
+void DiskVerifier::read_marker() {
+  is_request_running_ = true;
+  environment_.run_in_background(
+      WorkKind::kControlPlane,
+      [control_plane = &environment_.get_control_plane()] { return control_plane->read_marker(); },
+      [this](const StatusOr<std::optional<proto::DiskMarker>>& marker) {
+        if (finish_request(marker.status())) apply_verdict(*marker);
+      });
+}
+
+void DiskVerifier::apply_verdict(const std::optional<proto::DiskMarker>& witness_marker) {
+  using consensus::DiskVerdict;
+  proto::KeeperState& state = store_.get_state();
+  const DiskVerdict verdict = consensus::classify_disk(state.lineage(), witness_marker);
+  const bool is_copy = state.storage_identity() != storage_identity_;
+  if (verdict == DiskVerdict::kStale) {
+    mark_disk_stale(*witness_marker);
+  } else if (verdict == DiskVerdict::kVerified) {
+    // A copy can be of an earlier clean shutdown whose successor never reached the witness.
+    trust_time_ = start_time_ + (is_copy ? options_.unverified_timeout : Duration::zero());
+  } else if (verdict == DiskVerdict::kUnverified && !is_copy && !options_.is_strict_recovery) {
+    trust_time_ = start_time_ + options_.unverified_timeout;
+  } else {
+    if (is_copy) spdlog::warn("the journal is a copy, so each log counts only after recovery from its peers");
+    state.set_has_all_logs(false);
+  }
+  is_verdict_known_ = true;
+
+  if (witness_marker) {
+    google::protobuf::Map<std::string, uint64_t> incarnations;
+    incarnations[options_.keeper_id] = witness_marker->incarnation();
+    store_.merge_incarnations(incarnations);
+  }
+  store_.save_state();
+  // The new marker replaces the evidence, so the verdict has to be durable first.
+  is_request_running_ = true;
+  store_.get_journal().run_when_durable([this] {
+    if (!finish_request(OkStatus())) return;
+    step_ = Step::kWriteFirstMarker;
+    run_next_step();
+  });
+}
+
+void DiskVerifier::write_marker() {
+  const std::optional<proto::DiskMarker> marker = get_marker();
+  if (!marker || !consensus::is_marker_behind(published_marker_, *marker)) return;
+  is_request_running_ = true;
+  const TimePoint request_time = environment_.get_time();
+  environment_.run_in_background(
+      WorkKind::kControlPlane,
+      [control_plane = &environment_.get_control_plane(), marker] {
+        return control_plane->write_marker(*marker);
+      },
+      [this, marker, request_time](const Status& status) {
+        if (!finish_request(status)) return;
+        published_marker_ = *marker;
+        if (step_ == Step::kWriteFirstMarker) {
+          step_ = Step::kListTenants;
+          return tick();
+        }
+        next_request_time_ = request_time + options_.marker_interval - kTickInterval / 2;
+      });
+}
+
+void DiskVerifier::list_tenants() {
+  is_request_running_ = true;
+  environment_.run_in_background(
+      WorkKind::kControlPlane,
+      [control_plane = &environment_.get_control_plane()] { return control_plane->list_tenants(); },
+      [this](const StatusOr<std::vector<proto::TenantRecord>>& tenants) {
+        if (!finish_request(tenants.status())) return;
+        step_ = Step::kPublishMarkers;
+        for (const proto::TenantRecord& tenant : *tenants) handlers_.handle_tenant(tenant);
+        if (has_all_logs()) return;
+        store_.get_state().set_has_all_logs(true);
+        store_.save_state();
+      });
+}
+
+bool DiskVerifier::finish_request(const Status& status) {
+  is_request_running_ = false;
+  if (!status.ok()) next_request_time_ = environment_.get_time() + kRetryDelay;
+  if (std::exchange(has_reported_failure_, !status.ok()) != !status.ok() && !status.ok()) {
+    spdlog::warn("cannot reach the witness: {}", status);
+  }
+  return status.ok() && step_ != Step::kStopped;
+}
+
+void DiskVerifier::mark_disk_stale(const proto::DiskMarker& evidence) {
+  spdlog::warn("the disk is stale: it lacks sequence {} of incarnation {}, which this keeper published",
+               evidence.sequence(), evidence.incarnation());
+  store_.get_state().set_has_all_logs(false);
+  for (const auto& [timeline, log] : store_.get_logs()) {
+    const bool is_proven = log->proof == Proof::kComplete ||
+                           log->acceptor.get_metadata().proven_incarnation() > evidence.incarnation();
+    if (is_proven || log->is_removed()) continue;
+    log->acceptor.mark_stale();
+    store_.save_metadata(*log);
+    handlers_.handle_status_change(*log);
+  }
+  store_.save_state();
+}
+
+void DiskVerifier::trust_disk() {
+  trust_time_.reset();
+
+  for (const auto& [timeline, log] : store_.get_logs()) {
+    if (log->proof != Proof::kNone || log->checkpoint_segment_id == 0) continue;
+    log->proof = Proof::kWitness;
+    handlers_.handle_status_change(*log);
+  }
+}
+
+void DiskVerifier::finish_recovery() {
+  is_recovery_finished_ = true;
+  if (store_.get_state().storage_identity() != storage_identity_) {
+    store_.get_state().set_storage_identity(storage_identity_);
+    store_.save_state();
+  }
+  environment_.run_in_background(
+      WorkKind::kSegmentFile,
+      [storage = &environment_.get_storage()] { return storage->remove_quarantine(); },
+      [](const Status& status) {
+        if (!status.ok()) spdlog::warn("cannot remove the quarantined journal: {}", status);
+      });
+}
+
+bool DiskVerifier::has_unproven_log() const {
+  // A stale log is marked so on disk, which a clean shutdown does not override.
+  return std::ranges::any_of(store_.get_logs(), [](const auto& entry) {
+    const Log& log = *entry.second;
+    return log.proof == Proof::kNone && !log.is_removed() && !log.durable_metadata.is_stale();
+  });
+}
+
+}  // namespace baton::keeper

@@ -1,0 +1,111 @@
+#include "keeper/serving/reader_tracker.h"
+
+#include <algorithm>
+
+namespace baton::keeper {
+namespace {
+
+constexpr Duration kLivenessTimeout = 3s;
+constexpr Duration kReplicaExpiry = 60s;
+constexpr Duration kPageServerExpiry = 1h;
+constexpr size_t kMaxReaderCount = 1024;
+
+uint32_t get_shard_count(const proto::ReaderProgress& progress) {
+  return std::max(progress.shard().count(), 1U);
+}
+
+uint64_t get_nonzero_minimum(uint64_t left, uint64_t right) {
+  return left == 0 || right == 0 ? left + right : std::min(left, right);
+}
+
+/// Returns the position of the slowest shard's fastest page server.
+uint64_t get_ingested_lsn(const std::vector<const proto::ReaderProgress*>& page_servers) {
+  uint32_t shard_count = 1;
+  for (const auto* progress : page_servers) shard_count = std::max(shard_count, get_shard_count(*progress));
+  uint64_t slowest_lsn = UINT64_MAX;
+  for (uint32_t index = 0; index < shard_count && slowest_lsn != 0; ++index) {
+    uint64_t fastest_lsn = 0;
+    // During a split, a shard of the lower count still covers its children.
+    for (const auto* progress : page_servers) {
+      if (index % get_shard_count(*progress) != progress->shard().index()) continue;
+      fastest_lsn = std::max(fastest_lsn, progress->applied_lsn());
+    }
+    slowest_lsn = std::min(slowest_lsn, fastest_lsn);
+  }
+  return slowest_lsn;
+}
+
+}  // namespace
+
+void ReaderTracker::record_progress(const proto::ReaderProgress& progress, TimePoint now) {
+  if (get_shard_count(progress) > kMaxReaderCount) return;
+  std::vector<Reader>& readers = readers_[TimelineId(progress.timeline())];
+  auto reader = std::ranges::find_if(readers, [&](const Reader& candidate) {
+    return candidate.progress.reader_id() == progress.reader_id() &&
+           candidate.progress.shard().index() == progress.shard().index();
+  });
+  if (reader == readers.end()) {
+    reader = readers.size() < kMaxReaderCount ? readers.emplace(readers.end())
+                                              : std::ranges::min_element(readers, {}, &Reader::report_time);
+  }
+  *reader = {progress, now, now};
+}
+
+proto::LogPressure ReaderTracker::get_pressure(const Log& log, TimePoint now) {
+  proto::LogPressure pressure;
+  const auto readers = readers_.find(log.timeline);
+  if (readers == readers_.end()) return pressure;
+  std::vector<const proto::ReaderProgress*> page_servers;
+  for (Reader& reader : readers->second) {
+    const proto::ReaderProgress& progress = reader.progress;
+    if (!progress.is_replica() && Lsn(progress.applied_lsn()) >= log.readable_lsn) reader.live_time = now;
+    if (now > reader.live_time + kLivenessTimeout) continue;
+    if (progress.is_replica()) {
+      pressure.set_has_replica(true);
+      pressure.set_replica_xmin(get_nonzero_minimum(pressure.replica_xmin(), progress.replica_xmin()));
+    } else {
+      page_servers.push_back(&progress);
+    }
+  }
+  pressure.set_ingested_lsn(get_ingested_lsn(page_servers));
+  return pressure;
+}
+
+Lsn ReaderTracker::get_oldest_replica_lsn(TimelineId timeline, TimePoint now,
+                                          bool includes_restart_lsn) const {
+  const auto readers = readers_.find(timeline);
+  if (readers == readers_.end()) return {};
+  uint64_t lsn = 0;
+  for (const Reader& reader : readers->second) {
+    if (!reader.progress.is_replica() || now > reader.report_time + kLivenessTimeout) continue;
+    lsn = get_nonzero_minimum(lsn, reader.progress.applied_lsn());
+    if (includes_restart_lsn) lsn = get_nonzero_minimum(lsn, reader.progress.restart_lsn());
+  }
+  return Lsn(lsn);
+}
+
+Lsn ReaderTracker::get_restart_lsn(TimelineId timeline) const {
+  Lsn lsn = consensus::kMaxLsn;
+  const auto readers = readers_.find(timeline);
+  if (readers == readers_.end()) return lsn;
+  for (const Reader& reader : readers->second) {
+    const uint64_t reader_lsn =
+        get_nonzero_minimum(reader.progress.applied_lsn(), reader.progress.restart_lsn());
+    if (reader_lsn != 0) lsn = std::min(lsn, Lsn(reader_lsn));
+  }
+  return lsn;
+}
+
+std::vector<TimelineId> ReaderTracker::expire_readers(TimePoint now) {
+  std::vector<TimelineId> timelines;
+  const auto is_expired = [&](const Reader& reader) {
+    return now > reader.report_time + (reader.progress.is_replica() ? kReplicaExpiry : kPageServerExpiry);
+  };
+  for (auto position = readers_.begin(); position != readers_.end();) {
+    if (std::erase_if(position->second, is_expired) > 0) timelines.push_back(position->first);
+    position = position->second.empty() ? readers_.erase(position) : std::next(position);
+  }
+  return timelines;
+}
+
+}  // namespace baton::keeper

@@ -1,0 +1,153 @@
+#include "keeper/serving/streams.h"
+
+#include <algorithm>
+
+#include "consensus/quorum.h"
+
+namespace baton::keeper {
+namespace {
+
+constexpr Duration kPressureInterval = 50ms;
+
+proto::LogState::Status get_status(const Log& log) {
+  if (log.is_removed()) return proto::LogState::REMOVED;
+  // A crash would undo a recovery that is not yet durable, after a membership change has relied on it.
+  return log.is_active() && !log.durable_metadata.is_stale() ? proto::LogState::ACTIVE
+                                                             : proto::LogState::RECOVERING;
+}
+
+bool can_acknowledge(const Log& log) {
+  const proto::LogMetadata& durable = log.durable_metadata;
+  return !log.is_removed() && log.is_history_durable() &&
+         consensus::get_last_term(durable.history()) == log.acceptor.get_term() &&
+         durable.configuration().generation() == log.acceptor.get_configuration().generation();
+}
+
+}  // namespace
+
+proto::LogState Streams::make_state(TimelineId timeline, bool has_history) const {
+  proto::LogState state;
+  state.set_timeline(timeline.value);
+  state.set_keeper_id(options_.keeper_id);
+  auto& incarnations = *state.mutable_incarnations();
+  incarnations[options_.keeper_id] = store_.get_incarnation(options_.keeper_id);
+  const Log* log = store_.find_log(timeline);
+  if (log == nullptr) return state;
+
+  state.set_status(get_status(*log));
+  *state.mutable_configuration() = log->acceptor.get_configuration();
+  for (const proto::NodeAddress& keeper : consensus::list_keepers(state.configuration())) {
+    incarnations[keeper.id()] = store_.get_incarnation(keeper.id());
+  }
+  if (const uint64_t incarnation = incarnations[options_.keeper_id];
+      incarnation != log->confirmed_incarnation) {
+    for (const proto::DiskMarker& marker : store_.get_state().lineage())
+      state.add_lineage(marker.incarnation());
+    state.add_lineage(incarnation);
+  }
+  state.set_term(log->acceptor.get_term().value);
+  if (has_history) {
+    for (const proto::TermStart& entry : log->durable_metadata.history()) {
+      if (entry.start_lsn() <= log->flush_lsn.value) *state.add_history() = entry;
+    }
+  }
+  state.set_last_log_term(log->get_position().last_log_term.value);
+  state.set_flush_lsn(log->flush_lsn.value);
+  state.set_commit_lsn(log->readable_lsn.value);
+  state.set_start_lsn(log->acceptor.get_metadata().start_lsn());
+  state.set_uploaded_lsn(log->uploaded_lsn.value);
+  *state.mutable_writer() = log->durable_metadata.writer();
+  state.set_is_writer_silent(log->is_writer_silent);
+  state.set_oldest_replica_lsn(readers_.get_oldest_replica_lsn(timeline, environment_.get_time()).value);
+  return state;
+}
+
+void Streams::subscribe(ConnectionId connection, TimelineId timeline) {
+  if (timelines_by_connection_[connection].insert(timeline).second) {
+    subscriptions_[timeline].subscribers.push_back({.connection = connection});
+  }
+}
+
+void Streams::unsubscribe(ConnectionId connection, TimelineId timeline) {
+  if (timelines_by_connection_[connection].erase(timeline) == 0) return;
+  std::vector<Subscriber>& subscribers = subscriptions_[timeline].subscribers;
+  subscribers.erase(std::ranges::find(subscribers, connection, &Subscriber::connection));
+  if (subscribers.empty()) subscriptions_.erase(timeline);
+}
+
+void Streams::remove_connection(ConnectionId connection) {
+  const absl::btree_set<TimelineId> timelines = timelines_by_connection_[connection];
+  for (const TimelineId timeline : timelines) unsubscribe(connection, timeline);
+  timelines_by_connection_.erase(connection);
+}
+
+void Streams::bind_writer(ConnectionId connection, TimelineId timeline, Term term) {
+  std::ranges::find(subscriptions_[timeline].subscribers, connection, &Subscriber::connection)->writer_term =
+      term;
+}
+
+bool Streams::is_writer(ConnectionId connection, TimelineId timeline, Term term) const {
+  const auto subscription = subscriptions_.find(timeline);
+  return subscription != subscriptions_.end() &&
+         std::ranges::any_of(subscription->second.subscribers, [&](const Subscriber& subscriber) {
+           return subscriber.connection == connection && subscriber.writer_term == term;
+         });
+}
+
+void Streams::publish(const Log& log) {
+  const auto subscription = subscriptions_.find(log.timeline);
+  if (subscription == subscriptions_.end()) return;
+  const proto::Writer& writer = log.durable_metadata.writer();
+  Summary summary(get_status(log), log.acceptor.get_term().value,
+                  log.acceptor.get_configuration().generation(), log.is_writer_silent, writer.term(),
+                  writer.phase(), writer.pid(), writer.address());
+  if (summary == subscription->second.summary) return;
+  subscription->second.summary = std::move(summary);
+  notify_subscribers(log.timeline, subscription->second);
+}
+
+void Streams::publish_incarnation(const std::string& keeper_id) {
+  for (const auto& [timeline, subscription] : subscriptions_) {
+    const Log* log = store_.find_log(timeline);
+    if (log != nullptr && consensus::is_listed(log->acceptor.get_configuration(), keeper_id)) {
+      notify_subscribers(timeline, subscription);
+    }
+  }
+}
+
+void Streams::send_acks(Log& log) {
+  const auto subscription = subscriptions_.find(log.timeline);
+  if (subscription == subscriptions_.end() || !can_acknowledge(log)) return;
+  const TimePoint now = environment_.get_time();
+  for (Subscriber& subscriber : subscription->second.subscribers) {
+    if (subscriber.writer_term != log.acceptor.get_term() || subscriber.writer_term == Term()) continue;
+    const bool has_pressure = now >= subscriber.next_pressure_time;
+    if (has_pressure) subscriber.next_pressure_time = now + kPressureInterval;
+    send_ack(subscriber.connection, log, false, has_pressure);
+  }
+}
+
+void Streams::send_ack_with_pressure(ConnectionId connection, Log& log, bool has_gap) {
+  // Otherwise a checkpoint is queued, and send_acks answers when it is durable.
+  if (can_acknowledge(log)) send_ack(connection, log, has_gap, true);
+}
+
+void Streams::notify_subscribers(TimelineId timeline, const Subscription& subscription) {
+  const proto::LogState state = make_state(timeline, false);
+  for (const Subscriber& subscriber : subscription.subscribers) {
+    environment_.send_notification(subscriber.connection, state);
+  }
+}
+
+void Streams::send_ack(ConnectionId connection, Log& log, bool has_gap, bool has_pressure) {
+  proto::AppendAck ack;
+  ack.set_timeline(log.timeline.value);
+  ack.set_term(log.acceptor.get_term().value);
+  ack.set_generation(log.acceptor.get_configuration().generation());
+  ack.set_flush_lsn(log.flush_lsn.value);
+  ack.set_has_gap(has_gap);
+  if (has_pressure) *ack.mutable_pressure() = get_pressure_(log);
+  environment_.send_notification(connection, ack);
+}
+
+}  // namespace baton::keeper

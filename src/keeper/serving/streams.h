@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <functional>
+#include <tuple>
+#include <vector>
+
+#include "keeper/store/log_store.h"
+#include "keeper/serving/reader_tracker.h"
+
+namespace baton::keeper {
+
+/// The connections that watch or write each log, and what is sent to them. The keeper calls `publish`
+/// in the same step as it changes a log, which gives the ordering rule of keeper.proto.
+class Streams {
+ public:
+  using PressureSource = std::function<proto::LogPressure(Log&)>;
+
+  Streams(const Options& options, Environment& environment, LogStore& store, const ReaderTracker& readers,
+          PressureSource get_pressure)
+      : options_(options),
+        environment_(environment),
+        store_(store),
+        readers_(readers),
+        get_pressure_(std::move(get_pressure)) {}
+
+  /// The promised term and the configuration are those accepted, so that a term is exposed before its
+  /// vote is sent. The history, the positions and the writer are the durable ones.
+  [[nodiscard]] proto::LogState make_state(TimelineId timeline, bool has_history) const;
+
+  void subscribe(ConnectionId connection, TimelineId timeline);
+  void unsubscribe(ConnectionId connection, TimelineId timeline);
+  void remove_connection(ConnectionId connection);
+  /// Makes a subscribed connection an append stream of `term`.
+  void bind_writer(ConnectionId connection, TimelineId timeline, Term term);
+  [[nodiscard]] bool is_writer(ConnectionId connection, TimelineId timeline, Term term) const;
+
+  /// Notifies the subscribers if the log has changed since their last notification.
+  void publish(const Log& log);
+  /// Notifies the subscribers of the logs that `keeper_id` belongs to.
+  void publish_incarnation(const std::string& keeper_id);
+
+  /// Acknowledges flush_lsn to the log's writers, provided that their term's history is durable.
+  void send_acks(Log& log);
+  void send_ack_with_pressure(ConnectionId connection, Log& log, bool has_gap);
+
+ private:
+  /// The fields of a LogState whose change is notified, apart from the incarnations.
+  using Summary = std::tuple<int, uint64_t, uint64_t, bool, uint64_t, int, int32_t, std::string>;
+  struct Subscriber {
+    ConnectionId connection = 0;
+    /// 0 unless the connection has attached.
+    Term writer_term;
+    TimePoint next_pressure_time;
+  };
+  struct Subscription {
+    std::vector<Subscriber> subscribers;
+    Summary summary;
+  };
+
+  void notify_subscribers(TimelineId timeline, const Subscription& subscription);
+  void send_ack(ConnectionId connection, Log& log, bool has_gap, bool has_pressure);
+
+  const Options& options_;
+  Environment& environment_;
+  LogStore& store_;
+  const ReaderTracker& readers_;
+  PressureSource get_pressure_;
+  absl::btree_map<TimelineId, Subscription> subscriptions_;
+  absl::btree_map<ConnectionId, absl::btree_set<TimelineId>> timelines_by_connection_;
+};
+
+}  // namespace baton::keeper

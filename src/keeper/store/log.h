@@ -1,0 +1,69 @@
+#pragma once
+
+#include "common/units.h"
+#include "consensus/acceptor.h"
+#include "keeper/store/wal_index.h"
+
+namespace baton::keeper {
+
+/// Why the keeper believes that it has forgotten nothing of a log since it started.
+enum class Proof {
+  kNone,
+  /// The witness confirmed the disk. A peer's later marker can still refute this.
+  kWitness,
+  /// The log was created in this process, or recovered from its peers.
+  kComplete,
+};
+
+/// One log on this keeper. It exists until the process exits, after its removal as a tombstone.
+struct Log {
+  Log(TimelineId log_timeline, JournalUsage& usage) : timeline(log_timeline), index(usage) {}
+
+  [[nodiscard]] bool is_removed() const { return acceptor.get_metadata().is_removed(); }
+  /// Whether this keeper counts toward the log's quorums.
+  [[nodiscard]] bool is_active() const {
+    return proof != Proof::kNone && !acceptor.get_metadata().is_stale() && !is_removed();
+  }
+  /// Whether the durable WAL belongs to the history that `acceptor` has installed.
+  [[nodiscard]] bool is_history_durable() const { return pending_history_count == 0; }
+  [[nodiscard]] consensus::LogPosition get_position() const {
+    return consensus::get_log_position(durable_metadata.history(), flush_lsn);
+  }
+
+  const TimelineId timeline;
+  /// What has been accepted, and is durable or queued in the journal.
+  consensus::Acceptor acceptor;
+  Proof proof = Proof::kNone;
+  /// The latest incarnation of this process that a quorum of the log's peers has stored; 0 without one.
+  uint64_t confirmed_incarnation = 0;
+  /// From the catalog; 0 selects the default.
+  uint64_t quota_bytes = 0;
+  /// When the holder of the promised term becomes silent, unless it is heard.
+  TimePoint silence_time;
+  bool is_writer_silent = false;
+  /// This keeper has taken over the uploads from keepers that rank before it.
+  bool has_taken_over_uploads = false;
+
+  // The durable state, which changes only when a journal record has been synced.
+  proto::LogMetadata durable_metadata;
+  Lsn flush_lsn;
+  WalIndex index;
+  /// The segment of the latest checkpoint; 0 without one.
+  uint64_t checkpoint_segment_id = 0;
+  uint64_t checkpoint_bytes = 0;
+  /// Checkpoints that are queued, and those of them that install a history.
+  uint32_t pending_checkpoint_count = 0;
+  uint32_t pending_history_count = 0;
+  Term queued_history_term;
+
+  /// WAL below this position is committed, and durable here unless it was skipped.
+  Lsn readable_lsn;
+  /// WAL below this position is in object storage. It can exceed flush_lsn.
+  Lsn uploaded_lsn;
+  /// Local WAL below this position is dropped once the journal has recorded that.
+  Lsn trim_lsn;
+  /// The positions that were last queued in the journal.
+  proto::LogProgress saved_progress;
+};
+
+}  // namespace baton::keeper

@@ -1,0 +1,275 @@
+#include "keeper/store/log_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace baton::keeper {
+namespace {
+
+/// A frame may end at any boundary of a WAL page.
+constexpr uint64_t kWalPageBytes = 8192;
+constexpr int kRandomIncarnationBits = 20;
+constexpr int kMaxLineageSize = 64;
+
+template <class Message>
+StatusOr<Message> parse_payload(const Record& record) {
+  Message message;
+  if (message.ParseFromArray(record.payload.data(), static_cast<int>(record.payload.size()))) return message;
+  return make_error(StatusCode::kDataLoss, "a journal record of timeline {} is no valid {}", record.timeline,
+                    Message::descriptor()->name());
+}
+
+proto::LogProgress make_progress(const Log& log) {
+  proto::LogProgress progress;
+  progress.set_commit_lsn(log.acceptor.get_commit_lsn().value);
+  progress.set_uploaded_lsn(log.uploaded_lsn.value);
+  progress.set_trim_lsn(log.trim_lsn.value);
+  return progress;
+}
+
+}  // namespace
+
+LogStore::LogStore(const Options& options, Environment& environment, Handlers handlers)
+    : options_(options),
+      environment_(environment),
+      handlers_(std::move(handlers)),
+      cache_(options.cache_bytes) {}
+
+Status LogStore::open() {
+  const RecordHandler handle_record = std::bind_front(&LogStore::apply_record, this);
+  StatusOr<JournalTail> tail = replay_journal(environment_.get_storage(), handle_record);
+  for (const auto& [timeline, log] : logs_) {
+    if (tail.ok() && log->checkpoint_segment_id == 0) {
+      tail = make_error(StatusCode::kDataLoss, "timeline {} has no checkpoint", timeline);
+    }
+  }
+  if (absl::IsDataLoss(tail.status())) {
+    spdlog::error("the journal is corrupt, so this keeper recovers from its peers: {}", tail.status());
+    RETURN_IF_ERROR(environment_.get_storage().quarantine_segments());
+    logs_.clear();
+    usage_ = {};
+    state_.Clear();
+    durable_incarnation_ = 0;
+    tail = JournalTail();
+  }
+  RETURN_IF_ERROR(tail.status());
+  if (!state_.keeper_id().empty() && state_.keeper_id() != options_.keeper_id) {
+    return make_error(StatusCode::kFailedPrecondition, "the journal belongs to keeper {}, not to {}",
+                      state_.keeper_id(), options_.keeper_id);
+  }
+  state_.set_keeper_id(options_.keeper_id);
+  for (const auto& [timeline, log] : logs_) {
+    log->acceptor = consensus::Acceptor(log->durable_metadata, log->flush_lsn, log->readable_lsn);
+    log->readable_lsn = log->acceptor.get_commit_lsn();
+    log->queued_history_term = log->acceptor.get_history_term();
+    log->saved_progress = make_progress(*log);
+  }
+  journal_.emplace(
+      options_, environment_, *tail,
+      Journal::Handlers{handle_record, [this] { finish_batch(); }, handlers_.handle_new_segment});
+  return OkStatus();
+}
+
+Log* LogStore::find_log(TimelineId timeline) const {
+  const auto position = logs_.find(timeline);
+  return position == logs_.end() ? nullptr : position->second.get();
+}
+
+Log& LogStore::get_or_add_log(TimelineId timeline) {
+  std::unique_ptr<Log>& log = logs_[timeline];
+  if (!log) log = std::make_unique<Log>(timeline, usage_);
+  return *log;
+}
+
+void LogStore::save_metadata(Log& log) {
+  if (!log.acceptor.has_unsaved_change()) return;
+  save_checkpoint(log);
+  handlers_.handle_metadata_change(log);
+}
+
+void LogStore::save_checkpoint(Log& log) {
+  // WAL below the start of the log belongs to the template or to the source of a branch.
+  log.uploaded_lsn = std::max(log.uploaded_lsn, Lsn(log.acceptor.get_metadata().start_lsn()));
+  log.readable_lsn = std::min(log.readable_lsn, log.acceptor.get_commit_lsn());
+  if (log.is_removed()) log.trim_lsn = Lsn();
+  proto::LogCheckpoint checkpoint = log.acceptor.take_checkpoint();
+  *checkpoint.mutable_progress() = log.saved_progress = make_progress(log);
+  ++log.pending_checkpoint_count;
+  const Term history_term = log.acceptor.get_history_term();
+  if (std::exchange(log.queued_history_term, history_term) != history_term) ++log.pending_history_count;
+  append_message(RecordType::kLogCheckpoint, log.timeline, checkpoint);
+}
+
+void LogStore::save_progress(Log& log) {
+  const proto::LogProgress progress = make_progress(log);
+  if (progress.SerializeAsString() == log.saved_progress.SerializeAsString()) return;
+  log.saved_progress = progress;
+  append_message(RecordType::kLogProgress, log.timeline, progress);
+}
+
+LogStore::AppendResult LogStore::append_wal(Log& log, Lsn start_lsn, std::string_view wal) {
+  if (!journal_->has_space(wal.size())) return AppendResult::kNoSpace;
+  const std::optional<uint64_t> known_bytes = log.acceptor.append(start_lsn, start_lsn + wal.size());
+  if (!known_bytes) return AppendResult::kGap;
+  append_wal_records(RecordType::kWal, log, start_lsn + *known_bytes, wal.substr(*known_bytes));
+  return AppendResult::kAccepted;
+}
+
+void LogStore::copy_wal(Log& log, Lsn start_lsn, std::string_view wal) {
+  BATON_CHECK(start_lsn + wal.size() <= log.acceptor.get_end_lsn(), "copy_end_lsn={} end_lsn={}",
+              start_lsn + wal.size(), log.acceptor.get_end_lsn());
+  append_wal_records(RecordType::kWalCopy, log, start_lsn, wal);
+}
+
+void LogStore::advance_commit_lsn(Log& log, Lsn lsn) {
+  log.acceptor.advance_commit_lsn(lsn);
+  update_readable_lsn(log);
+}
+
+void LogStore::save_state() { append_message(RecordType::kKeeperState, TimelineId(), state_); }
+
+uint64_t LogStore::get_incarnation(const std::string& keeper_id) const {
+  const auto position = state_.incarnations().find(keeper_id);
+  return position == state_.incarnations().end() ? 0 : position->second;
+}
+
+void LogStore::start_incarnation(uint64_t known_incarnation) {
+  auto& lineage = *state_.mutable_lineage();
+  if (lineage.size() == kMaxLineageSize) lineage.erase(lineage.begin());
+  *lineage.Add() = get_durable_marker();
+  // The random bits keep an empty disk with a wrong clock from repeating the incarnation that it lost.
+  const uint64_t counter =
+      std::max((known_incarnation >> kRandomIncarnationBits) + 1, environment_.get_unix_time_us() / 1000);
+  (*state_.mutable_incarnations())[options_.keeper_id] =
+      counter << kRandomIncarnationBits | environment_.generate_random_id() >> (64 - kRandomIncarnationBits);
+}
+
+void LogStore::merge_incarnations(const google::protobuf::Map<std::string, uint64_t>& incarnations) {
+  std::vector<std::string> changed_keeper_ids;
+  for (const auto& [keeper_id, incarnation] : incarnations) {
+    if (incarnation <= get_incarnation(keeper_id)) continue;
+    (*state_.mutable_incarnations())[keeper_id] = incarnation;
+    if (keeper_id == options_.keeper_id) start_incarnation(incarnation);
+    changed_keeper_ids.push_back(keeper_id);
+  }
+  if (changed_keeper_ids.empty()) return;
+  save_state();
+  // The iteration order of a protobuf map varies between runs.
+  std::ranges::sort(changed_keeper_ids);
+  for (const std::string& keeper_id : changed_keeper_ids) handlers_.handle_incarnation_change(keeper_id);
+}
+
+proto::DiskMarker LogStore::get_durable_marker() const {
+  proto::DiskMarker marker;
+  marker.set_incarnation(durable_incarnation_);
+  marker.set_sequence(journal_->get_durable_sequence());
+  return marker;
+}
+
+Status LogStore::apply_record(const Record& record, const SegmentSpan& span) {
+  if (record.type == RecordType::kKeeperState) {
+    ASSIGN_OR_RETURN(proto::KeeperState state, parse_payload<proto::KeeperState>(record));
+    durable_incarnation_ = (*state.mutable_incarnations())[state.keeper_id()];
+    state_segment_id_ = span.segment_id;
+    if (!journal_) state_ = std::move(state);
+    return OkStatus();
+  }
+  // During replay, WAL can precede the log's oldest remaining checkpoint.
+  Log& log = get_or_add_log(record.timeline);
+  const WalRun run{record.lsn, record.end_lsn, span};
+  switch (record.type) {
+    case RecordType::kWal:
+      log.index.insert(run);
+      log.flush_lsn = run.end_lsn;
+      if (!journal_) return OkStatus();
+      cache_.append(log.timeline, record.lsn, record.payload);
+      flushed_logs_.push_back(&log);
+      return OkStatus();
+    case RecordType::kWalCopy:
+      if (run.end_lsn > log.trim_lsn) log.index.insert(run);
+      // The range may have been trimmed while it was copied, and must not pin its old segment either.
+      if (run.end_lsn <= log.trim_lsn) log.index.erase({run.start_lsn, run.end_lsn});
+      return OkStatus();
+    case RecordType::kLogCheckpoint: {
+      ASSIGN_OR_RETURN(auto checkpoint, parse_payload<proto::LogCheckpoint>(record));
+      apply_checkpoint(log, checkpoint, span);
+      return OkStatus();
+    }
+    case RecordType::kLogProgress: {
+      ASSIGN_OR_RETURN(const auto progress, parse_payload<proto::LogProgress>(record));
+      apply_progress(log, progress);
+      return OkStatus();
+    }
+    default:
+      return make_error(StatusCode::kFailedPrecondition, "the journal has a record of unknown type {}",
+                        static_cast<int>(record.type));
+  }
+}
+
+void LogStore::apply_checkpoint(Log& log, proto::LogCheckpoint& checkpoint, const SegmentSpan& span) {
+  const Lsn truncation_lsn(checkpoint.truncation_lsn());
+  log.index.erase({truncation_lsn, consensus::kMaxLsn});
+  cache_.truncate(log.timeline, truncation_lsn);
+  if (journal_) {
+    --log.pending_checkpoint_count;
+    if (consensus::get_last_term(checkpoint.metadata().history()) !=
+        consensus::get_last_term(log.durable_metadata.history())) {
+      --log.pending_history_count;
+    }
+    flushed_logs_.push_back(&log);
+    checkpointed_logs_.push_back(&log);
+  }
+  log.durable_metadata = std::move(*checkpoint.mutable_metadata());
+  log.flush_lsn = Lsn(checkpoint.end_lsn());
+  log.checkpoint_segment_id = span.segment_id;
+  usage_.checkpoint_bytes -= std::exchange(log.checkpoint_bytes, span.end_offset - span.begin_offset);
+  usage_.checkpoint_bytes += log.checkpoint_bytes;
+  apply_progress(log, checkpoint.progress());
+}
+
+void LogStore::apply_progress(Log& log, const proto::LogProgress& progress) {
+  log.index.trim(Lsn(progress.trim_lsn()));
+  cache_.trim(log.timeline, Lsn(progress.trim_lsn()));
+  if (journal_) return;
+  log.readable_lsn = Lsn(progress.commit_lsn());
+  log.uploaded_lsn = Lsn(progress.uploaded_lsn());
+  log.trim_lsn = Lsn(progress.trim_lsn());
+}
+
+void LogStore::finish_batch() {
+  for (Log* log : checkpointed_logs_) handlers_.handle_metadata_change(*log);
+  checkpointed_logs_.clear();
+  std::ranges::sort(flushed_logs_, {}, &Log::timeline);
+  flushed_logs_.erase(std::unique(flushed_logs_.begin(), flushed_logs_.end()), flushed_logs_.end());
+  // Acknowledgements are queued before the replies to readers, so that they are sent first.
+  for (Log* log : flushed_logs_) handlers_.handle_flush(*log);
+  for (Log* log : flushed_logs_) update_readable_lsn(*log);
+  flushed_logs_.clear();
+}
+
+void LogStore::update_readable_lsn(Log& log) {
+  const Lsn lsn = std::min(log.acceptor.get_commit_lsn(), log.flush_lsn);
+  if (lsn <= log.readable_lsn || !log.is_history_durable()) return;
+  log.readable_lsn = lsn;
+  handlers_.handle_commit(log);
+}
+
+void LogStore::append_message(RecordType type, TimelineId timeline,
+                              const google::protobuf::Message& message) {
+  journal_->append({.type = type, .timeline = timeline, .payload = message.SerializeAsString()});
+}
+
+void LogStore::append_wal_records(RecordType type, const Log& log, Lsn start_lsn, std::string_view wal) {
+  const uint64_t max_record_bytes = options_.segment_bytes / 4;
+  while (!wal.empty()) {
+    const uint64_t size_bytes = wal.size() <= max_record_bytes
+                                    ? wal.size()
+                                    : max_record_bytes - (start_lsn.value + max_record_bytes) % kWalPageBytes;
+    journal_->append({type, log.timeline, start_lsn, wal.substr(0, size_bytes)});
+    start_lsn = start_lsn + size_bytes;
+    wal.remove_prefix(size_bytes);
+  }
+}
+
+}  // namespace baton::keeper

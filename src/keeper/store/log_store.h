@@ -1,0 +1,99 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "keeper/journal/journal.h"
+#include "keeper/store/log.h"
+#include "keeper/store/wal_cache.h"
+
+namespace baton::keeper {
+
+/// The keeper's logs and their journal. Callers change a log's acceptor and then save it here. Durable
+/// state changes in one way only, during replay and afterwards alike: by applying a synced record.
+class LogStore {
+ public:
+  struct Handlers {
+    /// A change of the log's metadata was accepted, or has become durable.
+    std::function<void(Log&)> handle_metadata_change;
+    /// WAL or metadata of the log has become durable.
+    std::function<void(Log&)> handle_flush;
+    /// readable_lsn has grown.
+    std::function<void(Log&)> handle_commit;
+    /// The keeper state's incarnation of that keeper has grown.
+    std::function<void(const std::string& keeper_id)> handle_incarnation_change;
+    /// The journal has prepared a further segment.
+    std::function<void()> handle_new_segment;
+  };
+
+  LogStore(const Options& options, Environment& environment, Handlers handlers);
+
+  /// Replays the journal, and blocks. A corrupt journal is quarantined, which leaves the store empty.
+  Status open();
+
+  /// Returns null for an unknown timeline.
+  [[nodiscard]] Log* find_log(TimelineId timeline) const;
+  /// Adds a log whose acceptor the caller initializes and saves.
+  Log& get_or_add_log(TimelineId timeline);
+  [[nodiscard]] const absl::btree_map<TimelineId, std::unique_ptr<Log>>& get_logs() const { return logs_; }
+
+  /// Queues a checkpoint if the acceptor has changed. Call it before any further WAL is appended.
+  void save_metadata(Log& log);
+  void save_checkpoint(Log& log);
+  /// Queues the commit, upload and trim positions if they have changed.
+  void save_progress(Log& log);
+
+  enum class AppendResult { kAccepted, kGap, kNoSpace };
+  /// Extends the log by the part of `wal` that it lacks. `wal` belongs to the installed history.
+  AppendResult append_wal(Log& log, Lsn start_lsn, std::string_view wal);
+  /// Stores WAL below the end of the log. The caller has checked Journal::has_space.
+  void copy_wal(Log& log, Lsn start_lsn, std::string_view wal);
+  /// Records a committed position of the installed history.
+  void advance_commit_lsn(Log& log, Lsn lsn);
+
+  [[nodiscard]] proto::KeeperState& get_state() { return state_; }
+  [[nodiscard]] const proto::KeeperState& get_state() const { return state_; }
+  void save_state();
+  [[nodiscard]] uint64_t get_incarnation(const std::string& keeper_id) const;
+  /// Gives this keeper an incarnation above `known_incarnation`. The caller saves the state.
+  void start_incarnation(uint64_t known_incarnation);
+  /// Adopts and saves the greater incarnations. One above this keeper's own makes it choose a higher one.
+  void merge_incarnations(const google::protobuf::Map<std::string, uint64_t>& incarnations);
+  [[nodiscard]] proto::DiskMarker get_durable_marker() const;
+  /// The segment of the latest durable keeper state.
+  [[nodiscard]] uint64_t get_state_segment_id() const { return state_segment_id_; }
+
+  [[nodiscard]] Journal& get_journal() { return *journal_; }
+  [[nodiscard]] const WalCache& get_cache() const { return cache_; }
+  [[nodiscard]] const JournalUsage& get_usage() const { return usage_; }
+
+ private:
+  Status apply_record(const Record& record, const SegmentSpan& span);
+  void apply_checkpoint(Log& log, proto::LogCheckpoint& checkpoint, const SegmentSpan& span);
+  void apply_progress(Log& log, const proto::LogProgress& progress);
+  void finish_batch();
+  void update_readable_lsn(Log& log);
+  void append_message(RecordType type, TimelineId timeline, const google::protobuf::Message& message);
+  void append_wal_records(RecordType type, const Log& log, Lsn start_lsn, std::string_view wal);
+
+  const Options& options_;
+  Environment& environment_;
+  Handlers handlers_;
+  JournalUsage usage_;
+  WalCache cache_;
+  absl::btree_map<TimelineId, std::unique_ptr<Log>> logs_;
+  proto::KeeperState state_;
+  uint64_t durable_incarnation_ = 0;
+  uint64_t state_segment_id_ = 0;
+  /// Empty during replay.
+  std::optional<Journal> journal_;
+  /// The logs that the current batch extended, and those that it has a checkpoint of.
+  std::vector<Log*> flushed_logs_;
+  std::vector<Log*> checkpointed_logs_;
+};
+
+}  // namespace baton::keeper

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+
+#include "keeper/serving/reader_tracker.h"
+#include "keeper/store/wal_reader.h"
+
+namespace baton::keeper {
+
+/// Bounds the journal. It trims each log behind its upload and its readers, and releases segments, oldest
+/// first, after it has rewritten what is still needed of them: checkpoints always, and WAL when the
+/// journal is mostly garbage. It also computes the quota usage that slows writers down.
+class SpaceManager {
+ public:
+  SpaceManager(const Options& options, Environment& environment, LogStore& store, WalReader& reader,
+               ReaderTracker& readers);
+
+  /// The log's commit or upload position, or one of its readers, has advanced.
+  void add_changed_log(Log& log) { changed_logs_.emplace(log.timeline, &log); }
+  /// Queues the positions of the changed logs in the journal.
+  void save_progress();
+  /// Returns LogPressure.quota_usage.
+  [[nodiscard]] float get_quota_usage(const Log& log) const;
+  void tick();
+
+ private:
+  struct Relocation {
+    Log* log = nullptr;
+    LsnRange range;
+  };
+
+  [[nodiscard]] bool has_disk_pressure() const;
+  void trim_log(Log& log, bool has_pressure);
+  void release_segments();
+  /// Returns whether the segment has no needed checkpoint or keeper state left.
+  bool rewrite_metadata(uint64_t segment_id);
+  [[nodiscard]] bool should_relocate(uint64_t live_bytes) const;
+  void plan_relocations(uint64_t segment_id);
+  void relocate_next_range();
+  /// Suspends release_segments until what has been queued is durable.
+  void wait_for_journal();
+  [[nodiscard]] uint64_t get_closed_bytes() const;
+
+  const Options& options_;
+  Environment& environment_;
+  LogStore& store_;
+  WalReader& reader_;
+  ReaderTracker& readers_;
+  absl::btree_map<TimelineId, Log*> changed_logs_;
+  TimePoint next_progress_time_;
+  TimePoint next_expiry_time_;
+  /// When each segment that is neither released nor current was first seen closed.
+  std::deque<TimePoint> close_times_;
+  std::deque<Relocation> relocations_;
+  bool may_use_reserve_ = false;
+  bool is_waiting_ = false;
+};
+
+}  // namespace baton::keeper

@@ -1,0 +1,267 @@
+#include "keeper/store/uploader.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "consensus/quorum.h"
+#include "log_client/wal_archive.h"
+
+namespace baton::keeper {
+namespace {
+
+constexpr size_t kMaxConcurrentUploadsPerLog = 4;
+/// Per rank: how long a keeper waits for the progress of others after an upload became due.
+constexpr Duration kTakeoverDelay = 2s;
+constexpr Duration kRequestedTakeoverDelay = 200ms;
+constexpr Duration kRetryDelay = 500ms;
+/// After a failure, uploads have this size until one succeeds, because every retry sends the content again.
+constexpr uint64_t kProbeBytes = 64 * kKiB;
+constexpr Duration kWaiterTimeout = 60s;
+constexpr Duration kWarningInterval = 10s;
+constexpr Duration kBufferRetention = 1s;
+constexpr size_t kMaxWaiterCount = 1024;
+
+}  // namespace
+
+Uploader::Uploader(const Options& options, Environment& environment, WalReader& reader,
+                   std::function<void(Log&)> handle_progress)
+    : options_(options),
+      environment_(environment),
+      reader_(reader),
+      handle_progress_(std::move(handle_progress)) {}
+
+void Uploader::add_log(Log& log) {
+  if (log.readable_lsn <= log.uploaded_lsn) return;
+  Backlog& backlog = get_backlog(log);
+  // By the next tick, a fast writer can have evicted this WAL from the cache.
+  if (log.has_taken_over_uploads && log.readable_lsn >= backlog.next_lsn + get_upload_bytes(log) &&
+      running_count_ < kMaxConcurrentUploads && is_upload_due(backlog, environment_.get_time())) {
+    start_upload(backlog);
+  }
+}
+
+void Uploader::advance_uploaded_lsn(Log& log, Lsn lsn) {
+  if (lsn <= log.uploaded_lsn) return;
+  log.uploaded_lsn = lsn;
+  if (const auto position = backlogs_.find(log.timeline); position != backlogs_.end()) {
+    Backlog& backlog = position->second;
+    backlog.next_lsn = std::max(backlog.next_lsn, lsn);
+    backlog.progress_time = environment_.get_time();
+    answer_waiters(backlog);
+  }
+  handle_progress_(log);
+}
+
+void Uploader::handle_upload_progress(Log& log, const proto::UploadProgress& progress) {
+  if (get_rank(log, progress.keeper_id()) < get_rank(log, options_.keeper_id))
+    log.has_taken_over_uploads = false;
+  advance_uploaded_lsn(log, Lsn(progress.uploaded_lsn()));
+}
+
+void Uploader::upload_until(Log& log, Lsn lsn, std::function<void(const Status&)> handler) {
+  if (lsn <= log.uploaded_lsn) return handler(OkStatus());
+  Backlog& backlog = get_backlog(log);
+  if (backlog.waiters.size() >= kMaxWaiterCount) {
+    return handler(make_error(StatusCode::kUnavailable, "{} requests already wait for uploads of timeline {}",
+                              backlog.waiters.size(), log.timeline));
+  }
+  backlog.waiters.push_back({lsn, environment_.get_time() + kWaiterTimeout, std::move(handler)});
+  start_due_uploads();
+}
+
+void Uploader::run_when_stopped(const Log& log, std::function<void()> action) {
+  const auto position = backlogs_.find(log.timeline);
+  if (position == backlogs_.end() || position->second.running_count == 0) return action();
+  position->second.stop_actions.push_back(std::move(action));
+}
+
+void Uploader::tick() {
+  if (!unused_buffers_.empty() && environment_.get_time() >= buffer_expiry_time_) unused_buffers_.pop_back();
+  for (auto& [timeline, backlog] : backlogs_) answer_waiters(backlog);
+  std::erase_if(backlogs_, [](const auto& entry) {
+    const Backlog& backlog = entry.second;
+    return backlog.running_count == 0 && backlog.waiters.empty() &&
+           backlog.log->readable_lsn <= backlog.log->uploaded_lsn;
+  });
+  start_due_uploads();
+}
+
+Uploader::Backlog& Uploader::get_backlog(Log& log) {
+  const auto [position, is_new] = backlogs_.try_emplace(log.timeline);
+  if (is_new) {
+    const TimePoint now = environment_.get_time();
+    position->second = {.log = &log, .next_lsn = log.uploaded_lsn, .progress_time = now, .start_time = now};
+  }
+  return position->second;
+}
+
+size_t Uploader::get_rank(const Log& log, const std::string& keeper_id) const {
+  const auto& members = log.acceptor.get_configuration().members();
+  const size_t member_count = members.size();
+  const size_t index = std::ranges::find(members, keeper_id, &proto::NodeAddress::id) - members.begin();
+  // The random timeline spreads the first rank over the keepers.
+  return index == member_count ? index : (index + log.timeline.value % member_count) % member_count;
+}
+
+uint64_t Uploader::get_upload_bytes(const Log& log) const {
+  return log.quota_bytes == 0 ? options_.upload_bytes
+                              : std::clamp<uint64_t>(log.quota_bytes / 8, 1, options_.upload_bytes);
+}
+
+bool Uploader::is_upload_due(const Backlog& backlog, TimePoint now) const {
+  const Log& log = *backlog.log;
+  if (log.readable_lsn <= backlog.next_lsn || now < backlog.retry_time) return false;
+  if (backlog.running_count >= (backlog.last_error.ok() ? kMaxConcurrentUploadsPerLog : 1)) return false;
+  const int64_t rank = log.has_taken_over_uploads ? 0 : get_rank(log, options_.keeper_id);
+  for (const Waiter& waiter : backlog.waiters) {
+    const TimePoint request_time = std::max(waiter.deadline - kWaiterTimeout, backlog.progress_time);
+    if (waiter.lsn > backlog.next_lsn && now >= request_time + rank * kRequestedTakeoverDelay) return true;
+  }
+  // A keeper that stands by allows for the upload that the first one has in flight.
+  const bool is_large = log.readable_lsn - backlog.next_lsn >= get_upload_bytes(log) * (rank == 0 ? 1 : 2);
+  const TimePoint since = rank == 0 ? backlog.start_time : backlog.progress_time;
+  return now >= since + (is_large ? Duration::zero() : options_.upload_age) + rank * kTakeoverDelay;
+}
+
+void Uploader::start_due_uploads() {
+  const TimePoint now = environment_.get_time();
+  auto position = backlogs_.upper_bound(last_started_timeline_);
+  for (size_t idle_count = 0; idle_count < backlogs_.size() && running_count_ < kMaxConcurrentUploads;
+       ++position) {
+    if (position == backlogs_.end()) position = backlogs_.begin();
+    const bool is_started = is_upload_due(position->second, now) && start_upload(position->second);
+    idle_count = is_started ? 0 : idle_count + 1;
+  }
+}
+
+bool Uploader::start_upload(Backlog& backlog) {
+  Log& log = *backlog.log;
+  backlog.next_lsn = std::max(backlog.next_lsn, log.uploaded_lsn);
+  const uint64_t max_bytes =
+      backlog.last_error.ok() ? get_upload_bytes(log) : std::min(get_upload_bytes(log), kProbeBytes);
+  const LsnRange range{backlog.next_lsn,
+                       WalReader::find_read_end(log, {backlog.next_lsn, log.readable_lsn}, max_bytes)};
+  // This keeper skipped that WAL; a peer uploads it, or this one does once it has copied it.
+  if (range.end_lsn == range.start_lsn) return false;
+  // Uploading each piece as it is copied would keep a peer that has all the WAL from taking over.
+  const bool ends_at_gap =
+      range.end_lsn < log.readable_lsn && WalReader::find_read_end(log, {range.end_lsn, log.readable_lsn},
+                                                                   get_upload_bytes(log)) == range.end_lsn;
+  const Duration last_rank_delay = log.acceptor.get_configuration().members_size() * kTakeoverDelay;
+  if (ends_at_gap && environment_.get_time() < backlog.progress_time + last_rank_delay) return false;
+  const uint64_t rate_bytes = get_upload_rate(backlog, range);
+  log.has_taken_over_uploads = true;
+  last_started_timeline_ = log.timeline;
+  backlog.next_lsn = range.end_lsn;
+  backlog.start_time = environment_.get_time();
+  ++backlog.running_count;
+  ++running_count_;
+  reader_.read(
+      log, range,
+      [this, &backlog, range, rate_bytes](StatusOr<std::string> wal) {
+        if (wal.ok() && backlog.log->is_removed())
+          wal = make_error(StatusCode::kCancelled, "the log was removed");
+        if (!wal.ok()) return finish_upload(backlog, range, wal.status());
+        upload_buffer(backlog, range, *std::move(wal), rate_bytes);
+      },
+      take_buffer());
+  return true;
+}
+
+uint64_t Uploader::get_upload_rate(const Backlog& backlog, LsnRange range) const {
+  // At the speed of the link, an upload fills the queues that appends and acknowledgements pass through.
+  const Log& log = *backlog.log;
+  const double accumulation_seconds = to_seconds(environment_.get_time() - backlog.start_time);
+  const bool is_writer_fast = static_cast<double>(range.end_lsn - range.start_lsn) >
+                              accumulation_seconds * static_cast<double>(options_.upload_rate_bytes);
+  const bool is_urgent =
+      !backlog.waiters.empty() || log.readable_lsn - range.end_lsn >= get_upload_bytes(log);
+  return is_writer_fast || is_urgent ? 0 : options_.upload_rate_bytes;
+}
+
+void Uploader::upload_buffer(Backlog& backlog, LsnRange range, std::string buffer, uint64_t rate_bytes) {
+  auto content = std::make_shared<std::string>(std::move(buffer));
+  environment_.run_in_background(
+      WorkKind::kUpload,
+      [archive = log_client::WalArchive(environment_.get_object_store(), backlog.log->timeline), range,
+       content, rate_bytes] { return archive.upload_in_place(range.start_lsn, *content, rate_bytes); },
+      [this, &backlog, range, content](const Status& status) {
+        unused_buffers_.push_back(std::move(*content));
+        buffer_expiry_time_ = environment_.get_time() + kBufferRetention;
+        finish_upload(backlog, range, status);
+      });
+}
+
+std::string Uploader::take_buffer() {
+  std::string buffer;
+  if (!unused_buffers_.empty()) {
+    buffer = std::move(unused_buffers_.back());
+    unused_buffers_.pop_back();
+  }
+  buffer.resize(log_client::WalArchive::kHeaderBytes);
+  return buffer;
+}
+
+void Uploader::finish_upload(Backlog& backlog, LsnRange range, const Status& status) {
+  Log& log = *backlog.log;
+  const TimePoint now = environment_.get_time();
+  --backlog.running_count;
+  --running_count_;
+  const bool had_error = !std::exchange(backlog.last_error, status).ok();
+  if (status.ok()) {
+    statistics_.uploaded_bytes += range.end_lsn - range.start_lsn;
+    Lsn& end_lsn = backlog.finished_ranges[range.start_lsn];
+    end_lsn = std::max(end_lsn, range.end_lsn);
+    // The WAL after a probe has been due since the failure.
+    if (had_error) backlog.start_time = std::min(backlog.start_time, now - options_.upload_age);
+  } else {
+    ++statistics_.failure_count;
+    backlog.next_lsn = std::max(log.uploaded_lsn, std::min(backlog.next_lsn, range.start_lsn));
+    backlog.retry_time = now + kRetryDelay;
+    backlog.start_time = std::min(backlog.start_time, now - options_.upload_age);
+    if (now >= next_warning_time_ && !log.is_removed()) {
+      next_warning_time_ = now + kWarningInterval;
+      spdlog::warn("cannot upload WAL of timeline {} from {}: {}", log.timeline, range.start_lsn, status);
+    }
+  }
+
+  Lsn uploaded_lsn = log.uploaded_lsn;
+  while (!backlog.finished_ranges.empty() && backlog.finished_ranges.begin()->first <= uploaded_lsn) {
+    uploaded_lsn = std::max(uploaded_lsn, backlog.finished_ranges.begin()->second);
+    backlog.finished_ranges.erase(backlog.finished_ranges.begin());
+  }
+  advance_uploaded_lsn(log, uploaded_lsn);
+  if (status.ok() && !log.is_removed()) {
+    proto::UploadProgress progress;
+    progress.set_timeline(log.timeline.value);
+    progress.set_keeper_id(options_.keeper_id);
+    progress.set_uploaded_lsn(uploaded_lsn.value);
+    for (const proto::NodeAddress& keeper : consensus::list_keepers(log.acceptor.get_configuration())) {
+      if (keeper.id() != options_.keeper_id) environment_.send_upload_progress(keeper, progress);
+    }
+  }
+  if (backlog.running_count == 0) {
+    for (const auto& action : std::exchange(backlog.stop_actions, {})) action();
+  }
+  start_due_uploads();
+}
+
+void Uploader::answer_waiters(Backlog& backlog) {
+  if (backlog.waiters.empty()) return;
+  const Log& log = *backlog.log;
+  for (Waiter& waiter : std::exchange(backlog.waiters, {})) {
+    if (waiter.lsn <= log.uploaded_lsn) {
+      waiter.handler(OkStatus());
+    } else if (environment_.get_time() >= waiter.deadline || log.is_removed()) {
+      waiter.handler(
+          make_error(StatusCode::kUnavailable,
+                     "cannot upload timeline {} up to {}: commit_lsn={} uploaded_lsn={} last_error={}",
+                     log.timeline, waiter.lsn, log.readable_lsn, log.uploaded_lsn, backlog.last_error));
+    } else {
+      backlog.waiters.push_back(std::move(waiter));
+    }
+  }
+}
+
+}  // namespace baton::keeper

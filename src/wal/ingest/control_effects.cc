@@ -1,0 +1,86 @@
+#include "wal/baton_records.h"
+#include "wal/ingest/record_effects.h"
+
+namespace baton::wal {
+namespace {
+
+/// Bounds the term-start WAL. A compute reserves about 2,000 transaction ids ahead.
+constexpr uint64_t kMaxReservedXidCount = 1 << 20;
+
+}  // namespace
+
+void RecordEffects::apply_xlog_record() {
+  switch (record_.info) {
+    case XLOG_CHECKPOINT_SHUTDOWN:
+      return apply_shutdown_checkpoint();
+    case XLOG_CHECKPOINT_REDO:
+      state_.pending_checkpoint = state_.cluster;
+      state_.pending_checkpoint->control.checkPointCopy.redo = record_.start_lsn.value;
+      return;
+    case XLOG_CHECKPOINT_ONLINE:
+      return apply_online_checkpoint();
+    case XLOG_NOOP:
+      return apply_xid_reservation();
+    case XLOG_NEXTOID:
+      get_counters().nextOid = reader_.read_value<Oid>();
+      return;
+    case XLOG_PARAMETER_CHANGE:
+      return apply_parameter_change();
+    case XLOG_FPW_CHANGE:
+      get_counters().fullPageWrites = reader_.read_value<uint8_t>() != 0;
+      return;
+    default:
+      return;
+  }
+}
+
+void RecordEffects::apply_shutdown_checkpoint() {
+  get_counters() = reader_.read_value<CheckPoint>();
+  is_malformed_ = get_counters().redo != record_.start_lsn.value;
+  state_.cluster.control.checkPoint = record_.start_lsn.value;
+  state_.pending_checkpoint.reset();
+  state_.latest_checkpoint = state_.cluster;
+  // Only prepared transactions outlive a term.
+  drop_uncommitted_relations();
+}
+
+void RecordEffects::apply_online_checkpoint() {
+  // The counters date from the start of the checkpoint. nextOid wraps around, so it is no lower bound.
+  const auto checkpoint = reader_.read_value<CheckPoint>();
+  get_counters().nextXid.value = std::max(get_counters().nextXid.value, checkpoint.nextXid.value);
+  advance_next_multixact(checkpoint.nextMulti, checkpoint.nextMultiOffset);
+  advance_oldest_xid(checkpoint.oldestXid, checkpoint.oldestXidDB);
+  advance_oldest_multixact(checkpoint.oldestMulti, checkpoint.oldestMultiDB);
+
+  std::optional<ClusterState> at_redo = std::exchange(state_.pending_checkpoint, std::nullopt);
+  if (!at_redo || at_redo->control.checkPointCopy.redo != checkpoint.redo) {
+    is_malformed_ = true;
+    return;
+  }
+  at_redo->control.checkPoint = record_.start_lsn.value;
+  at_redo->control.checkPointCopy = checkpoint;
+  state_.latest_checkpoint = *std::move(at_redo);
+}
+
+void RecordEffects::apply_parameter_change() {
+  // The two flags are read as bytes, because a bool must not hold any other value than 0 and 1.
+  const auto change = reader_.read_value<xl_parameter_change, offsetof(xl_parameter_change, wal_log_hints)>();
+  ControlFileData& control = state_.cluster.control;
+  control.MaxConnections = change.MaxConnections;
+  control.max_worker_processes = change.max_worker_processes;
+  control.max_wal_senders = change.max_wal_senders;
+  control.max_prepared_xacts = change.max_prepared_xacts;
+  control.max_locks_per_xact = change.max_locks_per_xact;
+  control.wal_level = control.checkPointCopy.wal_level = change.wal_level;
+  control.wal_log_hints = reader_.read_value<uint8_t>() != 0;
+  control.track_commit_timestamp = reader_.read_value<uint8_t>() != 0;
+}
+
+void RecordEffects::apply_xid_reservation() {
+  const std::optional<XidReservation> reservation = parse_xid_reservation(record_.main_data);
+  is_malformed_ = !reservation || reservation->limit > get_counters().nextXid.value + kMaxReservedXidCount;
+  if (is_malformed_) return;
+  state_.cluster.reserved_xid_limit = std::max(state_.cluster.reserved_xid_limit, reservation->limit);
+}
+
+}  // namespace baton::wal

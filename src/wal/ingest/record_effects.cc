@@ -1,0 +1,39 @@
+#include "wal/ingest/record_effects.h"
+
+namespace baton::wal {
+
+Status RecordEffects::apply_all() {
+  state_.cluster.observe_xid(record_.xid);
+  switch (record_.resource_manager) {
+    case RM_XLOG_ID:
+      apply_xlog_record();
+      break;
+    case RM_XACT_ID:
+      apply_transaction_record();
+      break;
+    case RM_SMGR_ID:
+      record_.info == XLOG_SMGR_CREATE ? create_fork() : truncate_relation();
+      break;
+    case RM_CLOG_ID:
+      apply_commit_log_record();
+      break;
+    case RM_DBASE_ID:
+      apply_database_record();
+      break;
+    case RM_TBLSPC_ID:
+      apply_tablespace_record();
+      break;
+    case RM_MULTIXACT_ID:
+      apply_multixact_record();
+      break;
+    case RM_RELMAP_ID:
+      update_relation_map();
+      break;
+    default:
+      // The others change only the blocks that they reference, or serve standbys and logical decoding.
+      break;
+  }
+  return is_malformed_ || reader_.has_overrun() ? make_malformed_error(record_) : OkStatus();
+}
+
+}  // namespace baton::wal

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <span>
+#include <string>
+
+#include "common/postgres_runtime.h"
+#include "wal/ingest/ingester.h"
+
+namespace baton::wal {
+
+struct Startup {
+  /// The compressed data directory, without configuration files.
+  std::string archive;
+  /// As in proto::StartupReply.
+  std::string term_start_wal;
+  Lsn start_lsn;
+};
+
+/// Returns the pages of `keys` at `lsn`, concatenated; zeros for a key without versions. May block.
+using PageReader = std::function<StatusOr<std::string>(std::span<const PageKey> keys, Lsn lsn)>;
+
+/// Builds what a compute starts from: a primary or a replica, depending on the origin of `state`.
+StatusOr<Startup> build_startup(const StartupState& state, const PageReader& read_pages);
+
+/// Writes an archive's files into the existing `data_directory`, without syncing.
+Status extract_archive(std::string_view archive, const std::filesystem::path& data_directory);
+
+/// Creates the database from which every tenant starts, by running initdb in `scratch_directory`. Emits
+/// one image per key, all at the get_record_end_lsn of the returned Ingester snapshot, in any key order.
+StatusOr<std::string> create_template(const PostgresRuntime& runtime,
+                                      const std::filesystem::path& scratch_directory, VersionSink& sink);
+
+}  // namespace baton::wal
