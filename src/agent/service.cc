@@ -5,11 +5,11 @@
 #include <boost/asio/as_tuple.hpp>
 
 #include "agent/health/disk_check.h"
-#include "agent/term/handover.h"
-#include "agent/process/memory_limit.h"
 #include "agent/options.h"
-#include "agent/term/pageserver_client.h"
+#include "agent/process/memory_limit.h"
 #include "agent/tenant_supervisor.h"
+#include "agent/term/handover.h"
+#include "agent/term/pageserver_client.h"
 #include "runtime/metrics.h"
 
 namespace baton::agent {

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "agent/term/primary.h"
 #include "agent/replica.h"
+#include "agent/term/primary.h"
 
 namespace baton::agent {
 

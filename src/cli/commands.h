@@ -7,8 +7,8 @@
 
 #include "cli/cluster_client.h"
 #include "cli/local_cluster.h"
+#include "cluster_status/node_reports.h"
 #include "common/status.h"
-#include "survey/survey.h"
 
 namespace baton::cli {
 
@@ -46,7 +46,7 @@ StatusOr<std::string> start_cluster(const std::filesystem::path& directory, cons
 /// Adds --host and --base-port.
 void add_address_options(CLI::App& command, UpOptions& options);
 /// Returns what `baton status --json` prints.
-survey::Json make_status_document(ClusterClient& cluster);
+cluster_status::Json make_status_document(ClusterClient& cluster);
 
 void add_cluster_commands(CLI::App& app, CommandLine& command_line);
 void add_credentials_command(CLI::App& app, CommandLine& command_line);

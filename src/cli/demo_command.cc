@@ -13,7 +13,7 @@
 namespace baton::cli {
 namespace {
 
-using survey::Json;
+using cluster_status::Json;
 
 /// Beside the range of a default cluster.
 constexpr int kDefaultBasePort = 7432;

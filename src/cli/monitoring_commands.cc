@@ -1,6 +1,6 @@
 #include "cli/commands.h"
 #include "cli/table.h"
-#include "survey/events.h"
+#include "cluster_status/events.h"
 
 namespace baton::cli {
 namespace {
@@ -14,7 +14,7 @@ Status print_events(ClusterClient& cluster, const EventOptions& options) {
   ASSIGN_OR_RETURN(const auto tenant, cluster.find_tenant(options.name));
   ASSIGN_OR_RETURN(const auto* catalog, cluster.get_catalog());
   ASSIGN_OR_RETURN(const Json events,
-                   cluster.run(survey::fetch_events(
+                   cluster.run(cluster_status::fetch_events(
                        &cluster.get_client(), {catalog->nodes().begin(), catalog->nodes().end()}, tenant)));
   options.is_json ? print_json(events) : print_table(events, {"time", "kind", "term", "node", "description"});
   return OkStatus();

@@ -3,20 +3,20 @@
 #include "catalog/etcd_client.h"
 #include "cli/commands.h"
 #include "cli/table.h"
-#include "survey/survey.h"
+#include "cluster_status/node_reports.h"
 
 namespace baton::cli {
 namespace {
 
-using survey::kNodeTimeout;
-using survey::Survey;
+using cluster_status::kNodeTimeout;
+using cluster_status::NodeReports;
 
-Task<Status> survey_etcd(Executor blocking_executor, proto::NodeAddress member, std::string endpoint,
-                         http::TlsOptions tls, Survey* survey) {
+Task<Status> query_etcd(Executor blocking_executor, proto::NodeAddress member, std::string endpoint,
+                        http::TlsOptions tls, NodeReports* reports) {
   CO_RETURN_IF_ERROR(co_await run_blocking(blocking_executor, [&] {
     return catalog::EtcdClient({endpoint}, kNodeTimeout, tls).get("probe").status();
   }));
-  survey->node_statuses[member.id()];
+  reports->node_statuses[member.id()];
   co_return OkStatus();
 }
 
@@ -43,24 +43,24 @@ std::vector<proto::NodeRecord> list_all_nodes(const ClusterClient& cluster,
   return nodes;
 }
 
-Survey survey_nodes(ClusterClient& cluster, const std::vector<proto::NodeRecord>& nodes) {
-  Survey survey;
+NodeReports query_nodes(ClusterClient& cluster, const std::vector<proto::NodeRecord>& nodes) {
+  NodeReports reports;
   asio::thread_pool pool(cluster.get_etcd_endpoints().size());
   std::vector<Task<Status>> tasks;
   tasks.reserve(nodes.size());
   for (const auto& record : nodes) {
     tasks.push_back(record.role() == "etcd"
-                        ? survey_etcd(pool.get_executor(), record.node(), record.node().address(),
-                                      cluster.get_etcd_tls(), &survey)
-                        : survey::survey_node(&cluster.get_client(), record, &survey));
+                        ? query_etcd(pool.get_executor(), record.node(), record.node().address(),
+                                     cluster.get_etcd_tls(), &reports)
+                        : cluster_status::query_node(&cluster.get_client(), record, &reports));
   }
   cluster.run(await_all(std::move(tasks)));
-  return survey;
+  return reports;
 }
 
-Json describe_local_node(const proto::NodeRecord& record, const Survey& survey,
+Json describe_local_node(const proto::NodeRecord& record, const NodeReports& reports,
                          const std::vector<NodeProcess>& local_nodes) {
-  Json node = survey::describe_node(record, survey);
+  Json node = cluster_status::describe_node(record, reports);
   for (const NodeProcess& local_node : local_nodes) {
     if (local_node.get_node().id != record.node().id() || !node["pid"].is_null()) continue;
     node["data_dir"] = local_node.get_data_directory();
@@ -93,14 +93,14 @@ Json make_status_document(ClusterClient& cluster) {
   const proto::CatalogSnapshot& catalog =
       *cluster.get_catalog().value_or(&proto::CatalogSnapshot::default_instance());
   const auto nodes = list_all_nodes(cluster, catalog);
-  const Survey survey = survey_nodes(cluster, nodes);
+  const NodeReports reports = query_nodes(cluster, nodes);
   const auto local_nodes = cluster.list_local_nodes();
   Json document = {{"nodes", Json::array()}, {"tenants", Json::array()}};
   for (const auto& record : nodes)
-    document["nodes"].push_back(describe_local_node(record, survey, local_nodes));
+    document["nodes"].push_back(describe_local_node(record, reports, local_nodes));
   for (const auto& record : catalog.tenants()) {
     if (record.state() == proto::TenantRecord::ACTIVE)
-      document["tenants"].push_back(describe_tenant(record, survey));
+      document["tenants"].push_back(describe_tenant(record, reports));
   }
   return document;
 }

@@ -9,4 +9,4 @@ endforeach()
 configure_file(assets.cc.in assets.cc @ONLY)
 
 baton_add_library(console SOURCES console.cc documents.cc ${CMAKE_CURRENT_BINARY_DIR}/assets.cc
-                  DEPENDS baton_node baton_survey)
+                  DEPENDS baton_node baton_cluster_status)

@@ -1,14 +1,14 @@
 #include "console/documents.h"
 
+#include "cluster_status/events.h"
 #include "consensus/quorum.h"
 #include "protocol/monitoring.pb.h"
 #include "protocol/pageserver.pb.h"
-#include "survey/events.h"
 
 namespace baton::console {
 namespace {
 
-using survey::kNodeTimeout;
+using cluster_status::kNodeTimeout;
 
 /// Collects one tenant's document from concurrent requests.
 class TenantDocument {
@@ -22,12 +22,12 @@ class TenantDocument {
     for (const auto& record : catalog_->list_nodes("controller")) event_sources.push_back(*record);
     for (const auto& record : catalog_->list_nodes("keeper")) {
       if (consensus::is_listed(tenant_->keepers(), record->node().id()))
-        requests.push_back(survey::survey_node(client_, *record, &survey_, timeline_));
+        requests.push_back(cluster_status::query_node(client_, *record, &reports_, timeline_));
     }
     for (const auto& record : catalog_->list_nodes("agent")) {
-      if (!survey::is_tenant_agent(*tenant_, record->node().id())) continue;
+      if (!cluster_status::is_tenant_agent(*tenant_, record->node().id())) continue;
       event_sources.push_back(*record);
-      requests.push_back(survey::survey_node(client_, *record, &survey_, timeline_));
+      requests.push_back(cluster_status::query_node(client_, *record, &reports_, timeline_));
       requests.push_back(fetch_activity(record->node()));
     }
     requests.push_back(fetch_events(std::move(event_sources)));
@@ -35,7 +35,7 @@ class TenantDocument {
     add_keeper_positions();
     co_await add_pageserver_positions();
 
-    Json document = survey::describe_tenant(*tenant_, survey_);
+    Json document = cluster_status::describe_tenant(*tenant_, reports_);
     document.update({{"time_ms", get_unix_time_us() / 1000},
                      {"positions", std::move(positions_)},
                      {"sample_series", std::move(sample_series_)},
@@ -54,7 +54,7 @@ class TenantDocument {
   }
 
   Task<Status> fetch_events(std::vector<proto::NodeRecord> nodes) {
-    CO_ASSIGN_OR_RETURN(events_, co_await survey::fetch_events(client_, std::move(nodes), *tenant_));
+    CO_ASSIGN_OR_RETURN(events_, co_await cluster_status::fetch_events(client_, std::move(nodes), *tenant_));
     co_return OkStatus();
   }
 
@@ -85,7 +85,7 @@ class TenantDocument {
   void add_keeper_positions() {
     consensus::QuorumView view(tenant_->keepers());
     uint64_t uploaded_lsn = 0;
-    for (const auto& [timeline, state] : survey_.log_states) {
+    for (const auto& [timeline, state] : reports_.log_states) {
       view.update_state(state);
       uploaded_lsn = std::max(uploaded_lsn, state.uploaded_lsn());
     }
@@ -99,7 +99,7 @@ class TenantDocument {
 
   Task<> add_pageserver_positions() {
     // The request would attach the shards of a suspended tenant.
-    if (survey_.computes.empty()) co_return;
+    if (reports_.computes.empty()) co_return;
     std::vector<Task<Status>> requests;
     for (int index = 0; index < tenant_->shards_size(); ++index) {
       for (const std::string& node_id : tenant_->shards(index).pageservers())
@@ -132,7 +132,7 @@ class TenantDocument {
   const catalog::CatalogCache* catalog_;
   catalog::TenantPtr tenant_;
   TimelineId timeline_;
-  survey::Survey survey_;
+  cluster_status::NodeReports reports_;
   Json positions_ = Json::array();
   /// One array of samples per term.
   Json sample_series_ = Json::array();
@@ -143,18 +143,18 @@ class TenantDocument {
 
 Task<Json> make_overview(rpc::Client* client, const catalog::CatalogCache* catalog) {
   const proto::CatalogSnapshot snapshot = catalog->get_snapshot();
-  survey::Survey survey;
+  cluster_status::NodeReports reports;
   std::vector<Task<Status>> requests;
   for (const auto& record : snapshot.nodes())
-    requests.push_back(survey::survey_node(client, record, &survey));
+    requests.push_back(cluster_status::query_node(client, record, &reports));
   co_await await_all(std::move(requests));
 
   Json nodes = Json::array();
-  for (const auto& record : snapshot.nodes()) nodes.push_back(survey::describe_node(record, survey));
+  for (const auto& record : snapshot.nodes()) nodes.push_back(cluster_status::describe_node(record, reports));
   Json tenants = Json::array();
   for (const auto& record : snapshot.tenants()) {
     if (record.state() == proto::TenantRecord::ACTIVE)
-      tenants.push_back(survey::describe_tenant(record, survey));
+      tenants.push_back(cluster_status::describe_tenant(record, reports));
   }
   co_return Json{{"is_catalog_current", catalog->is_current()},
                  {"nodes", std::move(nodes)},

@@ -1,13 +1,13 @@
 #pragma once
 
 #include "catalog/catalog_cache.h"
-#include "survey/survey.h"
+#include "cluster_status/node_reports.h"
 
 /// The JSON that the console's pages display. Each document is ready within about two seconds, whichever
 /// nodes are down.
 namespace baton::console {
 
-using survey::Json;
+using cluster_status::Json;
 
 /// Returns every node and tenant.
 Task<Json> make_overview(rpc::Client* client, const catalog::CatalogCache* catalog);

@@ -2,17 +2,17 @@
 
 #include "common/crypto.h"
 #include "console/console.h"
-#include "controller/recovery/catalog_backup.h"
-#include "controller/recovery/catalog_restoration.h"
 #include "controller/event_collector.h"
 #include "controller/placement/load_monitor.h"
+#include "controller/recovery/catalog_backup.h"
+#include "controller/recovery/catalog_restoration.h"
+#include "controller/recovery/tenant_recovery.h"
 #include "controller/repair/node_drain.h"
 #include "controller/repair/repairer.h"
 #include "controller/tenant/tenant_creation.h"
 #include "controller/tenant/tenant_deletion.h"
 #include "controller/tenant/tenant_flush.h"
 #include "controller/tenant/tenant_options.h"
-#include "controller/recovery/tenant_recovery.h"
 #include "controller/tenant/tenant_split.h"
 
 namespace baton::controller {

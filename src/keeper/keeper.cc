@@ -54,8 +54,8 @@ Keeper::Keeper(Options options, Environment& environment)
                   [this](Log& log) {
                     handle_log_change(log);
                     poller_.add_peers(log);
-                    const bool is_new =
-                        log.proof == Proof::kComplete && log.acceptor.get_configuration().generation() == 1;
+                    const bool is_new = log.verification == Verification::kComplete &&
+                                        log.acceptor.get_configuration().generation() == 1;
                     if (!is_new) synchronizer_.request_sync(log);
                   }),
       poller_(options_, environment, store_, verifier_, membership_,

@@ -4,11 +4,11 @@
 #include <string_view>
 
 #include "keeper/journal/append_scheduler.h"
+#include "keeper/recovery/synchronizer.h"
 #include "keeper/serving/read_server.h"
 #include "keeper/serving/silence_detector.h"
-#include "keeper/store/space_manager.h"
 #include "keeper/serving/streams.h"
-#include "keeper/recovery/synchronizer.h"
+#include "keeper/store/space_manager.h"
 
 namespace baton::keeper {
 

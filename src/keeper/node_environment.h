@@ -4,8 +4,8 @@
 
 #include <map>
 
-#include "keeper/recovery/etcd_control_plane.h"
 #include "keeper/journal/file_storage.h"
+#include "keeper/recovery/etcd_control_plane.h"
 #include "node/node.h"
 
 namespace baton::keeper {

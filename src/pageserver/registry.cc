@@ -181,7 +181,7 @@ void Registry::reconcile(TimelineId timeline) {
   if (tenant && tenant->state() == proto::TenantRecord::ACTIVE) {
     const auto shard_count = static_cast<uint32_t>(tenant->shards_size());
     for (ShardId shard{0, shard_count}; shard.index < shard_count; ++shard.index) {
-      if (get_role(*tenant, shard, context_.node_id) == Role::kGuest) continue;
+      if (get_role(*tenant, shard, context_.node_id) == Role::kUnassigned) continue;
       slots_.try_emplace({timeline, shard});
       is_assigned = true;
     }
@@ -208,7 +208,7 @@ bool Registry::reconcile_slot(const ShardKey& key, Slot& slot, const catalog::Te
     });
     return true;
   }
-  if (!is_served(tenant) || get_role(*tenant, key.shard, context_.node_id) == Role::kGuest) {
+  if (!is_served(tenant) || get_role(*tenant, key.shard, context_.node_id) == Role::kUnassigned) {
     discard_local_state(context_, key);
     return false;
   }
@@ -249,8 +249,9 @@ Task<> Registry::run_maintenance() {
       const bool is_due = slot.should_check_manifest || slot.idle.next_maintenance_us <= now_us;
       if (slot.timeline || !is_due || attach_count == kMaxMaintenanceAttachCount) continue;
       catalog::TenantPtr tenant = node_.catalog->find_tenant(key.timeline);
-      const Role role = is_served(tenant) ? get_role(*tenant, key.shard, context_.node_id) : Role::kGuest;
-      if (role == Role::kGuest || (role == Role::kFollower && !slot.should_check_manifest)) continue;
+      const Role role =
+          is_served(tenant) ? get_role(*tenant, key.shard, context_.node_id) : Role::kUnassigned;
+      if (role == Role::kUnassigned || (role == Role::kFollower && !slot.should_check_manifest)) continue;
       attach(key, slot, std::move(tenant));
       ++attach_count;
     }

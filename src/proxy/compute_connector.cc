@@ -117,18 +117,18 @@ Task<StatusOr<SessionSetup>> ComputeConnector::try_primary(Request* request) {
   const PrimaryLocator::Location location = primaries_.locate_primary(*tenant);
   const proto::Writer& writer = location.writer;
   const TimePoint now = Clock::now();
-  if (!location.obstacle.empty()) {
+  if (!location.unavailable_reason.empty()) {
     // Verifiers from before a password change would refuse the new password.
     if (location.is_stopped && !request->client_key && !writer.logins().roles().empty() &&
         writer.logins().credentials_version() == tenant->credentials_version()) {
       CO_RETURN_IF_ERROR(co_await authenticate_before_resume(request, writer.logins()));
-      co_return absl::UnavailableError(location.obstacle);
+      co_return absl::UnavailableError(location.unavailable_reason);
     }
     if (location.is_stopped || (writer.term() != 0 && now > request->start_time + kStartRequestDelay)) {
       primaries_.request_start(tenant);
     }
     co_await primaries_.wait_for_change(timeline, std::min(request->deadline, now + kRecheckInterval));
-    co_return absl::UnavailableError(location.obstacle);
+    co_return absl::UnavailableError(location.unavailable_reason);
   }
 
   const Term term(writer.term());

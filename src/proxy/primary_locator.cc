@@ -35,25 +35,27 @@ PrimaryLocator::Location PrimaryLocator::locate_primary(const proto::TenantRecor
   watcher_.watch(timeline, tenant.keepers());
   const consensus::QuorumView& view = *watcher_.find_view(timeline);
   if (!view.has_quorum([](const proto::LogState&) { return true; }))
-    return {.obstacle = describe_missing_quorum(view)};
+    return {.unavailable_reason = describe_missing_quorum(view)};
 
   Location location{.writer = *consensus::find_latest_writer(view)};
   const proto::Writer& writer = location.writer;
   if (consensus::is_term_fenced(view, Term(writer.term()))) {
-    location.obstacle = fmt::format("the election of a successor to term {} has not finished", writer.term());
+    location.unavailable_reason =
+        fmt::format("the election of a successor to term {} has not finished", writer.term());
   } else if (writer.phase() == proto::Writer::STARTING) {
-    location.obstacle =
+    location.unavailable_reason =
         fmt::format("the compute of term {} is still starting on {}", writer.term(), writer.agent_id());
   } else if (writer.phase() != proto::Writer::READY) {
     location.is_stopped = true;
-    location.obstacle = "no agent has started a compute";
+    location.unavailable_reason = "no agent has started a compute";
   } else if (view.has_quorum([](const proto::LogState& state) { return state.is_writer_silent(); })) {
-    location.obstacle = fmt::format("the compute of term {} on {} is silent, and no agent has replaced it",
-                                    writer.term(), writer.agent_id());
+    location.unavailable_reason =
+        fmt::format("the compute of term {} on {} is silent, and no agent has replaced it", writer.term(),
+                    writer.agent_id());
   }
   Status& request_error = get_state(timeline)->request_error;
-  if (location.obstacle.empty()) request_error = OkStatus();
-  if (!request_error.ok()) location.obstacle += fmt::format(" ({})", request_error);
+  if (location.unavailable_reason.empty()) request_error = OkStatus();
+  if (!request_error.ok()) location.unavailable_reason += fmt::format(" ({})", request_error);
   return location;
 }
 
@@ -118,7 +120,7 @@ Task<> PrimaryLocator::probe_primary(std::string tenant_name) {
   const TimelineId timeline(tenant->timeline());
   const auto state = get_state(timeline);
   const Location location = locate_primary(*tenant);
-  if (!location.obstacle.empty() || std::exchange(state->is_probe_running, true)) co_return;
+  if (!location.unavailable_reason.empty() || std::exchange(state->is_probe_running, true)) co_return;
   while (!is_replaced(timeline, Term(location.writer.term())) && !locate_primary(*tenant).is_stopped) {
     const TimePoint start_time = Clock::now();
     if ((co_await rpc::connect_socket(location.writer.address(), kProbeTimeout)).ok()) {

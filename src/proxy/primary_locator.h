@@ -21,7 +21,7 @@ class PrimaryLocator {
     /// A writer in phase NONE or SUSPENDED, which only request_start ends.
     bool is_stopped = false;
     /// Why connections cannot use `writer`; empty if they can.
-    std::string obstacle;
+    std::string unavailable_reason;
   };
 
   explicit PrimaryLocator(node::Node& node);

@@ -58,7 +58,7 @@ SSL_CTX* TlsSession::get_context() {
     SSL_CTX* created = SSL_CTX_new(TLS_method());
     BATON_CHECK(created != nullptr && SSL_CTX_set_min_proto_version(created, TLS1_3_VERSION) == 1 &&
                 SSL_CTX_set_ciphersuites(created, "TLS_AES_128_GCM_SHA256") == 1);
-    // Where the system prefers P-384, a handshake takes 4 ms of CPU time: too long to survey 400 nodes.
+    // Where the system prefers P-384, a handshake takes 4 ms of CPU time: too long to query 400 nodes.
     BATON_CHECK(SSL_CTX_set1_groups_list(created, "X25519:P-256") == 1);
     SSL_CTX_set_num_tickets(created, 0);
     SSL_CTX_set_psk_client_callback(

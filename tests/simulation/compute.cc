@@ -87,8 +87,8 @@ Compute::Compute(World& world, size_t machine_index, const proto::AttachRequest&
                  std::function<void()> handle_exit)
     : Process(world, machine_index),
       proposer_(attach, start_lsn, start_lsn, {.frame_size_bytes = 4 * kKiB, .window_size_bytes = 64 * kKiB}),
-      driver_(*this, proposer_, false, [this] { drive(); }),
-      timer_(*this, [this] { drive(); }),
+      driver_(*this, proposer_, false, [this] { poll_proposer(); }),
+      timer_(*this, [this] { poll_proposer(); }),
       handle_exit_(std::move(handle_exit)),
       retained_bytes_(world.pick_index(2) * 64 * kKiB) {
   proposer_.set_commit_awaited(attach.writer().term() % 2 == 0);
@@ -101,7 +101,7 @@ void Compute::write_frame() {
     frame_ends_.push_back(proposer_.get_end_lsn() + 1 +
                           world_.pick_index(world_.pick_event(24) ? 24 * kKiB : 400));
     proposer_.extend_log(frame_ends_.back());
-    drive();
+    poll_proposer();
   });
 }
 
@@ -109,7 +109,7 @@ void Compute::update_configuration(const proto::Configuration& configuration) {
   if (!is_running()) return;
   schedule({}, [this, configuration] {
     proposer_.update_configuration(configuration);
-    drive();
+    poll_proposer();
   });
 }
 
@@ -124,7 +124,7 @@ void Compute::run_workload() {
   schedule(world_.pick_duration(200us, 1s), [this] { run_workload(); });
 }
 
-void Compute::drive() {
+void Compute::poll_proposer() {
   if (proposer_.is_fenced()) return crash();
   while (!frame_ends_.empty() && frame_ends_.front() + retained_bytes_ <= proposer_.get_commit_lsn()) {
     proposer_.set_retained_lsn(frame_ends_.front());

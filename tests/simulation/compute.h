@@ -47,7 +47,7 @@ class Compute : public Process {
 
  private:
   void run_workload();
-  void drive();
+  void poll_proposer();
 
   consensus::Proposer proposer_;
   ProposerDriver driver_;

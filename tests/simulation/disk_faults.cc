@@ -104,7 +104,7 @@ bool DiskFaults::has_recovered(SimulatedHost& host) {
   const proto::TenantRecord& tenant = world_.get_tenant();
   if (!tenant.has_keeper_change() && !consensus::is_listed(tenant.keepers(), host.get_id())) return true;
   const keeper::Log* log = host.is_running() ? host.get_keeper().find_log(kTimeline) : nullptr;
-  if (log == nullptr || !log->is_active() || log->proof != keeper::Proof::kComplete ||
+  if (log == nullptr || !log->is_active() || log->verification != keeper::Verification::kComplete ||
       log->pending_checkpoint_count != 0 || host.get_keeper().is_recovering()) {
     return false;
   }

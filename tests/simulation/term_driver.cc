@@ -17,27 +17,27 @@ TermDriver::TermDriver(Process& agent, consensus::TermSequence sequence,
       agent_(agent),
       sequence_(std::move(sequence)),
       handle_phase_change_(std::move(handle_phase_change)),
-      timer_(agent, [this] { drive(); }) {
+      timer_(agent, [this] { poll_sequence(); }) {
   timer_.set_deadline(world_.get_time());
 }
 
 void TermDriver::abandon(Status cause) {
   sequence_.abandon(std::move(cause));
-  drive();
+  poll_sequence();
 }
 
 void TermDriver::suspend() {
   if (!is_serving() || find_compute() == nullptr) return;
   compute_->kill();
   sequence_.suspend(compute_->get_proposer().get_commit_lsn(), {}, world_.get_time());
-  drive();
+  poll_sequence();
 }
 
 std::optional<Term> TermDriver::get_term() const {
   return sequence_.is_elected() ? std::optional(sequence_.get_term()) : std::nullopt;
 }
 
-void TermDriver::drive() {
+void TermDriver::poll_sequence() {
   const TimePoint now = world_.get_time();
   do {
     if (entered_phase_ != sequence_.get_phase()) enter_phase();
@@ -57,7 +57,7 @@ void TermDriver::send_vote(const consensus::Election::Request& request) {
           [this, request](const StatusOr<proto::VoteReply>& reply, std::string_view) {
             reply.ok() ? sequence_.get_election().handle_reply(request, *reply, world_.get_time())
                        : sequence_.get_election().handle_error(request, world_.get_time());
-            drive();
+            poll_sequence();
           },
           [message = request.message](Keeper& keeper, const auto& send_reply) {
             keeper.handle_vote(message, [send_reply](const auto& reply) { send_reply(reply, {}); });
@@ -76,7 +76,7 @@ void TermDriver::enter_phase() {
     world_.handle_election_event();
   }
   if (entered_phase_ == Phase::kCommittingTail || entered_phase_ == Phase::kSendingFinalCommit) {
-    drivers_.emplace_back(agent_, sequence_.get_proposer(), true, [this] { drive(); });
+    drivers_.emplace_back(agent_, sequence_.get_proposer(), true, [this] { poll_sequence(); });
   }
   if (entered_phase_ == Phase::kFetchingArchive) agent_.schedule({}, [this] { wait_for_archive(); });
   if (entered_phase_ == Phase::kStartingCompute) start_compute();
@@ -91,7 +91,7 @@ void TermDriver::wait_for_archive() {
     return agent_.schedule(kArchivePollInterval, [this] { wait_for_archive(); });
   }
   sequence_.append_term_start(kTermStartBytes);
-  drive();
+  poll_sequence();
 }
 
 void TermDriver::start_compute() {
@@ -102,7 +102,7 @@ void TermDriver::start_compute() {
   agent_.schedule(world_.pick_duration(1ms, 200ms), [this] {
     if (sequence_.is_finished()) return;
     sequence_.publish_compute({});
-    drive();
+    poll_sequence();
   });
 }
 

@@ -27,7 +27,7 @@ class TermDriver {
  private:
   using Phase = consensus::TermSequence::Phase;
 
-  void drive();
+  void poll_sequence();
   void send_vote(const consensus::Election::Request& request);
   void enter_phase();
   void wait_for_archive();

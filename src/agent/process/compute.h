@@ -6,8 +6,8 @@
 #include <memory>
 #include <string>
 
-#include "agent/process/compute_configuration.h"
 #include "agent/context.h"
+#include "agent/process/compute_configuration.h"
 #include "agent/sql_connection.h"
 #include "protocol/agent.pb.h"
 #include "protocol/compute.pb.h"

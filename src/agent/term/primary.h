@@ -4,8 +4,8 @@
 #include <memory>
 #include <string>
 
-#include "agent/process/compute.h"
 #include "agent/health/health_probe.h"
+#include "agent/process/compute.h"
 #include "agent/process/spare_compute.h"
 #include "agent/term/suspension.h"
 #include "agent/term/term_driver.h"

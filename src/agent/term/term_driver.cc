@@ -33,7 +33,7 @@ void TermDriver::start() {
           const auto self = weak_self.lock();
           if (const auto index = self ? self->find_link(responder.get_connection()) : std::nullopt) {
             handle_message(self->sequence_.get_proposer(), *index, message);
-            self->drive();
+            self->poll_sequence();
           }
         };
   };
@@ -45,7 +45,7 @@ void TermDriver::start() {
       make_handler([](consensus::Proposer& proposer, size_t index, const proto::AppendAck& ack) {
         proposer.handle_ack(index, ack, Clock::now());
       }));
-  drive();
+  poll_sequence();
 }
 
 Task<Status> TermDriver::wait_for_phase(Phase phase) {
@@ -57,27 +57,27 @@ void TermDriver::append_term_start(std::string wal) {
   if (sequence_.is_finished()) return;
   term_start_wal_ = std::move(wal);
   sequence_.append_term_start(term_start_wal_.size());
-  drive();
+  poll_sequence();
 }
 
 void TermDriver::publish_compute(const proto::Writer& writer) {
   if (sequence_.is_finished()) return;
   sequence_.publish_compute(writer);
-  drive();
+  poll_sequence();
 }
 
 void TermDriver::suspend(Lsn commit_lsn, const proto::Writer& writer) {
   if (sequence_.is_finished()) return;
   sequence_.suspend(commit_lsn, writer, Clock::now());
-  drive();
+  poll_sequence();
 }
 
 void TermDriver::abandon(Status cause) {
   sequence_.abandon(std::move(cause));
-  drive();
+  poll_sequence();
 }
 
-void TermDriver::drive() {
+void TermDriver::poll_sequence() {
   const TimePoint now = Clock::now();
   do {
     report_phase();
@@ -86,7 +86,7 @@ void TermDriver::drive() {
   if (!sequence_.is_replicating()) close_links();
   timer_.expires_at(sequence_.get_next_deadline());
   timer_.async_wait([weak_self = weak_from_this()](const boost::system::error_code& error) {
-    if (const auto self = weak_self.lock(); self && !error) self->drive();
+    if (const auto self = weak_self.lock(); self && !error) self->poll_sequence();
   });
 }
 
@@ -150,7 +150,7 @@ Task<> TermDriver::request_vote(std::shared_ptr<TermDriver> self, consensus::Ele
   } else {
     self->sequence_.get_election().handle_error(request, Clock::now());
   }
-  self->drive();
+  self->poll_sequence();
 }
 
 Task<> TermDriver::maintain_link(std::shared_ptr<TermDriver> self, size_t index, LinkPtr link) {
@@ -161,7 +161,7 @@ Task<> TermDriver::maintain_link(std::shared_ptr<TermDriver> self, size_t index,
     if (connection.ok() && link->is_in_use) {
       link->connection = *connection;
       self->sequence_.get_proposer().handle_connect(index);
-      self->drive();
+      self->poll_sequence();
       const auto closed = std::make_shared<AsyncCondition>(self->node_.executor);
       (*connection)->add_close_handler([closed](const Status&) { closed->notify_all(); });
       co_await closed->wait_until([&] { return !(*connection)->is_open(); });
@@ -184,7 +184,7 @@ Task<> TermDriver::request_attach(std::shared_ptr<TermDriver> self, rpc::Connect
   } else {
     self->sequence_.get_proposer().handle_attach_error(*index, Clock::now());
   }
-  self->drive();
+  self->poll_sequence();
 }
 
 }  // namespace baton::agent

@@ -38,7 +38,7 @@ class TermDriver : public std::enable_shared_from_this<TermDriver> {
   };
   using LinkPtr = std::shared_ptr<Link>;
 
-  void drive();
+  void poll_sequence();
   void report_phase();
   void send_messages(TimePoint now);
   void send_to_keeper(size_t index, TimePoint now);

@@ -1,8 +1,8 @@
 #include "controller/recovery/catalog_restoration.h"
 
 #include "consensus/membership.h"
-#include "controller/recovery/catalog_backup.h"
 #include "controller/placement/placement.h"
+#include "controller/recovery/catalog_backup.h"
 #include "controller/tenant/tenant_creation.h"
 #include "controller/tenant/tenant_options.h"
 #include "node/catalog_peers.h"
@@ -41,7 +41,7 @@ class Restoration {
     }
     add_nodes(stored);
     CO_RETURN_IF_ERROR(co_await find_newest_copy());
-    CO_RETURN_IF_ERROR(co_await survey_keepers(skips_unreachable_keepers));
+    CO_RETURN_IF_ERROR(co_await query_keepers(skips_unreachable_keepers));
     for (TenantRecord& tenant : *copy_.mutable_tenants()) co_await correct_tenant(&tenant);
     for (const auto& [timeline, log] : logs_)
       CO_RETURN_IF_ERROR(co_await adopt_log(TimelineId(timeline), log));
@@ -87,7 +87,7 @@ class Restoration {
   }
 
   /// A keeper that does not answer may hold a configuration that the restored catalog would contradict.
-  Task<Status> survey_keepers(bool skips_unreachable_keepers) {
+  Task<Status> query_keepers(bool skips_unreachable_keepers) {
     NodeIds keeper_ids;
     std::vector<Task<StatusOr<proto::LogStateList>>> calls;
     for (const auto& [id, record] : nodes_) {

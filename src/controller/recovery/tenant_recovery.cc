@@ -1,5 +1,6 @@
 #include "controller/recovery/tenant_recovery.h"
 
+#include "cluster_status/events.h"
 #include "common/crypto.h"
 #include "consensus/quorum.h"
 #include "controller/placement/placement.h"
@@ -7,7 +8,6 @@
 #include "controller/tenant/tenant_creation.h"
 #include "controller/tenant/tenant_deletion.h"
 #include "protocol/pageserver.pb.h"
-#include "survey/events.h"
 
 namespace baton::controller {
 namespace {
@@ -24,7 +24,7 @@ NodeIds list_serving_nodes(const Cluster& cluster, const TenantRecord& tenant) {
   NodeIds node_ids;
   for (const char* role : {"proxy", kAgent}) {
     for (const catalog::NodePtr& record : cluster.node.catalog->list_nodes(role)) {
-      if (record->role() != kAgent || survey::is_tenant_agent(tenant, record->node().id()))
+      if (record->role() != kAgent || cluster_status::is_tenant_agent(tenant, record->node().id()))
         node_ids.push_back(record->node().id());
     }
   }

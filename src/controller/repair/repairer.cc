@@ -3,11 +3,11 @@
 #include <algorithm>
 
 #include "consensus/quorum.h"
+#include "controller/recovery/tenant_recovery.h"
 #include "controller/repair/keeper_change.h"
 #include "controller/repair/moves.h"
 #include "controller/tenant/tenant_creation.h"
 #include "controller/tenant/tenant_deletion.h"
-#include "controller/recovery/tenant_recovery.h"
 #include "controller/tenant/tenant_split.h"
 #include "runtime/metrics.h"
 

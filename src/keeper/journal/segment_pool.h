@@ -7,8 +7,8 @@
 
 #include "keeper/environment.h"
 #include "keeper/journal/journal_replay.h"
-#include "keeper/options.h"
 #include "keeper/journal/segment_summary.h"
+#include "keeper/options.h"
 
 namespace baton::keeper {
 

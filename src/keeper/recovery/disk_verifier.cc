@@ -179,7 +179,7 @@ void DiskVerifier::mark_disk_stale(const proto::DiskMarker& evidence) {
                evidence.sequence(), evidence.incarnation());
   store_.get_state().set_has_all_logs(false);
   for (const auto& [timeline, log] : store_.get_logs()) {
-    const bool is_proven = log->proof == Proof::kComplete ||
+    const bool is_proven = log->verification == Verification::kComplete ||
                            log->acceptor.get_metadata().proven_incarnation() > evidence.incarnation();
     if (is_proven || log->is_removed()) continue;
     log->acceptor.mark_stale();
@@ -193,8 +193,8 @@ void DiskVerifier::trust_disk() {
   trust_time_.reset();
 
   for (const auto& [timeline, log] : store_.get_logs()) {
-    if (log->proof != Proof::kNone || log->checkpoint_segment_id == 0) continue;
-    log->proof = Proof::kWitness;
+    if (log->verification != Verification::kNone || log->checkpoint_segment_id == 0) continue;
+    log->verification = Verification::kWitness;
     handlers_.handle_status_change(*log);
   }
 }
@@ -217,7 +217,7 @@ bool DiskVerifier::has_unproven_log() const {
   // A stale log is marked so on disk, which a clean shutdown does not override.
   return std::ranges::any_of(store_.get_logs(), [](const auto& entry) {
     const Log& log = *entry.second;
-    return log.proof == Proof::kNone && !log.is_removed() && !log.durable_metadata.is_stale();
+    return log.verification == Verification::kNone && !log.is_removed() && !log.durable_metadata.is_stale();
   });
 }
 

@@ -17,7 +17,7 @@ Status Membership::create_new_log(TimelineId timeline, const proto::Configuratio
     return make_error(StatusCode::kUnavailable, "keeper {} has not yet checked its disk against the catalog",
                       options_.keeper_id);
   }
-  create_log(timeline, configuration, start_lsn, Proof::kComplete);
+  create_log(timeline, configuration, start_lsn, Verification::kComplete);
   return OkStatus();
 }
 
@@ -43,9 +43,10 @@ Log* Membership::apply_configuration(TimelineId timeline, const proto::Configura
   const bool is_founding_member = log == nullptr && configuration.generation() == 1;
   if (is_founding_member && verifier_.is_verdict_imminent()) return nullptr;
   if (!is_founding_member || !verifier_.has_all_logs()) {
-    return &create_log(timeline, configuration, start_lsn, Proof::kNone);
+    return &create_log(timeline, configuration, start_lsn, Verification::kNone);
   }
-  return start_lsn == Lsn() ? nullptr : &create_log(timeline, configuration, start_lsn, Proof::kWitness);
+  return start_lsn == Lsn() ? nullptr
+                            : &create_log(timeline, configuration, start_lsn, Verification::kWitness);
 }
 
 void Membership::remove_log(TimelineId timeline, const proto::Configuration& configuration, bool is_deleted) {
@@ -57,15 +58,16 @@ void Membership::remove_log(TimelineId timeline, const proto::Configuration& con
 }
 
 Log& Membership::create_log(TimelineId timeline, const proto::Configuration& configuration, Lsn start_lsn,
-                            Proof proof) {
+                            Verification verification) {
   Log& log = store_.get_or_add_log(timeline);
-  log.acceptor.create(timeline, start_lsn, configuration, proof == Proof::kNone);
-  if (proof == Proof::kComplete) log.acceptor.mark_proven(store_.get_incarnation(options_.keeper_id));
-  log.proof = Proof::kNone;
+  log.acceptor.create(timeline, start_lsn, configuration, verification == Verification::kNone);
+  if (verification == Verification::kComplete)
+    log.acceptor.mark_proven(store_.get_incarnation(options_.keeper_id));
+  log.verification = Verification::kNone;
   store_.save_metadata(log);
   // Until then flush_lsn is 0, which must not be reported by a keeper that counts.
-  store_.get_journal().run_when_durable([this, &log, proof] {
-    if (log.proof == Proof::kNone) log.proof = proof;
+  store_.get_journal().run_when_durable([this, &log, verification] {
+    if (log.verification == Verification::kNone) log.verification = verification;
     handle_change_(log);
   });
   return log;

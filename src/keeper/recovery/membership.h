@@ -28,7 +28,8 @@ class Membership {
   void remove_log(TimelineId timeline, const proto::Configuration& configuration, bool is_deleted);
 
  private:
-  Log& create_log(TimelineId timeline, const proto::Configuration& configuration, Lsn start_lsn, Proof proof);
+  Log& create_log(TimelineId timeline, const proto::Configuration& configuration, Lsn start_lsn,
+                  Verification verification);
 
   const Options& options_;
   LogStore& store_;

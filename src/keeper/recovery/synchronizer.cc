@@ -227,7 +227,7 @@ void Synchronizer::check_recovery(Sync& sync) {
   const bool was_stale = log.acceptor.get_metadata().is_stale();
   log.acceptor.raise_term(sync.target->term);
   log.acceptor.mark_proven(store_.get_incarnation(options_.keeper_id));
-  log.proof = Proof::kComplete;
+  log.verification = Verification::kComplete;
   sync.target.reset();
   store_.save_metadata(log);
   spdlog::log(was_stale ? spdlog::level::info : spdlog::level::debug,

@@ -4,8 +4,8 @@
 
 #include <functional>
 
-#include "keeper/store/log.h"
 #include "keeper/options.h"
+#include "keeper/store/log.h"
 
 namespace baton::keeper {
 

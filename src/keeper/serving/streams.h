@@ -7,8 +7,8 @@
 #include <tuple>
 #include <vector>
 
-#include "keeper/store/log_store.h"
 #include "keeper/serving/reader_tracker.h"
+#include "keeper/store/log_store.h"
 
 namespace baton::keeper {
 

@@ -7,7 +7,7 @@
 namespace baton::keeper {
 
 /// Why the keeper believes that it has forgotten nothing of a log since it started.
-enum class Proof {
+enum class Verification {
   kNone,
   /// The witness confirmed the disk. A peer's later marker can still refute this.
   kWitness,
@@ -22,7 +22,7 @@ struct Log {
   [[nodiscard]] bool is_removed() const { return acceptor.get_metadata().is_removed(); }
   /// Whether this keeper counts toward the log's quorums.
   [[nodiscard]] bool is_active() const {
-    return proof != Proof::kNone && !acceptor.get_metadata().is_stale() && !is_removed();
+    return verification != Verification::kNone && !acceptor.get_metadata().is_stale() && !is_removed();
   }
   /// Whether the durable WAL belongs to the history that `acceptor` has installed.
   [[nodiscard]] bool is_history_durable() const { return pending_history_count == 0; }
@@ -33,7 +33,7 @@ struct Log {
   const TimelineId timeline;
   /// What has been accepted, and is durable or queued in the journal.
   consensus::Acceptor acceptor;
-  Proof proof = Proof::kNone;
+  Verification verification = Verification::kNone;
   /// The latest incarnation of this process that a quorum of the log's peers has stored; 0 without one.
   uint64_t confirmed_incarnation = 0;
   /// From the catalog; 0 selects the default.

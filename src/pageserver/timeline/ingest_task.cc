@@ -114,7 +114,7 @@ class IngestTask {
     is_caught_up_ = chunk.wal.empty() && chunk.commit_lsn <= lsn;
     record_lag(lsn + chunk.wal.size(), chunk.commit_lsn);
     if (chunk.wal.empty()) co_return OkStatus();
-    if (timeline_.get_role() != Role::kGuest) timeline_.last_activity_time = Clock::now();
+    if (timeline_.get_role() != Role::kUnassigned) timeline_.last_activity_time = Clock::now();
     schedule_next_read(chunk.wal.size());
     // Only this task creates an ingester, so one that still exists is still at `lsn`.
     for (size_t offset = 0; offset < chunk.wal.size() && timeline_.ingester && timeline_.is_running();) {
@@ -217,7 +217,7 @@ class IngestTask {
   void detach_if_idle() {
     if (!timeline_.is_idle() || timeline_.gate.has_waiters()) return;
     const Status reason = make_error(StatusCode::kCancelled, "{} was detached", to_string(timeline_.key));
-    if (timeline_.get_role() == Role::kGuest) return timeline_.stop(Timeline::Phase::kDiscarded, reason);
+    if (timeline_.get_role() == Role::kUnassigned) return timeline_.stop(Timeline::Phase::kDiscarded, reason);
     if (!is_caught_up_) return;
     timeline_.freeze_memtable();
     if (timeline_.has_pending_work()) return;

@@ -34,7 +34,7 @@ Status check_shard_exists(const Context& context, const ShardKey& key) {
   RETURN_IF_ERROR(context.catalog->refresh());
   const catalog::TenantPtr tenant = context.catalog->find_tenant(key.timeline);
   if (tenant && tenant->state() == proto::TenantRecord::ACTIVE &&
-      get_role(*tenant, key.shard, context.node_id) != Role::kGuest) {
+      get_role(*tenant, key.shard, context.node_id) != Role::kUnassigned) {
     return OkStatus();
   }
   return make_error(StatusCode::kNotFound, "{} is no longer assigned to this node", to_string(key));
@@ -48,7 +48,7 @@ Task<Status> repair_rollback(TimelinePtr timeline, Status cause) {
   const auto attach_again = [&] {
     timeline->stop(Timeline::Phase::kDiscarded, make_error(StatusCode::kCancelled, "{}", cause));
   };
-  if (timeline->get_role() == Role::kGuest) {
+  if (timeline->get_role() == Role::kUnassigned) {
     attach_again();
     co_return OkStatus();
   }

@@ -16,10 +16,10 @@ constexpr uint64_t kMaxRetentionSeconds = uint64_t{1000} * 365 * 24 * 3600;
 }  // namespace
 
 Role get_role(const proto::TenantRecord& tenant, ShardId shard, const std::string& node_id) {
-  if (shard.count != static_cast<uint32_t>(tenant.shards_size())) return Role::kGuest;
+  if (shard.count != static_cast<uint32_t>(tenant.shards_size())) return Role::kUnassigned;
   const auto& pageservers = tenant.shards(static_cast<int>(shard.index)).pageservers();
   const auto position = std::find(pageservers.begin(), pageservers.end(), node_id);
-  if (position == pageservers.end()) return Role::kGuest;
+  if (position == pageservers.end()) return Role::kUnassigned;
   return position == pageservers.begin() ? Role::kOwner : Role::kFollower;
 }
 
@@ -56,7 +56,7 @@ bool Timeline::is_idle() const {
   const Role role = get_role();
   // A follower outlasts the owner, so that it sees the owner's last upload.
   const Duration timeout = context.options.idle_timeout * (role == Role::kFollower ? 2 : 1);
-  return (role == Role::kGuest || !is_writer_active) && Clock::now() - last_activity_time >= timeout;
+  return (role == Role::kUnassigned || !is_writer_active) && Clock::now() - last_activity_time >= timeout;
 }
 
 bool Timeline::has_pending_work() const {

@@ -24,7 +24,7 @@ enum class Role {
   /// Ingests and keeps the owner's files on its disk.
   kFollower,
   /// Is not assigned to the shard, and ingests only while it receives requests.
-  kGuest,
+  kUnassigned,
 };
 
 Role get_role(const proto::TenantRecord& tenant, ShardId shard, const std::string& node_id);

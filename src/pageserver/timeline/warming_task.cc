@@ -109,7 +109,7 @@ Task<> run_warming(TimelinePtr timeline) {
   uint64_t warmed_sequence = 0;
   while (timeline->is_running()) {
     const uint64_t sequence = timeline->layers.get_manifest().sequence();
-    timeline->is_warming = sequence != warmed_sequence && timeline->get_role() != Role::kGuest;
+    timeline->is_warming = sequence != warmed_sequence && timeline->get_role() != Role::kUnassigned;
     if (!timeline->is_warming) {
       co_await timeline->changed.wait();
       continue;

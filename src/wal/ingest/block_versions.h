@@ -4,8 +4,8 @@
 #include <bitset>
 
 #include "wal/ingest/map_forks.h"
-#include "wal/record/record.h"
 #include "wal/ingest/relation_sizes.h"
+#include "wal/record/record.h"
 
 namespace baton::wal {
 

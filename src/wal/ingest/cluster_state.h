@@ -6,10 +6,10 @@
 #include <vector>
 
 #include "protocol/wal.pb.h"
-#include "wal/record/decoder.h"
-#include "wal/postgres_headers.h"
 #include "wal/ingest/relation_sizes.h"
 #include "wal/ingest/uncommitted_relations.h"
+#include "wal/postgres_headers.h"
+#include "wal/record/decoder.h"
 
 namespace baton::wal {
 

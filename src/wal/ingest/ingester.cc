@@ -1,8 +1,8 @@
 #include "wal/ingest/ingester.h"
 
 #include "wal/ingest/block_versions.h"
-#include "wal/record/decoder.h"
 #include "wal/ingest/record_effects.h"
+#include "wal/record/decoder.h"
 
 namespace baton::wal {
 

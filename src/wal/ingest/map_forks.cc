@@ -1,7 +1,7 @@
 #include "wal/ingest/map_forks.h"
 
-#include "wal/record/byte_reader.h"
 #include "wal/postgres_headers.h"
+#include "wal/record/byte_reader.h"
 
 namespace baton::wal {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <array>
 
-#include "wal/redo/page_delta.h"
 #include "wal/ingest/relation_sizes.h"
+#include "wal/redo/page_delta.h"
 
 // What heap records and truncations do to the visibility map and the free space map.
 namespace baton::wal {

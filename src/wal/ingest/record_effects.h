@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "wal/record/byte_reader.h"
 #include "wal/ingest/cluster_state.h"
+#include "wal/record/byte_reader.h"
 #include "wal/redo/page_delta.h"
 
 namespace baton::wal {

@@ -3,8 +3,8 @@
 #include <set>
 
 #include "common/testing.h"
-#include "wal/redo/page_delta.h"
 #include "wal/postgres_headers.h"
+#include "wal/redo/page_delta.h"
 #include "wal/redo/redo_process.h"
 #include "wal/testing/test_records.h"
 #include "wal/testing/test_timeline.h"

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "wal/record/byte_reader.h"
 #include "wal/native/slotted_page.h"
+#include "wal/record/byte_reader.h"
 #include "wal/record/record.h"
 
 namespace baton::wal {

@@ -1,8 +1,8 @@
 #include <lz4.h>
 #include <zstd.h>
 
-#include "wal/record/byte_reader.h"
 #include "wal/page_layout.h"
+#include "wal/record/byte_reader.h"
 #include "wal/record/record.h"
 
 namespace baton::wal {

@@ -1,7 +1,7 @@
 #include "wal/redo/page_delta.h"
 
-#include "wal/record/byte_reader.h"
 #include "wal/page_layout.h"
+#include "wal/record/byte_reader.h"
 
 namespace baton::wal {
 namespace {

@@ -5,8 +5,8 @@
 
 #include <cstring>
 
-#include "wal/redo_module/sandbox.h"
 #include "wal/redo/redo_protocol.h"
+#include "wal/redo_module/sandbox.h"
 
 // clang-format off
 extern "C" {

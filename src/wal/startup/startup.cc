@@ -4,8 +4,8 @@
 
 #include "common/checksum.h"
 #include "common/units.h"
-#include "wal/startup/archive.h"
 #include "wal/ingest/slru.h"
+#include "wal/startup/archive.h"
 #include "wal/startup/term_start.h"
 
 namespace baton::wal {

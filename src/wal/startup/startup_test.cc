@@ -1,10 +1,10 @@
 #include "wal/startup/startup.h"
 
 #include "common/testing.h"
-#include "wal/startup/archive.h"
 #include "wal/baton_records.h"
 #include "wal/ingest/cluster_state.h"
 #include "wal/ingest/slru.h"
+#include "wal/startup/archive.h"
 #include "wal/testing/test_records.h"
 #include "wal/testing/test_timeline.h"
 

@@ -1,7 +1,7 @@
 #include "wal/startup/term_start.h"
 
-#include "wal/record/encoder.h"
 #include "wal/ingest/slru.h"
+#include "wal/record/encoder.h"
 
 namespace baton::wal {
 namespace {

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "wal/record/encoder.h"
 #include "wal/ingest/ingester.h"
+#include "wal/record/encoder.h"
 #include "wal/redo/redo.h"
 #include "wal/startup/startup.h"
 

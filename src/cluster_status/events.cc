@@ -1,4 +1,4 @@
-#include "survey/events.h"
+#include "cluster_status/events.h"
 
 #include <fmt/chrono.h>
 
@@ -6,7 +6,7 @@
 
 #include "protocol/monitoring.pb.h"
 
-namespace baton::survey {
+namespace baton::cluster_status {
 namespace {
 
 Json describe_event(const proto::Event& event) {
@@ -53,4 +53,4 @@ bool is_tenant_agent(const proto::TenantRecord& tenant, const std::string& node_
          0;
 }
 
-}  // namespace baton::survey
+}  // namespace baton::cluster_status

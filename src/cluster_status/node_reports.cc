@@ -1,8 +1,8 @@
-#include "survey/survey.h"
+#include "cluster_status/node_reports.h"
 
 #include "consensus/quorum.h"
 
-namespace baton::survey {
+namespace baton::cluster_status {
 namespace {
 
 Task<StatusOr<proto::LogStateList>> list_logs(rpc::Client* client, std::string address, TimelineId timeline,
@@ -17,9 +17,9 @@ Task<StatusOr<proto::LogStateList>> list_logs(rpc::Client* client, std::string a
 }
 
 /// Fills in what the keepers know. A term counts once its history is on a quorum.
-void describe_log(const proto::TenantRecord& record, const Survey& survey, Json& tenant) {
+void describe_log(const proto::TenantRecord& record, const NodeReports& reports, Json& tenant) {
   consensus::QuorumView view(record.keepers());
-  const auto [first, last] = survey.log_states.equal_range(record.timeline());
+  const auto [first, last] = reports.log_states.equal_range(record.timeline());
   uint64_t commit_lsn = 0;
   for (auto entry = first; entry != last; ++entry) {
     view.update_state(entry->second);
@@ -43,7 +43,7 @@ void describe_log(const proto::TenantRecord& record, const Survey& survey, Json&
     const proto::Writer& writer = state.writer();
     // An agent that answered is the better source: it knows at once that its compute has died.
     if (writer.term() == *term && writer.phase() == proto::Writer::READY &&
-        !survey.node_statuses.contains(writer.agent_id())) {
+        !reports.node_statuses.contains(writer.agent_id())) {
       tenant["primary"] = {{"agent", writer.agent_id()},
                            {"pid", writer.pid()},
                            {"address", writer.address()},
@@ -54,27 +54,28 @@ void describe_log(const proto::TenantRecord& record, const Survey& survey, Json&
 
 }  // namespace
 
-Task<Status> survey_node(rpc::Client* client, proto::NodeRecord record, Survey* survey, TimelineId timeline) {
+Task<Status> query_node(rpc::Client* client, proto::NodeRecord record, NodeReports* reports,
+                        TimelineId timeline) {
   const TimePoint deadline = Clock::now() + kNodeTimeout;
   const std::string address = record.node().address();
   CO_ASSIGN_OR_RETURN(auto status, co_await client->call<proto::NodeStatus>(
                                        address, proto::GetNodeStatusRequest(), kNodeTimeout));
   if (record.role() == "keeper") {
     CO_ASSIGN_OR_RETURN(auto list, co_await list_logs(client, address, timeline, deadline - Clock::now()));
-    for (auto& state : *list.mutable_logs()) survey->log_states.emplace(state.timeline(), std::move(state));
+    for (auto& state : *list.mutable_logs()) reports->log_states.emplace(state.timeline(), std::move(state));
   } else if (record.role() == "agent") {
     proto::ListComputesRequest request;
     request.set_timeline(timeline.value);
     CO_ASSIGN_OR_RETURN(const auto list,
                         co_await client->call<proto::ComputeList>(address, request, deadline - Clock::now()));
     for (const auto& compute : list.computes())
-      survey->computes.emplace(compute.timeline(), std::pair(status.id(), compute));
+      reports->computes.emplace(compute.timeline(), std::pair(status.id(), compute));
   }
-  survey->node_statuses[record.node().id()] = std::move(status);
+  reports->node_statuses[record.node().id()] = std::move(status);
   co_return OkStatus();
 }
 
-Json describe_node(const proto::NodeRecord& record, const Survey& survey) {
+Json describe_node(const proto::NodeRecord& record, const NodeReports& reports) {
   const std::string& address = record.node().address();
   Json node = {{"id", record.node().id()},
                {"role", record.role()},
@@ -84,8 +85,8 @@ Json describe_node(const proto::NodeRecord& record, const Survey& survey) {
                {"data_dir", nullptr},
                {"zone", record.node().zone().empty() ? Json() : Json(record.node().zone())},
                {"is_draining", record.is_draining()}};
-  if (const auto status = survey.node_statuses.find(record.node().id());
-      status != survey.node_statuses.end()) {
+  if (const auto status = reports.node_statuses.find(record.node().id());
+      status != reports.node_statuses.end()) {
     node["state"] = status->second.is_recovering() ? "recovering" : "up";
     if (!status->second.health_error().empty()) node["error"] = status->second.health_error();
     if (status->second.pid() != 0)
@@ -94,14 +95,14 @@ Json describe_node(const proto::NodeRecord& record, const Survey& survey) {
   return node;
 }
 
-Json describe_tenant(const proto::TenantRecord& record, const Survey& survey) {
+Json describe_tenant(const proto::TenantRecord& record, const NodeReports& reports) {
   Json tenant = {{"name", record.name()},        {"term", nullptr},
                  {"commit_lsn", nullptr},        {"primary", nullptr},
                  {"replicas", Json::array()},    {"keepers", Json::array()},
                  {"pageservers", Json::array()}, {"timeline", to_string(TimelineId(record.timeline()))}};
-  describe_log(record, survey, tenant);
+  describe_log(record, reports, tenant);
   uint64_t primary_term = tenant["term"].is_null() ? 0 : tenant["term"].get<uint64_t>();
-  const auto [first, last] = survey.computes.equal_range(record.timeline());
+  const auto [first, last] = reports.computes.equal_range(record.timeline());
   for (auto entry = first; entry != last; ++entry) {
     const auto& [agent_id, info] = entry->second;
     if (!info.is_ready()) continue;
@@ -129,4 +130,4 @@ Json describe_tenant(const proto::TenantRecord& record, const Survey& survey) {
   return tenant;
 }
 
-}  // namespace baton::survey
+}  // namespace baton::cluster_status

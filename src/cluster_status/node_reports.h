@@ -9,25 +9,26 @@
 #include "rpc/client.h"
 
 /// Asks the nodes for their state and describes it as JSON without secrets, for the CLI and the console.
-namespace baton::survey {
+namespace baton::cluster_status {
 
 using Json = nlohmann::ordered_json;
 
 inline constexpr Duration kNodeTimeout = 1s;
 
 /// What the nodes answered.
-struct Survey {
+struct NodeReports {
   std::map<std::string, proto::NodeStatus> node_statuses;
   std::multimap<uint64_t, proto::LogState> log_states;
   /// By timeline: the agent and its compute.
   std::multimap<uint64_t, std::pair<std::string, proto::ComputeInfo>> computes;
 };
 
-/// Adds one node's answers to `survey` within kNodeTimeout: those about `timeline`, or about all without one.
-Task<Status> survey_node(rpc::Client* client, proto::NodeRecord record, Survey* survey,
-                         TimelineId timeline = {});
+/// Adds one node's answers to `reports` within kNodeTimeout: those about `timeline`, or about all without
+/// one.
+Task<Status> query_node(rpc::Client* client, proto::NodeRecord record, NodeReports* reports,
+                        TimelineId timeline = {});
 
-Json describe_node(const proto::NodeRecord& record, const Survey& survey);
-Json describe_tenant(const proto::TenantRecord& record, const Survey& survey);
+Json describe_node(const proto::NodeRecord& record, const NodeReports& reports);
+Json describe_tenant(const proto::TenantRecord& record, const NodeReports& reports);
 
-}  // namespace baton::survey
+}  // namespace baton::cluster_status

@@ -1,1 +1,0 @@
-baton_add_library(survey DEPENDS baton_consensus baton_rpc nlohmann_json::nlohmann_json)
