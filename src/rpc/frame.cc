@@ -52,7 +52,12 @@ void append_frame(std::string& output, FrameKind kind, uint32_t type, uint64_t r
   const size_t message_bytes = message.ByteSizeLong();
   size_t payload_bytes = 0;
   for (const std::string_view piece : payload) payload_bytes += piece.size();
-  BATON_CHECK(message_bytes + payload_bytes <= kMaxReplyBytes, "payload_bytes={}", payload_bytes);
+  if (message_bytes + payload_bytes > kMaxReplyBytes) [[unlikely]] {
+    return append_error_frame(
+        output, kind == FrameKind::kReply ? request_id : 0,
+        make_error(StatusCode::kOutOfRange, "a {} of {} bytes exceeds the limit of {}", message.GetTypeName(),
+                   message_bytes + payload_bytes, kMaxReplyBytes));
+  }
 
   append_value(output, FrameHeader{.kind = kind,
                                    .type = type,

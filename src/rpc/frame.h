@@ -61,6 +61,8 @@ struct Frame {
 /// Pieces that are concatenated to form a frame's payload.
 using Payload = std::initializer_list<std::string_view>;
 
+/// A frame above kMaxReplyBytes is replaced with an error frame: a reply fails its call, and any other kind
+/// fails the connection.
 void append_frame(std::string& output, FrameKind kind, uint32_t type, uint64_t request_id,
                   const google::protobuf::Message& message, Payload payload);
 

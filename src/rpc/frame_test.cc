@@ -38,6 +38,22 @@ TEST(FrameTest, FramesSurviveAnySplitOfTheStream) {
   }));
 }
 
+TEST(FrameTest, OversizedFrameBecomesAnError) {
+  // The pages of this buffer are never touched.
+  const auto buffer = std::make_unique_for_overwrite<char[]>(kMaxReplyBytes);
+  for (const FrameKind kind : {FrameKind::kReply, FrameKind::kRequest, FrameKind::kNotification}) {
+    std::string stream;
+    append_frame(stream, kind, 7, proto::Empty(), {std::string_view(buffer.get(), kMaxReplyBytes), "x"});
+    FrameReader reader(kMiB);
+    reader.commit(stream.copy(reader.prepare().data(), kKiB));
+
+    const std::optional<Frame> frame = reader.read_frame().value();
+
+    EXPECT_EQ(frame.value_or(Frame()).get_error().code(), StatusCode::kOutOfRange);
+    EXPECT_EQ(frame.value_or(Frame()).request_id, kind == FrameKind::kReply ? 7U : 0U);
+  }
+}
+
 TEST(FrameTest, NoDamagedFrameIsDelivered) {
   std::string stream;
   append_frame(stream, FrameKind::kRequest, 7, proto::Empty(), {"payload"});
