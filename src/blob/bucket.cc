@@ -44,6 +44,7 @@ Status check_condition(const WriteCondition& condition, const std::optional<prot
   if (condition.must_not_exist && current) return absl::FailedPreconditionError("the object already exists");
   if (!condition.expected_etag) return OkStatus();
   if (!current) return absl::NotFoundError("the object does not exist");
+  if (current->etag().empty()) return absl::DataLossError("the object's file is damaged");
   if (condition.expected_etag == current->etag()) return OkStatus();
   return make_error(StatusCode::kFailedPrecondition, "the object has ETag {}", current->etag());
 }
@@ -103,7 +104,8 @@ StatusOr<std::unique_ptr<Upload>> Bucket::begin_upload() {
 Status Bucket::commit_upload(Upload& upload, const std::string& key, const WriteCondition& condition) {
   RETURN_IF_ERROR(add_context(upload.write_trailer_and_sync(), key));
   const std::lock_guard key_lock(get_key_mutex(key));
-  RETURN_IF_ERROR(check_condition(condition, find_metadata(key)));
+  ASSIGN_OR_RETURN(const auto current_metadata, find_metadata(key));
+  RETURN_IF_ERROR(check_condition(condition, current_metadata));
   if (rename(upload.path_.c_str(), get_object_path(key).c_str()) != 0) {
     return absl::InternalError(make_errno_error(errno, "cannot store object " + key).message());
   }
@@ -131,7 +133,7 @@ void Bucket::evict_old_uploads(Entry new_upload) {
 
 StatusOr<OpenObject> Bucket::open_object(const std::string& key) {
   const std::lock_guard key_lock(get_key_mutex(key));
-  const std::optional<proto::BlobMetadata> metadata = find_metadata(key);
+  ASSIGN_OR_RETURN(const auto metadata, find_metadata(key));
   if (!metadata) return absl::NotFoundError("the object does not exist");
   if (metadata->etag().empty())
     return make_error(StatusCode::kDataLoss, "the file of object {} is damaged", key);
@@ -141,20 +143,26 @@ StatusOr<OpenObject> Bucket::open_object(const std::string& key) {
   return OpenObject{std::move(file), *metadata};
 }
 
-std::optional<Bucket::Entry> Bucket::find_lower_bound(const std::string& key) const {
+StatusOr<std::optional<Bucket::Entry>> Bucket::find_lower_bound(const std::string& key) const {
   while (true) {
     std::shared_lock index_lock(index_mutex_);
     const auto entry = index_.lower_bound(key);
     if (entry == index_.end()) return std::nullopt;
-    if (entry->second) return Entry(entry->first, *entry->second);
     const std::string found_key = entry->first;
     index_lock.unlock();
-    if (auto metadata = load_metadata(found_key)) return Entry(found_key, *std::move(metadata));
+    ASSIGN_OR_RETURN(auto metadata, find_metadata(found_key));
+    if (metadata) return Entry(found_key, *std::move(metadata));
   }
 }
 
 /// A writer looks its key up before it changes the file, so a trailer that races with it is never stored.
-std::optional<proto::BlobMetadata> Bucket::load_metadata(const std::string& key) const {
+StatusOr<std::optional<proto::BlobMetadata>> Bucket::find_metadata(const std::string& key) const {
+  {
+    const std::shared_lock index_lock(index_mutex_);
+    const auto entry = index_.find(key);
+    if (entry == index_.end()) return std::nullopt;
+    if (entry->second) return entry->second;
+  }
   const StatusOr<proto::BlobMetadata> metadata = read_trailer(get_object_path(key));
   const std::lock_guard index_lock(index_mutex_);
   const auto entry = index_.find(key);
@@ -162,13 +170,16 @@ std::optional<proto::BlobMetadata> Bucket::load_metadata(const std::string& key)
   if (entry->second) return entry->second;
   if (metadata.ok()) return entry->second = *metadata;
   // The failure may be temporary, so the next lookup reads the file again.
-  spdlog::error("{} is damaged: {}", get_object_path(key).string(), metadata.status());
-  return proto::BlobMetadata();
+  spdlog::error("cannot read {}: {}", get_object_path(key).string(), metadata.status());
+  if (absl::IsDataLoss(metadata.status()) || absl::IsOutOfRange(metadata.status()))
+    return proto::BlobMetadata();
+  return make_error(StatusCode::kUnavailable, "cannot read object {}: {}", key, metadata.status());
 }
 
 Status Bucket::remove_object(const std::string& key) {
   const std::lock_guard key_lock(get_key_mutex(key));
-  if (!find_metadata(key)) return OkStatus();
+  ASSIGN_OR_RETURN(const auto metadata, find_metadata(key));
+  if (!metadata) return OkStatus();
   RETURN_IF_ERROR(remove_file_in_steps(get_object_path(key)));
   const std::lock_guard index_lock(index_mutex_);
   index_.erase(key);
@@ -176,11 +187,6 @@ Status Bucket::remove_object(const std::string& key) {
 }
 
 Status Bucket::sync_removals() { return sync_directory(object_directory_); }
-
-std::optional<proto::BlobMetadata> Bucket::find_metadata(const std::string& key) const {
-  std::optional<Entry> entry = find_lower_bound(key);
-  return entry && entry->first == key ? std::optional(std::move(entry->second)) : std::nullopt;
-}
 
 std::filesystem::path Bucket::get_object_path(const std::string& key) const {
   return object_directory_ / get_file_name(key);

@@ -64,7 +64,7 @@ class Bucket {
   /// Returns NotFound if the object does not exist and DataLoss if its file is damaged.
   StatusOr<OpenObject> open_object(const std::string& key);
   /// Returns the first object whose key is not below `key`.
-  [[nodiscard]] std::optional<Entry> find_lower_bound(const std::string& key) const;
+  StatusOr<std::optional<Entry>> find_lower_bound(const std::string& key) const;
 
   /// Removals are durable after sync_removals.
   Status remove_object(const std::string& key);
@@ -75,11 +75,10 @@ class Bucket {
 
   /// Reads only the file names, so that starting takes no disk request per object.
   Status load_index();
-  /// Returns nullopt if the object no longer exists.
-  [[nodiscard]] std::optional<proto::BlobMetadata> load_metadata(const std::string& key) const;
   /// Only the latest uploads stay in the page cache, so that reading them needs no disk request.
   void evict_old_uploads(Entry new_upload);
-  [[nodiscard]] std::optional<proto::BlobMetadata> find_metadata(const std::string& key) const;
+  /// Returns Unavailable if the file cannot be read.
+  StatusOr<std::optional<proto::BlobMetadata>> find_metadata(const std::string& key) const;
   [[nodiscard]] std::filesystem::path get_object_path(const std::string& key) const;
   std::mutex& get_key_mutex(const std::string& key);
 

@@ -65,8 +65,11 @@ StatusOr<http::Response> list_objects(const Bucket& bucket, const std::string& b
 
   size_t key_count = 0;
   std::optional<Bucket::Entry> entry;
+  Status lookup_status;
   const auto find_next_entry = [&] {
-    return (entry = bucket.find_lower_bound(next_key)) && entry->first.starts_with(prefix);
+    const auto result = bucket.find_lower_bound(next_key);
+    lookup_status.Update(result.status());
+    return (entry = result.value_or(std::nullopt)) && entry->first.starts_with(prefix);
   };
   for (; key_count < std::min(max_keys, max_page_size) && find_next_entry(); ++key_count) {
     const auto& [key, metadata] = *entry;
@@ -83,6 +86,7 @@ StatusOr<http::Response> list_objects(const Bucket& bucket, const std::string& b
     }
   }
   const bool is_truncated = max_keys > 0 && find_next_entry();
+  RETURN_IF_ERROR(lookup_status);
   append_text(root, "KeyCount", std::to_string(key_count));
   append_text(root, "IsTruncated", is_truncated ? "true" : "false");
   if (is_truncated)

@@ -183,6 +183,38 @@ TEST_F(S3ApiTest, HedgedReadBypassesDelayedRequest) {
   request_count.wait(2);
 }
 
+TEST_F(S3ApiTest, PutWithStatus200IsStoredOnlyWithEtagAndNoError) {
+  for (const http::Response& response :
+       {http::Response{}, http::Response{.body = "<Error><Code>InternalError</Code></Error>"},
+        http::Response{.headers = {{"etag", "\"1\""}}, .body = "<Error><Code>SlowDown</Code></Error>"}}) {
+    auto listener = rpc::open_listener(event_loop_.get_executor(), "127.0.0.1:0").value();
+    options_.endpoint = fmt::format("http://127.0.0.1:{}", listener.local_endpoint().port());
+    http::start_server(std::move(listener), {},
+                       [response](http::Exchange& exchange) { exchange.send_response(response); });
+    set_retry_timeout(0s);
+
+    EXPECT_THAT(std::string(store_->put("key", "").message()), testing::HasSubstr("HTTP 200"));
+    EXPECT_EQ(store_->put_conditionally("key", "", std::nullopt).status().code(), StatusCode::kUnavailable);
+  }
+}
+
+TEST_F(S3ApiTest, TemporaryReadErrorFailsNoPrecondition) {
+  const std::string etag = store_->put_conditionally("key", "old", std::nullopt).value();
+  start_server();
+  set_retry_timeout(0s);
+  const std::filesystem::path saved_path = directory_.get_path() / "saved";
+  std::filesystem::rename(get_object_path("key"), saved_path);
+  std::filesystem::create_symlink(get_object_path("key"), get_object_path("key"));
+
+  EXPECT_EQ(store_->put_conditionally("key", "new", etag).status().code(), StatusCode::kUnavailable);
+  EXPECT_THAT(std::string(store_->put_conditionally("key", "new", etag).status().message()),
+              testing::HasSubstr("PUT"));
+  EXPECT_EQ(store_->list("").status().code(), StatusCode::kUnavailable);
+
+  std::filesystem::rename(saved_path, get_object_path("key"));
+  EXPECT_OK(store_->put_conditionally("key", "new", etag));
+}
+
 TEST_F(S3ApiTest, OutageIsNotAbsence) {
   set_retry_timeout(50ms);
   set_faults([](Faults& faults) { faults.set_outage(true); });

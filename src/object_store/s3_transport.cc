@@ -42,6 +42,17 @@ std::string get_error_field(const http::Response& response, const char* name) {
   return document.child("Error").child_value(name);
 }
 
+/// S3 can fail a write after it has sent the status 200. Only an ETag confirms that an object is stored.
+Status check_write_response(std::string_view method, const http::Response& response) {
+  if (response.status != 200) return OkStatus();
+  if (const std::string code = get_error_code(response); !code.empty())
+    return make_error(StatusCode::kUnavailable, "HTTP 200 {}: {}", code,
+                      get_error_field(response, "Message"));
+  if (method == "PUT" && http::get_field(response.headers, "etag").empty())
+    return absl::UnavailableError("HTTP 200 without an ETag");
+  return OkStatus();
+}
+
 }  // namespace
 
 std::string get_error_code(const http::Response& response) { return get_error_field(response, "Code"); }
@@ -100,7 +111,11 @@ StatusOr<http::Response> S3Transport::send_once(SignedRequest signed_request, st
       .idle_timeout = kIdleTimeout + std::chrono::seconds(body.size() / kMinSyncBytesPerSecond)};
   if (!signed_request.query.empty()) request.url += "?" + http::encode_query(signed_request.query);
   request.headers["authorization"] = make_authorization(signed_request, credentials_);
-  if (request.method != "GET") return client_.send(request);
+  if (request.method != "GET") {
+    ASSIGN_OR_RETURN(http::Response response, client_.send(request));
+    RETURN_IF_ERROR(check_write_response(request.method, response));
+    return response;
+  }
 
   const Duration read_latency = read_latency_;
   request.hedge_delay = std::max(kMinHedgeDelay, 4 * read_latency);
