@@ -27,3 +27,21 @@ What Landlock alone would have left open, found by reading its rules rather than
 
 Wrong guess: that PostgreSQL never calls `chmod` in a compute. It does so to find out that a tablespace location is
 missing, and the regression test `tablespace` failed on `EPERM`. That call now fails with `ENOENT`.
+
+## From refused calls to allowed calls
+
+**Problem.** The filter refused `chmod`, but `setxattr` of `system.posix_acl_access` changes a mode too. A superuser made the
+cluster secret world-readable that way. The wrong guess was that a list of refused calls could be complete: `chown`,
+`utimensat`, `flock`, leases, file-flag ioctls, `prlimit`, `setpriority`, System V IPC and inotify were open as well, and
+Linux 6.13 added `setxattrat`.
+
+| Option | Verdict |
+| --- | --- |
+| Extend the list of refused calls | Each new kernel can reopen it |
+| **List the allowed calls, with libseccomp** | Chosen. Unknown calls fail. `fcntl`, `ioctl`, `socket`, `clone` and the calls that name a process are limited by argument |
+| Filter `kill` by process id, for kernels before 6.12 | A filter cannot know which processes the compute has forked |
+| Let the agent approve each signal through a seccomp listener | PostgreSQL wakes backends with signals, so every lock handover would pass through the agent. Not built |
+| **Require Linux 6.12 off loopback** | Chosen. It costs users of older kernels an upgrade |
+
+The postmaster creates one System V segment after the first filter is installed, so a second filter closes those calls
+from the shared memory hook.

@@ -77,7 +77,6 @@ Task<Status> SqlConnection::connect() {
                                             "dbname",      "options",  "sslmode",
                                             "gssencmode",  "password", "application_name",
                                             "sslrootcert", nullptr};
-  // A password, which the server never asks for, keeps libpq from reading a password file.
   const std::array<const char*, 11> values = {target_.host.c_str(),
                                               port.c_str(),
                                               user.c_str(),
@@ -85,7 +84,7 @@ Task<Status> SqlConnection::connect() {
                                               options.c_str(),
                                               tls_mode,
                                               "disable",
-                                              "unused",
+                                              target_.password.c_str(),
                                               "baton agent",
                                               target_.authority_file.c_str(),
                                               nullptr};

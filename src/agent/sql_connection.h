@@ -33,6 +33,7 @@ class SqlConnection {
     std::string proxy_token;
     /// The root that verifies the compute's certificate. Without one, the connection is unencrypted.
     std::string authority_file;
+    std::string password;
   };
 
   SqlConnection(const Executor& executor, Target target, StallHandler handle_stall);

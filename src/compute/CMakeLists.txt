@@ -4,7 +4,7 @@ list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
 list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
 set(dependencies baton_common baton_consensus baton_framing baton_wal)
 
-baton_add_postgres_module(baton SOURCES ${sources} DEPENDS ${dependencies})
+baton_add_postgres_module(baton SOURCES ${sources} DEPENDS ${dependencies} PkgConfig::seccomp)
 
 # NAME_test.cc tests NAME.cc, which therefore must not call PostgreSQL.
 if(test_sources)

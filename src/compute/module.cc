@@ -1,4 +1,5 @@
 #include "common/local_socket.h"
+#include "compute/agent_login.h"
 #include "compute/client_admission.h"
 #include "compute/cpu_affinity.h"
 #include "compute/full_disk.h"
@@ -38,6 +39,7 @@ void init_compute() {
   load_spec();
   open_local_listener();
   enter_sandbox();
+  init_agent_login();
   init_start_gate();
   // One term has one set of processes: after a crash there is no local WAL to recover from.
   SetConfigOption("restart_after_crash", "off", PGC_POSTMASTER, PGC_S_OVERRIDE);

@@ -2,9 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/landlock.h>
-#include <netinet/in.h>
 #include <sys/prctl.h>
-#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -14,11 +12,13 @@
 #include "common/confinement.h"
 #include "common/file.h"
 #include "compute/spec.h"
+#include "compute/system_calls.h"
 
 #include "compute/postgres_api.h"
 
 extern "C" {
 #include "postmaster/postmaster.h"
+#include "storage/ipc.h"
 }
 
 namespace baton::compute {
@@ -27,7 +27,6 @@ namespace {
 // The Landlock interface after version 2, which Debian 12's headers lack.
 constexpr int kTruncateVersion = 3;
 constexpr int kNetworkVersion = 4;
-constexpr int kScopeVersion = 6;
 constexpr uint64_t kTruncate = 1 << 14;
 constexpr uint64_t kBindTcp = 1;
 constexpr uint64_t kScopeAbstractSocketsAndSignals = 3;
@@ -41,12 +40,6 @@ struct PortRule {
   uint64_t allowed_access = 0;
   uint64_t port = 0;
 };
-constexpr uint32_t kSystemCallFchmodat2 = 452;
-#ifdef SYS_chmod
-constexpr uint32_t kSystemCallChmod = SYS_chmod;
-#else
-constexpr uint32_t kSystemCallChmod = SYS_fchmodat;
-#endif
 
 constexpr uint64_t kAllVersion2Access = (LANDLOCK_ACCESS_FS_REFER << 1) - 1;
 constexpr uint64_t kRead = LANDLOCK_ACCESS_FS_READ_FILE | LANDLOCK_ACCESS_FS_READ_DIR;
@@ -74,7 +67,7 @@ Status restrict_resources(int version) {
   const RulesetAttributes attributes = {
       .handled_file_access = kAllVersion2Access | (version >= kTruncateVersion ? kTruncate : 0),
       .handled_network_access = version >= kNetworkVersion ? kBindTcp : 0,
-      .scopes = version >= kScopeVersion ? kScopeAbstractSocketsAndSignals : 0};
+      .scopes = version >= kCompleteLandlockVersion ? kScopeAbstractSocketsAndSignals : 0};
   const FileDescriptor ruleset(
       static_cast<int>(syscall(SYS_landlock_create_ruleset, &attributes, sizeof(attributes), 0)));
   RETURN_IF_ERROR(check_call(ruleset.get(), "landlock_create_ruleset"));
@@ -103,40 +96,29 @@ Status restrict_resources(int version) {
   return check_call(syscall(SYS_landlock_restrict_self, ruleset.get(), 0), "landlock_restrict_self");
 }
 
-/// Refuses what Landlock does not cover: file modes, Unix sockets, and Multipath TCP, which can bind any
-/// port.
-Status restrict_system_calls() {
-  const std::vector<uint32_t> refused_calls = {SYS_fchmod, SYS_fchmodat, kSystemCallFchmodat2, SYS_socketpair,
-                                               SYS_io_uring_setup};
-  // PostgreSQL calls chmod only for a tablespace location that does not exist, and must report it as such.
-  std::vector<sock_filter> program = {BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kSystemCallChmod, 0, 1),
-                                      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | ENOENT)};
-  for (const uint32_t number : refused_calls) {
-    program.insert(program.end(), {BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, number, 0, 1), kRefuseCall});
-  }
-  program.insert(program.end(),
-                 {BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_socket, 0, 7),
-                  BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args[2])),
-                  BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, IPPROTO_MPTCP, 4, 0),
-                  BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args[0])),
-                  BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, AF_INET, 3, 0),
-                  BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, AF_INET6, 2, 0),
-                  BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, AF_NETLINK, 1, 0), kRefuseCall, kAllowCall});
-  return check_call(install_system_call_filter(program) ? 0 : -1, "seccomp");
-}
-
 Status apply_restrictions() {
   RETURN_IF_ERROR(check_call(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "prctl"));
   RETURN_IF_ERROR(restrict_resources(get_landlock_version()));
   return restrict_system_calls();
 }
 
+void require_confinement(const Status& status) {
+  if (!status.ok()) ereport(FATAL, errmsg("cannot confine the compute: %s", status.ToString().c_str()));
+}
+
+shmem_startup_hook_type previous_startup_hook = nullptr;
+
+void finish_confinement() {
+  require_confinement(refuse_shared_memory_calls());
+  if (previous_startup_hook != nullptr) previous_startup_hook();
+}
+
 }  // namespace
 
 void enter_sandbox() {
   if (get_spec().is_unconfined()) return;
-  if (const Status status = apply_restrictions(); !status.ok())
-    ereport(FATAL, errmsg("cannot confine the compute: %s", status.ToString().c_str()));
+  require_confinement(apply_restrictions());
+  previous_startup_hook = std::exchange(shmem_startup_hook, finish_confinement);
 }
 
 }  // namespace baton::compute

@@ -60,6 +60,7 @@ Compute::Compute(Context& context, catalog::TenantPtr tenant, ReservationPtr res
   spec_.set_is_replica(is_replica);
   spec_.set_compute_id(fmt::format("{}/{}", context.node.get_id(), name));
   spec_.set_timeline_token(context.node.secret.get_timeline_credential(timeline).token);
+  spec_.set_agent_password(encode_hex(generate_random_bytes(32)));
   spec_.set_is_unconfined(!context.confinement.is_enabled);
   for (const std::string& path : context.confinement.shared_directories) spec_.add_shared_directories(path);
 }
@@ -179,7 +180,8 @@ SqlConnection::Target Compute::get_sql_target() const {
   const bool is_wildcard = local_.listen_host == "0.0.0.0" || local_.listen_host == "::";
   const std::string loopback_host = local_.listen_host == "::" ? "::1" : "127.0.0.1";
   const std::string host = is_wildcard ? loopback_host : local_.listen_host;
-  return {host, local_.port, spec_.proxy_token(), is_loopback_host(host) ? "" : directory_ / kAuthorityFile};
+  return {host, local_.port, spec_.proxy_token(), is_loopback_host(host) ? "" : directory_ / kAuthorityFile,
+          spec_.agent_password()};
 }
 
 proto::ComputeInfo Compute::get_info() const {

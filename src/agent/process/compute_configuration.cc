@@ -50,7 +50,7 @@ catalog::Parameters make_compute_parameters(const proto::TenantRecord& tenant, c
 
 std::string make_hba_configuration() {
   const auto admit = [](std::string_view addresses) {
-    return fmt::format("host all {0} {1} trust\nhost all all {1} scram-sha-256\n", kAgentRole, addresses);
+    return fmt::format("host all all {} scram-sha-256\n", addresses);
   };
   return admit("127.0.0.0/8") + admit("::1/128") + "hostnossl all all all reject\n" + admit("all");
 }

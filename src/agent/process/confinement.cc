@@ -18,16 +18,19 @@ Confinement read_confinement(Settings& settings) {
 }
 
 StatusOr<Confinement> adapt_to_kernel(Confinement confinement, const std::string& listen_host) {
-  if (confinement.is_enabled && get_landlock_version() < kMinimumLandlockVersion) {
+  const int version = get_landlock_version();
+  if (confinement.is_enabled && version < kCompleteLandlockVersion) {
     if (!is_loopback_host(listen_host)) {
-      return absl::FailedPreconditionError(
-          "cannot confine computes without Landlock (Linux 5.19 or later): enable it, or set "
-          "confine_computes=false if every tenant's superuser is trusted");
+      return make_error(
+          StatusCode::kFailedPrecondition,
+          "cannot confine computes with Landlock version {}: use Linux 6.12 or later with Landlock "
+          "enabled, or set confine_computes=false if every tenant's superuser is trusted",
+          version);
     }
-    confinement.is_enabled = false;
+    confinement.is_enabled = version >= kMinimumLandlockVersion;
   }
-  if (!confinement.is_enabled)
-    spdlog::warn("computes are not confined: a tenant's superuser can reach other tenants");
+  if (!confinement.is_enabled || version < kCompleteLandlockVersion)
+    spdlog::warn("computes are not confined completely: a tenant's superuser can reach other tenants");
   return confinement;
 }
 

@@ -1,8 +1,12 @@
 #include "wal/redo/redo_process.h"
 
+#include <sys/prctl.h>
+
 #include <csignal>
 #include <fstream>
+#include <thread>
 
+#include "common/system_call_filter.h"
 #include "common/testing.h"
 #include "wal/page_layout.h"
 #include "wal/testing/test_records.h"
@@ -54,6 +58,19 @@ TEST_F(RedoProcessTest, UsesOneProcessPerTimeline) {
 
 TEST_F(RedoProcessTest, AppliesChainLongerThanOneRequest) {
   EXPECT_OK(mark_visible(pool_, TimelineId(1), 5000));
+}
+
+TEST_F(RedoProcessTest, AppliesNothingWithoutItsSystemCallFilter) {
+  // A filter applies to one thread and the processes that it starts.
+  std::jthread([this] {
+    SystemCallFilter filter(SystemCallFilter::kAllow);
+    filter.add_rules(SystemCallFilter::kRefuse, "seccomp");
+    filter.add_rules(SystemCallFilter::kRefuse, "prctl",
+                     {SystemCallFilter::match_argument(0, PR_SET_SECCOMP)});
+    ASSERT_EQ(filter.install_rules(), 0);
+
+    EXPECT_FALSE(mark_visible(pool_).ok());
+  }).join();
 }
 
 TEST_F(RedoProcessTest, ReplacesKilledProcess) {

@@ -1,10 +1,9 @@
 #include "wal/redo_module/sandbox.h"
 
+#include <err.h>
 #include <sys/resource.h>
 
-#include <cstdio>
-
-#include "common/confinement.h"
+#include "common/system_call_filter.h"
 
 namespace baton::wal {
 namespace {
@@ -19,16 +18,10 @@ void enter_sandbox() {
   const rlimit address_space{kMaxAddressSpaceBytes, kMaxAddressSpaceBytes};
   setrlimit(RLIMIT_AS, &address_space);
 
-  std::vector<sock_filter> program;
-  for (const uint32_t number :
-       {SYS_read, SYS_write, SYS_brk, SYS_mmap, SYS_mremap, SYS_munmap, SYS_exit_group}) {
-    program.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, number, 0, 1));
-    program.push_back(kAllowCall);
-  }
-  program.push_back(kRefuseCall);
-  if (!install_system_call_filter(program)) {
-    std::perror("the redo process runs without a system call filter: prctl");
-  }
+  SystemCallFilter filter(SystemCallFilter::kRefuse);
+  filter.add_rules(SystemCallFilter::kAllow, "read write brk mmap mremap munmap exit_group");
+  errno = filter.install_rules();
+  if (errno != 0) err(1, "the redo process cannot install its system call filter");
 }
 
 }  // namespace baton::wal

@@ -15,7 +15,9 @@ def test_installed_package_runs_the_main_job_without_the_checkout(new_cluster, m
         _, tarball, package = run_program(REPOSITORY / "baton", "package", output_directory).stdout.split()
         assert "baton/bin/baton" in run_program("tar", "-tf", tarball).stdout.split()
         run_program("dpkg-deb", "--extract", package, output_directory / "root")
-        assert (output_directory / "root/lib/systemd/system/baton@.service").exists()
+        unit_directory = output_directory / "root/lib/systemd/system"
+        assert "User=baton" in (unit_directory / "baton@.service").read_text().split()
+        assert "User=baton-agent" in (unit_directory / "baton@agent.service.d/user.conf").read_text().split()
         monkeypatch.setattr(support.cluster, "BATON", output_directory / "root/opt/baton/bin/baton")
 
         try:

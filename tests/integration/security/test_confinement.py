@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import re
 from pathlib import Path
 
 import psycopg
@@ -82,3 +83,46 @@ def test_superuser_programs_cannot_signal_or_listen(shared_cluster, neighbor):
     for arguments in ("", "proto=socket.IPPROTO_MPTCP", "socket.AF_UNIX"):
         script = f"import socket; socket.socket({arguments}).bind({address})"
         assert "PermissionError" in run_server_program(shared_cluster, f'python3 -S -c "{script}"'), arguments
+
+
+# Each would otherwise succeed on any file or process of the compute's user.
+UNGOVERNED_OPERATIONS = {
+    "extended attribute": "os.setxattr('PG_VERSION', 'user.name', b'value')",
+    "extended attribute by descriptor": "os.setxattr(os.open('PG_VERSION', 0), 'user.name', b'value')",
+    "attribute removal": "os.removexattr('PG_VERSION', 'system.posix_acl_access')",
+    "owner": "os.chown('PG_VERSION', -1, os.getgid())",
+    "times": "os.utime('PG_VERSION')",
+    "file lock": "fcntl.flock(os.open('PG_VERSION', 0), fcntl.LOCK_EX)",
+    "lease": "fcntl.fcntl(os.open('PG_VERSION', 0), fcntl.F_SETLEASE, fcntl.F_RDLCK)",
+    "file flags": "fcntl.ioctl(os.open('PG_VERSION', 0), 0x40086602, bytes(8))",
+    "resource limit": "resource.prlimit(os.getppid(), resource.RLIMIT_CORE, (0, 0))",
+    "priority": "os.setpriority(os.PRIO_PROCESS, os.getppid(), 19)",
+    "affinity": "os.sched_setaffinity(os.getppid(), os.sched_getaffinity(0))",
+    "datagram socket pair": "socket.socketpair(type=socket.SOCK_DGRAM)",
+    "System V shared memory": "call_libc('shmget', 0, 4096, 0o600)",
+    "change notification": "call_libc('inotify_init')",
+    "user namespace": "call_libc('unshare', 0x10000000)",
+}
+
+
+@pytest.mark.parametrize("operation", UNGOVERNED_OPERATIONS)
+def test_operation_that_landlock_does_not_govern_is_refused(shared_cluster, operation):
+    script = (
+        "import ctypes, fcntl, os, resource, socket\n"
+        "def call_libc(name, *arguments):\n"
+        "    if getattr(ctypes.CDLL(None, use_errno=True), name)(*arguments) < 0:\n"
+        "        raise OSError(ctypes.get_errno(), name)\n"
+        f"{UNGOVERNED_OPERATIONS[operation]}"
+    )
+    assert "PermissionError" in run_server_program(shared_cluster, f'python3 -S -c "{script}"')
+
+
+def test_agent_role_needs_its_password_beside_the_proxy_token(shared_cluster):
+    primary = shared_cluster.get_tenant()["primary"]
+    specification = Path(primary["data_dir"], "baton.spec").read_bytes()
+    proxy_token = re.search(rb"\x2a.([0-9a-f]{32,64})", specification, re.DOTALL)[1].decode()
+    (port,) = shared_cluster.query("SHOW port")[0]
+    options = f"-c baton.proxy_token={proxy_token}"
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        psycopg.connect(host=shared_cluster.host, port=port, user="baton_agent", password="wrong", options=options)
+    assert shared_cluster.query("SELECT 1 FROM pg_hba_file_rules WHERE auth_method = 'trust'", admin=True) == []
