@@ -96,6 +96,10 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} nodes cannot reach etcd, or etcd has lost its data"}
+      - alert: BatonEtcdFull
+        expr: increase(baton_controller_etcd_full_total[30m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} found etcd above its size quota"}
       - alert: BatonNoControllerLeads
         expr: absent(baton_controller_is_leader == 1)
         for: 2m

@@ -14,6 +14,7 @@ using Json = nlohmann::json;
 
 /// How often a watch checks that its member still answers linearizable reads.
 constexpr Duration kWatchProbeInterval = 1s;
+constexpr Duration kDefragmentTimeout = 60s;
 
 /// The gateway omits default values, so an absent member reads as null.
 const Json& get_member(const Json& object, const char* name) {
@@ -105,7 +106,9 @@ struct EtcdClient::Implementation {
     request.idle_timeout = idle_timeout;
     ASSIGN_OR_RETURN(const http::Response response, client.send(request));
     Json reply = Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
-    if (response.status == 200 && reply.contains("header")) return reply;
+    // Replies to maintenance requests can lack a header.
+    if (response.status == 200 && (reply.contains("header") || path.starts_with("maintenance/")))
+      return reply;
     const bool is_rejected = response.status == 400 && reply.contains("code");
     return make_error(is_rejected ? StatusCode::kInvalidArgument : StatusCode::kUnavailable, "HTTP {} {}",
                       response.status, get_text(reply, "message"));
@@ -128,6 +131,15 @@ struct EtcdClient::Implementation {
       demote_endpoint(index);
     }
     return error;
+  }
+
+  StatusOr<std::vector<Json>> list_space_alarms() {
+    ASSIGN_OR_RETURN(const Json reply, call("maintenance/alarm", {{"action", "GET"}}));
+    std::vector<Json> alarms;
+    for (const Json& alarm : get_member(reply, "alarms")) {
+      if (get_text(alarm, "alarm") == "NOSPACE") alarms.push_back(alarm);
+    }
+    return alarms;
   }
 
   /// Stores `value` under `key`, or deletes the key without one.
@@ -190,8 +202,28 @@ Status EtcdClient::remove(const std::string& key, std::optional<int64_t> expecte
 }
 
 Status EtcdClient::compact(int64_t revision) {
-  const Status status = implementation_->call("kv/compaction", {{"revision", revision}}).status();
+  const Status status =
+      implementation_->call("kv/compaction", {{"revision", revision}, {"physical", true}}).status();
   return status.message().find("has been compacted") != absl::string_view::npos ? OkStatus() : status;
+}
+
+StatusOr<bool> EtcdClient::is_full() {
+  ASSIGN_OR_RETURN(const std::vector<Json> alarms, implementation_->list_space_alarms());
+  return !alarms.empty();
+}
+
+Status EtcdClient::release_space() {
+  Status status;
+  for (size_t index = 0; index < implementation_->endpoints.size(); ++index) {
+    status.Update(
+        implementation_->call_endpoint(index, "maintenance/defragment", "{}", kDefragmentTimeout).status());
+  }
+  ASSIGN_OR_RETURN(std::vector<Json> alarms, implementation_->list_space_alarms());
+  for (Json& alarm : alarms) {
+    alarm["action"] = "DEACTIVATE";
+    status.Update(implementation_->call("maintenance/alarm", alarm).status());
+  }
+  return status;
 }
 
 Status EtcdClient::watch_prefix(const std::string& prefix, int64_t start_revision,

@@ -56,6 +56,10 @@ class EtcdClient {
 
   /// Discards the history below `revision`. An already compacted revision is no error.
   Status compact(int64_t revision);
+  /// Returns whether a member has exceeded its size quota, after which etcd refuses every write.
+  StatusOr<bool> is_full();
+  /// Shrinks each reachable member's file to its uncompacted data, and lets etcd accept writes again.
+  Status release_space();
 
   /// Delivers changes from `start_revision` on until `should_stop` returns true or the stream fails.
   /// Returns OutOfRange if that revision was compacted, and Unavailable within a few seconds if the

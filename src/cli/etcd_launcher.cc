@@ -138,6 +138,7 @@ StatusOr<std::vector<std::string>> make_etcd_arguments(Settings& settings) {
     if (member.find("=https://") == std::string::npos)
       settings.reject("members", fmt::format("{:?} is not ID=https://HOST:PORT", member));
   }
+  const uint64_t quota_bytes = settings.get_size("quota", 2 * kGiB);
   settings.get_required_string("secret_file");
   RETURN_IF_ERROR(settings.validate());
   if (members.empty()) members.push_back(id + "=" + peer_url);
@@ -148,7 +149,7 @@ StatusOr<std::vector<std::string>> make_etcd_arguments(Settings& settings) {
       "--advertise-client-urls=https://" + to_string(HostPort{advertised_host, client_address.port}),
       "--listen-peer-urls=https://" + to_string(peer_address), "--initial-advertise-peer-urls=" + peer_url,
       fmt::format("--initial-cluster={}", fmt::join(members, ",")), "--auto-compaction-mode=revision",
-      "--auto-compaction-retention=10000",
+      "--auto-compaction-retention=10000", fmt::format("--quota-backend-bytes={}", quota_bytes),
       // The authority issues certificates only to this cluster, and a peer's source address can be any.
       "--experimental-peer-skip-client-san-verification", "--logger=zap", "--log-level=warn"};
   for (const std::string_view prefix : {"--", "--peer-"}) {

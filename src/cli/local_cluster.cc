@@ -85,14 +85,13 @@ StatusOr<std::string> read_or_generate_blob_key(const fs::path& directory) {
 StatusOr<std::optional<std::string>> prepare_node(const NodeProcess& process, const LocalLayout& layout,
                                                   const std::string& blob_key,
                                                   std::vector<std::string> flags) {
-  const bool has_file = fs::exists(process.get_config_path());
-  if (!has_file) {
-    for (const auto& [key, value] : layout.make_node_settings(process.get_node(), blob_key)) {
-      flags.insert(flags.begin(), fmt::format("--{}={}", key, value));
-    }
+  const fs::path path = fs::exists(process.get_config_path()) ? process.get_config_path() : fs::path();
+  ASSIGN_OR_RETURN(const Settings stored_settings, Settings::load(path, {}));
+  const auto stored_values = stored_settings.get_values();
+  for (const auto& [key, value] : layout.make_node_settings(process.get_node(), blob_key)) {
+    if (!stored_values.contains(key)) flags.insert(flags.begin(), fmt::format("--{}={}", key, value));
   }
-  ASSIGN_OR_RETURN(const Settings settings,
-                   Settings::load(has_file ? process.get_config_path() : fs::path(), flags));
+  ASSIGN_OR_RETURN(const Settings settings, Settings::load(path, flags));
   RETURN_IF_ERROR(add_context(check_role_settings(process.get_node().role, settings), process.get_node().id));
   if (!process.find_process()) RETURN_IF_ERROR(process.check_ports());
   return flags.empty() ? std::nullopt : std::optional(format_settings(settings.get_values()));

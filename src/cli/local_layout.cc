@@ -100,7 +100,10 @@ std::map<std::string, std::string> LocalLayout::make_node_settings(const LocalNo
   if (node.role == "etcd") return settings;
   settings.insert({{"zone", fmt::format("zone-{}", node.index % kZoneCount + 1)},
                    {"etcd", "https://" + get_address(kEtcdOffset)},
-                   {"catalog_peers", format_catalog_peers()}});
+                   {"catalog_peers", format_catalog_peers()},
+                   {"http_requires_token", "false"}});
+  if (node.role == "controller" && node_counts.at("keeper") < kZoneCount)
+    settings["min_keepers"] = std::to_string(node_counts.at("keeper"));
   const auto add_bucket = [&](const std::string& prefix) {
     settings.insert(
         {{prefix + "bucket", "baton"}, {prefix + "access_key", "baton"}, {prefix + "secret_key", blob_key}});

@@ -24,6 +24,8 @@ class Cluster {
   node::Node& node;
   NodeMonitor monitor;
   ParameterValidator validator;
+  /// No tenant is created on fewer keepers.
+  int64_t min_keeper_count = 0;
   std::shared_ptr<const TrafficMap> traffic = std::make_shared<TrafficMap>();
   /// The records of creations that this controller has placed and not yet finished.
   std::map<TimelineId, proto::TenantRecord> planned_tenants;

@@ -2,8 +2,10 @@
 
 #include "common/crypto.h"
 #include "console/console.h"
+#include "controller/etcd_maintenance.h"
 #include "controller/event_collector.h"
 #include "controller/placement/load_monitor.h"
+#include "controller/placement/placement.h"
 #include "controller/recovery/catalog_backup.h"
 #include "controller/recovery/catalog_restoration.h"
 #include "controller/recovery/tenant_recovery.h"
@@ -46,21 +48,6 @@ Task<> initialize_catalog(Cluster* cluster) {
   }
 }
 
-/// Keepers rewrite their witness keys continuously, and etcd keeps every version until it is compacted.
-Task<> compact_etcd_history(Cluster* cluster, const LeaderElection* election, Duration interval) {
-  int64_t previous_revision = 0;
-  while (true) {
-    co_await sleep_for(interval);
-    if (!election->is_leader()) continue;
-    const Status status = co_await cluster->call_etcd([&](catalog::EtcdClient& etcd) -> Status {
-      ASSIGN_OR_RETURN(const catalog::KeyRange range, etcd.get_prefix(catalog::kIdentityKey));
-      const int64_t revision = std::exchange(previous_revision, range.revision);
-      return revision == 0 ? OkStatus() : etcd.compact(revision);
-    });
-    if (!status.ok()) spdlog::warn("cannot compact the history of etcd: {}", status);
-  }
-}
-
 RepairOptions read_repair_options(Settings& settings) {
   const RepairOptions defaults;
   return {.failover_timeout = settings.get_duration("failover_timeout", defaults.failover_timeout),
@@ -77,7 +64,8 @@ class ControllerService : public node::Service {
   explicit ControllerService(Settings& settings)
       : repair_options_(read_repair_options(settings)),
         compaction_interval_(settings.get_duration("etcd_compaction_interval", 5min)),
-        load_window_(settings.get_duration("load_window", 5min)) {
+        load_window_(settings.get_duration("load_window", 5min)),
+        min_keeper_count_(settings.get_integer("min_keepers", kKeeperCount, 1, kKeeperCount)) {
     if (load_window_ < 3s || load_window_ > 5min)
       settings.reject("load_window", "it must be from 3s to 5min");
     if (compaction_interval_ < 100ms) settings.reject("etcd_compaction_interval", "the minimum is 100ms");
@@ -85,6 +73,7 @@ class ControllerService : public node::Service {
 
   Status start(node::Node& node) override {
     cluster_ = std::make_unique<Cluster>(node);
+    cluster_->min_keeper_count = min_keeper_count_;
     add_operation(create_tenant);
     add_operation(update_tenant);
     add_operation(delete_tenant);
@@ -102,6 +91,7 @@ class ControllerService : public node::Service {
     spawn(node.executor, monitor_load(cluster_.get(), election_.get(), load_window_));
     spawn(node.executor, collect_events(cluster_.get()));
     spawn(node.executor, compact_etcd_history(cluster_.get(), election_.get(), compaction_interval_));
+    spawn(node.executor, repair_full_etcd(cluster_.get()));
     return OkStatus();
   }
 
@@ -115,6 +105,7 @@ class ControllerService : public node::Service {
   RepairOptions repair_options_;
   Duration compaction_interval_;
   Duration load_window_;
+  int64_t min_keeper_count_;
   std::unique_ptr<Cluster> cluster_;
   std::unique_ptr<LeaderElection> election_;
   std::unique_ptr<Repairer> repairer_;

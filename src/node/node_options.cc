@@ -67,9 +67,8 @@ NodeOptions read_node_options(const std::string& role, Settings& settings) {
   if (!settings.get_string("http_listen", "").empty())
     options.http_address = read_address(settings, "http_listen");
   // Keeps tenants' superusers, whose programs reach loopback, from reading other tenants' names and metrics.
-  // Off so that a local cluster's console opens without a password; turn it on beside agents
-  // (journal/monitoring.md).
-  options.http_requires_token = settings.get_boolean("http_requires_token", false);
+  // `baton up` turns it off, so that a local cluster's console opens without a password.
+  options.http_requires_token = settings.get_boolean("http_requires_token", true);
   options.http_certificate_file = settings.get_string("http_certificate_file", "");
   options.http_key_file = settings.get_string("http_key_file", "");
   if (options.http_certificate_file.empty() != options.http_key_file.empty())

@@ -17,7 +17,7 @@ struct NodeOptions {
   std::string zone;
   HostPort listen_address;
   std::optional<HostPort> http_address;
-  bool http_requires_token = false;
+  bool http_requires_token = true;
   /// Empty for a certificate that derives from the cluster secret.
   std::filesystem::path http_certificate_file;
   std::filesystem::path http_key_file;

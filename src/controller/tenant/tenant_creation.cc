@@ -86,6 +86,13 @@ Task<StatusOr<Creation>> plan_creation(Cluster* cluster, proto::CreateTenantRequ
 
   Inventory inventory = cluster->make_inventory();
   CO_RETURN_IF_ERROR(place_tenant(inventory, shard_count, tenant));
+  if (tenant.keepers().members_size() < cluster->min_keeper_count) {
+    co_return make_error(
+        StatusCode::kFailedPrecondition,
+        "cannot create tenant {:?} on {} keepers, fewer than min_keepers={}: start more keepers, or "
+        "lower that controller setting to accept that one lost disk can lose commits",
+        tenant.name(), tenant.keepers().members_size(), cluster->min_keeper_count);
+  }
   CO_RETURN_IF_ERROR(apply_options(request.options(), inventory, tenant));
   co_return creation;
 }

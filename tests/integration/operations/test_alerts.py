@@ -97,6 +97,7 @@ CASES = {
     "CatalogUnavailable": make_node_case(
         "node_is_catalog_current", 0, 1, "1 nodes cannot reach etcd, or etcd has lost its data"
     ),
+    "EtcdFull": make_node_case("controller_etcd_full_total", "0x20 1x40", 0, "a found etcd above its size quota"),
     "NoControllerLeads": make_node_case("controller_is_leader", 0, 1, "No controller repairs the cluster", LEADER),
     "TenantsDegraded": make_node_case(
         "controller_degraded_tenants", 3, 0, "3 tenants still depend on a node that is down", LEADER
