@@ -10,9 +10,9 @@ namespace baton::compute {
 namespace {
 
 /// The sources that write a compute's own files.
-constexpr std::array<std::string_view, 9> kSourceFileNames = {"dbcommands.c",  "dsm_impl.c",   "relcache.c",
-                                                              "relmapper.c",   "slru.c",       "snapmgr.c",
-                                                              "spill_file.cc", "tablespace.c", "twophase.c"};
+constexpr auto kSourceFileNames = std::to_array<std::string_view>(
+    {"dbcommands.c", "dsm_impl.c", "omitted_files.cc", "relcache.c", "relmapper.c", "slru.c",
+     "slru_segments.cc", "snapmgr.c", "spill_file.cc", "tablespace.c", "twophase.c"});
 
 emit_log_hook_type next_emit_log_hook = nullptr;
 

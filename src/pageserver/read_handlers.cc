@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "common/compression.h"
 #include "pageserver/admission_control.h"
 #include "runtime/metrics.h"
 
@@ -42,6 +43,12 @@ StatusOr<PageKey> parse_fork(const proto::RelationFork& fork) {
   return PageKey{static_cast<KeyKind>(fork.fork()), fork.tablespace(), fork.database(), fork.relation()};
 }
 
+StatusOr<PageKey> parse_fork_or_slru(const proto::RelationFork& fork) {
+  const auto kind = static_cast<KeyKind>(fork.fork());
+  if (kind >= KeyKind::kCommitLog && kind <= KeyKind::kMultiXactMembers) return PageKey{.kind = kind};
+  return parse_fork(fork);
+}
+
 /// A validated request's shard and position.
 struct ReadTarget {
   template <class Request>
@@ -69,7 +76,7 @@ StatusOr<KeyList> parse_keys(const proto::GetPagesRequest& request, ShardId shar
     return make_error(StatusCode::kInvalidArgument, "{} blocks exceed the limit of {}", request.blocks_size(),
                       kMaxBlockCount);
   }
-  ASSIGN_OR_RETURN(PageKey key, parse_fork(request.fork()));
+  ASSIGN_OR_RETURN(PageKey key, parse_fork_or_slru(request.fork()));
   KeyList keys;
   for (const uint32_t block : request.blocks()) {
     key.block = block;
@@ -111,14 +118,14 @@ class ReadHandlers {
     thread_local const auto pages = std::make_unique_for_overwrite<char[]>(kMaxBlockCount * kPageSize);
     if (try_read(target,
                  [&](ViewReader& reader, Lsn lsn) { return reader.read_pages(keys, lsn, pages.get()); })) {
-      send_pages(responder, {pages.get(), keys.size() * kPageSize});
+      send_pages(responder, {pages.get(), keys.size() * kPageSize}, request.accepts_compression());
       return OkStatus();
     }
     if (!deferred_reads_.try_admit(target.key.timeline, keys.size(), request.is_prefetch())) {
       return shed_request("too many reads are waiting");
     }
     spawn(responder.get_connection()->get_executor(),
-          serve_deferred_pages(responder, target, std::move(keys)));
+          serve_deferred_pages(responder, target, std::move(keys), request.accepts_compression()));
     return OkStatus();
   }
 
@@ -142,8 +149,10 @@ class ReadHandlers {
     return make_error(StatusCode::kResourceExhausted, "the page server is overloaded: {}", cause);
   }
 
-  static void send_pages(const rpc::Responder& responder, std::string_view pages) {
-    responder.reply(proto::GetPagesReply::default_instance(), {pages});
+  static void send_pages(const rpc::Responder& responder, std::string_view pages, bool should_compress) {
+    proto::GetPagesReply reply;
+    reply.set_is_compressed(should_compress);
+    should_compress ? responder.reply(reply, {compress_bytes(pages)}) : responder.reply(reply, {pages});
     const size_t page_count = pages.size() / kPageSize;
     get_metrics().pages.Increment(static_cast<double>(page_count));
   }
@@ -166,7 +175,8 @@ class ReadHandlers {
     return read(reader, std::min(target.request_lsn, snapshot->ingested_lsn)).ok();
   }
 
-  Task<> serve_deferred_pages(rpc::Responder responder, ReadTarget target, KeyList keys) {
+  Task<> serve_deferred_pages(rpc::Responder responder, ReadTarget target, KeyList keys,
+                              bool should_compress) {
     const TimePoint start_time = Clock::now();
     std::unique_ptr<char[]> pages;
     const Status status = co_await read_when_ingested(
@@ -175,7 +185,8 @@ class ReadHandlers {
           if (!pages) pages = std::make_unique_for_overwrite<char[]>(keys.size() * kPageSize);
           return reader.read_pages(keys, std::min(target.request_lsn, ingested_lsn), pages.get());
         });
-    status.ok() ? send_pages(responder, {pages.get(), keys.size() * kPageSize}) : responder.fail(status);
+    status.ok() ? send_pages(responder, {pages.get(), keys.size() * kPageSize}, should_compress)
+                : responder.fail(status);
     deferred_reads_.release(target.key.timeline, keys.size());
     get_metrics().deferred_pages.Increment(static_cast<double>(keys.size()));
     get_metrics().deferred_latency.Observe(to_seconds(Clock::now() - start_time));

@@ -79,10 +79,12 @@ class StateHandlers {
       co_return OkStatus();
     }));
     const Executor executor = co_await asio::this_coro::executor;
+    const wal::PageReader reader = [&](std::span<const PageKey> keys, Lsn page_lsn) {
+      return asio::co_spawn(executor, read_pages(key, keys, page_lsn), asio::use_future).get();
+    };
+    const auto scope = request.is_minimal() ? wal::ArchiveScope::kMinimal : wal::ArchiveScope::kComplete;
     CO_ASSIGN_OR_RETURN(wal::Startup startup, co_await context_.startup_pool.run(key.timeline, [&] {
-      return wal::build_startup(*state, [&](std::span<const PageKey> keys, Lsn page_lsn) {
-        return asio::co_spawn(executor, read_pages(key, keys, page_lsn), asio::use_future).get();
-      });
+      return wal::build_startup(*state, reader, scope);
     }));
     rpc::Response<proto::StartupReply> response{.payload = std::move(startup.archive)};
     response.message.set_term_start_wal(std::move(startup.term_start_wal));

@@ -107,6 +107,7 @@ Task<StatusOr<rpc::Response<proto::StartupReply>>> fetch_startup_archive(node::N
   proto::GetStartupArchiveRequest request;
   request.set_lsn(lsn.value);
   request.set_is_replica(is_replica);
+  request.set_is_minimal(true);
   const TimePoint deadline = Clock::now() + timeout;
   while (true) {
     auto response = co_await call_any_server<proto::StartupReply>(node, tenant, 0, request, deadline);

@@ -6,7 +6,7 @@
 
 namespace baton::compute {
 
-/// Names one fork of a relation. `relation` is never 0.
+/// Names one fork of a relation or, if `relation` is 0, the SLRU whose KeyKind is `fork`.
 struct ForkId {
   uint32_t tablespace = 0;
   uint32_t database = 0;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "common/compression.h"
 #include "common/page_key.h"
 
 namespace baton::compute {
@@ -48,22 +49,33 @@ PageServerClient::Request make_probe(PageServerClient::Request request) {
   return request;
 }
 
-Status check_reply(const proto::GetPagesRequest& request, const rpc::Frame& frame) {
+/// Fills `pages` if the payload is compressed.
+Status decode_reply(const proto::GetPagesRequest& request, const rpc::Frame& frame, std::string& pages) {
   proto::GetPagesReply reply;
   RETURN_IF_ERROR(frame.parse(reply));
-  if (frame.payload.size() == request.blocks_size() * kPageSize) return OkStatus();
-  return make_error(StatusCode::kDataLoss, "the reply has payload_bytes={} for block_count={}",
-                    frame.payload.size(), request.blocks_size());
+  const size_t expected_bytes = request.blocks_size() * kPageSize;
+  if (reply.is_compressed()) RETURN_IF_ERROR(decompress_bytes(frame.payload, expected_bytes, pages));
+  const size_t payload_bytes = reply.is_compressed() ? pages.size() : frame.payload.size();
+  if (payload_bytes == expected_bytes) return OkStatus();
+  return make_error(StatusCode::kDataLoss, "the reply has payload_bytes={} for block_count={}", payload_bytes,
+                    request.blocks_size());
 }
 
-Status check_reply(const proto::GetRelationSizeRequest&, const rpc::Frame& frame) {
+Status decode_reply(const proto::GetRelationSizeRequest&, const rpc::Frame& frame, std::string&) {
   proto::RelationSize reply;
   return frame.parse(reply);
 }
 
-Status check_reply(const proto::GetDatabaseSizeRequest&, const rpc::Frame& frame) {
+Status decode_reply(const proto::GetDatabaseSizeRequest&, const rpc::Frame& frame, std::string&) {
   proto::DatabaseSize reply;
   return frame.parse(reply);
+}
+
+/// Other errors can end without any change to the tenant's data, such as object storage's refusal of a
+/// page server's credentials or clock.
+bool is_permanent_error(const Status& error) {
+  return absl::IsDataLoss(error) || absl::IsNotFound(error) || absl::IsOutOfRange(error) ||
+         absl::IsInvalidArgument(error);
 }
 
 }  // namespace
@@ -270,11 +282,14 @@ void PageServerClient::handle_reply(Server& server, const rpc::Channel& channel,
   Attempt* attempt = call.find_attempt(&server);
   if (!attempt) return;
   attempt->is_outstanding = false;
-  attempt->error = std::visit([&](const auto& request) { return check_reply(request, frame); }, call.request);
-  attempt->is_error_permanent = !attempt->error.ok() && !is_retryable(attempt->error);
+  call.payload_copy.clear();
+  attempt->error = std::visit(
+      [&](const auto& request) { return decode_reply(request, frame, call.payload_copy); }, call.request);
+  attempt->is_error_permanent = is_permanent_error(attempt->error);
   if (!attempt->error.ok()) return;
-  call.reply = Reply{std::string(frame.message), frame.payload};
-  call.payload_channel = &channel;
+  const bool is_decompressed = !call.payload_copy.empty();
+  call.reply = Reply{std::string(frame.message), is_decompressed ? call.payload_copy : frame.payload};
+  call.payload_channel = is_decompressed ? nullptr : &channel;
 
   const Server* preferred = routes_[call.shard_index][get_preferred_rank(call.shard_index)];
   if (&server != preferred && (call.is_probe || call.attempts.front().server == preferred)) {

@@ -156,6 +156,15 @@ TEST_F(PageServerClientTest, RetriesWhileEveryServerIsUnavailable) {
   EXPECT_EQ(finish_call(client_, id), CallState::kSucceeded);
 }
 
+TEST_F(PageServerClientTest, RetriesWhileObjectStorageRefusesEveryServer) {
+  owner_.error = follower_.error = absl::PermissionDeniedError("RequestTimeTooSkewed");
+  const auto id = client_.start_call(0, proto::GetRelationSizeRequest());
+  ASSERT_EQ(finish_call(client_, id, 300ms), CallState::kPending);
+
+  follower_.error = OkStatus();
+  EXPECT_EQ(finish_call(client_, id), CallState::kSucceeded);
+}
+
 TEST_F(PageServerClientTest, ReplyToAbandonedCallAnswersNoLaterCall) {
   const auto abandoned_id = client_.start_call(0, proto::GetRelationSizeRequest());
   client_.erase_call(abandoned_id);

@@ -1,7 +1,6 @@
 #include "compute/storage/remote_calls.h"
 
 #include <algorithm>
-#include <cstring>
 
 #include "compute/log/quorum_flush.h"
 #include "compute/spec.h"
@@ -31,12 +30,17 @@ constexpr auto kMaxStepDuration = std::chrono::milliseconds(200);
 /// The call of the latest execute_call, which an error may have abandoned.
 CallId single_call_id = 0;
 
+const char* describe_fork(const ForkId& fork) {
+  if (fork.relation != 0) return get_fork_path(fork);
+  if (fork == ForkId()) return "the storage size";
+  return fork.get_page_key(0).kind == KeyKind::kCommitLog ? "pg_xact" : "pg_multixact";
+}
+
 [[noreturn]] void raise_call_error(CallId id, const ForkId& fork, const char* cause) {
   std::array<char, 1024> attempts = {};
   get_pageserver_client().describe_attempts(id).copy(attempts.data(), attempts.size() - 1);
   get_pageserver_client().erase_call(id);
-  ereport(ERROR, errcode(ERRCODE_IO_ERROR),
-          errmsg("cannot read %s: %s", fork.relation == 0 ? "the storage size" : get_fork_path(fork), cause),
+  ereport(ERROR, errcode(ERRCODE_IO_ERROR), errmsg("cannot read %s: %s", describe_fork(fork), cause),
           errdetail_internal("%s", attempts.data()));
   pg_unreachable();
 }
@@ -68,6 +72,21 @@ Message parse_reply(const PageServerClient::Reply& reply) {
 
 /// The compute has written nothing below this LSN.
 Lsn get_start_lsn() { return Lsn(get_spec().start_lsn()); }
+
+/// `blocks` belong to one shard. The result is valid until the next call.
+std::string_view fetch_pages(const ForkId& fork, BlockRange blocks, ReadPosition position,
+                             bool accepts_compression) {
+  const auto& reply = execute_call(fork, [&](PageServerClient& client) {
+    proto::GetPagesRequest request;
+    fill_fork(*request.mutable_fork(), fork);
+    fill_position(*request.mutable_position(), position);
+    for (uint32_t index = 0; index < blocks.count; ++index) request.add_blocks(blocks.first + index);
+    request.set_accepts_compression(accepts_compression);
+    const uint32_t shard_index = get_shard_index(fork.get_page_key(blocks.first), client.get_shard_count());
+    return client.start_call(shard_index, std::move(request));
+  });
+  return reply.payload;
+}
 
 }  // namespace
 
@@ -160,16 +179,12 @@ StorageUsage fetch_storage_usage(uint32_t database, uint32_t tablespace) {
 }
 
 void fetch_page_version(const ForkId& fork, uint32_t block, Lsn lsn, char* page) {
-  const ReadPosition position = make_read_position(get_start_lsn(), lsn);
-  const auto& reply = execute_call(fork, [&](PageServerClient& client) {
-    proto::GetPagesRequest request;
-    fill_fork(*request.mutable_fork(), fork);
-    fill_position(*request.mutable_position(), position);
-    request.add_blocks(block);
-    const uint32_t shard_index = get_shard_index(fork.get_page_key(block), client.get_shard_count());
-    return client.start_call(shard_index, std::move(request));
-  });
-  std::memcpy(page, reply.payload.data(), kPageSize);
+  fetch_pages(fork, {block, 1}, make_read_position(get_start_lsn(), lsn), false).copy(page, kPageSize);
+}
+
+std::string_view fetch_unmodified_pages(const ForkId& fork, BlockRange blocks) {
+  // The history at the start LSN may have expired by now.
+  return fetch_pages(fork, blocks, make_read_position(get_read_lsn(), Lsn()), true);
 }
 
 }  // namespace baton::compute

@@ -3,6 +3,7 @@
 #include "common/ids.h"
 #include "compute/storage/fork_id.h"
 #include "compute/storage/pageserver_client.h"
+#include "compute/storage/readahead.h"
 #include "compute/storage/size_cache.h"
 
 // Calls to page servers from a PostgreSQL process. The waiting functions raise PostgreSQL errors.
@@ -45,5 +46,9 @@ StorageUsage fetch_storage_usage(uint32_t database, uint32_t tablespace);
 
 /// Reads one page at exactly `lsn`, bypassing all caches.
 void fetch_page_version(const ForkId& fork, uint32_t block, Lsn lsn, char* page);
+
+/// Reads pages that have not changed since the compute's start, bypassing all caches. `blocks` are at most
+/// 128 of one shard. The result is valid until the next call to a page server.
+std::string_view fetch_unmodified_pages(const ForkId& fork, BlockRange blocks);
 
 }  // namespace baton::compute

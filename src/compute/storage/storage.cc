@@ -5,9 +5,11 @@
 
 #include "compute/spec.h"
 #include "compute/storage/file_cache.h"
+#include "compute/storage/omitted_files.h"
 #include "compute/storage/page_reader.h"
 #include "compute/storage/replica_redo.h"
 #include "compute/storage/shared_state.h"
+#include "compute/storage/slru_segments.h"
 #include "compute/storage/spill_file.h"
 #include "compute/storage/storage_manager.h"
 // clang-format off
@@ -68,6 +70,8 @@ void init_storage() {
   register_size_cache();
   init_file_cache();
   init_spill_files();
+  init_omitted_files();
+  init_slru_segments();
   RegisterXactCallback(handle_transaction_event, nullptr);
   install_storage_manager();
   if (storage.is_replica) install_replica_redo_hooks();

@@ -13,6 +13,7 @@
 #include "compute/storage/replica_redo.h"
 #include "compute/storage/shared_state.h"
 #include "compute/storage/spill_file.h"
+#include "compute/storage/unlogged_relations.h"
 // clang-format off
 #include "compute/storage/postgres_storage_api.h"
 // clang-format on
@@ -44,10 +45,20 @@ bool has_local_files(const RelFileLocatorBackend& locator) {
   return exists;
 }
 
+/// Returns whether the relation is unlogged and has not been used since this primary started.
+bool needs_materialization(SMgrRelation relation) {
+  return relation->smgr_persistence == 0 && !has_local_files(relation->smgr_rlocator) &&
+         is_inherited_unlogged_relation(make_fork_id(relation, MAIN_FORKNUM));
+}
+
 bool is_local(SMgrRelation relation) {
   if (relation->smgr_persistence == 0) {
+    const ForkId fork = make_fork_id(relation, MAIN_FORKNUM);
+    const bool has_files = has_local_files(relation->smgr_rlocator);
+    const bool is_inherited = !has_files && is_inherited_unlogged_relation(fork);
+    if (is_inherited) materialize_unlogged_relation(fork);
     relation->smgr_persistence =
-        has_local_files(relation->smgr_rlocator) ? RELPERSISTENCE_UNLOGGED : RELPERSISTENCE_PERMANENT;
+        has_files || is_inherited ? RELPERSISTENCE_UNLOGGED : RELPERSISTENCE_PERMANENT;
   }
   return relation->smgr_persistence != RELPERSISTENCE_PERMANENT;
 }
@@ -139,6 +150,8 @@ void create_fork(SMgrRelation relation, ForkNumber fork_number, bool is_redo) {
 }
 
 bool has_fork(SMgrRelation relation, ForkNumber fork) {
+  // A drop asks this after its commit, when creating files could not be allowed to fail.
+  if (needs_materialization(relation)) return fork == MAIN_FORKNUM || fork == INIT_FORKNUM;
   return is_local(relation) ? mdexists(relation, fork) : get_fork_size(make_fork_id(relation, fork)).exists;
 }
 
@@ -198,8 +211,9 @@ void read_blocks(SMgrRelation relation, ForkNumber fork, BlockNumber block, void
 void write_blocks(SMgrRelation relation, ForkNumber fork_number, BlockNumber first_block, const void** pages,
                   BlockNumber block_count, bool skip_fsync) {
   // A process that evicts a buffer may not have handled the invalidation of a dropped relation whose
-  // number this one reuses.
-  relation->smgr_persistence = 0;
+  // number this one reuses. A relation with a page to write has been materialized.
+  relation->smgr_persistence =
+      has_local_files(relation->smgr_rlocator) ? RELPERSISTENCE_UNLOGGED : RELPERSISTENCE_PERMANENT;
   if (is_local(relation)) return mdwritev(relation, fork_number, first_block, pages, block_count, skip_fsync);
   const ForkId fork = make_fork_id(relation, fork_number);
   for (BlockNumber index = 0; index < block_count; ++index) {

@@ -2,8 +2,8 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <zstd.h>
 
+#include "common/compression.h"
 #include "common/file.h"
 #include "common/units.h"
 #include "wal/startup/startup.h"
@@ -11,20 +11,8 @@
 namespace baton::wal {
 namespace {
 
-constexpr int kCompressionLevel = 1;
 /// The largest entry is a prepared transaction, which has the size limit of a WAL record.
 constexpr uint64_t kMaxEntrySize = kGiB;
-
-Status decompress_entry(const proto::StartupArchive::Entry& entry, std::string& content) {
-  const std::string& input = entry.compressed_content();
-  const uint64_t size_bytes = input.empty() ? 0 : ZSTD_getFrameContentSize(input.data(), input.size());
-  if (size_bytes <= kMaxEntrySize) {
-    content.resize(size_bytes);
-    if (ZSTD_decompress(content.data(), content.size(), input.data(), input.size()) == size_bytes)
-      return OkStatus();
-  }
-  return make_error(StatusCode::kDataLoss, "the content is no valid zstd frame");
-}
 
 Status extract_entry(const proto::StartupArchive::Entry& entry, const std::filesystem::path& data_directory,
                      std::string& buffer) {
@@ -36,7 +24,7 @@ Status extract_entry(const proto::StartupArchive::Entry& entry, const std::files
     return ::mkdir(path.c_str(), S_IRWXU) == 0 || errno == EEXIST ? OkStatus()
                                                                   : make_errno_error(errno, "mkdir");
   }
-  RETURN_IF_ERROR(decompress_entry(entry, buffer));
+  RETURN_IF_ERROR(decompress_bytes(entry.compressed_content(), kMaxEntrySize, buffer));
   ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_WRONLY | O_CREAT));
   return write_at(file.get(), buffer, entry.offset());
 }
@@ -47,13 +35,7 @@ void ArchiveWriter::add_entry(std::string_view path, std::string_view content, u
   proto::StartupArchive::Entry& entry = *message_.add_entries();
   entry.set_path(std::string(path));
   entry.set_offset(offset);
-  if (content.empty()) return;
-  const size_t capacity = ZSTD_compressBound(content.size());
-  const auto buffer = std::make_unique_for_overwrite<char[]>(capacity);
-  const size_t size_bytes =
-      ZSTD_compress(buffer.get(), capacity, content.data(), content.size(), kCompressionLevel);
-  BATON_CHECK(ZSTD_isError(size_bytes) == 0, "{}", ZSTD_getErrorName(size_bytes));
-  entry.set_compressed_content(buffer.get(), size_bytes);
+  if (!content.empty()) entry.set_compressed_content(compress_bytes(content));
 }
 
 std::string ArchiveWriter::encode_archive() const { return encode_stored_message(message_); }

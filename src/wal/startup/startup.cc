@@ -3,9 +3,11 @@
 #include <algorithm>
 
 #include "common/checksum.h"
+#include "common/file.h"
 #include "common/units.h"
 #include "wal/ingest/slru.h"
 #include "wal/startup/archive.h"
+#include "wal/startup/relation_filter.h"
 #include "wal/startup/term_start.h"
 
 namespace baton::wal {
@@ -39,8 +41,8 @@ void abort_skipped_xids(SkippedXids skipped, uint32_t page_number, PageBytes pag
 /// Adds the files of a data directory to an archive.
 class ArchiveBuilder {
  public:
-  ArchiveBuilder(const ClusterState& cluster, const PageReader& read_pages, Lsn read_lsn)
-      : cluster_(cluster), read_pages_(read_pages), read_lsn_(read_lsn) {
+  ArchiveBuilder(const ClusterState& cluster, const PageReader& read_pages, Lsn read_lsn, ArchiveScope scope)
+      : cluster_(cluster), read_pages_(read_pages), read_lsn_(read_lsn), scope_(scope) {
     for (const auto& [path, content] : cluster.files) archive_.add_entry(path, content);
   }
 
@@ -61,6 +63,11 @@ class ArchiveBuilder {
 
   /// PostgreSQL resets unlogged relations only after a recovery, so the main forks are copied here.
   Status add_unlogged_relations(std::span<const ForkSize> init_forks) {
+    if (scope_ == ArchiveScope::kMinimal) {
+      for (const ForkSize& fork : init_forks)
+        add_relation_to_filter(*omitted_files_.mutable_unlogged_filter(), fork.key.relation);
+      return OkStatus();
+    }
     std::vector<PageKey> keys;
     for (const ForkSize& fork : init_forks) {
       if (fork.block_count == 0) add_unlogged_page(fork.key, {});
@@ -91,7 +98,13 @@ class ArchiveBuilder {
     }
   }
 
-  ArchiveWriter& get_archive() { return archive_; }
+  void add_empty_file(std::string_view path) { archive_.add_entry(path); }
+
+  std::string finish_archive() {
+    if (scope_ == ArchiveScope::kMinimal)
+      archive_.add_entry(kOmittedFilesPath, encode_stored_message(omitted_files_));
+    return archive_.encode_archive();
+  }
 
  private:
   template <class Consumer>
@@ -107,11 +120,29 @@ class ArchiveBuilder {
     return OkStatus();
   }
 
+  /// Omits the segments before that of `last_page`, and returns the first page that remains.
+  uint32_t omit_old_segments(const Slru& slru, uint32_t first_page, uint32_t last_page) {
+    const uint32_t segment_limit = UINT32_MAX / slru.entries_per_page / SLRU_PAGES_PER_SEGMENT + 1;
+    const uint32_t first_segment = first_page / SLRU_PAGES_PER_SEGMENT;
+    const uint32_t last_segment = last_page / SLRU_PAGES_PER_SEGMENT;
+    if (first_segment == last_segment) return first_page;
+    proto::OmittedFiles::Slru& omitted = *omitted_files_.add_slrus();
+    omitted.set_directory(std::string(slru.directory));
+    omitted.set_key_kind(static_cast<uint32_t>(slru.kind));
+    omitted.set_first_page(first_page);
+    omitted.set_segment_count((last_segment + segment_limit - first_segment) % segment_limit);
+    omitted.set_segment_limit(segment_limit);
+    return last_segment * SLRU_PAGES_PER_SEGMENT;
+  }
+
   /// Adds the pages from the one with entry `oldest` to the one with entry `next`; entries wrap around.
   Status add_slru(const Slru& slru, uint32_t oldest, uint32_t next, SkippedXids skipped_xids) {
     const uint32_t page_limit = UINT32_MAX / slru.entries_per_page + 1;
-    std::vector<PageKey> keys = {{.kind = slru.kind, .block = oldest / slru.entries_per_page}};
-    while (keys.back().block != next / slru.entries_per_page) {
+    const uint32_t last_page = next / slru.entries_per_page;
+    uint32_t first_page = oldest / slru.entries_per_page;
+    if (scope_ == ArchiveScope::kMinimal) first_page = omit_old_segments(slru, first_page, last_page);
+    std::vector<PageKey> keys = {{.kind = slru.kind, .block = first_page}};
+    while (keys.back().block != last_page) {
       keys.push_back({.kind = slru.kind, .block = (keys.back().block + 1) % page_limit});
     }
     return read_in_batches(keys, [&](std::span<const PageKey> batch, std::string& pages) {
@@ -119,11 +150,11 @@ class ArchiveBuilder {
       for (size_t index = 0; index < batch.size(); ++index) {
         abort_skipped_xids(skipped_xids, batch[index].block, PageBytes(&pages[index * kPageSize], kPageSize));
         if (index + 1 < batch.size() && batch[index + 1].block % SLRU_PAGES_PER_SEGMENT != 0) continue;
-        const uint32_t first_page = batch[run_start].block;
+        const uint32_t run_page = batch[run_start].block;
         archive_.add_entry(
-            fmt::format("{}/{:04X}", slru.directory, first_page / SLRU_PAGES_PER_SEGMENT),
+            fmt::format("{}/{:04X}", slru.directory, run_page / SLRU_PAGES_PER_SEGMENT),
             std::string_view(pages).substr(run_start * kPageSize, (index + 1 - run_start) * kPageSize),
-            first_page % SLRU_PAGES_PER_SEGMENT * kPageSize);
+            run_page % SLRU_PAGES_PER_SEGMENT * kPageSize);
         run_start = index + 1;
       }
     });
@@ -142,10 +173,13 @@ class ArchiveBuilder {
   const ClusterState& cluster_;
   const PageReader& read_pages_;
   Lsn read_lsn_;
+  ArchiveScope scope_;
+  proto::OmittedFiles omitted_files_;
   ArchiveWriter archive_;
 };
 
-StatusOr<Startup> build_primary_startup(const StartupState& state, const PageReader& read_pages) {
+StatusOr<Startup> build_primary_startup(const StartupState& state, const PageReader& read_pages,
+                                        ArchiveScope scope) {
   ASSIGN_OR_RETURN(TermStart term_start, build_term_start(state, get_unix_time_us()));
   ControlFileData control = state.cluster.control;
   const SkippedXids skipped_xids{control.checkPointCopy.nextXid.value, term_start.checkpoint.nextXid.value};
@@ -153,16 +187,17 @@ StatusOr<Startup> build_primary_startup(const StartupState& state, const PageRea
   control.checkPoint = term_start.checkpoint.redo;
   control.checkPointCopy = term_start.checkpoint;
 
-  ArchiveBuilder builder(state.cluster, read_pages, state.position.record_end_lsn);
+  ArchiveBuilder builder(state.cluster, read_pages, state.position.record_end_lsn, scope);
   builder.add_control_file(control);
   builder.add_checkpoint_segments(term_start, state.log_end);
   RETURN_IF_ERROR(builder.add_slrus(term_start.checkpoint, skipped_xids));
   RETURN_IF_ERROR(builder.add_unlogged_relations(state.init_forks));
   const Lsn start_lsn = state.log_end + term_start.wal.size();
-  return Startup{builder.get_archive().encode_archive(), std::move(term_start.wal), start_lsn};
+  return Startup{builder.finish_archive(), std::move(term_start.wal), start_lsn};
 }
 
-StatusOr<Startup> build_replica_startup(const ClusterState& cluster, const PageReader& read_pages) {
+StatusOr<Startup> build_replica_startup(const ClusterState& cluster, const PageReader& read_pages,
+                                        ArchiveScope scope) {
   ControlFileData control = cluster.control;
   const Lsn redo_lsn(control.checkPointCopy.redo);
   control.state = DB_SHUTDOWNED_IN_RECOVERY;
@@ -173,18 +208,18 @@ StatusOr<Startup> build_replica_startup(const ClusterState& cluster, const PageR
   control.MaxConnections = control.max_worker_processes = control.max_wal_senders = 0;
   control.max_prepared_xacts = control.max_locks_per_xact = 0;
 
-  ArchiveBuilder builder(cluster, read_pages, redo_lsn);
+  ArchiveBuilder builder(cluster, read_pages, redo_lsn, scope);
   builder.add_control_file(control);
-  builder.get_archive().add_entry("standby.signal");
+  builder.add_empty_file("standby.signal");
   RETURN_IF_ERROR(builder.add_slrus(control.checkPointCopy, {}));
-  return Startup{builder.get_archive().encode_archive(), {}, redo_lsn};
+  return Startup{builder.finish_archive(), {}, redo_lsn};
 }
 
 }  // namespace
 
-StatusOr<Startup> build_startup(const StartupState& state, const PageReader& read_pages) {
-  return state.is_replica ? build_replica_startup(state.cluster, read_pages)
-                          : build_primary_startup(state, read_pages);
+StatusOr<Startup> build_startup(const StartupState& state, const PageReader& read_pages, ArchiveScope scope) {
+  return state.is_replica ? build_replica_startup(state.cluster, read_pages, scope)
+                          : build_primary_startup(state, read_pages, scope);
 }
 
 }  // namespace baton::wal

@@ -21,8 +21,19 @@ struct Startup {
 /// Returns the pages of `keys` at `lsn`, concatenated; zeros for a key without versions. May block.
 using PageReader = std::function<StatusOr<std::string>(std::span<const PageKey> keys, Lsn lsn)>;
 
+enum class ArchiveScope {
+  /// Everything that PostgreSQL needs besides the pages of permanent relations.
+  kComplete,
+  /// Of each SLRU only the newest segment, and no unlogged relation. kOmittedFilesPath describes the rest.
+  kMinimal,
+};
+
+/// A proto::OmittedFiles, relative to the data directory.
+inline constexpr const char* kOmittedFilesPath = "baton.omitted";
+
 /// Builds what a compute starts from: a primary or a replica, depending on the origin of `state`.
-StatusOr<Startup> build_startup(const StartupState& state, const PageReader& read_pages);
+StatusOr<Startup> build_startup(const StartupState& state, const PageReader& read_pages,
+                                ArchiveScope scope = ArchiveScope::kComplete);
 
 /// Writes an archive's files into the existing `data_directory`, without syncing.
 Status extract_archive(std::string_view archive, const std::filesystem::path& data_directory);

@@ -220,6 +220,26 @@ TEST_F(StartupTest, ArchiveOmitsTruncatedCommitLog) {
   EXPECT_EQ(count_pages(), 4U);
 }
 
+TEST_F(StartupTest, MinimalArchiveHasOneSegmentPerSlruAtAnyAge) {
+  set_counters([](CheckPoint& checkpoint) {
+    checkpoint.oldestXid = checkpoint.oldestMulti = 3'000'000'000;
+    checkpoint.nextXid.value = kXidEpoch + 500'000'000;
+    checkpoint.nextMulti = checkpoint.nextMultiOffset = 500'000'000;
+  });
+  for (const auto& state :
+       {timeline_.get_ingester().get_primary_state(), timeline_.get_ingester().get_replica_state()}) {
+    size_t page_count = 0;
+    const auto read_pages = [&](std::span<const PageKey> keys, Lsn) {
+      page_count += keys.size();
+      return std::string(keys.size() * kPageSize, '\x55');
+    };
+
+    ASSERT_OK(build_startup(*state, read_pages, ArchiveScope::kMinimal));
+
+    EXPECT_LE(page_count, 3U * SLRU_PAGES_PER_SEGMENT);
+  }
+}
+
 TEST(ArchiveTest, RejectsDamageAndPathsOutsideDirectory) {
   const TemporaryDirectory directory;
   std::filesystem::create_directory(directory.get_path() / "data");

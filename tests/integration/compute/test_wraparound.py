@@ -1,20 +1,17 @@
 """Transaction ids, multixact ids and member offsets pass 2^32 on a cluster, with swaps, a replica and a branch."""
 
-import struct
-from pathlib import Path
-
 import pytest
 
-from support.cluster import BUILD_DIRECTORY, run_program
 from support.computes import crash_primary
 from support.processes import kill_tree
 from support.storage import get_value
 from support.waiting import wait_until
+from support.wal_injector import CLOG_ZEROPAGE, XIDS_PER_PAGE, insert_wal_record, install_wal_injector
 
 EPOCH = 2**32
-XIDS_PER_PAGE, MULTIXACTS_PER_PAGE, MEMBERS_PER_PAGE = 32768, 2048, 1636
+MULTIXACTS_PER_PAGE, MEMBERS_PER_PAGE = 2048, 1636
 # (resource manager, info)
-CLOG_ZEROPAGE, CLOG_TRUNCATE = (3, 0x00), (3, 0x10)
+CLOG_TRUNCATE = (3, 0x10)
 MULTIXACT_ZERO_OFF_PAGE, MULTIXACT_ZERO_MEM_PAGE = (6, 0x00), (6, 0x10)
 MULTIXACT_CREATE_ID, MULTIXACT_TRUNCATE_ID = (6, 0x20), (6, 0x30)
 TEMPLATE1_OID = 1
@@ -44,25 +41,17 @@ def advance_counters(cluster, xid, multixact):
         (MULTIXACT_TRUNCATE_ID, "IIIII", TEMPLATE1_OID, 0, multixact, 0, multixact),
     ]
     with cluster.connect(TENANT, admin=True) as connection:
-        for record_type, layout, *fields in records:
-            connection.execute("SELECT insert_wal_record(%s, %s, %s)", [*record_type, struct.pack(layout, *fields)])
+        for record in records:
+            insert_wal_record(connection, *record)
     cluster.swap(TENANT)
 
 
 @pytest.fixture
 def wrapping_cluster(suite_cluster, suite_directory):
     """The tenant has about 3,000 transaction ids and 700 multixact ids left before they wrap around."""
-    suite_directory.chmod(0o755)
-    module_path = suite_directory / "wal_injector.so"
-    source_path = Path(__file__).with_name("wal_injector.c")
-    run_program(
-        "gcc", "-shared", "-fPIC", f"-I{BUILD_DIRECTORY}/postgres/include/server", source_path, "-o", module_path
-    )
     suite_cluster.create_tenant(TENANT, "--shards", "2", settings={"shared_buffers": "2MB", "autovacuum": "off"})
     with suite_cluster.connect(TENANT, admin=True) as connection:
-        connection.execute(
-            f"CREATE FUNCTION insert_wal_record(int, int, bytea) RETURNS void LANGUAGE C AS '{module_path}'"
-        )
+        install_wal_injector(connection, suite_directory)
         connection.execute("ALTER DATABASE template0 ALLOW_CONNECTIONS true")
     # An update of these rows between the freezing and the swap would leave an id without a commit log page.
     with connect_to_database(suite_cluster, "postgres") as connection:

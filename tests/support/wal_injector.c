@@ -1,4 +1,4 @@
-/* insert_wal_record(resource_manager int, info int, main_data bytea), for test_wraparound.py. */
+/* insert_wal_record(resource_manager int, info int, main_data bytea), for wal_injector.py. */
 #include "postgres.h"
 
 #include "access/xlog.h"

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "compute/storage/fork_id.h"
+
+// An unlogged relation from an earlier term has no local files until its first use. Both functions may ask a
+// page server, and so may raise an error.
+
+namespace baton::compute {
+
+/// Returns whether the relation of `fork` is an unlogged one that existed when this primary started.
+bool is_inherited_unlogged_relation(const ForkId& fork);
+
+/// Creates the files of such a relation from its init fork. Keeps the files that exist.
+void materialize_unlogged_relation(const ForkId& fork);
+
+}  // namespace baton::compute
