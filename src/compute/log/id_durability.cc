@@ -14,7 +14,7 @@ extern "C" {
 #include "access/xloginsert.h"
 #include "catalog/pg_control.h"
 #include "commands/sequence.h"
-#include "executor/executor.h"
+#include "libpq/libpq.h"
 }
 
 namespace baton::compute {
@@ -35,8 +35,6 @@ struct ReservationState {
 ReservationState* reservation = nullptr;
 /// Covers every sequence value that this process has fetched.
 XLogRecPtr sequence_lsn = InvalidXLogRecPtr;
-uint64_t fetch_count = 0;
-ExecutorRun_hook_type previous_executor_hook = nullptr;
 
 void log_reservation(uint64_t next_xid) {
   FullTransactionId limit =
@@ -72,24 +70,14 @@ void flush_sequences_before_commit(XactEvent event, void* /*argument*/) {
   if (!TransactionIdIsValid(GetTopTransactionIdIfAny())) XLogFlush(sequence_lsn);
 }
 
-/// Clients cache the result of `SELECT nextval(...)` beyond the transaction, as the id generators of
-/// object-relational mappers do. Statements that modify rows do not pay for this additional flush.
-void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_count, bool is_executed_once) {
-  const uint64_t previous_fetch_count = fetch_count;
-  (previous_executor_hook != nullptr ? previous_executor_hook : standard_ExecutorRun)(
-      query, direction, row_count, is_executed_once);
-  if (fetch_count == previous_fetch_count || !IsTransactionBlock()) return;
-  const CommandDest destination = query->dest->mydest;
-  if (query->operation == CMD_SELECT && !query->plannedstmt->hasModifyingCTE &&
-      (destination == DestRemote || destination == DestRemoteExecute)) {
-    XLogFlush(sequence_lsn);
-  }
+/// Clients keep sequence values beyond the transaction, as the id generators of object-relational mappers do.
+/// Any later row, notice or error can contain one, so no kind of statement is exempt.
+void flush_sequences_before_send() {
+  // Only a PANIC or a warning is sent in a critical section, which may hold a WAL insertion lock.
+  if (sequence_lsn != InvalidXLogRecPtr && CritSectionCount == 0) XLogFlush(sequence_lsn);
 }
 
-void record_sequence_fetch(XLogRecPtr lsn) {
-  sequence_lsn = std::max(sequence_lsn, lsn);
-  ++fetch_count;
-}
+void record_sequence_fetch(XLogRecPtr lsn) { sequence_lsn = std::max(sequence_lsn, lsn); }
 
 }  // namespace
 
@@ -97,8 +85,10 @@ void init_id_durability() {
   register_shared_state("baton xid reservation", &reservation);
   xid_assignment_hook = reserve_next_xid;
   sequence_fetch_hook = record_sequence_fetch;
-  previous_executor_hook = std::exchange(ExecutorRun_hook, run_executor);
+  pq_send_hook = flush_sequences_before_send;
   RegisterXactCallback(flush_sequences_before_commit, nullptr);
 }
+
+Lsn get_sequence_lsn() { return Lsn(sequence_lsn); }
 
 }  // namespace baton::compute
