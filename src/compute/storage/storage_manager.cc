@@ -202,10 +202,35 @@ bool prefetch_blocks(SMgrRelation relation, ForkNumber fork, BlockNumber block, 
   return true;
 }
 
-void read_blocks(SMgrRelation relation, ForkNumber fork, BlockNumber block, void** buffers,
+[[noreturn]] void raise_missing_fork_error(const ForkId& fork) {
+  ereport(ERROR, errcode(ERRCODE_UNDEFINED_FILE),
+          errmsg("relation %s does not exist on the page server", get_fork_path(fork)));
+  pg_unreachable();
+}
+
+/// Fails where md.c would. A caller that got zeros could use the block, which a later extension then
+/// allocates again.
+void check_block_exists(const ForkId& fork, BlockNumber block) {
+  // A replica's redo extends the map forks without WAL, so only an evictable cache entry has their sizes.
+  if (InRecovery || (storage.is_replica && fork.fork != MAIN_FORKNUM)) return;
+  const ForkSize size = get_fork_size(fork);
+  if (!size.exists) raise_missing_fork_error(fork);
+  if (block < size.block_count) return;
+  // Unlike in md.c, zero_damaged_pages does not apply: a write of this block would not extend the fork.
+  ereport(ERROR, errcode(ERRCODE_DATA_CORRUPTED),
+          errmsg("could not read blocks %u..%u in file \"%s\": it has only %u blocks", block, block,
+                 get_fork_path(fork), size.block_count));
+}
+
+void read_blocks(SMgrRelation relation, ForkNumber fork_number, BlockNumber first_block, void** buffers,
                  BlockNumber block_count) {
-  if (is_local(relation)) return mdreadv(relation, fork, block, buffers, block_count);
-  read_pages(make_fork_id(relation, fork), {block, block_count}, buffers);
+  if (is_local(relation)) return mdreadv(relation, fork_number, first_block, buffers, block_count);
+  const ForkId fork = make_fork_id(relation, fork_number);
+  read_pages(fork, {first_block, block_count}, buffers);
+  // Page servers return zeros beyond the end, so no other page costs a request for the size.
+  for (BlockNumber index = 0; index < block_count; ++index) {
+    if (PageIsNew(static_cast<Page>(buffers[index]))) check_block_exists(fork, first_block + index);
+  }
 }
 
 void write_blocks(SMgrRelation relation, ForkNumber fork_number, BlockNumber first_block, const void** pages,
@@ -231,10 +256,7 @@ BlockNumber get_block_count(SMgrRelation relation, ForkNumber fork_number) {
   const ForkId fork = make_fork_id(relation, fork_number);
   const ForkSize size = get_fork_size(fork);
   // Page servers learn of the other forks only when they are extended.
-  if (!size.exists && fork_number == MAIN_FORKNUM && !InRecovery) {
-    ereport(ERROR, errcode(ERRCODE_UNDEFINED_FILE),
-            errmsg("relation %s does not exist on the page server", get_fork_path(fork)));
-  }
+  if (!size.exists && fork_number == MAIN_FORKNUM && !InRecovery) raise_missing_fork_error(fork);
   return size.block_count;
 }
 
