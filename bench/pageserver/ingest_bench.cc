@@ -83,7 +83,7 @@ void run_round(std::string_view name, wal::TestTimeline& timeline, std::string_v
         BATON_CHECK(ingester->ingest(wal.substr(offset, kSliceBytes), *memtable).ok());
         memtable->publish();
       }
-      memtable->freeze(IngestState::capture(*ingester));
+      memtable->freeze(*IngestState::capture(*ingester));
     });
     view.memtables = {memtable};
     measure(seal_seconds,

@@ -5,7 +5,6 @@
 #include <climits>
 
 #include "common/bytes.h"
-#include "common/status.h"
 
 namespace baton {
 namespace {
@@ -33,7 +32,8 @@ uint32_t compute_crc32c(std::string_view data, uint32_t previous_crc) {
 #if defined(__x86_64__)
   if (data.size() < kMinVectorizedSize) return compute_short_crc32c(data, previous_crc);
 #endif
-  BATON_CHECK(data.size() <= INT_MAX);
+  for (; data.size() > INT_MAX; data.remove_prefix(INT_MAX))
+    previous_crc = compute_crc32c(data.substr(0, INT_MAX), previous_crc);
   auto* bytes = reinterpret_cast<unsigned char*>(const_cast<char*>(data.data()));
   return ~crc32_iscsi(bytes, static_cast<int>(data.size()), ~previous_crc);
 }

@@ -30,8 +30,9 @@ struct Version {
 };
 
 /// Receives versions in LSN order. `version.bytes` is valid only during the call.
-/// Whenever a fork grows, each new block gets a kImage or kInitialRecord version, so a reader never needs
-/// to know about earlier truncations or drops: the first version of every chain is not a kRecord.
+/// Whenever a fork grows, each new block gets a kImage or kInitialRecord version, or the fork gets a version
+/// of get_sparse_growth_key. So a reader never needs to know about earlier truncations or drops, and the
+/// first version of every chain is not a kRecord.
 class VersionSink {
  public:
   virtual ~VersionSink() = default;
@@ -42,6 +43,20 @@ class VersionSink {
 inline PageKey get_size_key(const PageKey& page) {
   return {KeyKind::kRelationSize, page.tablespace, page.database, page.relation,
           static_cast<uint32_t>(page.kind)};
+}
+
+inline constexpr uint32_t kSparseGrowthFlag = 0x100;
+
+/// Returns the key whose versions replace the pages of zeros of a large extension. Its image is the fork's
+/// previous size: all earlier versions of the blocks from there on are obsolete.
+inline PageKey get_sparse_growth_key(const PageKey& page) {
+  PageKey key = get_size_key(page);
+  key.block |= kSparseGrowthFlag;
+  return key;
+}
+
+inline bool is_sparse_growth_key(const PageKey& key) {
+  return key.kind == KeyKind::kRelationSize && (key.block & kSparseGrowthFlag) != 0;
 }
 
 /// Decodes the image of a kRelationSize key: a little-endian block count, or no bytes for a dropped fork.

@@ -119,7 +119,8 @@ class TailBuilder {
  private:
   Status seal() {
     if (ingester_->get_record_end_lsn() == memtable_->get_start_lsn()) return OkStatus();
-    memtable_->freeze(IngestState::capture(*ingester_));
+    ASSIGN_OR_RETURN(const IngestState state, IngestState::capture(*ingester_));
+    memtable_->freeze(state);
     const View view{key_.timeline, key_.shard, decode_runs(manifest_.runs(), context_.cache), {memtable_}};
     const RunJob job{context_.storage, view,
                      make_uploader(context_.layers, to_string(key_), {memtable_->get_end_lsn()}), false};

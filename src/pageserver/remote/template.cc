@@ -27,7 +27,8 @@ StatusOr<StoredManifest> TenantTemplate::create_template() {
   ASSIGN_OR_RETURN(const std::string snapshot, wal::create_template(runtime_, scratch_directory_, memtable));
   ASSIGN_OR_RETURN(const auto ingester, wal::Ingester::restore(snapshot));
   const Lsn lsn = ingester->get_record_end_lsn();
-  memtable.freeze(IngestState::capture(*ingester));
+  ASSIGN_OR_RETURN(const IngestState state, IngestState::capture(*ingester));
+  memtable.freeze(state);
 
   const std::string prefix = get_template_prefix();
   RunWriter writer(storage_.layers.get_cache(), storage_.max_layer_bytes,

@@ -172,11 +172,13 @@ Status copy_versions(ChainBuffer& chain, MergeCursor& cursor, RunWriter& writer)
 }
 
 /// Writes the value of the cursor's key as an image if possible.
-Status write_base_value(const RunJob& job, ChainBuffer& chain, MergeCursor& cursor, RunWriter& writer) {
+Status write_base_value(const RunJob& job, const SparseGrowths& growths, ChainBuffer& chain,
+                        MergeCursor& cursor, RunWriter& writer) {
   const PageKey& key = cursor.get_key();
   RETURN_IF_ERROR(chain.fill(cursor, SIZE_MAX));
   std::vector<Version>& versions = chain.get_versions();
   const Version newest = versions.front();
+  if (is_relation_page_key(key) && growths.is_obsolete(key.block, newest.lsn)) return OkStatus();
   if (newest.kind == VersionKind::kImage) {
     const bool is_dropped_fork = key.kind == KeyKind::kRelationSize && newest.bytes.empty();
     return is_dropped_fork ? OkStatus() : writer.add_version(key, newest);
@@ -250,16 +252,24 @@ StatusOr<RunStep> build_base_run(const RunJob& job, std::span<const RunPtr> runs
   ChainBuffer chain;
   std::optional<PageKey> size_key;
   std::optional<uint32_t> block_count;
+  SparseGrowths growths;
   while (true) {
     ASSIGN_OR_RETURN(const bool has_key, cursor.advance_key());
     if (!has_key) return finish_step(writer, cursor, {lsn, lsn, true, runs.back()->logical_bytes}, {});
     if (const PageKey& key = cursor.get_key(); is_relation_page_key(key)) {
       if (std::exchange(size_key, wal::get_size_key(key)) != wal::get_size_key(key)) {
         ASSIGN_OR_RETURN(block_count, reader.read_relation_size(key, lsn));
+        ASSIGN_OR_RETURN(growths, reader.read_sparse_growths(key, lsn));
       }
       if (key.block >= block_count.value_or(0)) continue;
+    } else if (wal::is_sparse_growth_key(key)) {
+      // This shard no longer needs the key, but shares its cached values with shards that may.
+      PageKey fork = key;
+      fork.kind = static_cast<KeyKind>(key.block & ~wal::kSparseGrowthFlag);
+      ASSIGN_OR_RETURN(const std::optional<uint32_t> size, reader.read_relation_size(fork, lsn));
+      if (!size) continue;
     }
-    RETURN_IF_ERROR(write_base_value(job, chain, cursor, writer));
+    RETURN_IF_ERROR(write_base_value(job, growths, chain, cursor, writer));
   }
 }
 

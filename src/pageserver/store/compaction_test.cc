@@ -41,6 +41,36 @@ TEST_F(CompactionTest, MergingBoundsChainsThatSpanRuns) {
   shard_.expect_all_pages(Lsn(shard_.lsn.value - 4000));
 }
 
+TEST_F(CompactionTest, SparseGrowthHidesEarlierVersionsInEverySource) {
+  TestNode caching_node(bucket_, {}, 16 * kMiB);
+  TestShard shard(caching_node, {TimelineId(0xb), {}});
+  shard.set_size(kBlockCount);
+  write_all_pages(shard, 10);
+  ASSERT_OK(shard.flush());
+  shard.compact(true);
+  std::vector<Lsn> lsns = {shard.lsn};
+  const auto expect_history = [&] {
+    for (const Lsn lsn : lsns) shard.expect_all_pages(lsn);
+  };
+
+  for (const uint32_t first_block : {50, 150, 100}) {
+    shard.grow_sparsely(first_block);
+    lsns.push_back(shard.lsn);
+    shard.write_page(make_page_key(first_block + 10), 10, /*should_initialize=*/true);
+    lsns.push_back(shard.lsn);
+    expect_history();
+    ASSERT_OK(shard.flush());
+    expect_history();
+  }
+  for (const bool is_base : {false, true}) {
+    shard.compact(is_base);
+    expect_history();
+    TestShard uncached_shard(node_, shard.key);
+    uncached_shard.history = shard.history;
+    uncached_shard.expect_all_pages(shard.lsn);
+  }
+}
+
 TEST_F(CompactionTest, RedoFailureBlocksNeitherSealingNorCompaction) {
   node_.redo.failing_key = make_page_key(3);
   write_run(300);

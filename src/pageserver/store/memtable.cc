@@ -6,6 +6,8 @@
 namespace baton::pageserver {
 namespace {
 
+/// The range of Entry::size_bytes. It exceeds the largest WAL record.
+constexpr size_t kMaxVersionBytes = kGiB - 1;
 constexpr size_t kChunkBytes = 128 * kKiB;
 constexpr size_t kMaxPooledChunkCount = 256 * kMiB / kChunkBytes;
 /// Versions per lock acquisition, which is also the prefetch distance of the hash table.
@@ -47,6 +49,17 @@ size_t get_entry_bytes(size_t version_bytes) {
 
 }  // namespace
 
+StatusOr<IngestState> IngestState::capture(const wal::Ingester& ingester) {
+  std::string snapshot = ingester.make_snapshot();
+  if (snapshot.size() > kMaxVersionBytes) {
+    return make_error(StatusCode::kResourceExhausted,
+                      "the ingest snapshot has {} bytes, above the limit of {}", snapshot.size(),
+                      kMaxVersionBytes);
+  }
+  return IngestState{ingester.get_record_end_lsn(), std::move(snapshot), ingester.get_last_commit_time_us(),
+                     ingester.get_database_block_count(0, 0) * kPageSize};
+}
+
 Memtable::~Memtable() {
   for (Chunk& chunk : chunks_) {
     total_bytes -= chunk.capacity_bytes;
@@ -71,7 +84,7 @@ char* Memtable::allocate(size_t size_bytes) {
 
 void Memtable::add_version(const PageKey& key, const Version& version) {
   if (!is_stored_by_shard(key, shard_)) return;
-  BATON_CHECK(version.bytes.size() < kGiB, "a version has {} bytes", version.bytes.size());
+  BATON_CHECK(version.bytes.size() <= kMaxVersionBytes, "a version has {} bytes", version.bytes.size());
   char* memory = allocate(get_entry_bytes(version.bytes.size()));
   auto* entry = new (memory) Entry{nullptr, version.lsn, static_cast<uint32_t>(version.bytes.size()),
                                    static_cast<uint32_t>(version.kind), 0};

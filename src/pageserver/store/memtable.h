@@ -13,10 +13,8 @@ namespace baton::pageserver {
 
 /// What a sealed position records of the ingester.
 struct IngestState {
-  static IngestState capture(const wal::Ingester& ingester) {
-    return {ingester.get_record_end_lsn(), ingester.make_snapshot(), ingester.get_last_commit_time_us(),
-            ingester.get_database_block_count(0, 0) * kPageSize};
-  }
+  /// Fails if the snapshot is too large for a version.
+  static StatusOr<IngestState> capture(const wal::Ingester& ingester);
 
   Lsn lsn;
   std::string snapshot;

@@ -202,11 +202,11 @@ void ViewReader::cache_value(const Chain& chain, Lsn version_lsn, Lsn lsn, std::
 }
 
 Status ViewReader::read_page(const PageKey& key, Lsn lsn, std::span<char, kPageSize> page,
-                             bool should_cache) {
+                             const SparseGrowths& growths, bool should_cache) {
   Chain& chain = Chain::get_thread_instance();
   RETURN_IF_ERROR(collect_chain(key, lsn, chain));
   std::vector<Version>& versions = chain.versions;
-  if (versions.empty()) {
+  if (versions.empty() || growths.is_obsolete(key.block, versions.front().lsn)) {
     std::ranges::fill(page, 0);
     return OkStatus();
   }
@@ -232,13 +232,14 @@ Status ViewReader::read_page(const PageKey& key, Lsn lsn, std::span<char, kPageS
 }
 
 Status ViewReader::rebuild_page(const PageKey& key, Lsn lsn, std::span<char, kPageSize> page) {
-  return read_page(key, lsn, page, false);
+  return read_page(key, lsn, page, {}, false);
 }
 
 Status ViewReader::read_pages(std::span<const PageKey> keys, Lsn lsn, char* output) {
   Status result;
   std::optional<PageKey> size_key;
   uint32_t block_count = 0;
+  SparseGrowths growths;
   // IoMode::kLocal continues after a miss, to report the missing ranges of the whole batch.
   const auto should_stop = [&](const Status& status) {
     if (!status.ok()) result = status;
@@ -251,23 +252,47 @@ Status ViewReader::read_pages(std::span<const PageKey> keys, Lsn lsn, char* outp
       const auto size = read_relation_size(key, lsn);
       if (should_stop(size.status())) break;
       block_count = size.ok() ? size->value_or(0) : UINT32_MAX;
+      StatusOr<SparseGrowths> fork_growths = read_sparse_growths(key, lsn);
+      if (should_stop(fork_growths.status())) break;
+      growths = std::move(fork_growths).value_or(SparseGrowths());
     }
     if (is_relation_page_key(key) && key.block >= block_count) {
       std::ranges::fill(page, 0);
-    } else if (should_stop(read_page(key, lsn, page, true))) {
+    } else if (should_stop(read_page(key, lsn, page, growths, result.ok()))) {
       break;
     }
   }
   return result;
 }
 
-StatusOr<std::optional<uint32_t>> ViewReader::read_relation_size(const PageKey& page, Lsn lsn) {
+StatusOr<Version> ViewReader::read_size_version(const PageKey& key, Lsn lsn) {
   Chain& chain = Chain::get_thread_instance();
-  RETURN_IF_ERROR(collect_chain(wal::get_size_key(page), lsn, chain));
-  // A fork without versions is cached as a drop at `lsn`.
+  RETURN_IF_ERROR(collect_chain(key, lsn, chain));
+  // A key without versions is cached as an empty image at `lsn`.
   const Version version = chain.versions.empty() ? Version{lsn} : chain.versions.front();
-  if (chain.layer_count > 0) cache_value(chain, version.lsn, lsn, version.bytes);
+  if (chain.layer_count > 0 || chain.versions.empty()) cache_value(chain, version.lsn, lsn, version.bytes);
+  return version;
+}
+
+StatusOr<std::optional<uint32_t>> ViewReader::read_relation_size(const PageKey& page, Lsn lsn) {
+  ASSIGN_OR_RETURN(const Version version, read_size_version(wal::get_size_key(page), lsn));
   return wal::decode_relation_size(version.bytes);
+}
+
+StatusOr<SparseGrowths> ViewReader::read_sparse_growths(const PageKey& page, Lsn lsn) {
+  const auto is_below_base_run = [this, lsn](Lsn version_lsn) {
+    return std::ranges::any_of(view_.runs, [&](const RunPtr& run) {
+      return run->is_base && version_lsn <= run->end_lsn && run->end_lsn <= lsn;
+    });
+  };
+  SparseGrowths growths;
+  for (Lsn max_lsn = lsn;;) {
+    ASSIGN_OR_RETURN(const Version version, read_size_version(wal::get_sparse_growth_key(page), max_lsn));
+    const std::optional<uint32_t> first_block = wal::decode_relation_size(version.bytes);
+    if (!first_block || is_below_base_run(version.lsn)) return growths;
+    growths.entries.push_back({version.lsn, *first_block});
+    max_lsn = Lsn(version.lsn.value - 1);
+  }
 }
 
 StatusOr<std::optional<ViewReader::Value>> ViewReader::read_image(const PageKey& key, Lsn lsn) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <span>
@@ -21,6 +22,21 @@ struct MissingRange {
 /// Downloads `range` into the cache. Blocks.
 Status fetch_missing_range(LayerStore& store, const MissingRange& range);
 
+/// The sparse extensions of one fork; see wal::get_sparse_growth_key.
+struct SparseGrowths {
+  /// Returns whether an extension after `version_lsn` has replaced `block` with zeros.
+  [[nodiscard]] bool is_obsolete(uint32_t block, Lsn version_lsn) const {
+    return std::ranges::any_of(
+        entries, [&](const Entry& entry) { return entry.lsn > version_lsn && block >= entry.first_block; });
+  }
+
+  struct Entry {
+    Lsn lsn;
+    uint32_t first_block = 0;
+  };
+  std::vector<Entry> entries;
+};
+
 /// Reads values from a view. The view must have every version up to the requested LSNs. A read that
 /// needs more than `mode` allows returns make_miss(); one below the retained history is OutOfRange.
 /// Reads use per-thread buffers, so a reader stays on one thread during a call.
@@ -37,11 +53,14 @@ class ViewReader {
   /// Writes one page per key to `output`. Keys without versions and blocks beyond their fork's size
   /// read as zeros.
   Status read_pages(std::span<const PageKey> keys, Lsn lsn, char* output);
-  /// Like read_pages, but ignores the fork's size and leaves the value cache unchanged.
+  /// Like read_pages, but ignores the fork's size and sparse extensions, and leaves the value cache
+  /// unchanged.
   Status rebuild_page(const PageKey& key, Lsn lsn, std::span<char, kPageSize> page);
 
   /// Returns the size of the fork that contains `page`, or nullopt if it does not exist.
   StatusOr<std::optional<uint32_t>> read_relation_size(const PageKey& page, Lsn lsn);
+  /// Omits the extensions below the latest base run, which has none of the versions that they made obsolete.
+  StatusOr<SparseGrowths> read_sparse_growths(const PageKey& page, Lsn lsn);
   /// Returns the newest version of a key that has only images.
   StatusOr<std::optional<Value>> read_image(const PageKey& key, Lsn lsn);
 
@@ -51,7 +70,10 @@ class ViewReader {
  private:
   struct Chain;
 
-  Status read_page(const PageKey& key, Lsn lsn, std::span<char, kPageSize> page, bool should_cache);
+  Status read_page(const PageKey& key, Lsn lsn, std::span<char, kPageSize> page, const SparseGrowths& growths,
+                   bool should_cache);
+  /// Reads a kRelationSize key. The result's bytes are valid until this thread's next read.
+  StatusOr<Version> read_size_version(const PageKey& key, Lsn lsn);
   Status collect_chain(const PageKey& key, Lsn lsn, Chain& chain);
   Status collect_from_run(const Run& run, Chain& chain);
   /// Collects the versions above `start_lsn`.

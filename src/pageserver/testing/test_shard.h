@@ -98,6 +98,13 @@ class TestShard {
   void drop_relation(uint32_t relation) {
     add_version(wal::get_size_key(make_page_key(0, relation)), VersionKind::kImage, {});
   }
+  /// Like a truncation to `first_block` blocks, followed by a large extension.
+  void grow_sparsely(uint32_t first_block) {
+    add_version(wal::get_sparse_growth_key(make_page_key(0)), VersionKind::kImage, view_bytes(first_block));
+    for (auto& [page, digests] : history) {
+      if (page.block >= first_block) digests[lsn] = 0;
+    }
+  }
   void write_zero_page(const PageKey& page) { add_version(page, VersionKind::kImage, {}); }
   /// The first record of a page initializes it, as does the first of this call with `should_initialize`.
   void write_page(const PageKey& page, size_t record_count = 1, bool should_initialize = false) {

@@ -173,7 +173,10 @@ Task<Status> Timeline::refresh_manifest() {
 void Timeline::freeze_memtable() {
   if (!ingester || !ingest_error.ok()) return;
   if (ingester->get_record_end_lsn() == layers.get_active_memtable().get_start_lsn()) return;
-  layers.freeze_memtable(IngestState::capture(*ingester), Clock::now());
+  const StatusOr<IngestState> state = IngestState::capture(*ingester);
+  ingest_error = state.status();
+  if (!state.ok()) return;
+  layers.freeze_memtable(*state, Clock::now());
   publish_layers();
 }
 

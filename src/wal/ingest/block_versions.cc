@@ -8,9 +8,11 @@
 namespace baton::wal {
 namespace {
 
-/// Bounds the versions of one record. The largest real step is a bucket allocation of a hash index, a quarter
-/// of its size at most.
-constexpr uint32_t kMaxGrowthBlockCount = 1 << 23;
+/// A larger extension is sparse. CREATE DATABASE and hash indexes extend by up to 2^32 blocks in one record.
+constexpr uint32_t kMaxZeroedBlockCount = 256;
+
+/// PostgreSQL can log a new page before the storage manager refuses to extend its fork that far.
+bool exceeds_size_limit(const PageKey& page) { return page.block >= MaxBlockNumber; }
 
 bool is_same_fork(const PageKey& left, const PageKey& right) {
   return get_size_key(left) == get_size_key(right);
@@ -52,6 +54,7 @@ Status BlockVersionEmitter::emit_versions(const Record& record, RelationSizes& s
     if (!size || block.key.block >= *size) {
       // The image of a free space map page can follow the drop of its relation.
       if (!size && !is_created_implicitly(block.key, sizes)) continue;
+      if (exceeds_size_limit(block.key)) continue;
       RETURN_IF_ERROR(grow_fork(record, block.key, size.value_or(0), sizes, sink));
     }
     if (changes_page(record, block)) RETURN_IF_ERROR(emit_block(record, block, sink));
@@ -64,13 +67,20 @@ Status BlockVersionEmitter::grow_fork(const Record& record, const PageKey& fork,
                                       RelationSizes& sizes, VersionSink& sink) {
   uint32_t new_size = old_size;
   for (const BlockReference& block : record.get_blocks()) {
-    if (!is_same_fork(block.key, fork) || block.key.block < old_size) continue;
+    if (!is_same_fork(block.key, fork) || block.key.block < old_size || exceeds_size_limit(block.key))
+      continue;
     is_new_block_.set(block.id);
     new_size = std::max(new_size, block.key.block + 1);
   }
-  if (new_size - old_size > kMaxGrowthBlockCount || new_size > MaxBlockNumber) {
-    return make_error(StatusCode::kDataLoss, "the reference to {} grows its fork from {} to {} blocks",
-                      to_string(fork), old_size, new_size);
+  // Deltas of the visibility map need a base version, and that fork is small.
+  const bool is_visibility_map = fork.kind == KeyKind::kVisibilityMapFork;
+  if (is_visibility_map && new_size - 1 > get_visibility_map_block(MaxBlockNumber))
+    return make_malformed_error(record);
+  sizes.set_size(fork, new_size, record.end_lsn, sink);
+  if (new_size - old_size > kMaxZeroedBlockCount && !is_visibility_map) {
+    sink.add_version(get_sparse_growth_key(fork),
+                     {record.end_lsn, VersionKind::kImage, view_bytes(old_size)});
+    return OkStatus();
   }
   PageKey page = fork;
   for (page.block = old_size; page.block < new_size; ++page.block) {
@@ -79,7 +89,6 @@ Status BlockVersionEmitter::grow_fork(const Record& record, const PageKey& fork,
       sink.add_version(page, {record.end_lsn, VersionKind::kImage, {}});
     }
   }
-  sizes.set_size(fork, new_size, record.end_lsn, sink);
   return OkStatus();
 }
 

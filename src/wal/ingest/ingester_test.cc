@@ -184,6 +184,22 @@ TEST_F(IngesterTest, SizeRecordNeverShrinksFork) {
   EXPECT_EQ(get_size(KeyKind::kFreeSpaceMapFork), std::nullopt);
 }
 
+TEST_F(IngesterTest, ExtensionToTheSizeLimitEmitsTwoVersions) {
+  create_relation();
+  log_extension(make_key(KeyKind::kMainFork, 9));
+  const size_t key_count = timeline_.get_store().get_versions().size();
+
+  log_extension(make_key(KeyKind::kMainFork, MaxBlockNumber - 1));
+  log_extension(make_key(KeyKind::kMainFork, MaxBlockNumber));
+
+  EXPECT_EQ(get_size(KeyKind::kMainFork), MaxBlockNumber);
+  EXPECT_EQ(timeline_.get_store().get_versions().size(), key_count + 1);
+  const std::vector<Version> growths = timeline_.get_store().get_chain(
+      get_sparse_growth_key(make_key(KeyKind::kMainFork, 0)), timeline_.get_log_end());
+  ASSERT_EQ(growths.size(), 1U);
+  EXPECT_EQ(decode_relation_size(growths[0].bytes), 10U);
+}
+
 TEST_F(IngesterTest, BlocksReadAsZerosAfterTruncationAndExtension) {
   create_relation();
   mark_all_frozen(0);

@@ -91,7 +91,7 @@ class ChangeCollector {
     change = {heap_block->key, get_map_offset(block), static_cast<uint8_t>(mask << get_map_shift(block)),
               static_cast<uint8_t>(value << get_map_shift(block))};
     change.map_page.kind = KeyKind::kVisibilityMapFork;
-    change.map_page.block = block / kHeapBlocksPerMapPage;
+    change.map_page.block = get_visibility_map_block(block);
   }
 
   const Record& record_;
@@ -108,7 +108,7 @@ uint32_t truncate_visibility_page(uint32_t heap_block, PageDelta& delta) {
     delta.write_bits(offset, 0xFF << get_map_shift(heap_block), 0);
     if (offset + 1U < kPageSize) delta.zero_tail(offset + 1);
   }
-  return heap_block / kHeapBlocksPerMapPage;
+  return get_visibility_map_block(heap_block);
 }
 
 uint32_t truncate_free_space_page(uint32_t heap_block, PageDelta& delta) {
@@ -120,6 +120,8 @@ uint32_t truncate_free_space_page(uint32_t heap_block, PageDelta& delta) {
 }
 
 }  // namespace
+
+uint32_t get_visibility_map_block(uint32_t heap_block) { return heap_block / kHeapBlocksPerMapPage; }
 
 Status find_visibility_changes(const Record& record, VisibilityChanges& changes) {
   changes.count = 0;

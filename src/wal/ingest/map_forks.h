@@ -31,4 +31,6 @@ Status find_visibility_changes(const Record& record, VisibilityChanges& changes)
 void truncate_map_fork(const PageKey& fork, uint32_t heap_block_count, Lsn lsn, RelationSizes& sizes,
                        VersionSink& sink);
 
+uint32_t get_visibility_map_block(uint32_t heap_block);
+
 }  // namespace baton::wal

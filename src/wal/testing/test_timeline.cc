@@ -76,7 +76,7 @@ std::vector<Version> VersionStore::get_chain(const PageKey& key, Lsn lsn) const 
 std::map<PageKey, uint32_t> VersionStore::list_forks(Lsn lsn) const {
   std::map<PageKey, uint32_t> forks;
   for (const auto& [key, versions] : versions_) {
-    if (key.kind != KeyKind::kRelationSize) continue;
+    if (key.kind != KeyKind::kRelationSize || is_sparse_growth_key(key)) continue;
     const std::vector<Version> chain = get_chain(key, lsn);
     const std::optional<uint32_t> size =
         chain.empty() ? std::nullopt : decode_relation_size(chain.back().bytes);
