@@ -22,7 +22,7 @@ the value cache, so one shard's "no such key" would have reached another that ha
 | Limit | Finding |
 | --- | --- |
 | Block 2^32 - 2 | It can be logged before the extension fails. Ingest stopped, and now skips the reference |
-| Custom resource managers | Their first record stopped ingest. A compute now refuses the library, and so does `tenant set` |
+| Custom resource managers | Their first record would stop ingest, but the validation of `shared_preload_libraries` already refuses them |
 | A version of 1 GiB | Records are smaller. A snapshot has up to three copies of all two-phase state and aborted the page server. Computes now limit that state, and a larger snapshot is an error of that shard only |
 | A checksum over 2 GiB | Aborted; now computed in parts |
 | Record types, block references, visibility map references | Compared with the writers in 17.12; no gap |

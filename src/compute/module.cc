@@ -6,8 +6,10 @@
 #include "compute/huge_pages.h"
 #include "compute/log/backpressure.h"
 #include "compute/log/id_durability.h"
+#include "compute/log/prepared_state_limit.h"
 #include "compute/log/proposer_worker.h"
 #include "compute/log/quorum_flush.h"
+#include "compute/log/replica_feedback.h"
 #include "compute/replica/replay_progress.h"
 #include "compute/replica/wal_receiver.h"
 #include "compute/sandbox.h"
@@ -49,6 +51,7 @@ void init_compute() {
   init_full_disk_handling();
   init_storage();
   init_statistics();
+  define_replay_settings();
   if (get_spec().is_replica()) {
     init_replay_progress();
     init_wal_receiver();
@@ -57,6 +60,8 @@ void init_compute() {
   init_quorum_flush();
   init_backpressure();
   init_id_durability();
+  init_prepared_state_limit();
+  init_replica_feedback();
   init_commit_visibility();
   register_proposer_worker();
   // Only a primary defines every parameter. The controller relies on this to refuse a misspelled name.

@@ -260,6 +260,8 @@ Status Compute::spawn_postmaster(int input_descriptor) {
 Status Compute::write_changed_files() {
   if (tenant_->keepers().generation() >= spec_.keepers().generation())
     *spec_.mutable_keepers() = tenant_->keepers();
+  spec_.set_has_replicas(!tenant_->replica_agents().empty());
+  spec_.set_retention_seconds(tenant_->retention_seconds());
   spec_.clear_shards();
   for (proto::ShardRoute& route : make_shard_routes(*context_.node.catalog, *tenant_)) {
     *spec_.add_shards() = std::move(route);

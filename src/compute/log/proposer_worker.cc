@@ -190,7 +190,7 @@ class ProposerWorker final : KeeperConnections::Listener {
   }
 
   void apply_pressure(TimePoint now) {
-    if (!proposer_.is_attached_to_quorum()) return;
+    if (!proposer_.is_attached_to_quorum()) return suspend_replica_feedback();
     pressure_time_ = now + kPressureInterval;
     const proto::LogPressure pressure = proposer_.get_pressure();
     // Without a live page server the last known position still bounds the replay work of a swap.

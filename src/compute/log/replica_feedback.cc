@@ -1,9 +1,13 @@
 #include "compute/log/replica_feedback.h"
 
+#include "compute/log/xmin_filter.h"
+#include "compute/spec.h"
+
 #include "compute/postgres_api.h"
 
 extern "C" {
 #include "access/transam.h"
+#include "catalog/pg_control.h"
 #include "storage/procarray.h"
 }
 
@@ -14,12 +18,35 @@ namespace {
 constexpr uint64_t kMaxXminAge = 1U << 30;
 
 TransactionId applied_xmin = InvalidTransactionId;
+XminFilter xmin_filter;
+shmem_startup_hook_type previous_startup_hook = nullptr;
+
+/// Runs in the postmaster, after the start gate and before any process exists that could prune.
+void keep_all_row_versions() {
+  if (previous_startup_hook != nullptr) previous_startup_hook();
+  if (!get_spec().has_replicas()) return;
+  bool is_found = false;
+  const auto* control =
+      static_cast<ControlFileData*>(ShmemInitStruct("Control File", sizeof(ControlFileData), &is_found));
+  applied_xmin = control->checkPointCopy.oldestXid;
+  ProcArraySetReplicationSlotXmin(applied_xmin, InvalidTransactionId, /*already_locked=*/true);
+}
 
 }  // namespace
 
-void apply_replica_xmin(uint64_t full_xmin) {
-  // An aligned 64-bit read needs no XidGenLock.
+void init_replica_feedback() {
+  previous_startup_hook = std::exchange(shmem_startup_hook, keep_all_row_versions);
+}
+
+void suspend_replica_feedback() { xmin_filter.handle_quorum_loss(); }
+
+void apply_replica_xmin(uint64_t reported_xmin) {
+  // An aligned 64-bit read needs no XidGenLock. The value is 0 until the startup process has set it.
   const uint64_t next_xid = *static_cast<volatile uint64*>(&TransamVariables->nextXid.value);
+  if (next_xid == 0) return;
+  const std::optional<uint64_t> selected_xmin = xmin_filter.select_xmin(reported_xmin, Clock::now());
+  if (!selected_xmin) return;
+  const uint64_t full_xmin = *selected_xmin;
   const bool is_usable = full_xmin != 0 && full_xmin <= next_xid && next_xid - full_xmin < kMaxXminAge;
   const TransactionId xmin = is_usable ? static_cast<TransactionId>(full_xmin) : InvalidTransactionId;
   if (xmin == applied_xmin || !LWLockConditionalAcquire(ProcArrayLock, LW_EXCLUSIVE)) return;

@@ -4,6 +4,7 @@
 
 #include "compute/log/lsn_wait_queue.h"
 #include "compute/shared_memory.h"
+#include "compute/spec.h"
 
 #include "compute/postgres_api.h"
 
@@ -18,9 +19,26 @@ namespace {
 /// Bounds the delay of an interrupt that arrives just before the process sleeps.
 constexpr Duration kInterruptCheckInterval = 100ms;
 
+constexpr uint64_t kMinDefaultLagSeconds = 60;
+constexpr uint64_t kMaxDefaultLagSeconds = 3600;
+
 LsnWaitQueue* replay_queue = nullptr;
+int max_replay_lag_seconds = 0;
 
 }  // namespace
+
+void define_replay_settings() {
+  DefineCustomIntVariable("baton.max_replay_lag", "Replay lag at which a replica is replaced.",
+                          "0 selects the tenant's retention, but at least a minute and at most an hour.",
+                          &max_replay_lag_seconds, 0, 0, INT_MAX, PGC_SIGHUP, GUC_UNIT_S, nullptr, nullptr,
+                          nullptr);
+}
+
+Duration get_max_replay_lag() {
+  if (max_replay_lag_seconds > 0) return std::chrono::seconds(max_replay_lag_seconds);
+  return std::chrono::seconds(
+      std::clamp(get_spec().retention_seconds(), kMinDefaultLagSeconds, kMaxDefaultLagSeconds));
+}
 
 void init_replay_progress() {
   register_shared_state("baton replay progress", &replay_queue);

@@ -1,8 +1,14 @@
 #pragma once
 
 #include "common/ids.h"
+#include "common/units.h"
 
 namespace baton::compute {
+
+/// Call it from _PG_init, on a primary too.
+void define_replay_settings();
+/// Returns the effective value of baton.max_replay_lag.
+Duration get_max_replay_lag();
 
 /// Tracks replay on a replica. Call it from _PG_init.
 void init_replay_progress();

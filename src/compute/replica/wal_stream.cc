@@ -43,6 +43,12 @@ uint64_t get_feedback_xmin() {
   return next_xid.value - static_cast<uint32_t>(XidFromFullTransactionId(next_xid) - xmin);
 }
 
+[[noreturn]] void stop_replica(const std::string& cause) {
+  ereport(LOG, errmsg("stopping the replica: %s", cause.c_str()));
+  // The postmaster would restart this process after any status below 2.
+  _exit(2);
+}
+
 }  // namespace
 
 WalStream::WalStream(Lsn start_lsn)
@@ -60,6 +66,7 @@ Lsn WalStream::read(std::string& output) {
   connections_.poll(0ms);
 
   const TimePoint now = Clock::now();
+  exit_if_stalled(now);
   const TimePoint deadline =
       std::min({connections_.connect_keepers(now), request_wal(now), report_progress(now)});
   connections_.flush_all();
@@ -84,6 +91,7 @@ Status WalStream::handle_frame(size_t index, const rpc::Frame& frame, TimePoint 
   } else if (!frame.payload.empty()) {
     output_->append(frame.payload);
     end_lsn_ = end_lsn_ + frame.payload.size();
+    commit_lsn_ = std::max(commit_lsn_, Lsn(reply.commit_lsn()));
     is_error_logged_ = false;
     not_found_indexes_.clear();
     keeper_index_ = index;
@@ -105,9 +113,7 @@ void WalStream::handle_read_error(size_t index, const Status& error, TimePoint n
   if (absl::IsNotFound(error)) not_found_indexes_.insert(index);
   // One keeper's answer is not enough, since a keeper that has left the configuration answers the same.
   if (std::cmp_greater(2 * not_found_indexes_.size(), get_spec().keepers().members_size())) {
-    ereport(LOG, errmsg("stopping the replica: the WAL at %s no longer exists", to_string(end_lsn_).c_str()));
-    // The postmaster would restart this process after any status below 2.
-    _exit(2);
+    stop_replica(fmt::format("the WAL at {} no longer exists", end_lsn_));
   }
   if (index == keeper_index_) switch_keeper(now + kRetryDelay);
 }
@@ -119,6 +125,17 @@ void WalStream::apply_spec() {
   requested_lsns_.resize(std::max(requested_lsns_.size(), keepers.size()));
   for (size_t index = 0; index < requested_lsns_.size(); ++index) {
     connections_.set_keeper(index, index < keepers.size() ? &keepers[index] : nullptr);
+  }
+}
+
+/// The reported position keeps page servers from expiring history, and the xmin keeps vacuum from pruning.
+void WalStream::exit_if_stalled(TimePoint now) {
+  if (get_replayed_lsn() >= lag_sample_lsn_) {
+    lag_sample_lsn_ = commit_lsn_;
+    lag_sample_time_ = now;
+  } else if (now - lag_sample_time_ > get_max_replay_lag()) {
+    stop_replica(fmt::format("replay is at {} and has not reached {} within baton.max_replay_lag={}s",
+                             get_replayed_lsn(), lag_sample_lsn_, get_max_replay_lag() / 1s));
   }
 }
 

@@ -12,8 +12,8 @@ namespace baton::compute {
 
 /// Reads committed WAL from one keeper at a time and reports the replica's progress to all of them.
 /// It never blocks. A keeper that fails, has nothing new or is slow to answer is followed by the next
-/// one, but its late answer is still accepted. If retention has deleted the next WAL, the process exits,
-/// so that the agent starts a new replica from the latest checkpoint.
+/// one, but its late answer is still accepted. If retention has deleted the next WAL, or replay exceeds
+/// get_max_replay_lag, the process exits, so that the agent starts a new replica from the latest checkpoint.
 class WalStream final : KeeperConnections::Listener {
  public:
   explicit WalStream(Lsn start_lsn);
@@ -24,12 +24,14 @@ class WalStream final : KeeperConnections::Listener {
   [[nodiscard]] int get_descriptor() const { return connections_.get_descriptor(); }
 
  private:
-  void handle_connect(size_t /*index*/) override {}
+  /// A keeper that has restarted knows nothing about this replica.
+  void handle_connect(size_t /*index*/) override { progress_send_time_ = {}; }
   void handle_disconnect(size_t index) override;
   Status handle_frame(size_t index, const rpc::Frame& frame, TimePoint now) override;
 
   void handle_read_error(size_t index, const Status& error, TimePoint now);
   void apply_spec();
+  void exit_if_stalled(TimePoint now);
   /// These two return when they next have work.
   TimePoint request_wal(TimePoint now);
   TimePoint report_progress(TimePoint now);
@@ -42,6 +44,11 @@ class WalStream final : KeeperConnections::Listener {
   uint64_t spec_version_ = 0;
   /// The end of the received WAL.
   Lsn end_lsn_;
+  /// The greatest commit position that a keeper has reported.
+  Lsn commit_lsn_;
+  /// An earlier value of commit_lsn_ with its time. It is renewed once replay has reached it.
+  Lsn lag_sample_lsn_;
+  TimePoint lag_sample_time_;
   /// Set during read.
   std::string* output_ = nullptr;
   /// By keeper, the start of its unanswered request.

@@ -297,6 +297,55 @@ def test_feedback_keeps_rows_for_a_replica_snapshot(tenant):
     wait_until(is_table_vacuumed, "the release of the replica's xmin")
 
 
+def test_replica_snapshot_survives_swaps_and_a_restart_of_all_keepers(cluster):
+    tenant = Tenant(cluster, "reports")
+    cluster.run("tenant", "set", tenant.name, "max_standby_streaming_delay=0")
+    tenant.connect().execute("CREATE TABLE item WITH (vacuum_truncate = off) AS SELECT generate_series(1, 100) AS id")
+    replica = tenant.connect(replica=True)
+    replica.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*), pg_sleep(1) FROM item")
+    tenant.connect().execute("DELETE FROM item")
+    url, is_done = cluster.get_url(tenant.name), threading.Event()
+
+    def vacuum_repeatedly():
+        while not is_done.is_set():
+            with contextlib.suppress(psycopg.OperationalError), psycopg.connect(url, autocommit=True) as connection:
+                while not is_done.is_set():
+                    connection.execute("VACUUM item")
+
+    with ThreadPoolExecutor(1) as executor:
+        vacuuming = executor.submit(vacuum_repeatedly)
+        try:
+            for _ in range(3):
+                cluster.swap(tenant.name)
+                tenant.crash_primary()
+            keeper_ids = [keeper["id"] for keeper in cluster.list_nodes("keeper")]
+            for action in (cluster.stop_node, cluster.start_node, cluster.wait_until_up):
+                for keeper_id in keeper_ids:
+                    action(keeper_id)
+            tenant.connect().execute("VACUUM item")
+        finally:
+            is_done.set()
+        vacuuming.result()
+
+    primary = tenant.connect()
+    primary.execute("CREATE TABLE later ()")
+    carry_position(primary, tenant.connect(replica=True))
+    assert get_value(replica, "SELECT count(*) FROM item") == 100
+
+
+def test_replica_with_paused_replay_is_replaced(tenant):
+    tenant.cluster.run("tenant", "set", tenant.name, "baton.max_replay_lag=2s")
+    replica = tenant.connect(replica=True, admin=True)
+    replica.execute("SELECT pg_wal_replay_pause()")
+    wait_until(lambda: get_value(replica, "SELECT pg_get_wal_replay_pause_state()") == "paused", "paused replay")
+    paused_pids = {*tenant.get_replica_pids(), None}
+
+    tenant.connect().execute("CREATE TABLE later AS SELECT 1 AS id")
+
+    wait_until(lambda: set(tenant.get_replica_pids()) - paused_pids, "a new replica", timeout=30)
+    assert get_value(tenant.connect(replica=True), "SELECT id FROM later") == 1
+
+
 def test_branch_has_a_replica_and_replica_survives_each_keeper_stop(cluster):
     cluster.query("CREATE TABLE events AS SELECT 0 AS id")
     cluster.run("tenant", "branch", "main", "child", "--replicas=1")
