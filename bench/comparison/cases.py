@@ -2,142 +2,151 @@
 
 import argparse
 import itertools
-import json
-import os
 import random
-import subprocess
-import sys
-import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import Any
 
-from comparison.systems import WORKLOAD_DIRECTORY, System, run_command, run_sql
+from bench.support.commands import REPOSITORY, run_sql
+from bench.support.machines import Machines
+from bench.support.pgbench import Load, run_load
+from bench.support.statistics import Counters, measure_machine_usage, summarize_latencies, wait_until_machine_is_idle
 
 SQL_DIRECTORY = Path(__file__).resolve().parent / "sql"
-QUANTILES = {"p50_ms": 0.5, "p99_ms": 0.99, "p999_ms": 0.999}
-# Transactions/s of the parcel workload; 0 is a closed loop.
-MAIN_CASE_RATES = {"half-peak": 37_500, "peak": 75_000, "saturated": 0}
-MAX_IDLE_WAIT_SECONDS = 5
-IDLE_CORE_COUNT = 1.5
+WORKLOAD_DIRECTORY = REPOSITORY / "bench/workload"
+PARCEL_SCRIPTS = {
+    "write": f"{WORKLOAD_DIRECTORY}/scan_parcel.sql@1",
+    "read": f"{WORKLOAD_DIRECTORY}/track_parcel.sql@4",
+}
+# Zero if the two tables disagree.
+SCAN_COUNT_QUERY = "SELECT count(*) * (count(*) = (SELECT sum(scan_count) FROM parcel))::int FROM scan_event"
+PEAK_RATE = 75_000
 
 
 @dataclass
-class ScriptCase:
-    """A closed loop of one pgbench script. Each transaction adds 1 to the result of `count_query`."""
+class Case:
+    """Each transaction of the kind "write" adds 1 to the result of `count_query`."""
 
-    script_path: Path
-    client_count: int
-    count_query: str | None
-    pgbench_options: tuple[str, ...] = ()
+    load: Load
+    count_query: str = "SELECT 0"
+    # Another connection repeats these during the run.
+    background_statements: tuple[str, ...] = ()
 
 
-SCRIPT_CASES = {
-    "one-connection": ScriptCase(WORKLOAD_DIRECTORY / "scan_parcel.sql", 1, "SELECT count(*) FROM scan_event"),
-    "connect": ScriptCase(SQL_DIRECTORY / "select_constant.sql", 1, None, ("--connect",)),
-    "transfer": ScriptCase(SQL_DIRECTORY / "transfer.sql", 128, "SELECT count(*) FROM transfer"),
-    "hot-row": ScriptCase(SQL_DIRECTORY / "increment_counter.sql", 32, "SELECT value FROM counter"),
-    "job-queue": ScriptCase(SQL_DIRECTORY / "process_job.sql", 32, "SELECT count(*) FROM finished_job"),
-    "wide-json": ScriptCase(
-        SQL_DIRECTORY / "revise_document.sql", 32, "SELECT sum((body -> 'revision')::int) FROM document"
+def make_load(script_name: str, client_count: int, kind: str = "write", *pgbench_options: str) -> Load:
+    return Load({kind: str(SQL_DIRECTORY / script_name)}, client_count, pgbench_options=pgbench_options)
+
+
+CASES = {
+    "half-peak": Case(Load(PARCEL_SCRIPTS, 128, PEAK_RATE / 2), SCAN_COUNT_QUERY),
+    "peak": Case(Load(PARCEL_SCRIPTS, 128, PEAK_RATE), SCAN_COUNT_QUERY),
+    "saturated": Case(Load(PARCEL_SCRIPTS, 128), SCAN_COUNT_QUERY),
+    "maintenance": Case(
+        Load(PARCEL_SCRIPTS, 128, PEAK_RATE / 2),
+        SCAN_COUNT_QUERY,
+        ("REINDEX INDEX CONCURRENTLY parcel_pkey", "VACUUM (ANALYZE) parcel"),
     ),
+    "one-connection": Case(Load({"write": PARCEL_SCRIPTS["write"]}, 1), SCAN_COUNT_QUERY),
+    "connect": Case(make_load("select_constant.sql", 1, "read", "--connect")),
+    "large-result": Case(make_load("select_parcels.sql", 4, "read")),
+    "transfer": Case(make_load("transfer.sql", 128), "SELECT count(*) FROM transfer"),
+    "hot-row": Case(make_load("increment_counter.sql", 32), "SELECT value FROM counter"),
+    "job-queue": Case(make_load("process_job.sql", 32), "SELECT count(*) FROM finished_job"),
+    "wide-json": Case(make_load("revise_document.sql", 32), "SELECT sum((body -> 'revision')::int) FROM document"),
 }
-# Half the peak, while another connection repeats MAINTENANCE_COMMANDS.
-MAINTENANCE_CASE = "maintenance"
-MAINTENANCE_COMMANDS = ["REINDEX INDEX CONCURRENTLY parcel_pkey", "VACUUM (ANALYZE) parcel"]
-CASE_NAMES = [*MAIN_CASE_RATES, *SCRIPT_CASES, MAINTENANCE_CASE]
 
 
 @dataclass
 class Measurement:
     system: str
     case: str
+    # Every client finished without an error, and the stored rows equal the acknowledged writes.
     is_correct: bool
     per_second: float
-    # By "write" and "read", then by the keys of QUANTILES.
-    latencies: dict[str, dict[str, float]]
-    # The share of the machine's CPU time that its hypervisor withheld.
-    steal_percent: float = 0
+    # For each zone: by kind of transaction, then by the keys of QUANTILES.
+    latencies: list[dict[str, dict[str, float]]]
+    # The first zone's write p99 in each interval.
+    interval_p99_ms: list[float]
+    primary_usage: Counters
 
 
-def read_cpu_ticks() -> dict[str, int]:
-    with open("/proc/stat") as statistics:
-        ticks = [int(field) for field in statistics.readline().split()[1:9]]
-    return {"total": sum(ticks), "idle": ticks[3], "steal": ticks[7]}
+def parse_case(text: str) -> Case:
+    """Parses NAME[,client_count=N][,rate=N]."""
+    name, *assignments = text.split(",")
+    changes: dict[str, Any] = {key: int(value) for key, value in (item.split("=") for item in assignments)}
+    return replace(CASES[name], load=replace(CASES[name].load, **changes))
 
 
-def get_cpu_share(name: str, start_ticks: dict[str, int]) -> float:
-    ticks = read_cpu_ticks()
-    return (ticks[name] - start_ticks[name]) / max(ticks["total"] - start_ticks["total"], 1)
+def load_data(url: str, parcel_count: int) -> None:
+    variables = ["-v", f"parcel_count={parcel_count}", "-v", f"seed={random.random()}"]
+    run_sql(url, *variables, "-f", WORKLOAD_DIRECTORY / "schema.sql", "-f", SQL_DIRECTORY / "schema.sql")
 
 
-def wait_until_machine_is_idle() -> None:
-    """Keeps the previous system's background work out of the next run."""
-    os.sync()
-    deadline = time.monotonic() + MAX_IDLE_WAIT_SECONDS
-    while time.monotonic() < deadline:
-        start_ticks = read_cpu_ticks()
-        time.sleep(0.2)
-        if (1 - get_cpu_share("idle", start_ticks)) * (os.cpu_count() or 1) < IDLE_CORE_COUNT:
-            return
-
-
-def load_data(system: System, options: argparse.Namespace) -> None:
-    variables = ["-v", f"parcel_count={options.parcels}", "-v", f"seed={random.random()}"]
-    run_sql(system.url, *variables, "-f", WORKLOAD_DIRECTORY / "schema.sql", "-f", SQL_DIRECTORY / "schema.sql")
-
-
-def run_main_case(system: System, case_name: str, options: argparse.Namespace) -> Measurement:
-    arguments = {
-        "rate": MAIN_CASE_RATES[case_name],
-        "seconds": options.seconds,
-        "warmup": options.warmup,
-        "parcels": options.parcels,
-    }
-    command = [sys.executable, str(WORKLOAD_DIRECTORY / "run"), system.url]
-    command += [f"--{name}={value}" for name, value in arguments.items()]
-    report = json.loads(subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout.splitlines()[-1])
-    latencies = {kind: {name: report[kind].get(name, 0) for name in QUANTILES} for kind in ("write", "read")}
-    per_second = report["write"]["per_s"] + report["read"]["per_s"]
-    return Measurement(system.name, case_name, report["correct"], per_second, latencies)
-
-
-def run_script_case(system: System, case_name: str, options: argparse.Namespace) -> Measurement:
-    case = SCRIPT_CASES[case_name]
-
-    def get_count() -> int:
-        return int(run_sql(system.url, "-c", case.count_query)) if case.count_query else 0
-
-    start_count = get_count()
-    warmup_end = time.time() + options.warmup
-    with tempfile.TemporaryDirectory() as log_directory:
-        run_command(
-            *["pgbench", "-n", "-M", "prepared", "-l", f"--log-prefix={log_directory}/log", f"-f{case.script_path}"],
-            *[f"-c{case.client_count}", f"-j{min(case.client_count, 8)}", f"-T{options.warmup + options.seconds}"],
-            *[f"-Dparcel_count={options.parcels}", *case.pgbench_options, system.url],
-        )
-        rows = [line.split() for path in Path(log_directory).iterdir() for line in path.read_text().splitlines()]
-    is_correct = case.count_query is None or get_count() - start_count == len(rows)
-    latencies = sorted(int(row[2]) / 1000 for row in rows if int(row[4]) + int(row[5]) / 1e6 >= warmup_end)
-    summary = {name: latencies[round(quantile * (len(latencies) - 1))] for name, quantile in QUANTILES.items()}
-    return Measurement(system.name, case_name, is_correct, len(latencies) / options.seconds, {"write": summary})
-
-
-def run_maintenance_case(system: System, options: argparse.Namespace) -> Measurement:
+def run_zone_load(machines: Machines, url: str, case: Case, options: argparse.Namespace) -> dict[str, Any] | None:
+    """Runs this machine's share of the clients, if it has any."""
+    zone_count = len(machines.client_hosts)
+    zone_index = machines.client_hosts.index(machines.own_host) if machines.is_client else case.load.client_count
+    if not (client_count := len(range(zone_index, case.load.client_count, zone_count))):
+        return None
+    pgbench_options = (*case.load.pgbench_options, f"-Dparcel_count={options.parcels}")
+    load = Load(
+        case.load.scripts, client_count, case.load.rate * client_count / case.load.client_count, pgbench_options
+    )
     with ThreadPoolExecutor(1) as pool:
-        result = pool.submit(run_main_case, system, "half-peak", options)
-        for command in itertools.takewhile(lambda _: not result.done(), itertools.cycle(MAINTENANCE_COMMANDS)):
-            run_sql(system.url, "-c", command)
-    return replace(result.result(), case=MAINTENANCE_CASE)
+        future = pool.submit(run_load, url, load, options.warmup, options.seconds)
+        for statement in itertools.cycle(case.background_statements if machines.is_first_client else ()):
+            if future.done():
+                break
+            run_sql(url, "-c", statement)
+    result = future.result()
+
+    def summarize_seconds(kind: str, start: int, count: int) -> dict[str, float]:
+        by_second = result.latencies_ms.get(kind, {})
+        return summarize_latencies(
+            value for second in range(start, start + count) for value in by_second.get(second, ())
+        )
+
+    return {
+        "is_complete": result.is_complete,
+        "write_count": result.transaction_counts["write"],
+        "measured_count": sum(len(values) for kind in result.latencies_ms.values() for values in kind.values()),
+        "latencies": {kind: summarize_seconds(kind, 0, options.seconds) for kind in load.scripts},
+        "interval_p99_ms": [
+            summarize_seconds("write", start, options.interval).get("p99_ms", 0)
+            for start in range(0, options.seconds, options.interval)
+        ],
+    }
 
 
-def measure_case(system: System, case_name: str, options: argparse.Namespace) -> Measurement:
+def measure_case(
+    machines: Machines, url: str, system_name: str, case_name: str, options: argparse.Namespace
+) -> Measurement:
+    case_text, _, seconds = case_name.partition(",seconds=")
+    case = parse_case(case_text)
+    options = argparse.Namespace(**{**vars(options), "seconds": int(seconds or options.seconds)})
+
+    def count_stored_writes() -> int:
+        count = int(run_sql(url, "-c", case.count_query)) if machines.is_first_client else 0
+        return int(sum(machines.exchange_values(count).values()))
+
+    start_count = count_stored_writes()
     wait_until_machine_is_idle()
-    start_ticks = read_cpu_ticks()
-    if case_name == MAINTENANCE_CASE:
-        measurement = run_maintenance_case(system, options)
-    else:
-        measurement = (run_main_case if case_name in MAIN_CASE_RATES else run_script_case)(system, case_name, options)
-    measurement.steal_percent = round(100 * get_cpu_share("steal", start_ticks), 1)
-    return measurement
+    machines.exchange_values()
+    with ThreadPoolExecutor(1) as pool:
+        future = pool.submit(run_zone_load, machines, url, case, options)
+        time.sleep(options.warmup)
+        usage = measure_machine_usage(options.seconds)
+    reports = machines.exchange_values({"usage": usage, "load": future.result()})
+    zones = [reports[host]["load"] for host in machines.client_hosts if reports[host]["load"]]
+    is_stored = count_stored_writes() - start_count == sum(zone["write_count"] for zone in zones)
+    return Measurement(
+        system_name,
+        case_name,
+        is_correct=is_stored and all(zone["is_complete"] for zone in zones),
+        per_second=sum(zone["measured_count"] for zone in zones) / options.seconds,
+        latencies=[zone["latencies"] for zone in zones],
+        interval_p99_ms=zones[0]["interval_p99_ms"],
+        primary_usage=reports[machines.primary_host]["usage"],
+    )

@@ -4,7 +4,8 @@ import math
 from collections import defaultdict
 from statistics import median
 
-from comparison.cases import QUANTILES, Measurement
+from bench.comparison.cases import Measurement
+from bench.support.statistics import QUANTILES
 
 COLORS = ["#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9"]
 PANEL_WIDTH, PANEL_HEIGHT, MARGIN = 260, 280, 60
@@ -25,24 +26,40 @@ def format_number(value: float) -> str:
 
 
 def format_range(values: list[float]) -> str:
-    if not values:
-        return ""
+    if len(values) <= 1:
+        return "".join(map(format_number, values))
     return f"{format_number(median(values))} ({format_number(min(values))}–{format_number(max(values))})"
 
 
+def format_latencies(runs: list[Measurement], kind: str, quantile_name: str) -> str:
+    zones = zip(*(run.latencies for run in runs))
+    return "; ".join(
+        filter(None, (format_range([run[kind][quantile_name] for run in zone if run.get(kind)]) for zone in zones))
+    )
+
+
 def format_table(measurements: list[Measurement]) -> str:
-    """Each cell has the median and the range of the rounds."""
+    """Each cell has the median and the range of the rounds; a latency cell has them for each zone."""
     columns = [(kind, name) for kind in ("write", "read") for name in ("p50_ms", "p99_ms")]
     headings = ["Case", "System", "Transactions/s", *(f"{kind.title()} {name[:3]}, ms" for kind, name in columns)]
-    rows = [[*headings, "Highest steal"], ["---"] * (len(headings) + 1)]
+    headings += ["Primary's CPU, µs", "Packets", "Stolen cores"]
+    rows = [headings, ["---"] * len(headings)]
     for case_name, systems in group_measurements(measurements).items():
         for system_name, runs in systems.items():
-            label = system_name if all(run.is_correct for run in runs) else f"{system_name} (WRONG RESULT)"
+            label = system_name if all(run.is_correct for run in runs) else f"{system_name} (FAILED)"
             row = [case_name, label, format_range([run.per_second for run in runs])]
-            for kind, name in columns:
-                row.append(format_range([run.latencies[kind][name] for run in runs if kind in run.latencies]))
-            rows.append([*row, f"{max(run.steal_percent for run in runs):.0f}%"])
-    return "\n".join(f"| {' | '.join(row)} |" for row in rows)
+            row += [format_latencies(runs, *column) for column in columns]
+            for name, scale in (("busy", 1e6), ("packets", 1)):
+                row.append(
+                    format_range([scale * run.primary_usage[name] / run.per_second for run in runs if run.per_second])
+                )
+            rows.append([*row, format_number(max(run.primary_usage["steal"] for run in runs))])
+    lines = [f"| {' | '.join(row)} |" for row in rows]
+    for run in measurements:
+        if len(run.interval_p99_ms) > 1:
+            values = ", ".join(map(format_number, run.interval_p99_ms))
+            lines.append(f"{run.case}, {run.system}: write p99 per interval, ms: {values}")
+    return "\n".join(lines)
 
 
 def get_y_coordinate(latency_ms: float) -> float:
@@ -51,7 +68,7 @@ def get_y_coordinate(latency_ms: float) -> float:
 
 
 def render_panel(case_name: str, systems: dict[str, list[Measurement]]) -> list[str]:
-    """Draws one line per run through its write latency quantiles."""
+    """Draws one line per run and zone through its write latency quantiles."""
     elements = [f'<text y="{MARGIN - 15}" font-weight="bold">{case_name}: write latency, ms</text>']
     for exponent in range(MIN_EXPONENT, MAX_EXPONENT + 1):
         y = get_y_coordinate(10**exponent)
@@ -64,8 +81,8 @@ def render_panel(case_name: str, systems: dict[str, list[Measurement]]) -> list[
     for index, (system_name, runs) in enumerate(systems.items()):
         color = COLORS[index % len(COLORS)]
         elements.append(f'<text y="{MARGIN + PANEL_HEIGHT + 40 + 15 * index}" fill="{color}">{system_name}</text>')
-        for run in runs:
-            points = [f"{x},{get_y_coordinate(run.latencies['write'][name]):.1f}" for name, x in x_coordinates.items()]
+        for quantiles in (zone["write"] for run in runs for zone in run.latencies if zone.get("write")):
+            points = [f"{x},{get_y_coordinate(quantiles[name]):.1f}" for name, x in x_coordinates.items()]
             elements.append(f'<polyline points="{" ".join(points)}" fill="none" stroke="{color}" stroke-width="2"/>')
     return elements
 

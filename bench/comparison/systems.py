@@ -1,116 +1,104 @@
-"""Starts and stops the systems under comparison."""
+"""Starts Baton in a reference deployment, with default settings and TLS."""
 
+import argparse
 import contextlib
-import os
-import shutil
-import subprocess
-import tempfile
-from collections.abc import Iterator
+import json
+from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
 
-REPOSITORY = Path(__file__).resolve().parents[2]
-WORKLOAD_DIRECTORY = REPOSITORY / "bench/workload"
+from bench.support.commands import run_command, run_server, wait_until
+from bench.support.machines import Machines
+
+BLOB_KEYS = 'access_key = "benchmark"\nsecret_key = "{key}"\n'
+SITE = '[object_store]\nendpoint = "https://{host}:{port}"\nbucket = "baton"\n' + BLOB_KEYS + "[blob]\n" + BLOB_KEYS
+TENANT_FLAGS = ("retention", "shards")
 
 
-def run_command(*arguments: str | Path, environment: dict[str, str] | None = None) -> str:
-    return subprocess.run(arguments, check=True, stdout=subprocess.PIPE, text=True, env=environment).stdout.strip()
+@dataclass
+class Deployment:
+    """One system's processes and files on this machine."""
+
+    machines: Machines
+    directory: Path
+    options: argparse.Namespace
+    cleanup: contextlib.ExitStack
+
+    def make_url(self, user_and_password: str, database: str) -> str:
+        """Each client machine connects to its own proxy."""
+        address = f"{self.machines.own_host}:{self.options.base_port}"
+        return f"postgresql://{user_and_password}@{address}/{database}?sslmode=require"
 
 
-def run_sql(url: str, *arguments: str | Path) -> str:
-    return run_command("psql", "-XqAt", "-v", "ON_ERROR_STOP=1", *arguments, url)
+class BatonSystem:
+    def __init__(self, deployment: Deployment, settings: dict[str, str]) -> None:
+        self.deployment, self.machines = deployment, deployment.machines
+        self.program = Path(settings.pop("installation", deployment.options.installation)).resolve() / "bin/baton"
+        self.node_settings = {key: settings.pop(key) for key in list(settings) if "." in key and key[:6] != "baton."}
+        self.tenant_flags = [
+            f"--{key}={value}" if key in TENANT_FLAGS else f"--set={key}={value}" for key, value in settings.items()
+        ]
+        self.directory = deployment.directory / "cluster"
 
+    def run_cli(self, *arguments: object) -> str:
+        return run_command(self.program, "--dir", self.directory, *arguments)
 
-@contextlib.contextmanager
-def prepare_environment() -> Iterator[Path]:
-    """Puts stock PostgreSQL on PATH, and yields a temporary directory for the systems."""
-    subprocess.run([REPOSITORY / "postgres/build", "--stock"], check=True)
-    os.environ["PATH"] = f"{REPOSITORY}/build/postgres-stock/install/bin:{os.environ['PATH']}:/usr/sbin"
-    # The peer has no certificate, so no client uses TLS.
-    os.environ["PGSSLMODE"] = "disable"
-    with tempfile.TemporaryDirectory(prefix="baton-compare-") as name:
-        os.chmod(name, 0o755)
-        yield Path(name)
+    def start_system(self) -> str:
+        """Returns the URL for this machine's clients."""
+        if len(self.machines.hosts) == 1:
+            self.deployment.cleanup.callback(self.run_cli, "down")
+            flags = [f"--node-option={key}={value}" for key, value in self.node_settings.items()]
+            self.run_cli(
+                "up", "--host", self.machines.own_host, "--base-port", self.deployment.options.base_port, *flags
+            )
+        else:
+            self.distribute_credentials()
+            self.start_nodes()
+        url = ""
+        if self.machines.is_primary:
+            self.run_cli("tenant", "create", "parcels", *self.tenant_flags)
+            url = self.run_cli("tenant", "url", "parcels")
+        url = self.machines.exchange_values(url)[self.machines.primary_host]
+        return self.deployment.make_url(urlsplit(url).netloc.split("@")[0], "parcels")
 
+    def distribute_credentials(self) -> None:
+        machines, base_port = self.machines, self.deployment.options.base_port
+        files = {}
+        if machines.is_primary:
+            etcd_urls = ",".join(f"https://{host}:{base_port + 2}" for host in machines.storage_hosts)
+            self.run_cli("credentials", "--etcd", etcd_urls, "--proxy-host", ",".join(machines.client_hosts))
+            files = {path.name: path.read_text() for path in self.directory.iterdir()}
+            key = run_command("openssl", "rand", "-hex", 16)
+            files["site.toml"] = SITE.format(host=machines.client_hosts[0], port=base_port + 4, key=key)
+        self.directory.mkdir(exist_ok=True)
+        for name, text in machines.exchange_values(files)[machines.primary_host].items():
+            (self.directory / name).touch(0o600)
+            (self.directory / name).write_text(text)
 
-class System:
-    """A server that is already running."""
+    def start_nodes(self) -> None:
+        machines, host = self.machines, self.machines.own_host
+        if machines.is_primary:
+            zone_index, roles = 0, ["agent"]
+        elif machines.is_client:
+            # Object storage is remote in production, so it shares no disk with a keeper.
+            zone_index, roles = machines.client_hosts.index(host), ["proxy"] + ["blob"] * machines.is_first_client
+        else:
+            zone_index, roles = machines.storage_hosts.index(host), ["etcd", "keeper", "pageserver", "controller"]
+        flags = ["--host", host, "--zone", f"zone-{zone_index + 1}", "--data-dir", self.directory / "data"]
+        self.run_cli("configure", *roles, *flags, "--base-port", self.deployment.options.base_port)
+        for role in roles:
+            settings = {
+                key.removeprefix(f"{role}."): value
+                for key, value in self.node_settings.items()
+                if key.startswith(f"{role}.")
+            }
+            command = [self.program, "serve", role, "--config", self.directory / f"{role}.toml"]
+            command += [f"--{key}={value}" for key, value in settings.items()]
+            self.deployment.cleanup.enter_context(run_server(self.deployment.options.output / f"{role}.log", *command))
+        node_count = sum(machines.exchange_values(len(roles)).values())
 
-    def __init__(self, name: str, url: str = "") -> None:
-        self.name = name
-        self.url = url
+        def count_live_nodes() -> int:
+            return sum(node["state"] == "up" for node in json.loads(self.run_cli("status", "--json"))["nodes"])
 
-    def start(self) -> None:
-        pass
-
-    def stop(self) -> None:
-        pass
-
-
-class BatonCluster(System):
-    def __init__(self, name: str, options: list[str], directory: Path, base_port: int) -> None:
-        super().__init__(name)
-        self.options = dict(option.split("=", 1) for option in options)
-        self.launcher = Path(self.options.pop("checkout", REPOSITORY)).resolve() / "baton"
-        self.directory = directory / name
-        self.base_port = base_port
-
-    def run_cli(self, *arguments: str) -> str:
-        return run_command(self.launcher, "--dir", self.directory, *arguments)
-
-    def start(self) -> None:
-        node_options, tenant_options = [], []
-        for key, value in self.options.items():
-            if "." in key and not key.startswith("baton."):
-                node_options.append(f"--node-option={key}={value}")
-            elif key == "retention":
-                tenant_options.append(f"--retention={value}")
-            else:
-                tenant_options.append(f"--set={key}={value}")
-        self.url = self.run_cli("up", f"--base-port={self.base_port}", *node_options)
-        if tenant_options:
-            self.run_cli("tenant", "create", "variant", *tenant_options)
-            self.url = self.run_cli("tenant", "url", "variant")
-
-    def stop(self) -> None:
-        if self.directory.exists():
-            self.run_cli("down")
-
-
-class StockServer(System):
-    """The peer or the ceiling, as `bench/workload/peer` configures them."""
-
-    def __init__(self, name: str, directory: Path, base_port: int) -> None:
-        super().__init__(name)
-        self.install_directory = directory / f"{name}-postgres"
-        self.directory = Path(f"/dev/shm/{directory.name}") if name == "ceiling" else directory / name
-        path = f"{self.install_directory}/bin:{os.environ['PATH']}"
-        self.environment = {**os.environ, "PEER_PORT": str(base_port), "PATH": path}
-
-    def run_script(self, *arguments: str | Path) -> str:
-        return run_command(WORKLOAD_DIRECTORY / "peer", *arguments, environment=self.environment)
-
-    def start(self) -> None:
-        # Under root the server runs as the user postgres, who may be unable to read the checkout.
-        shutil.copytree(REPOSITORY / "build/postgres-stock/install", self.install_directory, symlinks=True)
-        url = self.run_script("start", self.directory, "ceiling" if self.name == "ceiling" else "replicated")
-        # Baton's clients authenticate with SCRAM, which is most of a connection's set-up time.
-        run_sql(url, "-c", "CREATE ROLE app LOGIN SUPERUSER PASSWORD 'app'")
-        rules = self.directory / "primary/pg_hba.conf"
-        rules.write_text("host all app all scram-sha-256\n" + rules.read_text())
-        run_sql(url, "-c", "SELECT pg_reload_conf()")
-        self.url = url.replace("postgres@", "app:app@")
-
-    def stop(self) -> None:
-        if self.directory.exists():
-            self.run_script("stop", self.directory)
-
-
-def parse_system(text: str, directory: Path, base_port: int) -> System:
-    if text in ("peer", "ceiling"):
-        return StockServer(text, directory, base_port)
-    name, _, url = text.partition("=")
-    if "," not in name and urlsplit(url).scheme.startswith("postgres"):
-        return System(name, url)
-    name, *options = text.split(",")
-    return BatonCluster(name, options, directory, base_port)
+        if machines.is_primary:
+            wait_until(lambda: count_live_nodes() == node_count, f"{node_count} nodes to be up")
