@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "cli/commands.h"
+#include "cli/import_roles.h"
 #include "cli/tenant_access.h"
 #include "common/crypto.h"
 #include "protocol/controller.pb.h"
@@ -40,23 +41,6 @@ constexpr const char* kLocaleQuery = R"(
   WHERE datname = current_database()
     AND NOT (pg_encoding_to_char(encoding) = 'UTF8' AND datcollate ILIKE 'C.UTF%' AND datctype ILIKE 'C.UTF%'
              AND coalesce(to_jsonb(d) ->> 'datlocprovider', 'c') = 'c'))";
-
-/// Runs on the source. Returns a statement that creates the roles that its grants and policies name.
-constexpr const char* kRoleQuery = R"(
-  SELECT 'DO ' || quote_literal('BEGIN ' || coalesce(string_agg(
-      format('IF to_regrole(%L) IS NULL THEN CREATE ROLE %I; END IF;', quote_ident(rolname), rolname), ' '), '') || ' END')
-  FROM pg_roles
-  WHERE oid IN (SELECT refobjid FROM pg_shdepend JOIN pg_database d ON d.oid = dbid
-                WHERE datname = current_database() AND refclassid = 'pg_authid'::regclass)
-     OR oid = 10)";
-
-/// Runs on the source. Returns a statement that repeats its ALTER DATABASE ... SET for the database $1.
-constexpr const char* kDatabaseSettingQuery = R"(
-  SELECT 'DO ' || quote_literal('BEGIN ' || coalesce(string_agg(
-      format('PERFORM set_config(%1$L, %2$L, true); ALTER DATABASE %3$I SET %1$s FROM CURRENT;',
-             split_part(setting, '=', 1), substr(setting, strpos(setting, '=') + 1), $1::text), ' '), '') || ' END')
-  FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) AS setting
-  WHERE datname = current_database() AND setrole = 0)";
 
 /// Passes `url` to a client program with its password in the environment, which other users cannot read.
 StatusOr<std::string> move_password_to_environment(const std::string& url) {
@@ -121,16 +105,11 @@ Status copy_database(ClusterClient& cluster, const proto::TenantRecord& tenant,
                      const ImportOptions& options) {
   RETURN_IF_ERROR(wait_until_serving(cluster, tenant));
   ASSIGN_OR_RETURN(const std::string url, make_tenant_url(cluster, tenant, {.is_admin = true}));
-  ASSIGN_OR_RETURN(const std::string owner_url, make_tenant_url(cluster, tenant, {}));
   ASSIGN_OR_RETURN(const std::string locale_clauses, run_query(options.source_url, kLocaleQuery));
-  ASSIGN_OR_RETURN(const std::string role_statement, run_query(options.source_url, kRoleQuery));
-  ASSIGN_OR_RETURN(const std::string setting_statement,
-                   run_query(options.source_url, kDatabaseSettingQuery, {tenant.name()}));
+  ASSIGN_OR_RETURN(const RoleScripts role_scripts, read_role_scripts(options.source_url, tenant.name()));
   if (!locale_clauses.empty() && !options.ignores_locale)
     RETURN_IF_ERROR(recreate_database(url, tenant.name(), locale_clauses));
-  RETURN_IF_ERROR(run_query(owner_url, role_statement).status());
-  // The owner restores extensions as a superuser. It cannot log in meanwhile, nor after an interruption.
-  RETURN_IF_ERROR(run_query(url, fmt::format("ALTER ROLE {} SUPERUSER NOLOGIN", kOwnerRole)).status());
+  RETURN_IF_ERROR(add_context(run_query(url, role_scripts.before_restore).status(), "cannot copy the roles"));
 
   const std::filesystem::path dump_directory = std::filesystem::path(options.work_directory) /
                                                ("baton-import-" + encode_hex(generate_random_bytes(6)));
@@ -139,14 +118,14 @@ Status copy_database(ClusterClient& cluster, const proto::TenantRecord& tenant,
   RETURN_IF_ERROR(run_with_progress("pg_dump", options.source_url,
                                     {jobs, "--format=directory", "--compress=zstd:1", "--no-sync",
                                      "--exclude-extension=baton", "--file=" + dump_directory.string()}));
-  RETURN_IF_ERROR(
-      run_with_progress("pg_restore", url,
-                        {jobs, "--exit-on-error", "--no-owner", "--no-tablespaces", "--no-subscriptions",
-                         "--no-publications", fmt::format("--role={}", kOwnerRole), dump_directory}));
+  RETURN_IF_ERROR(run_with_progress("pg_restore", url,
+                                    {jobs, "--exit-on-error", "--enable-row-security", "--no-tablespaces",
+                                     "--no-subscriptions", "--no-publications", dump_directory}));
   fmt::print(stderr, "analyzing\n");
   RETURN_IF_ERROR(run_query(url, "ANALYZE").status());
-  RETURN_IF_ERROR(run_query(url, fmt::format("ALTER ROLE {} NOSUPERUSER LOGIN", kOwnerRole)).status());
-  return run_query(url, setting_statement).status();
+  for (const std::string& script : role_scripts.after_restore)
+    RETURN_IF_ERROR(add_context(run_query(url, script).status(), "cannot copy privileges and settings"));
+  return OkStatus();
 }
 
 Status import_tenant(ClusterClient& cluster, const ImportOptions& options) {

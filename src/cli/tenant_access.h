@@ -19,7 +19,8 @@ StatusOr<std::string> make_tenant_url(ClusterClient& cluster, const proto::Tenan
                                       UrlOptions options, bool has_password = true);
 
 /// Runs one statement on a new connection and returns the first value of its result. A connection
-/// failure is Unavailable; an SQL error is InvalidArgument.
+/// failure is Unavailable; an SQL error is InvalidArgument. The search path is pg_catalog, so that a
+/// superuser runs no function that another role has defined.
 StatusOr<std::string> run_query(const std::string& url, const std::string& statement,
                                 const std::vector<std::string>& parameters = {});
 

@@ -1,9 +1,12 @@
 """Moving a database in and out."""
 
+import contextlib
+
 import psycopg
 import pytest
 
 from support.cluster import run_program
+from support.storage import get_value
 
 SOURCE_SCHEMA = """
     CREATE EXTENSION earthdistance CASCADE;
@@ -66,3 +69,94 @@ def test_parallel_dump_and_restore_pass_through_the_proxy(shared_cluster, source
     run_program("pg_dump", "--jobs=4", "--format=directory", "--file", tmp_path / "dump", source_url)
     run_program("pg_restore", "--jobs=4", "--exit-on-error", "--no-acl", "--dbname", url, tmp_path / "dump")
     assert get_checksum(url) == get_checksum(source_url)
+
+
+SECURED_SCHEMA = """
+    CREATE TABLE parcel AS SELECT generate_series(1, 100) AS id;
+    ALTER TABLE parcel ENABLE ROW LEVEL SECURITY;
+    CREATE POLICY first_parcels ON parcel USING (id <= coalesce(current_setting('depot.limit', true)::int, 1));
+    GRANT SELECT ON parcel TO PUBLIC;
+    CREATE VIEW all_parcel AS TABLE parcel;
+    GRANT SELECT ON all_parcel TO PUBLIC;
+"""
+ROLE_SCHEMA = """
+    CREATE ROLE limited;
+    CREATE ROLE readers;
+    CREATE ROLE clerk LOGIN CONNECTION LIMIT 7 VALID UNTIL '2999-01-01' IN ROLE readers;
+    CREATE ROLE trainee NOINHERIT IN ROLE readers;
+    CREATE ROLE auditor BYPASSRLS IN ROLE pg_read_all_data;
+    CREATE ROLE operator SUPERUSER;
+    CREATE ROLE deputy IN ROLE operator;
+    CREATE VIEW visible_parcel AS TABLE parcel;
+    CREATE FUNCTION list_parcels() RETURNS SETOF parcel SECURITY DEFINER LANGUAGE sql AS 'TABLE public.parcel';
+    CREATE MATERIALIZED VIEW stored_parcel AS TABLE parcel WITH NO DATA;
+    ALTER VIEW visible_parcel OWNER TO limited;
+    ALTER FUNCTION list_parcels OWNER TO limited;
+    ALTER MATERIALIZED VIEW stored_parcel OWNER TO limited;
+    REFRESH MATERIALIZED VIEW stored_parcel;
+    GRANT SELECT ON visible_parcel, stored_parcel TO readers;
+    CREATE TABLE roster (name text);
+    ALTER TABLE roster OWNER TO deputy;
+    ALTER DATABASE secured OWNER TO limited;
+    REVOKE TEMPORARY ON DATABASE secured FROM PUBLIC;
+    GRANT CREATE ON DATABASE secured TO clerk;
+    ALTER ROLE clerk SET search_path = "a,b", public;
+    ALTER ROLE clerk IN DATABASE secured SET depot."limit" = 5;
+"""
+ROLE_QUERIES = [
+    """SELECT rolname, rolsuper, rolinherit, rolcanlogin, rolbypassrls, rolconnlimit, rolvaliduntil, rolconfig,
+              has_database_privilege(oid, current_database(), 'CREATE'),
+              has_database_privilege(oid, current_database(), 'TEMPORARY')
+       FROM pg_roles WHERE rolname <> 'app' ORDER BY 1""",
+    "SELECT relname, relowner::regrole::text FROM pg_class WHERE relnamespace = 'public'::regnamespace ORDER BY 1",
+    "SELECT setrole::regrole::text, setconfig FROM pg_db_role_setting ORDER BY 2",
+]
+
+
+def describe_access(cluster, name):
+    """Returns the roles and owners, and the number of rows that each role gets from each relation."""
+    with cluster.connect(name, admin=True) as connection:
+        results = {query: connection.execute(query).fetchall() for query in ROLE_QUERIES}
+        for role in ("limited", "clerk", "trainee", "auditor"):
+            connection.execute(f"SET ROLE {role}")
+            for relation in ("parcel", "all_parcel", "visible_parcel", "stored_parcel", "list_parcels()"):
+                with contextlib.suppress(psycopg.errors.InsufficientPrivilege):
+                    results[role, relation] = get_value(connection, f"SELECT count(*) FROM {relation}")
+    return results
+
+
+def import_schema(cluster, source_name, schema):
+    cluster.create_tenant(source_name)
+    cluster.query(SECURED_SCHEMA + schema, name=source_name, admin=True)
+    url = cluster.get_url(source_name, admin=True)
+    cluster.run("tenant", "import", f"{source_name}_copy", "--from", url)
+
+
+def test_import_keeps_owners_roles_and_row_security(shared_cluster):
+    import_schema(shared_cluster, "secured", ROLE_SCHEMA)
+
+    expected = describe_access(shared_cluster, "secured")
+    assert expected["clerk", "visible_parcel"] == 1 and ("trainee", "visible_parcel") not in expected
+    assert describe_access(shared_cluster, "secured_copy") == expected
+    with shared_cluster.connect("secured_copy") as connection:
+        connection.execute("INSERT INTO roster VALUES ('a'); DROP VIEW visible_parcel; ALTER ROLE clerk PASSWORD 'new'")
+        assert not get_value(connection, "SELECT bool_or(pg_has_role(oid, 'MEMBER')) FROM pg_roles WHERE rolsuper")
+
+
+def test_import_gives_the_sources_role_app_no_further_rows(shared_cluster):
+    schema = 'ALTER DATABASE shared OWNER TO postgres; ALTER ROLE app IN DATABASE shared SET depot."limit" = 5'
+    import_schema(shared_cluster, "shared", schema)
+
+    query = "SELECT count(*), has_table_privilege('parcel', 'TRUNCATE') FROM parcel"
+    assert shared_cluster.query(query, name="shared_copy") == [(5, False)]
+
+
+def test_import_refuses_to_make_an_owner_a_superuser(shared_cluster):
+    shared_cluster.create_tenant("managed")
+    shared_cluster.query("ALTER ROLE app SUPERUSER", name="managed", admin=True)
+    rename = "ALTER ROLE postgres RENAME TO provider; CREATE ROLE postgres; ALTER VIEW all_parcel OWNER TO postgres"
+    shared_cluster.query(SECURED_SCHEMA + rename, name="managed")
+
+    result = shared_cluster.run("tenant", "import", "refused", "--from", shared_cluster.get_url("managed"), check=False)
+
+    assert result.returncode == 1 and "row-level security: view public.all_parcel" in result.stderr

@@ -1,0 +1,151 @@
+#include "cli/import_roles.h"
+
+#include "cli/tenant_access.h"
+
+namespace baton::cli {
+namespace {
+
+static_assert(kOwnerRole == "app" && kAdminRole == "postgres" && kAgentRole == "baton_agent");
+
+/// Precedes each query on the source. `used_role` has the roles that the database refers to, and their
+/// members. The source's role `app` becomes the tenant's only if it is one of them.
+constexpr std::string_view kDefinitions = R"(
+  WITH RECURSIVE source AS (SELECT oid, datdba, datacl FROM pg_database WHERE datname = current_database()),
+  used_role(oid) AS (
+    (SELECT refobjid FROM pg_shdepend, source
+     WHERE refclassid = 'pg_authid'::regclass
+       AND (dbid = source.oid OR classid = 'pg_database'::regclass AND objid = source.oid)
+     UNION SELECT setrole FROM pg_db_role_setting, source WHERE setdatabase = source.oid)
+    UNION SELECT member FROM pg_auth_members JOIN used_role ON roleid = used_role.oid),
+  copied_role AS (
+    SELECT * FROM pg_roles
+    WHERE rolname !~ '^pg_' AND rolname <> 'baton_agent' AND (rolname <> 'app' OR oid IN (TABLE used_role))))";
+
+/// Managed services have a role `postgres` that is no superuser. Returns whatever acts with its privileges,
+/// unless that is a view over tables without row-level security.
+constexpr std::string_view kEscalationQuery = R"(
+  SELECT string_agg(description, ', ')
+  FROM pg_roles owner, LATERAL (
+    SELECT pg_describe_object(tableoid, oid, 0) FROM pg_proc WHERE proowner = owner.oid AND prosecdef
+    UNION SELECT pg_describe_object(c.tableoid, c.oid, 0) FROM pg_class c JOIN pg_rewrite ON ev_class = c.oid
+      WHERE relowner = owner.oid AND NOT owner.rolbypassrls AND EXISTS (
+        SELECT FROM pg_class WHERE relrowsecurity
+          AND (relforcerowsecurity OR NOT pg_has_role(owner.oid, relowner, 'USAGE')))
+    UNION SELECT 'role ' || rolname FROM pg_auth_members JOIN copied_role ON member = copied_role.oid
+      WHERE roleid = owner.oid AND NOT rolsuper) AS dependent(description)
+  WHERE rolname = 'postgres' AND NOT rolsuper)";
+
+/// These two return rows of a step number and a statement. $1 is the tenant's name.
+constexpr std::string_view kRoleStatements = R"(
+  SELECT 1, format('CREATE ROLE %I %sSUPERUSER %sINHERIT %sCREATEROLE %sCREATEDB %sLOGIN %sREPLICATION '
+                   '%sBYPASSRLS CONNECTION LIMIT %s %s', rolname,
+                   CASE WHEN NOT rolsuper THEN 'NO' END, CASE WHEN NOT rolinherit THEN 'NO' END,
+                   CASE WHEN NOT rolcreaterole THEN 'NO' END, CASE WHEN NOT rolcreatedb THEN 'NO' END,
+                   CASE WHEN NOT rolcanlogin THEN 'NO' END, CASE WHEN NOT rolreplication THEN 'NO' END,
+                   CASE WHEN NOT rolbypassrls THEN 'NO' END, rolconnlimit,
+                   'VALID UNTIL ' || quote_literal(to_jsonb(rolvaliduntil) #>> '{}'))
+    FROM copied_role WHERE rolname NOT IN ('app', 'postgres')
+  UNION ALL
+  SELECT 1, format('ALTER ROLE app %sINHERIT %sBYPASSRLS', CASE WHEN NOT (rolinherit OR rolsuper) THEN 'NO' END,
+                   CASE WHEN NOT (rolbypassrls OR rolsuper) THEN 'NO' END)
+    FROM copied_role WHERE rolname = 'app'
+  UNION ALL
+  -- Before PostgreSQL 16, a membership has neither of the last two options.
+  SELECT 2, format('GRANT %I TO %I WITH ADMIN %s, INHERIT %s, SET %s', pg_get_userbyid(roleid), rolname,
+                   bool_or(admin_option)::text,
+                   bool_or(coalesce((to_jsonb(m) ->> 'inherit_option')::bool, rolinherit))::text,
+                   bool_or(coalesce((to_jsonb(m) ->> 'set_option')::bool, true))::text)
+    FROM pg_auth_members m JOIN copied_role ON member = copied_role.oid
+    WHERE roleid IN (SELECT oid FROM copied_role) OR pg_get_userbyid(roleid) ~ '^pg_'
+    GROUP BY roleid, rolname
+  UNION ALL
+  -- A superuser's database stays with the default role, unless the source has its own use for that role.
+  SELECT 3, format('ALTER DATABASE %I OWNER TO %I', $1::text, rolname)
+    FROM source JOIN copied_role ON datdba = copied_role.oid
+    WHERE NOT rolsuper OR EXISTS (SELECT FROM copied_role WHERE rolname = 'app' AND NOT rolsuper))";
+
+constexpr std::string_view kDatabaseStatements = R"(
+  SELECT 1, format('REVOKE ALL ON DATABASE %I FROM PUBLIC', $1::text) FROM source WHERE datacl IS NOT NULL
+  UNION ALL
+  SELECT 2, format('GRANT %s ON DATABASE %I TO %s %s', privilege_type, $1::text,
+                   coalesce(quote_ident(rolname), 'PUBLIC'), CASE WHEN is_grantable THEN 'WITH GRANT OPTION' END)
+    FROM source, aclexplode(datacl) LEFT JOIN copied_role ON grantee = copied_role.oid
+    WHERE grantee = 0 OR rolname IS NOT NULL
+  UNION ALL
+  -- ALTER ROLE ... SET would need different quoting for each parameter that is a list.
+  SELECT 3, format('INSERT INTO pg_db_role_setting SELECT %s, %L::regrole, %L FROM pg_database WHERE datname = %L',
+                   CASE setdatabase WHEN 0 THEN '0' ELSE 'oid' END, coalesce(quote_ident(rolname), '-'),
+                   setconfig, $1::text)
+    FROM source, pg_db_role_setting LEFT JOIN copied_role ON setrole = copied_role.oid
+    WHERE setdatabase IN (0, source.oid) AND (setrole = 0 OR rolname IS NOT NULL))";
+
+/// Runs on the tenant, and gives the default role access to all imported data without making it a superuser.
+/// It joins the ordinary owners. On the objects of the others it gets every privilege but TRIGGER, which
+/// would run its code as their users.
+constexpr std::string_view kDefaultRoleScript = R"(
+  DO $$ DECLARE statement text; BEGIN FOR statement IN
+    WITH ordinary_role AS (
+      SELECT oid FROM pg_roles r WHERE rolname !~ '^pg_' AND NOT EXISTS (
+        SELECT FROM pg_roles p WHERE pg_has_role(r.oid, p.oid, 'MEMBER')
+          AND (p.rolsuper OR p.rolname = 'app' OR p.rolname ~ '^pg_.*_server_'))),
+    user_schema AS (
+      SELECT tableoid, * FROM pg_namespace WHERE nspname !~ '^(pg_|information_schema$|baton$)'),
+    object(catalog, id, owner, privileges) AS (
+      SELECT tableoid, oid, nspowner, format('ALL ON SCHEMA %I', nspname) FROM user_schema
+      UNION ALL SELECT tableoid, oid, relowner,
+          CASE relkind WHEN 'S' THEN 'ALL ON SEQUENCE '
+            ELSE 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, MAINTAIN ON ' END || oid::regclass
+        FROM pg_class
+        WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND relnamespace IN (SELECT oid FROM user_schema)
+      UNION ALL SELECT tableoid, oid, proowner, NULL FROM pg_proc
+      UNION ALL SELECT tableoid, oid, typowner, NULL FROM pg_type
+      UNION ALL SELECT tableoid, oid, lomowner, 'ALL ON LARGE OBJECT ' || oid FROM pg_largeobject_metadata
+      UNION ALL SELECT tableoid, oid, datdba, format('ALL ON DATABASE %I', datname) FROM pg_database
+        WHERE datname = current_database())
+    SELECT format('GRANT %s TO app WITH ADMIN true, INHERIT %2$s, SET %2$s', oid::regrole,
+                  (oid IN (SELECT owner FROM object))::text)
+      FROM ordinary_role
+    UNION ALL
+    SELECT format('GRANT %s TO app', privileges) FROM object
+      WHERE privileges IS NOT NULL AND owner NOT IN (TABLE ordinary_role)
+        AND owner NOT IN ('app'::regrole, 'pg_database_owner'::regrole)
+        AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (catalog, id, 'e'))
+    ORDER BY 1
+  LOOP EXECUTE statement; END LOOP; END $$)";
+
+/// Returns a query whose result is one DO statement.
+std::string make_script_query(std::string_view statements) {
+  return fmt::format(
+      "{} SELECT 'DO ' || quote_literal(concat('BEGIN ', string_agg(statement || ';', ' ' ORDER BY step), "
+      "' END')) FROM ({}) AS script(step, statement)",
+      kDefinitions, statements);
+}
+
+}  // namespace
+
+StatusOr<RoleScripts> read_role_scripts(const std::string& source_url, const std::string& tenant_name) {
+  ASSIGN_OR_RETURN(const std::string dependents,
+                   run_query(source_url, fmt::format("{} {}", kDefinitions, kEscalationQuery)));
+  if (!dependents.empty()) {
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "the role postgres is a superuser in a tenant but not in the source, so these would "
+        "bypass privileges or row-level security: {}. Change their owner, or revoke the membership",
+        dependents);
+  }
+  RoleScripts scripts;
+  ASSIGN_OR_RETURN(scripts.before_restore,
+                   run_query(source_url, make_script_query(kRoleStatements), {tenant_name}));
+  ASSIGN_OR_RETURN(
+      const std::string limited_default_role,
+      run_query(source_url,
+                fmt::format("{} SELECT rolname FROM copied_role WHERE rolname = 'app' AND NOT rolsuper",
+                            kDefinitions)));
+  if (limited_default_role.empty()) scripts.after_restore.emplace_back(kDefaultRoleScript);
+  // The settings come last, because they apply to the import's later connections.
+  ASSIGN_OR_RETURN(scripts.after_restore.emplace_back(),
+                   run_query(source_url, make_script_query(kDatabaseStatements), {tenant_name}));
+  return scripts;
+}
+
+}  // namespace baton::cli
