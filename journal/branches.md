@@ -39,6 +39,18 @@ than 64. While the source's uploads lag, a branch of the newest position takes t
 Measured with 374 MB of WAL on a loaded machine: 0.11 to 0.12 s, 0.45 s including the first compute, and 0.8 to
 0.9 s at 100 ms of object latency.
 
+## A time as the branch point
+
+The first rule, like PostgreSQL's `recovery_target_time`, stopped just before the first later commit. That included later
+records which need no commit: `DROP DATABASE` marks the database invalid and drops its pages first, and `setval` is never
+rolled back. So the restore that users need most gave a database that could not be opened. The branch now ends directly after
+the last commit, abort or prepare record up to the time. That record can be any number of seals earlier, as before a large
+`DELETE`, so the snapshot stores its position. Finding the point and building the branch each read the WAL since one seal.
+
+The CLI logged in to the source to parse the time, which failed after the accidents that call for a restore. It now parses
+ISO 8601 with an offset itself. Other spellings go to the source, which knows `ALTER DATABASE ... SET timezone`, or to a
+temporary single-user server if the source accepts no connection. A parser of our own would have refused documented spellings.
+
 ## Expiry and replicas
 
 Expiry stays below the oldest replica position that the keepers report, so page servers keep no leases to lose,

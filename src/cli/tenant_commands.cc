@@ -1,7 +1,7 @@
 #include <absl/strings/ascii.h>
-#include <absl/strings/numbers.h>
 
 #include "cli/commands.h"
+#include "cli/point_in_time.h"
 #include "cli/table.h"
 #include "cli/tenant_access.h"
 #include "log_client/log_reader.h"
@@ -85,7 +85,6 @@ void add_tenant_options(CLI::App* command, proto::TenantOptions& options) {
       ->type_name("DURATION");
 }
 
-/// The source tenant parses a time, so every spelling that PostgreSQL accepts works, in its time zone.
 Status set_branch_point(ClusterClient& cluster, const std::string& text,
                         proto::CreateTenantRequest& request) {
   if (const auto lsn = parse_lsn(text); lsn.ok()) {
@@ -93,13 +92,10 @@ Status set_branch_point(ClusterClient& cluster, const std::string& text,
     return OkStatus();
   }
   ASSIGN_OR_RETURN(const auto source, cluster.find_tenant(request.source_name()));
-  ASSIGN_OR_RETURN(const std::string url, make_tenant_url(cluster, source, {.is_admin = true}));
-  const auto result = run_query(url, "SELECT (extract(epoch FROM $1::timestamptz) * 1e6)::int8", {text});
+  const StatusOr<int64_t> time_us = parse_time_us(cluster, source, text);
   RETURN_IF_ERROR(
-      add_context(result.status(), fmt::format("cannot read --at {:?} as an LSN or a time", text)));
-  int64_t time_us = 0;
-  BATON_CHECK(absl::SimpleAtoi(*result, &time_us));
-  request.set_source_time_us(time_us);
+      add_context(time_us.status(), fmt::format("cannot read --at {:?} as an LSN or a time", text)));
+  request.set_source_time_us(*time_us);
   return OkStatus();
 }
 

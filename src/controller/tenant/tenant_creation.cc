@@ -22,6 +22,7 @@ constexpr uint64_t kDefaultRetentionSeconds = 7 * 24 * 3600;
 constexpr uint64_t kDefaultSuspendAfterSeconds = 5 * 60;
 /// How long each step repeats after transient errors.
 constexpr Duration kRetryTimeout = 10s;
+constexpr Duration kOptionalCommitTimeout = 3s;
 /// The first creation runs initdb.
 constexpr Duration kCreateTimelineTimeout = 90s;
 constexpr Duration kCreateLogTimeout = 5s;
@@ -49,9 +50,14 @@ StatusOr<uint32_t> get_shard_count(const proto::CreateTenantRequest& request, co
 
 Task<Status> select_branch_point(Cluster* cluster, proto::CreateTenantRequest request, Creation* creation) {
   const TenantRecord& source = *creation->source;
-  CO_ASSIGN_OR_RETURN(const Lsn commit_lsn, co_await log_client::find_current_commit_lsn(
-                                                cluster->node.client.get(), TimelineId(source.timeline()),
-                                                source.keepers(), kRetryTimeout));
+  // A page server reads only committed WAL, also from object storage. So an earlier point needs neither the
+  // source's keeper quorum nor a writer that commits its tail.
+  const bool has_point = request.has_source_lsn() || request.has_source_time_us();
+  const StatusOr<Lsn> current_lsn = co_await log_client::find_current_commit_lsn(
+      cluster->node.client.get(), TimelineId(source.timeline()), source.keepers(),
+      has_point ? kOptionalCommitTimeout : kRetryTimeout);
+  if (!has_point) CO_RETURN_IF_ERROR(current_lsn.status());
+  const Lsn commit_lsn = current_lsn.value_or(Lsn(UINT64_MAX));
   if (request.source_lsn() > commit_lsn.value) {
     co_return make_error(StatusCode::kInvalidArgument,
                          "LSN {} is beyond the commit position {} of tenant {:?}", Lsn(request.source_lsn()),

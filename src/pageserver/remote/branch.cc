@@ -105,9 +105,8 @@ class TailBuilder {
   StatusOr<bool> ingest(std::string_view wal, BranchPoint point) {
     if (!memtable_) memtable_ = std::make_shared<Memtable>(key_.shard, ingester_->get_record_end_lsn());
     wal = wal.substr(0, point.lsn - ingester_->get_received_lsn());
-    ASSIGN_OR_RETURN(bool is_done,
-                     ingester_->ingest_until_time(wal, point.time_us.value_or(INT64_MAX), *memtable_));
-    is_done = is_done || ingester_->get_received_lsn() >= point.lsn;
+    RETURN_IF_ERROR(ingester_->ingest(wal, *memtable_));
+    const bool is_done = ingester_->get_received_lsn() >= point.lsn;
     // The tail exceeds a memtable only while the source's uploads lag.
     if (is_done || memtable_->get_size_bytes() >= 2 * context_.options.memtable_bytes)
       RETURN_IF_ERROR(seal());
@@ -138,6 +137,23 @@ class TailBuilder {
   std::shared_ptr<Memtable> memtable_;
 };
 
+/// Reads the source's WAL up to the first transaction that ended after a time.
+struct TimeScanner final : wal::VersionSink {
+  explicit TimeScanner(std::unique_ptr<wal::Ingester> restored_ingester)
+      : ingester(std::move(restored_ingester)) {}
+
+  /// Returns whether that transaction or point.lsn has been reached.
+  StatusOr<bool> ingest(std::string_view wal, BranchPoint point) {
+    wal = wal.substr(0, point.lsn - get_received_lsn());
+    ASSIGN_OR_RETURN(const bool is_stopped, ingester->ingest_until_time(wal, *point.time_us, *this));
+    return is_stopped || get_received_lsn() >= point.lsn;
+  }
+  [[nodiscard]] Lsn get_received_lsn() const { return ingester->get_received_lsn(); }
+  void add_version(const PageKey& /*key*/, const Version& /*version*/) override {}
+
+  std::unique_ptr<wal::Ingester> ingester;
+};
+
 /// Returns the source's WAL at `lsn`, which is below point.lsn, or nothing if it is not available yet.
 Task<StatusOr<std::string>> read_source_wal(Context* context, log_client::LogReader* reader,
                                             TimelineId source, Lsn lsn, BranchPoint point) {
@@ -153,23 +169,39 @@ Task<StatusOr<std::string>> read_source_wal(Context* context, log_client::LogRea
   co_return std::move(chunk.wal);
 }
 
-Task<Status> build_tail(Context* context, log_client::LogReader* reader, TailBuilder* builder,
-                        TimelineId source, TimelineId timeline, BranchPoint point) {
+template <class Consumer>
+Task<Status> replay_source_wal(Context* context, log_client::LogReader* reader, Consumer* consumer,
+                               TimelineId source, TimelineId timeline, BranchPoint point) {
   TimePoint deadline = Clock::now() + kWalTimeout;
-  for (bool is_done = builder->get_received_lsn() >= point.lsn; !is_done;) {
+  for (bool is_done = consumer->get_received_lsn() >= point.lsn; !is_done;) {
     CO_ASSIGN_OR_RETURN(const std::string wal, co_await read_source_wal(context, reader, source,
-                                                                        builder->get_received_lsn(), point));
+                                                                        consumer->get_received_lsn(), point));
     if (!wal.empty()) {
       CO_ASSIGN_OR_RETURN(
-          is_done, co_await context->upload_pool.run(timeline, [&] { return builder->ingest(wal, point); }));
+          is_done, co_await context->upload_pool.run(timeline, [&] { return consumer->ingest(wal, point); }));
       deadline = Clock::now() + kWalTimeout;
     } else if (Clock::now() > deadline) {
       co_return make_error(StatusCode::kOutOfRange,
-                           "lsn={} is beyond the source's committed WAL, which ends at {}", point.lsn,
-                           builder->get_received_lsn());
+                           "the source's WAL is known to be committed only up to {}, and the branch point "
+                           "may be later; a keeper quorum and an agent can commit the rest",
+                           consumer->get_received_lsn());
     }
   }
   co_return OkStatus();
+}
+
+/// Returns the end of the last transaction up to point.time_us. The records between it and the next one have
+/// no timestamps, and some take effect without a commit, such as those of DROP DATABASE and setval.
+Task<StatusOr<Lsn>> find_lsn_at_time(Context* context, log_client::LogReader* reader, TimelineId timeline,
+                                     ShardKey parent_key, const proto::Manifest* parent, BranchPoint point) {
+  CO_ASSIGN_OR_RETURN(auto ingester, co_await context->download_pool.run(timeline, [&] {
+    proto::Manifest unused_child;
+    return restore_ingester(*context, parent_key, *parent, point, unused_child);
+  }));
+  TimeScanner scanner(std::move(ingester));
+  CO_RETURN_IF_ERROR(
+      co_await replay_source_wal(context, reader, &scanner, parent_key.timeline, timeline, point));
+  co_return std::max(scanner.ingester->get_last_transaction_end_lsn(), Lsn(parent->cutoff_lsn()));
 }
 
 }  // namespace
@@ -185,14 +217,19 @@ Task<StatusOr<Lsn>> create_branch_shard(Context* context, rpc::Client* client, S
   proto::Manifest& manifest = inheritance.child.manifest;
   if (manifest.state() == proto::Manifest::ACTIVE) co_return Lsn(manifest.start_lsn());
 
+  log_client::LogReader reader(client, log_client::WalArchive(context->objects, parent_key.timeline),
+                               pool.get_executor(), parent_key.timeline, source->keepers(), context->zone);
+  if (point.time_us) {
+    CO_ASSIGN_OR_RETURN(point.lsn, co_await find_lsn_at_time(context, &reader, key.timeline, parent_key,
+                                                             &inheritance.parent, point));
+    point.time_us.reset();
+  }
   CO_ASSIGN_OR_RETURN(auto ingester, co_await pool.run(key.timeline, [&] {
     return restore_ingester(*context, parent_key, inheritance.parent, point, manifest);
   }));
   TailBuilder builder(*context, key, manifest, std::move(ingester));
-  log_client::LogReader reader(client, log_client::WalArchive(context->objects, parent_key.timeline),
-                               pool.get_executor(), parent_key.timeline, source->keepers(), context->zone);
   CO_RETURN_IF_ERROR(
-      co_await build_tail(context, &reader, &builder, parent_key.timeline, key.timeline, point));
+      co_await replay_source_wal(context, &reader, &builder, parent_key.timeline, key.timeline, point));
 
   const Lsn start_lsn = get_uploaded_lsn(manifest);
   manifest.set_start_lsn(start_lsn.value);

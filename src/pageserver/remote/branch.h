@@ -10,9 +10,10 @@
 namespace baton::pageserver {
 
 struct BranchPoint {
-  /// Committed, or within `tail_wal`. The branch starts at the last record end at or below it.
+  /// The branch starts at the last record end at or below it. It fails if that needs WAL that is neither
+  /// committed nor in `tail_wal`.
   Lsn lsn;
-  /// If set, the branch starts before the first commit that is later than this Unix time.
+  /// If set, the branch starts after the last transaction that had ended by this Unix time.
   std::optional<int64_t> time_us;
   /// Forced recovery: the source's WAL from `tail_lsn` on, which its keepers do not serve.
   Lsn tail_lsn{UINT64_MAX};

@@ -58,6 +58,7 @@ std::string encode_snapshot(const TimelineState& state, const LogPosition& posit
   message.set_record_start_lsn(position.record_start_lsn.value);
   message.set_record_end_lsn(position.record_end_lsn.value);
   message.set_last_commit_time_us(state.last_commit_time_us);
+  message.set_last_transaction_end_lsn(state.last_transaction_end_lsn.value);
   state.cluster.save(*message.mutable_current());
   if (state.pending_checkpoint) state.pending_checkpoint->save(*message.mutable_pending_checkpoint());
   state.latest_checkpoint.save(*message.mutable_latest_checkpoint());
@@ -75,6 +76,9 @@ Status decode_snapshot(std::string_view snapshot, TimelineState& state, LogPosit
   }
   ASSIGN_OR_RETURN(state.latest_checkpoint, ClusterState::load(message.latest_checkpoint()));
   state.last_commit_time_us = message.last_commit_time_us();
+  state.last_transaction_end_lsn =
+      Lsn(message.last_transaction_end_lsn() != 0 ? message.last_transaction_end_lsn()
+                                                  : message.record_end_lsn());
   position = {state.cluster.control.system_identifier, Lsn(message.record_start_lsn()),
               Lsn(message.record_end_lsn())};
   state.uncommitted_relations.load(message);

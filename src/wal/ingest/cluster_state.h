@@ -67,6 +67,7 @@ struct TimelineState {
   RelationSizes relation_sizes;
   UncommittedRelations uncommitted_relations;
   int64_t last_commit_time_us = 0;
+  Lsn last_transaction_end_lsn;
 };
 
 std::string encode_snapshot(const TimelineState& state, const LogPosition& position);

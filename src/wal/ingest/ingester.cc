@@ -19,7 +19,7 @@ struct Ingester::Implementation {
       const LogPosition previous_position = decoder.get_position();
       ASSIGN_OR_RETURN(const Record* const record, decoder.read_record(wal));
       if (record == nullptr) break;
-      if (stop_time_us && find_commit_time_us(*record) > stop_time_us) {
+      if (stop_time_us && find_transaction_time_us(*record) > stop_time_us) {
         decoder = Decoder(previous_position);
         is_stopped = true;
         break;
@@ -85,6 +85,8 @@ Lsn Ingester::get_checkpoint_redo_lsn() const {
 }
 
 int64_t Ingester::get_last_commit_time_us() const { return implementation_->state.last_commit_time_us; }
+
+Lsn Ingester::get_last_transaction_end_lsn() const { return implementation_->state.last_transaction_end_lsn; }
 
 std::string Ingester::make_snapshot() const {
   return encode_snapshot(implementation_->state, implementation_->decoder.get_position());

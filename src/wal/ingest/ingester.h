@@ -26,8 +26,8 @@ class Ingester {
   /// versions of all shards. After an error (a damaged or unknown record) the ingester is unusable.
   Status ingest(std::string_view wal, VersionSink& sink);
 
-  /// Like `ingest`, but stops before the first commit whose timestamp is after `unix_time_us`, and then
-  /// returns true and accepts no more WAL. Finds branch points.
+  /// Like `ingest`, but stops before the first commit, abort or prepare record whose timestamp is after
+  /// `unix_time_us`, and then returns true and accepts no more WAL. Finds branch points.
   StatusOr<bool> ingest_until_time(std::string_view wal, int64_t unix_time_us, VersionSink& sink);
 
   /// The end of the consumed bytes. Every version at or below it has been emitted.
@@ -37,8 +37,10 @@ class Ingester {
   [[nodiscard]] Lsn get_record_end_lsn() const;
   /// The start_lsn of get_replica_state, at which build_startup reads pages for a replica.
   [[nodiscard]] Lsn get_checkpoint_redo_lsn() const;
-  /// The greatest commit timestamp so far, as Unix time; 0 without one.
+  /// The greatest timestamp of a commit, abort or prepare record, as Unix time; 0 without one.
   [[nodiscard]] int64_t get_last_commit_time_us() const;
+  /// The end of the last such record, or the position of a snapshot that does not have it.
+  [[nodiscard]] Lsn get_last_transaction_end_lsn() const;
 
   /// Returns the state at get_record_end_lsn, with a version and a checksum.
   [[nodiscard]] std::string make_snapshot() const;

@@ -8,8 +8,8 @@
 
 namespace baton::wal {
 
-/// Returns the Unix time of a commit record, or nullopt for any other record.
-std::optional<int64_t> find_commit_time_us(const Record& record);
+/// Returns the Unix time of a commit, abort or prepare record, or nullopt for any other record.
+std::optional<int64_t> find_transaction_time_us(const Record& record);
 
 /// Applies the effects that one record has apart from its block references: on control data, SLRU pages,
 /// files and the existence of relations. After an error `state` is unusable.

@@ -12,20 +12,22 @@ bool precedes(uint32_t left, uint32_t right) { return static_cast<int32_t>(left 
 
 }  // namespace
 
-std::optional<int64_t> find_commit_time_us(const Record& record) {
+std::optional<int64_t> find_transaction_time_us(const Record& record) {
   const uint8_t operation = record.info & XLOG_XACT_OPMASK;
-  if (record.resource_manager != RM_XACT_ID ||
-      (operation != XLOG_XACT_COMMIT && operation != XLOG_XACT_COMMIT_PREPARED)) {
-    return std::nullopt;
-  }
-  return static_cast<int64_t>(ByteReader(record.main_data).read_value<uint64_t>() + kPostgresEpochUnixTimeUs);
+  if (record.resource_manager != RM_XACT_ID || operation > XLOG_XACT_ABORT_PREPARED) return std::nullopt;
+  ByteReader reader(record.main_data);
+  if (operation == XLOG_XACT_PREPARE) reader.read_bytes(offsetof(xl_xact_prepare, prepared_at));
+  return static_cast<int64_t>(reader.read_value<uint64_t>() + kPostgresEpochUnixTimeUs);
 }
 
 void RecordEffects::apply_transaction_record() {
+  if (const std::optional<int64_t> time_us = find_transaction_time_us(record_)) {
+    state_.last_commit_time_us = std::max(state_.last_commit_time_us, *time_us);
+    state_.last_transaction_end_lsn = record_.end_lsn;
+  }
   switch (record_.info & XLOG_XACT_OPMASK) {
     case XLOG_XACT_COMMIT:
     case XLOG_XACT_COMMIT_PREPARED:
-      state_.last_commit_time_us = std::max(state_.last_commit_time_us, *find_commit_time_us(record_));
       return finish_transaction(TRANSACTION_STATUS_COMMITTED);
     case XLOG_XACT_ABORT:
     case XLOG_XACT_ABORT_PREPARED:

@@ -63,6 +63,57 @@ def test_branches_at_positions_and_times(cluster):
             assert get_digest(cluster, f"{kind}{index}") == expected, f"branch at {point}"
 
 
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_branch_at_a_time_omits_later_effects_that_need_no_commit(cluster, is_sealed):
+    cluster.query("CREATE DATABASE orders", name=SOURCE)
+    cluster.query("CREATE SEQUENCE numbers START 500", name=SOURCE)
+    cluster.query("BEGIN; DELETE FROM item; PREPARE TRANSACTION 'pending'", name=SOURCE)
+    time = record_position(cluster)[2]
+    with cluster.connect(SOURCE, autocommit=False) as connection:
+        connection.execute("SELECT setval('numbers', 1)")
+        if is_sealed:
+            cluster.run("tenant", "flush", SOURCE)
+        cluster.query("ROLLBACK PREPARED 'pending'", name=SOURCE)
+        cluster.query("DROP DATABASE orders", name=SOURCE)
+
+    cluster.run("tenant", "branch", SOURCE, "copy", "--at", time)
+
+    assert cluster.query("SELECT nextval('numbers'), gid FROM pg_prepared_xacts", name="copy") == [(500, "pending")]
+    assert cluster.query("SELECT 1", name="copy", dbname="orders", options="-c baton.tenant=copy") == [(1,)]
+
+
+def test_branch_at_a_time_needs_no_login_to_the_source(cluster):
+    cluster.run("tenant", "set", SOURCE, "timezone=Asia/Tokyo")
+    expected = get_digest(cluster, SOURCE)
+    [times] = cluster.query(
+        """SELECT now()::text, (now() AT TIME ZONE 'Asia/Tokyo')::text,
+                  to_char(now() AT TIME ZONE 'UTC', 'Mon DD HH24:MI:SS.US "UTC" YYYY')""",
+        name=SOURCE,
+    )
+    cluster.query("DELETE FROM item; ALTER ROLE postgres PASSWORD 'changed'", name=SOURCE, admin=True)
+
+    for index, time in enumerate(times):
+        cluster.run("tenant", "branch", SOURCE, f"copy{index}", "--at", time)
+        assert get_digest(cluster, f"copy{index}") == expected, f"branch at {time}"
+    result = cluster.run("tenant", "branch", SOURCE, "invalid", "--at", "no time", check=False)
+    assert result.returncode == 1 and "invalid input syntax" in result.stderr
+
+
+def test_branch_at_an_earlier_point_needs_no_keeper_quorum_of_the_source(new_cluster):
+    cluster = new_cluster
+    cluster.start("--keepers=5")
+    create_items(cluster, "main", 100)
+    expected, *points = record_position(cluster, "main")
+    cluster.query("DROP TABLE item")
+    cluster.run("tenant", "flush", "main")
+    for keeper_id in cluster.get_tenant()["keepers"][:2]:
+        cluster.stop_node(keeper_id)
+
+    for index, point in enumerate(points):
+        cluster.run("tenant", "branch", "main", f"copy{index}", "--at", point)
+        assert get_digest(cluster, f"copy{index}") == expected, f"branch at {point}"
+
+
 def test_branch_before_the_sources_creation_is_refused(cluster):
     time_before_creation = record_position(cluster)[2]
     cluster.create_tenant("later", "--no-start")
