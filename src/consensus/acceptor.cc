@@ -126,6 +126,13 @@ void Acceptor::skip_to(Lsn lsn) {
   has_unsaved_change_ = true;
 }
 
+void Acceptor::discard_from(Lsn lsn) {
+  BATON_CHECK(get_commit_lsn() <= lsn && lsn <= end_lsn_, "lsn={} commit_lsn={} end_lsn={}", lsn, get_commit_lsn(), end_lsn_);
+  truncation_lsn_ = std::min(truncation_lsn_, lsn);
+  end_lsn_ = lsn;
+  change_metadata().set_is_stale(true);
+}
+
 void Acceptor::advance_commit_lsn(Lsn lsn) { known_commit_lsn_ = std::max(known_commit_lsn_, lsn); }
 
 proto::LogCheckpoint Acceptor::take_checkpoint() {

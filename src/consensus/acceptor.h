@@ -53,6 +53,8 @@ class Acceptor {
   std::optional<uint64_t> append(Lsn start_lsn, Lsn end_lsn);
   /// Extends the log, without its bytes, to a committed position of the installed history.
   void skip_to(Lsn lsn);
+  /// Discards the WAL from `lsn`, which is not below the commit position, and marks the log stale.
+  void discard_from(Lsn lsn);
   /// Records a committed position of the installed history. It may be beyond the end of the log.
   void advance_commit_lsn(Lsn lsn);
 

@@ -56,16 +56,27 @@ class JournalStorage {
   virtual Status write_summary(uint64_t segment_id, std::string_view bytes) = 0;
   virtual StatusOr<std::string> read_summary(uint64_t segment_id) = 0;
 
-  /// Atomically moves all segments out of the journal, and keeps them until `remove_quarantine`.
-  virtual Status quarantine_segments() = 0;
-  virtual Status remove_quarantine() = 0;
+  /// Replaces the segment's sector table atomically and durably. It is removed like a summary.
+  virtual Status write_sector_table(uint64_t segment_id, std::string_view bytes) = 0;
+  virtual StatusOr<std::string> read_sector_table(uint64_t segment_id) = 0;
 
   virtual StatusOr<uint64_t> get_free_bytes() = 0;
   /// Returns a value that changes when the journal is replaced by a file-level copy.
   virtual StatusOr<std::string> get_identity() = 0;
 };
 
-/// The keeper's marker in the witness, and the catalog. Methods block.
+/// A marker in the machine's memory, outside the data directory. It outlives the process, but not the boot.
+class LocalWitness {
+ public:
+  virtual ~LocalWitness() = default;
+
+  virtual std::optional<proto::DiskMarker> read_local_marker() = 0;
+  /// Does not block.
+  virtual void write_local_marker(const proto::DiskMarker& marker) = 0;
+  virtual void remove_local_marker() = 0;
+};
+
+/// The keeper's marker in etcd, and the catalog. Methods block.
 class ControlPlane {
  public:
   virtual ~ControlPlane() = default;
@@ -93,6 +104,7 @@ class Environment {
   virtual uint64_t generate_random_id() = 0;
 
   virtual JournalStorage& get_storage() = 0;
+  virtual LocalWitness& get_local_witness() = 0;
   virtual ControlPlane& get_control_plane() = 0;
   virtual std::shared_ptr<object_store::ObjectStore> get_object_store() = 0;
 

@@ -6,6 +6,7 @@
 
 #include "keeper/journal/file_storage.h"
 #include "keeper/recovery/etcd_control_plane.h"
+#include "keeper/recovery/shared_memory_witness.h"
 #include "node/node.h"
 
 namespace baton::keeper {
@@ -23,6 +24,7 @@ class NodeEnvironment : public Environment {
   uint64_t get_unix_time_us() override { return baton::get_unix_time_us(); }
   uint64_t generate_random_id() override;
   JournalStorage& get_storage() override { return storage_; }
+  LocalWitness& get_local_witness() override { return local_witness_; }
   ControlPlane& get_control_plane() override { return control_plane_; }
   std::shared_ptr<object_store::ObjectStore> get_object_store() override { return node_.object_store; }
   void defer(std::function<void()> action) override;
@@ -38,6 +40,7 @@ class NodeEnvironment : public Environment {
  private:
   node::Node& node_;
   FileStorage storage_;
+  SharedMemoryWitness local_witness_;
   EtcdControlPlane control_plane_;
   std::map<WorkKind, asio::thread_pool> thread_pools_;
   absl::flat_hash_map<const rpc::Connection*, ConnectionId> connection_ids_;

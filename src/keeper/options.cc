@@ -18,7 +18,6 @@ Options read_options(Settings& settings) {
   options.max_blocking_lag_bytes = settings.get_size("max_blocking_lag", options.max_blocking_lag_bytes);
   options.silence_timeout = settings.get_duration("silence_timeout", options.silence_timeout);
   options.marker_interval = settings.get_duration("marker_interval", options.marker_interval);
-  options.is_strict_recovery = settings.get_boolean("strict_recovery", options.is_strict_recovery);
 
   if (options.disk_quota_bytes != 0 && options.disk_quota_bytes < 8 * options.segment_bytes) {
     settings.reject("disk_quota", "it must be 0 or at least 128MB");

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 
@@ -7,6 +8,9 @@
 #include "runtime/settings.h"
 
 namespace baton::keeper {
+
+/// The driver calls Keeper::tick at this interval.
+inline constexpr Duration kTickInterval = 50ms;
 
 /// docs/configuration/keeper.md describes the settings behind these values.
 struct Options {
@@ -42,18 +46,13 @@ struct Options {
 
   Duration silence_timeout = 1200ms;
   Duration marker_interval = 100ms;
-  /// How long a disk that the witness confirmed waits for the peers before it counts without them.
+  /// How long a disk that its witnesses confirmed waits for all peers before its logs become active.
   Duration unverified_timeout = 2s;
-  /// Off by default. When on, a keeper that stopped uncleanly counts only after recovery from its peers,
-  /// which also detects the rollback that the witness cannot see. In exchange, a cluster that loses power
-  /// and one keeper refuses writes. Turn it on if disks can be restored from block-level snapshots
-  /// (journal/keeper-recovery.md).
-  bool is_strict_recovery = false;
+
+  /// A witness that is this far behind is considered lost.
+  [[nodiscard]] Duration get_marker_timeout() const { return 3 * std::max(marker_interval, kTickInterval); }
 };
 
 Options read_options(Settings& settings);
-
-/// The driver calls Keeper::tick at this interval.
-inline constexpr Duration kTickInterval = 50ms;
 
 }  // namespace baton::keeper

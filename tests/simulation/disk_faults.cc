@@ -6,31 +6,39 @@
 namespace baton::simulation {
 namespace {
 
+constexpr std::string_view kMissingSegment = "fault_missing_segment";
+constexpr std::string_view kZeroedSectors = "fault_zeroed_sectors";
+
 /// An incarnation and a batch sequence number.
 using Marker = std::pair<uint64_t, uint64_t>;
 
-/// Returns the marker at which the journal ends, or nothing if it is evidently corrupt.
-std::optional<Marker> read_end_marker(keeper::MemoryStorage storage) {
-  // Replay ends with a sync, whose injected failure would be taken for corruption.
-  storage.should_fail_next_sync = false;
+struct JournalEnd {
+  keeper::JournalTail tail;
   proto::KeeperState state;
-  const auto tail = keeper::replay_journal(storage, [&](const keeper::Record& record, const auto&) {
-    if (record.type == keeper::RecordType::kKeeperState) state.ParseFromString(std::string(record.payload));
+  Marker marker;
+};
+
+/// Replays `storage`, which is a copy.
+JournalEnd read_journal_end(const SimulatedHost& host, keeper::MemoryStorage storage) {
+  storage.should_fail_next_sync = false;
+  JournalEnd end;
+  const auto read_state = [&](const keeper::Record& record, const auto&) {
+    if (record.type == keeper::RecordType::kKeeperState) end.state.ParseFromString(std::string(record.payload));
     return OkStatus();
-  });
-  if (!tail.ok()) return std::nullopt;
-  return Marker((*state.mutable_incarnations())[state.keeper_id()], tail->sequence);
+  };
+  end.tail = keeper::replay_journal(storage, host.options.segment_bytes, 1, {read_state, [](auto...) {}, [](auto) {}}).value();
+  end.marker = {(*end.state.mutable_incarnations())[end.state.keeper_id()], end.tail.sequence};
+  return end;
 }
 
 /// Returns whether a journal that ends at `marker` has everything that the witness knows of.
-bool passes_witness(const SimulatedHost& host, const std::optional<Marker>& marker) {
+bool passes_witness(const SimulatedHost& host, const Marker& marker) {
   return host.witness_marker &&
          marker >= Marker(host.witness_marker->incarnation(), host.witness_marker->sequence());
 }
 
 bool has_published_incarnation(const SimulatedHost& host) {
-  const std::optional<Marker> marker = read_end_marker(host.storage);
-  return marker && host.witness_marker && host.witness_marker->incarnation() == marker->first;
+  return host.witness_marker && host.witness_marker->incarnation() == read_journal_end(host, host.storage).marker.first;
 }
 
 }  // namespace
@@ -50,44 +58,73 @@ void DiskFaults::wipe_disk(SimulatedHost& host) {
 void DiskFaults::restore_snapshot(SimulatedHost& host) {
   const auto snapshot = snapshots_.find(host.get_machine_index());
   if (snapshot == snapshots_.end() || is_corrupt(host)) return;
-  const bool is_undetectable = passes_witness(host, read_end_marker(snapshot->second.storage));
-  if (!allows_rollback(!is_undetectable)) return;
-  // Such a copy of a clean shutdown counts without its peers even with strict recovery.
-  if ((is_undetectable && host.witness_marker->is_clean_shutdown()) || !begin_loss(host)) return;
-  const bool is_file_copy = world_.pick_event(2);
+  const bool passes_etcd = passes_witness(host, read_journal_end(host, snapshot->second.storage).marker);
+  if (!allows_rollback(!passes_etcd) || !begin_loss(host)) return;
+  const bool is_recent = is_in_last_marker_interval(host, snapshot->second);
+  const bool is_file_copy = world_.pick_event(4) || (is_recent && !host.local_marker);
   world_.record_event(is_file_copy ? "fault_file_rollback" : "fault_block_rollback",
                       host.get_machine_index());
+  if (passes_etcd) world_.record_event("rollback_past_etcd", host.get_machine_index());
   host.kill();
   host.storage = snapshot->second.storage;
   if (snapshot->second.is_corrupt) corrupt_hosts_.insert(&host);
-  if (is_file_copy) {
-    host.storage.identity = fmt::format("copy {}", world_.random());
-  } else if (is_undetectable) {
-    require_strict_recovery(host);
-  }
+  if (is_file_copy) host.storage.identity = fmt::format("copy {}", world_.random());
+  host.keeps_local_marker |= is_recent && !is_file_copy;
+  if (!world_.pick_event(4)) host.cut_power();
+}
+
+bool DiskFaults::is_in_last_marker_interval(const SimulatedHost& host, const Snapshot& snapshot) {
+  const JournalEnd end = read_journal_end(host, snapshot.storage);
+  if (!snapshot.was_running || !passes_witness(host, end.marker)) return false;
+  const auto lacks_later_marker = [&](const std::string& peer_id) {
+    const SimulatedHost& peer = world_.find_host(peer_id);
+    const proto::DiskMarker marker = (*read_journal_end(peer, peer.storage).state.mutable_peer_markers())[host.get_id()];
+    return !peer.fatal_error.ok() || Marker(marker.incarnation(), marker.sequence()) <= end.marker;
+  };
+  return end.state.witness_peer_ids().empty() || std::ranges::any_of(end.state.witness_peer_ids(), lacks_later_marker);
 }
 
 void DiskFaults::corrupt_journal(SimulatedHost& host) {
-  auto& segments = host.storage.segments;
-  if (segments.empty()) return;
-  std::string& segment =
-      std::next(segments.begin(), static_cast<ptrdiff_t>(world_.pick_index(segments.size())))->second;
-  const size_t offset = segment.find_first_not_of('\0', world_.pick_index(segment.size()));
-  if (offset == std::string::npos) return;
-  const std::optional<Marker> intact_marker = read_end_marker(host.storage);
-  char& byte = segment[offset + world_.pick_index(std::min<size_t>(256, segment.size() - offset))];
-  byte ^= 1;
-  // Damage to the last batch looks like a torn write, which makes it a rollback by one batch.
-  const std::optional<Marker> marker = read_end_marker(host.storage);
-  const bool is_undetectable = marker != intact_marker && passes_witness(host, marker);
-  if (!allows_rollback(!is_undetectable) || !begin_loss(host)) {
-    byte ^= 1;
-    return;
-  }
-  world_.record_event("fault_corruption", host.get_machine_index(), offset);
+  if (host.storage.segments.empty()) return;
+  const JournalEnd intact_end = read_journal_end(host, host.storage);
+  keeper::MemoryStorage storage = host.storage;
+  const std::optional<std::string_view> fault = damage_segment(storage, intact_end.tail);
+  if (!fault) return;
+  const Marker marker = read_journal_end(host, storage).marker;
+  const bool loses_unpublished_batch = marker != intact_end.marker && passes_witness(host, marker);
+  // Zeros or a missing file can look as if the batch had never been written.
+  const bool needs_local_marker = loses_unpublished_batch && (fault == kZeroedSectors || fault == kMissingSegment);
+  if ((needs_local_marker && !host.local_marker) || !allows_rollback(!loses_unpublished_batch) || !begin_loss(host)) return;
+  world_.record_event(*fault, host.get_machine_index());
+  if (loses_unpublished_batch) world_.record_event("damage_past_etcd", host.get_machine_index());
+  if (fault == kMissingSegment) host.kill();
+  host.storage = std::move(storage);
+  host.keeps_local_marker |= needs_local_marker;
   corrupt_hosts_.insert(&host);
   snapshots_.erase(host.get_machine_index());
-  if (is_undetectable) require_strict_recovery(host);
+}
+
+std::optional<std::string_view> DiskFaults::damage_segment(keeper::MemoryStorage& storage, const keeper::JournalTail& tail) {
+  const bool is_at_tail = world_.pick_event(2) && tail.offset > 0 && !tail.is_ambiguous;
+  const auto position = is_at_tail ? storage.segments.find(tail.segment_id)
+      : std::next(storage.segments.begin(), static_cast<ptrdiff_t>(world_.pick_index(storage.segments.size())));
+  if (world_.pick_event(8)) {
+    storage.remove_segment(position->first).IgnoreError();
+    return kMissingSegment;
+  }
+  std::string& segment = position->second;
+  size_t offset = segment.find_first_not_of('\0', is_at_tail ? tail.offset - keeper::kBlockBytes : world_.pick_index(segment.size()));
+  if (offset == std::string::npos) return std::nullopt;
+  offset += world_.pick_index(std::min<size_t>(256, segment.size() - offset));
+  if (world_.pick_event(2)) {
+    segment[offset] ^= 1;
+    return "fault_flipped_bit";
+  }
+  offset -= offset % keeper::kSectorBytes;
+  const size_t size_bytes = std::min(keeper::kSectorBytes << world_.pick_index(6), segment.size() - offset);
+  const bool is_zeroed = world_.pick_event(2);
+  segment.replace(offset, size_bytes, size_bytes, is_zeroed ? '\0' : 'x');
+  return is_zeroed ? kZeroedSectors : "fault_overwritten_sectors";
 }
 
 bool DiskFaults::begin_loss(SimulatedHost& host) {
@@ -113,11 +150,6 @@ bool DiskFaults::has_recovered(SimulatedHost& host) {
   return !host.witness_marker ||
          host.witness_marker->incarnation() <= log->acceptor.get_metadata().proven_incarnation() ||
          has_published_incarnation(host);
-}
-
-void DiskFaults::require_strict_recovery(SimulatedHost& host) {
-  world_.record_event("undetectable_rollback", host.get_machine_index());
-  host.options.is_strict_recovery = true;
 }
 
 }  // namespace baton::simulation

@@ -17,12 +17,12 @@ class DiskFaults {
         needs_witness_(may_lose_majority_ && world.pick_event(2)) {}
 
   void take_snapshot(SimulatedHost& host) {
-    snapshots_.insert_or_assign(host.get_machine_index(), Snapshot{host.storage, is_corrupt(host)});
+    snapshots_.insert_or_assign(host.get_machine_index(), Snapshot{host.storage, is_corrupt(host), host.is_running() || host.keeps_local_marker});
   }
   /// These two leave the keeper stopped if they have an effect.
   void wipe_disk(SimulatedHost& host);
   void restore_snapshot(SimulatedHost& host);
-  /// Flips one bit of the journal. A running keeper is not told.
+  /// Flips a bit or overwrites sectors, without telling a running keeper; or stops it and removes a segment.
   void corrupt_journal(SimulatedHost& host);
 
   [[nodiscard]] bool is_corrupt(const SimulatedHost& host) const { return corrupt_hosts_.contains(&host); }
@@ -38,6 +38,8 @@ class DiskFaults {
   struct Snapshot {
     keeper::MemoryStorage storage;
     bool is_corrupt = false;
+    /// The incarnation that it ends in may have written more.
+    bool was_running = false;
   };
 
   /// Returns whether `host` may be damaged, and then counts it as lost.
@@ -46,7 +48,10 @@ class DiskFaults {
     return !may_lose_majority_ || (needs_witness_ && is_detectable);
   }
   bool has_recovered(SimulatedHost& host);
-  void require_strict_recovery(SimulatedHost& host);
+  /// Whether a witness that was storing markers when `snapshot` was taken has stored none since.
+  bool is_in_last_marker_interval(const SimulatedHost& host, const Snapshot& snapshot);
+  /// Returns the name of the fault, or nothing if the journal is empty at the chosen position.
+  std::optional<std::string_view> damage_segment(keeper::MemoryStorage& storage, const keeper::JournalTail& tail);
 
   World& world_;
   bool may_lose_majority_;

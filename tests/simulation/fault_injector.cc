@@ -72,6 +72,7 @@ SimulatedHost& FaultInjector::pick_keeper() {
 void FaultInjector::schedule_restart(SimulatedHost& host) {
   world_.schedule(pick_fault_duration(), [this, &host] {
     if (host.is_running()) return;
+    if (world_.pick_event(8)) disks_.take_snapshot(host);
     world_.record_event("keeper_start", host.get_machine_index());
     host.start();
   });
@@ -219,7 +220,12 @@ void FaultInjector::roll_back_disk() {
   });
 }
 
-void FaultInjector::corrupt_disk() { disks_.corrupt_journal(pick_keeper()); }
+void FaultInjector::corrupt_disk() {
+  SimulatedHost& host = pick_keeper();
+  if (world_.pick_event(2)) world_.pick_event(2) ? host.cut_power() : host.kill();
+  disks_.corrupt_journal(host);
+  schedule_restart(host);
+}
 
 void FaultInjector::interrupt_witness() {
   if (disks_.needs_witness()) return;

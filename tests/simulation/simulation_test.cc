@@ -29,7 +29,7 @@ TEST(SimulationTest, ShortSchedulesKeepEveryInvariantUnderEveryFault) {
                                       "fault_clean_stop",
                                       "fault_cluster_power_loss",
                                       "fault_compute_crash",
-                                      "fault_corruption",
+                                      "fault_flipped_bit", "fault_missing_segment", "fault_overwritten_sectors", "fault_zeroed_sectors", "damage_past_etcd", "rollback_past_etcd",
                                       "fault_empty_disk",
                                       "fault_file_rollback",
                                       "fault_isolation",

@@ -48,7 +48,6 @@ Status rename_durably(const fs::path& path, const fs::path& new_path) {
 
 FileStorage::FileStorage(const fs::path& data_directory)
     : directory_(data_directory / "journal"),
-      quarantine_directory_(data_directory / "journal.corrupt"),
       sync_latency_(metrics::get_latency_histogram("baton_keeper_journal_sync_seconds",
                                                    "Time to write and sync one journal batch.")),
       write_interval_(
@@ -118,12 +117,12 @@ Status FileStorage::create_segment(uint64_t segment_id, uint64_t size_bytes,
 }
 
 Status FileStorage::rename_segment(uint64_t segment_id, uint64_t new_segment_id) {
-  RETURN_IF_ERROR(remove_tree(get_summary_path(segment_id)));
+  RETURN_IF_ERROR(remove_auxiliary_files(segment_id));
   return rename_durably(get_path(segment_id), get_path(new_segment_id));
 }
 
 Status FileStorage::remove_segment(uint64_t segment_id) {
-  RETURN_IF_ERROR(remove_tree(get_summary_path(segment_id)));
+  RETURN_IF_ERROR(remove_auxiliary_files(segment_id));
   RETURN_IF_ERROR(remove_file_in_steps(get_path(segment_id)));
   return sync_directory(directory_);
 }
@@ -138,13 +137,13 @@ StatusOr<std::string> FileStorage::read_summary(uint64_t segment_id) {
   return read_file(get_summary_path(segment_id));
 }
 
-Status FileStorage::quarantine_segments() {
-  RETURN_IF_ERROR(remove_quarantine());
-  RETURN_IF_ERROR(rename_durably(directory_, quarantine_directory_));
-  return make_directories(directory_);
+Status FileStorage::write_sector_table(uint64_t segment_id, std::string_view bytes) {
+  return write_file_atomically(get_sector_table_path(segment_id), bytes);
 }
 
-Status FileStorage::remove_quarantine() { return remove_tree(quarantine_directory_); }
+StatusOr<std::string> FileStorage::read_sector_table(uint64_t segment_id) {
+  return read_file(get_sector_table_path(segment_id));
+}
 
 StatusOr<uint64_t> FileStorage::get_free_bytes() {
   struct statvfs attributes{};
@@ -166,6 +165,15 @@ fs::path FileStorage::get_path(uint64_t segment_id) const {
 
 fs::path FileStorage::get_summary_path(uint64_t segment_id) const {
   return get_path(segment_id).replace_extension(".summary");
+}
+
+fs::path FileStorage::get_sector_table_path(uint64_t segment_id) const {
+  return get_path(segment_id).replace_extension(".sectors");
+}
+
+Status FileStorage::remove_auxiliary_files(uint64_t segment_id) {
+  RETURN_IF_ERROR(remove_tree(get_summary_path(segment_id)));
+  return remove_tree(get_sector_table_path(segment_id));
 }
 
 Status FileStorage::open_for_writing(uint64_t segment_id) {

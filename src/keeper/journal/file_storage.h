@@ -27,18 +27,19 @@ class FileStorage : public JournalStorage {
   Status remove_segment(uint64_t segment_id) override;
   Status write_summary(uint64_t segment_id, std::string_view bytes) override;
   StatusOr<std::string> read_summary(uint64_t segment_id) override;
-  Status quarantine_segments() override;
-  Status remove_quarantine() override;
+  Status write_sector_table(uint64_t segment_id, std::string_view bytes) override;
+  StatusOr<std::string> read_sector_table(uint64_t segment_id) override;
   StatusOr<uint64_t> get_free_bytes() override;
   StatusOr<std::string> get_identity() override;
 
  private:
   [[nodiscard]] std::filesystem::path get_path(uint64_t segment_id) const;
   [[nodiscard]] std::filesystem::path get_summary_path(uint64_t segment_id) const;
+  [[nodiscard]] std::filesystem::path get_sector_table_path(uint64_t segment_id) const;
+  Status remove_auxiliary_files(uint64_t segment_id);
   Status open_for_writing(uint64_t segment_id);
 
   const std::filesystem::path directory_;
-  const std::filesystem::path quarantine_directory_;
   prometheus::Histogram& sync_latency_;
   prometheus::Gauge& write_interval_;
   /// These belong to the thread that writes.

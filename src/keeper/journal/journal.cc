@@ -22,7 +22,7 @@ Journal::Journal(const Options& options, Environment& environment, const Journal
                   submit_batches();
                   handlers_.handle_new_segment();
                 }),
-      journal_id_(tail.journal_id != 0 ? tail.journal_id : environment.generate_random_id()),
+      journal_id_(tail.journal_id),
       first_segment_id_(tail.first_segment_id),
       durable_segment_id_(tail.segment_id),
       durable_sequence_(tail.sequence),
@@ -44,10 +44,11 @@ uint64_t Journal::get_available_bytes() const {
          (has_reserve ? options_.segment_bytes - std::min(tail_offset_, options_.segment_bytes) : 0);
 }
 
-void Journal::append(const Record& record) {
+void Journal::append(const Record& record, uint64_t state_digest) {
   const uint64_t record_bytes = kRecordHeaderBytes + record.payload.size();
   const auto lock = lock_open_batch(record_bytes);
   batches_.back()->builder.add_record(record);
+  batches_.back()->header.state_digest = state_digest_ = state_digest;
   tail_offset_ += record_bytes;
   queued_bytes_ += record_bytes;
 }
@@ -99,6 +100,7 @@ void Journal::add_batch(uint64_t record_bytes) {
   unused_batches_.pop_back();
   batch.builder.clear();
   batch.header = {journal_id_, tail_segment_id_, ++last_sequence_, first_segment_id_};
+  batch.header.state_digest = state_digest_;
   batch.offset = tail_offset_;
   batch.is_sealed = false;
   tail_offset_ += kBatchHeaderBytes;
@@ -114,6 +116,7 @@ void Journal::submit_batches() {
   for (; !is_stopped_ && submitted_count_ < batches_.size(); ++submitted_count_) {
     const std::shared_ptr<Batch>& batch = batches_[submitted_count_];
     if (batch->header.segment_id > segments_.get_last_segment_id()) return;
+    batch->sectors = segments_.get_sector_table(batch->header.segment_id);
     environment_.start_work(
         WorkKind::kJournalWrite, [this, batch] { write_batch(*batch); }, [this] { finish_batch(); });
   }
@@ -128,7 +131,7 @@ void Journal::write_batch(Batch& batch) {
   // No write follows an error: a repeated sync could succeed although the kernel has discarded the data.
   if (write_status_.ok()) {
     write_status_ = environment_.get_storage().write(batch.header.segment_id, batch.offset,
-                                                     batch.builder.finish(batch.header));
+                                                     batch.builder.finish(batch.header, *batch.sectors, batch.offset));
   }
   batch.status = write_status_;
 }

@@ -39,7 +39,10 @@ class Journal {
   /// reserve.
   [[nodiscard]] uint64_t get_available_bytes() const;
   /// Copies `record`. If no segment is ready for it, it and all later records wait for one.
-  void append(const Record& record);
+  /// `state_digest` describes the state after this record.
+  void append(const Record& record, uint64_t state_digest);
+  /// Writes a batch even without a record, which advances the sequence number.
+  void append_batch() { lock_open_batch(0); }
   /// Runs `action` once every record appended so far is durable, which may be at once.
   void run_when_durable(std::function<void()> action);
   /// Gives up the segments below `segment_id`. They are reused once the records appended so far are durable.
@@ -64,6 +67,7 @@ class Journal {
     BatchBuilder builder;
     BatchHeader header;
     uint64_t offset = 0;
+    std::shared_ptr<SectorTable> sectors;
     /// Set by the writer thread.
     Status status;
     std::vector<std::function<void()>> actions;
@@ -93,6 +97,7 @@ class Journal {
   std::deque<std::shared_ptr<Batch>> batches_;
   size_t submitted_count_ = 0;
   uint64_t last_sequence_;
+  uint64_t state_digest_ = 0;
   std::vector<std::shared_ptr<Batch>> unused_batches_;
   uint64_t queued_bytes_ = 0;
   bool is_submission_scheduled_ = false;

@@ -10,6 +10,7 @@
 #include "common/bytes.h"
 #include "common/checksum.h"
 #include "common/units.h"
+#include "keeper/journal/sector_table.h"
 
 namespace baton::keeper {
 namespace {
@@ -31,7 +32,8 @@ struct RecordHeader {
   uint32_t crc;
 };
 static_assert(sizeof(RecordHeader) == kRecordHeaderBytes);
-static_assert(sizeof(RecordHeader) + sizeof(BatchHeader) == kBatchHeaderBytes);
+constexpr uint64_t kHeaderPayloadBytes = offsetof(BatchHeader, state_digest);
+static_assert(sizeof(RecordHeader) + kHeaderPayloadBytes == kBatchHeaderBytes);
 
 uint32_t compute_record_crc(const RecordHeader& header, std::string_view payload) {
   return compute_crc32c(payload, compute_crc32c(view_bytes(header).substr(0, offsetof(RecordHeader, crc))));
@@ -79,14 +81,18 @@ void BatchBuilder::add_record(const Record& record) {
   size_bytes_ = new_size_bytes;
 }
 
-std::string_view BatchBuilder::finish(BatchHeader header) {
+std::string_view BatchBuilder::finish(BatchHeader header, SectorTable& sectors, uint64_t offset) {
   reserve(size_bytes_);
   header.body_bytes = size_bytes_ - kBatchHeaderBytes;
   header.body_crc = body_crc_;
-  encode_record({.type = RecordType::kBatchHeader, .payload = view_bytes(header)}, buffer_.get());
   const uint64_t padded_bytes = round_up_to_block(size_bytes_);
   std::memset(buffer_.get() + size_bytes_, 0, padded_bytes - size_bytes_);
-  return {buffer_.get(), padded_bytes};
+  const std::string_view bytes(buffer_.get(), padded_bytes);
+  header.unchanged_sector_count = sectors.update_sectors(offset + kSectorBytes, bytes.substr(kSectorBytes));
+  encode_record({RecordType::kBatchHeader, TimelineId(header.unchanged_sector_count), Lsn(header.state_digest),
+                 view_bytes(header).substr(0, kHeaderPayloadBytes)}, buffer_.get());
+  sectors.update_sectors(offset, bytes.substr(0, kSectorBytes));
+  return bytes;
 }
 
 void BatchBuilder::reserve(uint64_t size_bytes) {
@@ -100,7 +106,7 @@ void BatchBuilder::reserve(uint64_t size_bytes) {
 StatusOr<std::optional<BatchHeader>> parse_batch_header(std::string_view bytes) {
   if (bytes.size() < kBatchHeaderBytes) return std::nullopt;
   const auto header = load_value<RecordHeader>(bytes.data());
-  const std::string_view payload = bytes.substr(kRecordHeaderBytes, sizeof(BatchHeader));
+  const std::string_view payload = bytes.substr(kRecordHeaderBytes, kHeaderPayloadBytes);
   if (header.type != RecordType::kBatchHeader || header.crc != compute_record_crc(header, payload)) {
     return std::nullopt;
   }
@@ -109,25 +115,34 @@ StatusOr<std::optional<BatchHeader>> parse_batch_header(std::string_view bytes) 
                       "the journal has format version {}, but this program reads version {}", header.version,
                       kFormatVersion);
   }
-  return load_value<BatchHeader>(payload.data());
+  BatchHeader batch{.state_digest = header.lsn, .unchanged_sector_count = header.timeline};
+  std::memcpy(static_cast<void*>(&batch), payload.data(), payload.size());
+  return batch;
 }
 
 bool has_intact_body(std::string_view bytes, const BatchHeader& header) {
-  std::string_view body = bytes.substr(kBatchHeaderBytes, header.body_bytes);
-  if (body.size() != header.body_bytes) return false;
   // A torn write can miss only the padding. RecordCursor would take the old content there for a record.
   const uint64_t end_offset = kBatchHeaderBytes + header.body_bytes;
   if (end_offset % kBlockBytes != 0 && end_offset < bytes.size() && bytes[end_offset] != '\0') return false;
+  const auto records = list_records(bytes, header);
+  return records && std::ranges::all_of(*records, &RecordExtent::is_intact);
+}
+
+std::optional<std::vector<RecordExtent>> list_records(std::string_view bytes, const BatchHeader& header) {
+  const uint64_t end_offset = kBatchHeaderBytes + header.body_bytes;
+  if (end_offset > bytes.size()) return std::nullopt;
+  std::vector<RecordExtent> records;
   uint32_t body_crc = 0;
-  while (body.size() >= kRecordHeaderBytes) {
-    const auto record = load_value<RecordHeader>(body.data());
-    const std::string_view payload = body.substr(kRecordHeaderBytes, record.payload_bytes);
-    if (payload.size() != record.payload_bytes || record.crc != compute_record_crc(record, payload))
-      return false;
+  uint64_t offset = kBatchHeaderBytes;
+  for (; offset + kRecordHeaderBytes <= end_offset; offset = records.back().end_offset) {
+    const auto record = load_value<RecordHeader>(bytes.data() + offset);
+    const std::string_view payload = bytes.substr(offset + kRecordHeaderBytes, record.payload_bytes);
+    records.push_back({offset, offset + kRecordHeaderBytes + record.payload_bytes,
+                       record.crc == compute_record_crc(record, payload)});
     body_crc = extend_body_crc(body_crc, record.crc);
-    body.remove_prefix(kRecordHeaderBytes + payload.size());
   }
-  return body.empty() && body_crc == header.body_crc;
+  if (offset != end_offset || body_crc != header.body_crc) return std::nullopt;
+  return records;
 }
 
 RecordCursor::RecordCursor(std::string_view bytes, uint64_t segment_id, uint64_t offset)

@@ -5,11 +5,14 @@
 #include <memory>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "common/ids.h"
 
 /// The bytes of a journal segment, as specified in docs/formats/journal.md.
 namespace baton::keeper {
+
+class SectorTable;
 
 /// Batches start at multiples of this size, so that no write touches a sector of an earlier batch.
 inline constexpr uint64_t kBlockBytes = 4096;
@@ -66,6 +69,12 @@ struct BatchHeader {
   uint32_t body_bytes = 0;
   /// Covers the checksums of the records, so that the writer thread need not read their bytes again.
   uint32_t body_crc = 0;
+
+  // These two are stored in the header record's LSN and timeline fields.
+  /// StateDigest's value after this batch; 0 if it is not known.
+  uint64_t state_digest = 0;
+  /// How many sectors after the first had the same content before the batch was written.
+  uint64_t unchanged_sector_count = 0;
 };
 
 struct FreeMemory {
@@ -79,8 +88,9 @@ AlignedBuffer allocate_aligned_buffer(uint64_t size_bytes);
 class BatchBuilder {
  public:
   void add_record(const Record& record);
-  /// Completes `header` with the body's size and checksum, and returns the padded batch.
-  std::string_view finish(BatchHeader header);
+  /// Completes `header` with the body's size and checksum, and returns the padded batch. Records in
+  /// `sectors` that the batch is written at `offset` of that table's segment.
+  std::string_view finish(BatchHeader header, SectorTable& sectors, uint64_t offset);
   void clear() {
     size_bytes_ = kBatchHeaderBytes;
     body_crc_ = 0;
@@ -105,6 +115,15 @@ StatusOr<std::optional<BatchHeader>> parse_batch_header(std::string_view bytes);
 /// Returns whether `bytes`, which starts with `header`, contains the intact body and the start of its
 /// padding.
 bool has_intact_body(std::string_view bytes, const BatchHeader& header);
+
+/// The bytes [begin_offset, end_offset) of a batch.
+struct RecordExtent {
+  uint64_t begin_offset = 0;
+  uint64_t end_offset = 0;
+  bool is_intact = false;
+};
+/// Returns the records of the batch at the start of `bytes`, or nullopt if their boundaries are damaged.
+std::optional<std::vector<RecordExtent>> list_records(std::string_view bytes, const BatchHeader& header);
 
 /// Iterates over the records of a part of a segment that starts at a record. Skips padding and batch
 /// headers, and stops at a record that is cut off.

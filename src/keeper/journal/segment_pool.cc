@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "common/background_io.h"
+
 namespace baton::keeper {
 namespace {
 
@@ -19,8 +21,25 @@ constexpr int kFillIntervalFactor = 16;
 constexpr Duration kMaxFillDuration = 125ms;
 /// A removal can discard blocks, which delays writes. Until its removal, a segment can also be reused.
 constexpr Duration kRemovalInterval = 20ms;
+/// A table takes 1/128 of its segment's size. An older segment is read when it is recycled.
+constexpr uint64_t kMaxClosedSectorTableCount = 256;
 
 uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
+
+/// A segment that was missing at the start is released like any other.
+Status ignore_missing_file(const Status& status) { return absl::IsNotFound(status) ? OkStatus() : status; }
+
+/// Returns null if the segment is missing, short or unreadable. Blocks.
+std::shared_ptr<SectorTable> compute_sector_table(JournalStorage& storage, uint64_t segment_id, uint64_t segment_bytes) {
+  auto table = std::make_shared<SectorTable>();
+  for (uint64_t offset = 0; offset < segment_bytes; offset += kBackgroundRequestBytes) {
+    const uint64_t size_bytes = std::min(kBackgroundRequestBytes, segment_bytes - offset);
+    const StatusOr<std::string> bytes = storage.read(segment_id, offset, size_bytes);
+    if (!bytes.ok() || bytes->size() != size_bytes) return nullptr;
+    table->update_sectors(offset, *bytes);
+  }
+  return table;
+}
 
 }  // namespace
 
@@ -29,6 +48,8 @@ SegmentPool::SegmentPool(const Options& options, Environment& environment, const
     : options_(options),
       environment_(environment),
       handle_new_segment_(std::move(handle_new_segment)),
+      journal_id_(tail.journal_id),
+      sector_tables_(tail.sector_tables),
       first_segment_id_(tail.first_segment_id),
       last_segment_id_(tail.last_segment_id),
       first_needed_segment_id_(tail.first_segment_id),
@@ -49,6 +70,7 @@ void SegmentPool::set_current_segment(uint64_t segment_id) {
 
 void SegmentPool::record_durable_batch(uint64_t segment_id, uint64_t first_segment_id) {
   durable_segment_id_ = segment_id;
+  if (sector_tables_.begin()->first + kMaxClosedSectorTableCount < segment_id) sector_tables_.erase(sector_tables_.begin());
   if (first_segment_id <= first_needed_segment_id_) return;
   first_needed_segment_id_ = first_segment_id;
   while (!summaries_.empty() && summaries_.front()->get_segment_id() < first_segment_id)
@@ -90,20 +112,14 @@ void SegmentPool::start_next_operation() {
   const uint64_t last_id = last_segment_id_;
 
   if (first_id < first_needed_segment_id_ && get_spare_count() < max_spare_count) {
-    run_operation([=] { return storage->rename_segment(first_id, last_id + 1); },
-                  [this] {
-                    ++first_segment_id_;
-                    ++last_segment_id_;
-                    is_full_ = false;
-                    handle_new_segment_();
-                  });
+    recycle_segment();
   } else if (first_id < first_needed_segment_id_ && (!is_busy || now >= next_removal_time_)) {
     next_removal_time_ = now + kRemovalInterval;
-    run_operation([=] { return storage->remove_segment(first_id); }, [this] { ++first_segment_id_; });
+    run_operation([=] { return ignore_missing_file(storage->remove_segment(first_id)); }, [this] { sector_tables_.erase(first_segment_id_++); });
   } else if (get_spare_count() < options_.spare_segment_count && now >= next_creation_time_) {
     create_segment();
   } else if (get_spare_count() > max_spare_count) {
-    --last_segment_id_;
+    sector_tables_.erase(last_segment_id_--);
     run_operation([=] { return storage->remove_segment(last_id); }, [] {});
   } else if (now >= next_measurement_time_) {
     next_measurement_time_ = now + kMeasurementInterval;
@@ -127,13 +143,34 @@ void SegmentPool::write_summary(uint64_t segment_id) {
     if (summaries_.front()->get_segment_id() == segment_id) summary = summaries_.front();
   }
   run_operation(
-      [=, storage = &environment_.get_storage()] {
+      [=, this, storage = &environment_.get_storage()] {
         const Status status = summary ? storage->write_summary(segment_id, summary->encode_summary())
-                                      : summarize_segment(*storage, segment_id);
+                                      : summarize_segment(*storage, journal_id_, segment_id);
         if (!status.ok()) spdlog::warn("cannot summarize journal segment {}: {}", segment_id, status);
         return OkStatus();
       },
       [] {});
+}
+
+void SegmentPool::recycle_segment() {
+  auto entry = sector_tables_.extract(first_segment_id_);
+  auto table = std::make_shared<std::shared_ptr<SectorTable>>(entry ? entry.mapped() : nullptr);
+  run_operation(
+      [this, table, storage = &environment_.get_storage(), segment_id = first_segment_id_,
+       new_segment_id = last_segment_id_ + 1]() -> Status {
+        if (!*table) *table = compute_sector_table(*storage, segment_id, options_.segment_bytes);
+        if (!*table) return ignore_missing_file(storage->remove_segment(segment_id));
+        RETURN_IF_ERROR(storage->rename_segment(segment_id, new_segment_id));
+        (*table)->store(*storage, journal_id_, new_segment_id);
+        return OkStatus();
+      },
+      [this, table] {
+        ++first_segment_id_;
+        if (!*table) return;
+        sector_tables_[++last_segment_id_] = *table;
+        is_full_ = false;
+        handle_new_segment_();
+      });
 }
 
 void SegmentPool::create_segment() {
@@ -146,9 +183,11 @@ void SegmentPool::create_segment() {
   environment_.run_in_background(
       WorkKind::kSegmentFile,
       [=, this, storage = &environment_.get_storage(), segment_id = last_segment_id_ + 1,
-       size_bytes = options_.segment_bytes] {
-        return is_over_quota ? make_error(StatusCode::kResourceExhausted, "disk_quota is exhausted")
-                             : storage->create_segment(segment_id, size_bytes, should_fill_);
+       size_bytes = options_.segment_bytes]() -> Status {
+        if (is_over_quota) return make_error(StatusCode::kResourceExhausted, "disk_quota is exhausted");
+        RETURN_IF_ERROR(storage->create_segment(segment_id, size_bytes, should_fill_));
+        SectorTable().store(*storage, journal_id_, segment_id);
+        return OkStatus();
       },
       [this, start_time, is_filling = should_fill_.load()](const Status& status) {
         if (!status.ok() && !absl::IsResourceExhausted(status))
@@ -160,7 +199,7 @@ void SegmentPool::create_segment() {
           next_creation_time_ = environment_.get_time() + kCreationRetryDelay;
         } else {
           if (is_filling) fill_duration_ = std::min(environment_.get_time() - start_time, kMaxFillDuration);
-          ++last_segment_id_;
+          sector_tables_[++last_segment_id_] = std::make_shared<SectorTable>();
           free_bytes_ = subtract_saturating(free_bytes_, options_.segment_bytes);
           handle_new_segment_();
         }

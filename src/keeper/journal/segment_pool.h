@@ -29,6 +29,8 @@ class SegmentPool {
   void tick();
 
   [[nodiscard]] uint64_t get_last_segment_id() const { return last_segment_id_; }
+  /// `segment_id` is a prepared segment that is not closed. The journal's writer thread updates the table.
+  [[nodiscard]] std::shared_ptr<SectorTable> get_sector_table(uint64_t segment_id) const { return sector_tables_.at(segment_id); }
   [[nodiscard]] uint64_t get_size_bytes() const;
   /// Returns by how much the journal's content can grow within the disk quota and the file system.
   [[nodiscard]] uint64_t get_available_bytes() const;
@@ -37,6 +39,7 @@ class SegmentPool {
 
  private:
   void start_next_operation();
+  void recycle_segment();
   void create_segment();
   void write_summary(uint64_t segment_id);
   void run_operation(std::function<Status()> operation, std::function<void()> finish);
@@ -45,6 +48,9 @@ class SegmentPool {
   const Options& options_;
   Environment& environment_;
   std::function<void()> handle_new_segment_;
+  const uint64_t journal_id_;
+  /// Of the spare segments, the current one and the last closed ones.
+  SectorTables sector_tables_;
   uint64_t first_segment_id_;
   uint64_t last_segment_id_;
   uint64_t first_needed_segment_id_;

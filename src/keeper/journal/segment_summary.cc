@@ -28,6 +28,7 @@ void SummaryBuilder::add_batch(const BatchHeader& header, uint64_t end_offset) {
   summary_.set_segment_id(header.segment_id);
   summary_.set_last_sequence(header.sequence);
   summary_.set_first_segment_id(header.first_segment_id);
+  summary_.set_state_digest(header.state_digest);
   summary_.set_end_offset(end_offset);
 }
 

@@ -67,7 +67,8 @@ Log& Membership::create_log(TimelineId timeline, const proto::Configuration& con
   store_.save_metadata(log);
   // Until then flush_lsn is 0, which must not be reported by a keeper that counts.
   store_.get_journal().run_when_durable([this, &log, verification] {
-    if (log.verification == Verification::kNone) log.verification = verification;
+    if (log.verification == Verification::kNone)
+      log.verification = verification == Verification::kWitness ? verifier_.get_witness_verification(log) : verification;
     handle_change_(log);
   });
   return log;

@@ -41,9 +41,9 @@ void PeerPoller::poll(const Log& log, const proto::NodeAddress& node) {
 void PeerPoller::handle_request(const proto::PollPeerRequest& request,
                                 ReplyHandler<proto::PollPeerReply> handler) {
   store_.merge_incarnations(request.incarnations());
-  // Saved only with the next change of the state: storing each marker would produce a new one to publish.
-  proto::DiskMarker& known_marker = (*store_.get_state().mutable_peer_markers())[request.keeper_id()];
-  if (consensus::is_marker_behind(known_marker, request.marker())) known_marker = request.marker();
+  const proto::DiskMarker known_marker = record_peer_marker(request.keeper_id(), request.marker());
+  const bool is_save_deferred = request.needs_durable_marker() && request.logs().empty();
+  if (request.needs_durable_marker() && !is_save_deferred) store_.save_state();
 
   std::vector<const Log*> logs;
   for (const proto::PollPeerRequest::Log& entry : request.logs()) {
@@ -52,17 +52,33 @@ void PeerPoller::handle_request(const proto::PollPeerRequest& request,
     const Log* log = membership_.apply_configuration(timeline, entry.configuration(), Lsn(entry.start_lsn()));
     if (log != nullptr) logs.push_back(log);
   }
-  // Whatever this keeper accepted before it knew the sender's incarnation has to be in the answer.
-  store_.get_journal().run_when_durable([this, logs, known_marker, handler = std::move(handler)] {
+  auto send_reply = [this, logs, known_marker, peer_id = request.keeper_id(), handler = std::move(handler)] {
     proto::PollPeerReply reply;
     *reply.mutable_incarnations() = store_.get_state().incarnations();
     *reply.mutable_known_marker() = known_marker;
+    if (const auto peer = peers_.find(peer_id); peer != peers_.end() && peer->second.is_marker_checked)
+      *reply.mutable_marker() = store_.get_durable_marker();
     for (const Log* log : logs) *reply.add_logs() = make_state(*log);
     handler(reply);
-  });
+  };
+  if (is_save_deferred) return marker_replies_.push_back(std::move(send_reply));
+  // Whatever this keeper accepted before it knew the sender's incarnation has to be in the answer.
+  store_.get_journal().run_when_durable(std::move(send_reply));
+}
+
+bool PeerPoller::may_be_stale(const Log& log) const {
+  if (log.is_active()) return false;
+  const proto::Configuration& configuration = log.acceptor.get_configuration();
+  const auto is_unchecked_voter = [&](const proto::NodeAddress& keeper) {
+    return consensus::is_voter(configuration, keeper.id()) && !verifier_.get_peer_witnesses().is_checked(keeper.id());
+  };
+  return log.acceptor.get_metadata().is_stale() || log.uncommitted_gap || verifier_.is_verdict_pending() ||
+         std::ranges::any_of(consensus::list_keepers(configuration), is_unchecked_voter);
 }
 
 void PeerPoller::tick() {
+  if (!marker_replies_.empty()) store_.save_state();
+  for (auto& send_reply : std::exchange(marker_replies_, {})) store_.get_journal().run_when_durable(std::move(send_reply));
   for (auto& [peer_id, peer] : peers_) send_request(peer);
 }
 
@@ -72,19 +88,31 @@ PeerPoller::Peer& PeerPoller::get_peer(const proto::NodeAddress& node) {
   return peer;
 }
 
+const proto::DiskMarker& PeerPoller::record_peer_marker(const std::string& peer_id, const proto::DiskMarker& marker) {
+  proto::DiskMarker& known_marker = (*store_.get_state().mutable_peer_markers())[peer_id];
+  const bool is_new_incarnation = marker.incarnation() > known_marker.incarnation();
+  if (consensus::is_marker_behind(known_marker, marker)) known_marker = marker;
+  if (is_new_incarnation) store_.save_state();
+  return known_marker;
+}
+
 void PeerPoller::send_request(Peer& peer) {
   const TimePoint now = environment_.get_time();
   if (peer.is_request_running || now < peer.retry_time) return;
   const std::optional<proto::DiskMarker> marker = verifier_.get_marker();
-  const bool is_marker_due =
-      marker && now >= peer.next_marker_time && consensus::is_marker_behind(peer.sent_marker, *marker);
+  if (!marker) return;
+  const bool is_marker_due = now >= peer.next_marker_time && consensus::is_marker_behind(peer.sent_marker, *marker);
   if (peer.queued_timelines.empty() && !is_marker_due) return;
 
   auto request = std::make_shared<proto::PollPeerRequest>();
   request->set_keeper_id(options_.keeper_id);
   *request->mutable_incarnations() = store_.get_state().incarnations();
-  if (marker && peer.is_marker_checked) *request->mutable_marker() = *marker;
-  while (!peer.queued_timelines.empty() && request->logs_size() < kMaxLogsPerRequest) {
+  if (peer.is_marker_checked) {
+    *request->mutable_marker() = *marker;
+    request->set_needs_durable_marker(is_marker_due && verifier_.is_etcd_late());
+    if (is_marker_due) peer.next_marker_time = now + options_.marker_interval - kTickInterval / 2;
+  }
+  while (peer.is_marker_checked && !peer.queued_timelines.empty() && request->logs_size() < kMaxLogsPerRequest) {
     const Log& log = *store_.find_log(*peer.queued_timelines.begin());
     peer.queued_timelines.erase(peer.queued_timelines.begin());
     proto::PollPeerRequest::Log& entry = *request->add_logs();
@@ -93,7 +121,7 @@ void PeerPoller::send_request(Peer& peer) {
     if (log.acceptor.get_term() != Term()) entry.set_start_lsn(log.acceptor.get_metadata().start_lsn());
   }
   peer.is_request_running = true;
-  peer.next_marker_time = now + options_.marker_interval - kTickInterval / 2;
+  peer.request_time = now;
   environment_.poll_peer(peer.node, *request, kPollTimeout,
                          [this, &peer, request](const StatusOr<proto::PollPeerReply>& reply) {
                            peer.is_request_running = false;
@@ -109,12 +137,22 @@ void PeerPoller::handle_reply(Peer& peer, const proto::PollPeerRequest& request,
   for (const proto::PollPeerRequest::Log& entry : request.logs())
     answers[TimelineId(entry.timeline())] = nullptr;
   if (reply.ok()) {
-    peer.sent_marker = request.marker();
+    if (request.needs_durable_marker() || !verifier_.is_etcd_late()) peer.sent_marker = request.marker();
     if (!peer.is_marker_checked) {
-      verifier_.check_peer_marker(reply->known_marker());
-      store_.get_journal().run_when_durable([&peer] { peer.is_marker_checked = true; });
+      // The next request replaces the peer's evidence, so it waits until the verdict is durable.
+      peer.is_request_running = true;
+      verifier_.check_peer_marker(peer_id, reply->known_marker());
     }
+    if (request.needs_durable_marker()) verifier_.get_peer_witnesses().record_durable_marker(peer_id, peer.request_time);
     store_.merge_incarnations(reply->incarnations());
+    record_peer_marker(peer_id, reply->marker());
+    if (!peer.is_marker_checked) {
+      return store_.get_journal().run_when_durable([this, &peer] {
+        peer.is_marker_checked = true;
+        peer.is_request_running = false;
+        send_request(peer);
+      });
+    }
     // Otherwise the peer knew a later incarnation of this keeper, and the answers prove nothing.
     const bool is_incarnation_current =
         request.incarnations().at(options_.keeper_id) == store_.get_incarnation(options_.keeper_id);

@@ -26,10 +26,8 @@ class PeerPoller {
   void poll(const Log& log, const proto::NodeAddress& peer);
   void handle_request(const proto::PollPeerRequest& request, ReplyHandler<proto::PollPeerReply> handler);
   void tick();
-  /// Whether `log` is stale, or the witness may yet show that it is.
-  [[nodiscard]] bool may_be_stale(const Log& log) const {
-    return log.acceptor.get_metadata().is_stale() || (!log.is_active() && verifier_.is_verdict_pending());
-  }
+  /// Whether `log` is stale or lacks uncommitted WAL, or a witness may yet show that it is stale.
+  [[nodiscard]] bool may_be_stale(const Log& log) const;
 
  private:
   struct Peer {
@@ -42,9 +40,12 @@ class PeerPoller {
     /// Markers are sent only after the peer's old marker has been checked and the verdict is durable.
     bool is_marker_checked = false;
     proto::DiskMarker sent_marker;
+    TimePoint request_time;
   };
 
   Peer& get_peer(const proto::NodeAddress& node);
+  /// Records a peer's marker in the keeper state, and saves that if the marker is of a new incarnation.
+  const proto::DiskMarker& record_peer_marker(const std::string& peer_id, const proto::DiskMarker& marker);
   void send_request(Peer& peer);
   void handle_reply(Peer& peer, const proto::PollPeerRequest& request,
                     const StatusOr<proto::PollPeerReply>& reply);
@@ -58,6 +59,8 @@ class PeerPoller {
   AnswerHandler handle_answer_;
   /// Running requests refer to their entries, so the container keeps addresses stable.
   std::map<std::string, Peer> peers_;
+  /// Replies that wait for the next tick, which saves the markers of all peers in one record.
+  std::vector<std::function<void()>> marker_replies_;
 };
 
 }  // namespace baton::keeper

@@ -151,6 +151,10 @@ void Synchronizer::advance(Sync& sync) {
   }
   adopt_peer_history(sync);
   adopt_peer_positions(sync);
+  if (log.uncommitted_gap && log.pending_checkpoint_count == 0) {
+    log.update_uncommitted_gap();
+    handle_status_change_(log);
+  }
   check_recovery(sync);
   if (sync.is_fetching) return;
   if (log.pending_checkpoint_count > 0) {
@@ -221,9 +225,10 @@ void Synchronizer::check_recovery(Sync& sync) {
     log.confirmed_incarnation = store_.get_incarnation(options_.keeper_id);
     // Each target suffices by itself. The lowest does not move with new commits or vanish with a peer.
     if (!sync.target || target->position < sync.target->position) sync.target = target;
+    discard_unreplicated_wal(sync);
   }
   if (!sync.target || !log.is_history_durable() || log.get_position() < sync.target->position) return;
-  if (log.flush_lsn == Lsn()) return;
+  if (log.flush_lsn == Lsn() || log.uncommitted_gap) return;
   const bool was_stale = log.acceptor.get_metadata().is_stale();
   log.acceptor.raise_term(sync.target->term);
   log.acceptor.mark_proven(store_.get_incarnation(options_.keeper_id));
@@ -234,6 +239,20 @@ void Synchronizer::check_recovery(Sync& sync) {
               "timeline {} has recovered: term={} flush_lsn={}", log.timeline, log.acceptor.get_term(),
               log.flush_lsn);
   handle_status_change_(log);
+}
+
+void Synchronizer::discard_unreplicated_wal(Sync& sync) {
+  Log& log = *sync.log;
+  if (!log.uncommitted_gap || log.pending_checkpoint_count > 0 || sync.is_fetching) return;
+  const Lsn gap_lsn = log.uncommitted_gap->start_lsn;
+  const auto has_wal = [&](const auto& entry) {
+    const proto::PeerLogState& peer = entry.second;
+    return !peer.metadata().is_stale() && std::min(find_common_lsn(log, peer), Lsn(peer.flush_lsn())) > gap_lsn;
+  };
+  if (std::ranges::any_of(sync.peers, has_wal)) return;
+  spdlog::warn("timeline {} discards its WAL from the damage at {}, which no peer has", log.timeline, gap_lsn);
+  log.acceptor.discard_from(gap_lsn);
+  store_.save_metadata(log);
 }
 
 bool Synchronizer::is_quorum_waiting(const Sync& sync) const {
@@ -250,17 +269,21 @@ std::optional<Synchronizer::Fetch> Synchronizer::find_fetch(Sync& sync) {
   const Log& log = *sync.log;
   const Lsn end_lsn = log.acceptor.get_end_lsn();
   const std::optional<LsnRange> gap = find_gap(sync);
-  sync.contiguous_lsn = gap ? gap->start_lsn : log.readable_lsn;
+  if (!log.uncommitted_gap) sync.contiguous_lsn = gap ? gap->start_lsn : log.readable_lsn;
   std::optional<Fetch> fetch;
   Lsn best_lsn = end_lsn;
   for (const auto& [peer_id, peer] : sync.peers) {
     if (sync.failed_peer_ids.contains(peer_id)) continue;
     const Lsn common_lsn = find_common_lsn(log, peer);
-    if (const Lsn lsn = std::min(common_lsn, Lsn(peer.flush_lsn())); lsn > best_lsn && can_extend(log)) {
+    const Lsn lsn = std::min(common_lsn, Lsn(peer.flush_lsn()));
+    if (log.uncommitted_gap) {
+      if (gap && lsn > gap->start_lsn) return Fetch{peer_id, {gap->start_lsn, std::min(gap->end_lsn, lsn)}, true};
+    } else if (lsn > best_lsn && can_extend(log)) {
       best_lsn = lsn;
       fetch = Fetch{peer_id, {end_lsn, common_lsn}};
-    } else if (!fetch && gap && Lsn(peer.commit_lsn()) > gap->start_lsn) {
-      fetch = Fetch{peer_id, *gap, true};
+    } else if (const Lsn valid_lsn = std::max(lsn, Lsn(peer.commit_lsn())); !fetch && gap && valid_lsn > gap->start_lsn) {
+      // Committed WAL is the same in all histories.
+      fetch = Fetch{peer_id, {gap->start_lsn, std::min(gap->end_lsn, valid_lsn)}, true};
     }
   }
   return fetch;
@@ -333,8 +356,7 @@ void Synchronizer::finish_fetch(Sync& sync) {
 bool Synchronizer::store_fetched_wal(Log& log, const Fetch& fetch, const proto::FetchWalReply& reply,
                                      std::string_view wal) {
   const Lsn start_lsn = fetch.range.start_lsn;
-  const Lsn end_lsn = fetch.is_gap
-                          ? std::min({fetch.range.end_lsn, Lsn(reply.commit_lsn()), log.readable_lsn})
+  const Lsn end_lsn = fetch.is_gap ? std::min(fetch.range.end_lsn, log.acceptor.get_end_lsn())
                           : fetch.range.end_lsn;
   if (end_lsn <= start_lsn || wal.empty() || !store_.get_journal().has_space(wal.size())) return false;
   wal = wal.substr(0, end_lsn - start_lsn);
@@ -352,6 +374,7 @@ bool Synchronizer::store_fetched_wal(Log& log, const Fetch& fetch, const proto::
 
 std::optional<LsnRange> Synchronizer::find_gap(const Sync& sync) {
   const Log& log = *sync.log;
+  if (log.uncommitted_gap) return log.uncommitted_gap;
   return log.index.find_gap({std::max(sync.contiguous_lsn, log.uploaded_lsn), log.readable_lsn});
 }
 

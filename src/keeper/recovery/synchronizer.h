@@ -68,6 +68,8 @@ class Synchronizer {
   void adopt_peer_history(Sync& sync);
   void adopt_peer_positions(Sync& sync);
   void check_recovery(Sync& sync);
+  /// Cuts the log off at its uncommitted gap if no peer has that WAL. Requires answers that give a target.
+  void discard_unreplicated_wal(Sync& sync);
   [[nodiscard]] bool is_quorum_waiting(const Sync& sync) const;
   std::optional<Fetch> find_fetch(Sync& sync);
   void start_fetch(Sync& sync, const Fetch& fetch);

@@ -18,7 +18,7 @@ proto::LogState::Status get_status(const Log& log) {
 
 bool can_acknowledge(const Log& log) {
   const proto::LogMetadata& durable = log.durable_metadata;
-  return !log.is_removed() && log.is_history_durable() &&
+  return !log.is_removed() && !log.uncommitted_gap && log.is_history_durable() &&
          consensus::get_last_term(durable.history()) == log.acceptor.get_term() &&
          durable.configuration().generation() == log.acceptor.get_configuration().generation();
 }
@@ -52,7 +52,8 @@ proto::LogState Streams::make_state(TimelineId timeline, bool has_history) const
     }
   }
   state.set_last_log_term(log->get_position().last_log_term.value);
-  state.set_flush_lsn(log->flush_lsn.value);
+  // WAL after an uncommitted gap may yet be discarded, and a reported position must not decrease in a term.
+  state.set_flush_lsn((log->uncommitted_gap ? std::max(log->uncommitted_gap->start_lsn, log->readable_lsn) : log->flush_lsn).value);
   state.set_commit_lsn(log->readable_lsn.value);
   state.set_start_lsn(log->acceptor.get_metadata().start_lsn());
   state.set_uploaded_lsn(log->uploaded_lsn.value);

@@ -9,7 +9,9 @@ namespace baton::keeper {
 /// Why the keeper believes that it has forgotten nothing of a log since it started.
 enum class Verification {
   kNone,
-  /// The witness confirmed the disk. A peer's later marker can still refute this.
+  /// etcd confirmed the disk, but too few peers have been asked for their markers.
+  kAwaitingPeers,
+  /// The witnesses confirmed the disk. Another peer's later marker can still refute this.
   kWitness,
   /// The log was created in this process, or recovered from its peers.
   kComplete,
@@ -20,10 +22,13 @@ struct Log {
   Log(TimelineId log_timeline, JournalUsage& usage) : timeline(log_timeline), index(usage) {}
 
   [[nodiscard]] bool is_removed() const { return acceptor.get_metadata().is_removed(); }
-  /// Whether this keeper counts toward the log's quorums.
+  [[nodiscard]] bool is_verified() const { return verification >= Verification::kWitness; }
+  /// Whether this keeper is eligible for the log's quorums.
   [[nodiscard]] bool is_active() const {
-    return verification != Verification::kNone && !acceptor.get_metadata().is_stale() && !is_removed();
+    return is_verified() && !acceptor.get_metadata().is_stale() && !is_removed() && !uncommitted_gap;
   }
+  /// Requires that no checkpoint is queued.
+  void update_uncommitted_gap() { uncommitted_gap = index.find_gap({acceptor.get_commit_lsn(), flush_lsn}); }
   /// Whether the durable WAL belongs to the history that `acceptor` has installed.
   [[nodiscard]] bool is_history_durable() const { return pending_history_count == 0; }
   [[nodiscard]] consensus::LogPosition get_position() const {
@@ -48,6 +53,9 @@ struct Log {
   proto::LogMetadata durable_metadata;
   Lsn flush_lsn;
   WalIndex index;
+  /// The first damaged range that is not known to be committed. The keeper may have acknowledged it, so it
+  /// stays until it is copied from a peer, or until enough peers are known to lack it.
+  std::optional<LsnRange> uncommitted_gap;
   /// The segment of the latest checkpoint; 0 without one.
   uint64_t checkpoint_segment_id = 0;
   uint64_t checkpoint_bytes = 0;

@@ -25,6 +25,7 @@ proto::LogProgress make_progress(const Log& log) {
   progress.set_commit_lsn(log.acceptor.get_commit_lsn().value);
   progress.set_uploaded_lsn(log.uploaded_lsn.value);
   progress.set_trim_lsn(log.trim_lsn.value);
+  progress.set_end_lsn(log.acceptor.get_end_lsn().value);
   return progress;
 }
 
@@ -38,37 +39,83 @@ LogStore::LogStore(const Options& options, Environment& environment, Handlers ha
 
 Status LogStore::open() {
   const RecordHandler handle_record = std::bind_front(&LogStore::apply_record, this);
-  StatusOr<JournalTail> tail = replay_journal(environment_.get_storage(), handle_record);
-  for (const auto& [timeline, log] : logs_) {
-    if (tail.ok() && log->checkpoint_segment_id == 0) {
-      tail = make_error(StatusCode::kDataLoss, "timeline {} has no checkpoint", timeline);
-    }
-  }
-  if (absl::IsDataLoss(tail.status())) {
-    spdlog::error("the journal is corrupt, so this keeper recovers from its peers: {}", tail.status());
-    RETURN_IF_ERROR(environment_.get_storage().quarantine_segments());
-    logs_.clear();
-    usage_ = {};
-    state_.Clear();
-    durable_incarnation_ = 0;
-    tail = JournalTail();
-  }
-  RETURN_IF_ERROR(tail.status());
+  ASSIGN_OR_RETURN(const JournalTail tail,
+                   replay_journal(environment_.get_storage(), options_.segment_bytes, environment_.generate_random_id(),
+                                  {handle_record, std::bind_front(&LogStore::handle_damage, this),
+                                   std::bind_front(&LogStore::handle_digest, this)}));
   if (!state_.keeper_id().empty() && state_.keeper_id() != options_.keeper_id) {
     return make_error(StatusCode::kFailedPrecondition, "the journal belongs to keeper {}, not to {}",
                       state_.keeper_id(), options_.keeper_id);
   }
   state_.set_keeper_id(options_.keeper_id);
+  restore_logs();
+  journal_.emplace(
+      options_, environment_, tail,
+      Journal::Handlers{handle_record, [this] { finish_batch(); }, handlers_.handle_new_segment});
+  if (tail.is_ambiguous) {
+    spdlog::error("the journal is damaged after batch {}, so each log has to recover from its peers", tail.sequence);
+    state_.set_needs_peer_recovery(true);
+  }
+  if (may_lack_metadata_) state_.set_has_all_logs(false);
+  // This is the first record, so that no batch extends the previous incarnation of a rolled-back disk.
+  start_incarnation(get_incarnation(options_.keeper_id));
+  save_state();
+  if (!may_lack_metadata_) return OkStatus();
+
+  spdlog::error("the damage may include votes or the end of a log, so every log is stale");
   for (const auto& [timeline, log] : logs_) {
+    if (!log->is_removed()) log->acceptor.mark_stale();
+    save_checkpoint(*log);
+  }
+  may_lack_metadata_ = false;
+  save_state();
+  return OkStatus();
+}
+
+void LogStore::restore_logs() {
+  damage_tracker_.truncate_uncertain_logs();
+  for (const auto& [timeline, log] : logs_) {
+    if (log->checkpoint_segment_id == 0) log->index.erase({Lsn(), consensus::kMaxLsn});
     log->acceptor = consensus::Acceptor(log->durable_metadata, log->flush_lsn, log->readable_lsn);
     log->readable_lsn = log->acceptor.get_commit_lsn();
     log->queued_history_term = log->acceptor.get_history_term();
     log->saved_progress = make_progress(*log);
+    log->update_uncommitted_gap();
   }
-  journal_.emplace(
-      options_, environment_, *tail,
-      Journal::Handlers{handle_record, [this] { finish_batch(); }, handlers_.handle_new_segment});
-  return OkStatus();
+  absl::erase_if(logs_, [](const auto& entry) { return entry.second->checkpoint_segment_id == 0; });
+}
+
+void LogStore::handle_damage(const SegmentSpan& span, const Record* unverified_record) {
+  if (!std::exchange(may_lack_metadata_, true))
+    spdlog::error("the journal is damaged at offset {} of segment {}", span.begin_offset, span.segment_id);
+  last_damage_ = std::ranges::max(last_damage_, span, {}, [](const SegmentSpan& position) {
+    return std::pair(position.segment_id, position.begin_offset);
+  });
+  for (const auto& [timeline, log] : logs_) damage_tracker_.handle_damage(*log);
+  if (unverified_record == nullptr || unverified_record->type != RecordType::kWal) return;
+  if (Log* log = find_log(unverified_record->timeline)) set_replayed_end_lsn(*log, unverified_record->end_lsn);
+}
+
+void LogStore::handle_digest(uint64_t state_digest) {
+  if (!may_lack_metadata_ || state_digest == 0 || state_digest != digest_.get_value()) return;
+  may_lack_metadata_ = false;
+  damage_tracker_.confirm_logs();
+}
+
+void LogStore::set_replayed_end_lsn(Log& log, Lsn end_lsn) {
+  log.flush_lsn = end_lsn;
+  digest_.set_end_lsn(log.timeline, end_lsn);
+}
+
+void LogStore::start_local_markers() {
+  has_local_markers_ = true;
+  environment_.get_local_witness().write_local_marker(get_durable_marker());
+}
+
+void LogStore::duplicate_metadata() {
+  if (!journal_->has_space(usage_.checkpoint_bytes)) return;
+  for (const auto& [timeline, log] : logs_) save_checkpoint(*log);
+  save_state();
 }
 
 Log* LogStore::find_log(TimelineId timeline) const {
@@ -98,14 +145,17 @@ void LogStore::save_checkpoint(Log& log) {
   ++log.pending_checkpoint_count;
   const Term history_term = log.acceptor.get_history_term();
   if (std::exchange(log.queued_history_term, history_term) != history_term) ++log.pending_history_count;
-  append_message(RecordType::kLogCheckpoint, log.timeline, checkpoint);
+  const std::string payload = checkpoint.SerializeAsString();
+  digest_.set_checkpoint(log.timeline, payload, Lsn(checkpoint.end_lsn()));
+  append_record({.type = RecordType::kLogCheckpoint, .timeline = log.timeline, .payload = payload});
 }
 
 void LogStore::save_progress(Log& log) {
   const proto::LogProgress progress = make_progress(log);
-  if (progress.SerializeAsString() == log.saved_progress.SerializeAsString()) return;
+  const std::string payload = progress.SerializeAsString();
+  if (payload == log.saved_progress.SerializeAsString()) return;
   log.saved_progress = progress;
-  append_message(RecordType::kLogProgress, log.timeline, progress);
+  append_record({.type = RecordType::kLogProgress, .timeline = log.timeline, .payload = payload});
 }
 
 LogStore::AppendResult LogStore::append_wal(Log& log, Lsn start_lsn, std::string_view wal) {
@@ -127,7 +177,11 @@ void LogStore::advance_commit_lsn(Log& log, Lsn lsn) {
   update_readable_lsn(log);
 }
 
-void LogStore::save_state() { append_message(RecordType::kKeeperState, TimelineId(), state_); }
+void LogStore::save_state() {
+  const std::string payload = state_.SerializeAsString();
+  digest_.set_checkpoint(TimelineId(), payload, Lsn());
+  append_record({.type = RecordType::kKeeperState, .payload = payload});
+}
 
 uint64_t LogStore::get_incarnation(const std::string& keeper_id) const {
   const auto position = state_.incarnations().find(keeper_id);
@@ -172,27 +226,37 @@ Status LogStore::apply_record(const Record& record, const SegmentSpan& span) {
     ASSIGN_OR_RETURN(proto::KeeperState state, parse_payload<proto::KeeperState>(record));
     durable_incarnation_ = (*state.mutable_incarnations())[state.keeper_id()];
     state_segment_id_ = span.segment_id;
-    if (!journal_) state_ = std::move(state);
+    if (journal_) return OkStatus();
+    state_ = std::move(state);
+    digest_.set_checkpoint(TimelineId(), record.payload, Lsn());
     return OkStatus();
   }
   // During replay, WAL can precede the log's oldest remaining checkpoint.
   Log& log = get_or_add_log(record.timeline);
   const WalRun run{record.lsn, record.end_lsn, span};
+  if (may_lack_metadata_ && is_wal_record(record.type)) damage_tracker_.handle_wal(record);
   switch (record.type) {
     case RecordType::kWal:
-      log.index.insert(run);
+      log.index.insert(run, last_damage_);
+      if (!journal_) {
+        set_replayed_end_lsn(log, run.end_lsn);
+        return OkStatus();
+      }
       log.flush_lsn = run.end_lsn;
-      if (!journal_) return OkStatus();
       cache_.append(log.timeline, record.lsn, record.payload);
       flushed_logs_.push_back(&log);
       return OkStatus();
     case RecordType::kWalCopy:
-      if (run.end_lsn > log.trim_lsn) log.index.insert(run);
+      if (run.end_lsn > log.trim_lsn) log.index.insert(run, last_damage_);
       // The range may have been trimmed while it was copied, and must not pin its old segment either.
       if (run.end_lsn <= log.trim_lsn) log.index.erase({run.start_lsn, run.end_lsn});
       return OkStatus();
     case RecordType::kLogCheckpoint: {
       ASSIGN_OR_RETURN(auto checkpoint, parse_payload<proto::LogCheckpoint>(record));
+      if (!journal_) {
+        damage_tracker_.handle_checkpoint(log, checkpoint);
+        digest_.set_checkpoint(log.timeline, record.payload, Lsn(checkpoint.end_lsn()));
+      }
       apply_checkpoint(log, checkpoint, span);
       return OkStatus();
     }
@@ -235,9 +299,11 @@ void LogStore::apply_progress(Log& log, const proto::LogProgress& progress) {
   log.readable_lsn = Lsn(progress.commit_lsn());
   log.uploaded_lsn = Lsn(progress.uploaded_lsn());
   log.trim_lsn = Lsn(progress.trim_lsn());
+  if (may_lack_metadata_ && progress.end_lsn() != 0) set_replayed_end_lsn(log, Lsn(progress.end_lsn()));
 }
 
 void LogStore::finish_batch() {
+  if (has_local_markers_) environment_.get_local_witness().write_local_marker(get_durable_marker());
   for (Log* log : checkpointed_logs_) handlers_.handle_metadata_change(*log);
   checkpointed_logs_.clear();
   std::ranges::sort(flushed_logs_, {}, &Log::timeline);
@@ -255,9 +321,9 @@ void LogStore::update_readable_lsn(Log& log) {
   handlers_.handle_commit(log);
 }
 
-void LogStore::append_message(RecordType type, TimelineId timeline,
-                              const google::protobuf::Message& message) {
-  journal_->append({.type = type, .timeline = timeline, .payload = message.SerializeAsString()});
+void LogStore::append_record(const Record& record) {
+  // A digest would tell the next replay that the damage is harmless, before every log is marked stale.
+  journal_->append(record, may_lack_metadata_ ? 0 : digest_.get_value());
 }
 
 void LogStore::append_wal_records(RecordType type, const Log& log, Lsn start_lsn, std::string_view wal) {
@@ -266,7 +332,8 @@ void LogStore::append_wal_records(RecordType type, const Log& log, Lsn start_lsn
     const uint64_t size_bytes = wal.size() <= max_record_bytes
                                     ? wal.size()
                                     : max_record_bytes - (start_lsn.value + max_record_bytes) % kWalPageBytes;
-    journal_->append({type, log.timeline, start_lsn, wal.substr(0, size_bytes)});
+    digest_.set_end_lsn(log.timeline, start_lsn + size_bytes);
+    append_record({type, log.timeline, start_lsn, wal.substr(0, size_bytes)});
     start_lsn = start_lsn + size_bytes;
     wal.remove_prefix(size_bytes);
   }

@@ -8,7 +8,9 @@
 #include <vector>
 
 #include "keeper/journal/journal.h"
+#include "keeper/store/damage_tracker.h"
 #include "keeper/store/log.h"
+#include "keeper/store/state_digest.h"
 #include "keeper/store/wal_cache.h"
 
 namespace baton::keeper {
@@ -32,8 +34,13 @@ class LogStore {
 
   LogStore(const Options& options, Environment& environment, Handlers handlers);
 
-  /// Replays the journal, and blocks. A corrupt journal is quarantined, which leaves the store empty.
+  /// Replays the journal, which blocks, and starts a new incarnation. Damaged WAL becomes a gap in its log. If
+  /// damage may have hidden anything else, every log becomes stale.
   Status open();
+  /// From now on, gives the local witness the marker of each batch before anything in it is confirmed.
+  void start_local_markers();
+  /// Queues a second copy of every checkpoint and of the keeper state, if the journal has space.
+  void duplicate_metadata();
 
   /// Returns null for an unknown timeline.
   [[nodiscard]] Log* find_log(TimelineId timeline) const;
@@ -72,12 +79,18 @@ class LogStore {
   [[nodiscard]] const JournalUsage& get_usage() const { return usage_; }
 
  private:
+  void handle_damage(const SegmentSpan& span, const Record* unverified_record);
+  void handle_digest(uint64_t state_digest);
+  /// Sets a log's end during replay. After damage, only a digest shows whether it is right.
+  void set_replayed_end_lsn(Log& log, Lsn end_lsn);
+  /// Initializes the accepted state of each log from the replayed one.
+  void restore_logs();
   Status apply_record(const Record& record, const SegmentSpan& span);
   void apply_checkpoint(Log& log, proto::LogCheckpoint& checkpoint, const SegmentSpan& span);
   void apply_progress(Log& log, const proto::LogProgress& progress);
   void finish_batch();
   void update_readable_lsn(Log& log);
-  void append_message(RecordType type, TimelineId timeline, const google::protobuf::Message& message);
+  void append_record(const Record& record);
   void append_wal_records(RecordType type, const Log& log, Lsn start_lsn, std::string_view wal);
 
   const Options& options_;
@@ -89,6 +102,13 @@ class LogStore {
   proto::KeeperState state_;
   uint64_t durable_incarnation_ = 0;
   uint64_t state_segment_id_ = 0;
+  /// Of the replayed records, and then of the queued ones.
+  StateDigest digest_;
+  DamageTracker damage_tracker_;
+  SegmentSpan last_damage_;
+  /// No digest has matched since the last damage, and the logs are not yet queued as stale.
+  bool may_lack_metadata_ = false;
+  bool has_local_markers_ = false;
   /// Empty during replay.
   std::optional<Journal> journal_;
   /// The logs that the current batch extended, and those that it has a checkpoint of.

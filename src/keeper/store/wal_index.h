@@ -37,8 +37,9 @@ class WalIndex {
  public:
   explicit WalIndex(JournalUsage& usage) : usage_(usage) {}
 
-  /// Replaces whatever the index had for that range.
-  void insert(const WalRun& run);
+  /// Replaces whatever the index had for that range. `damage` is the last unreadable position before the
+  /// run; no run is extended across it.
+  void insert(const WalRun& run, const SegmentSpan& damage = {});
   void erase(LsnRange range);
   /// Erases the runs that end at or below `lsn`.
   void trim(Lsn lsn);

@@ -128,16 +128,18 @@ void WalReader::drop_damaged_run(Log& log, const WalRun& piece, const Status& er
       run->span.begin_offset != piece.span.begin_offset) {
     return;
   }
-  // Uncommitted WAL may exist nowhere else. Without the segment's summary, the next start finds the
-  // damage and recovers as a stale disk.
-  if (run->end_lsn > log.readable_lsn) {
-    return environment_.run_in_background(
-        WorkKind::kSegmentFile,
-        [storage = &environment_.get_storage(), segment_id = run->span.segment_id] {
-          return storage->write_summary(segment_id, {});
-        },
-        [this, error](const Status&) { environment_.report_fatal_error(error); });
-  }
+  // Without the segment's summary, the next start finds the damage and keeps the intact records of the run.
+  // Only a restart revokes the acknowledgements of uncommitted WAL.
+  const bool is_committed = run->end_lsn <= log.readable_lsn;
+  environment_.run_in_background(
+      WorkKind::kSegmentFile,
+      [storage = &environment_.get_storage(), segment_id = run->span.segment_id] {
+        return storage->write_summary(segment_id, {});
+      },
+      [this, error, is_committed](const Status&) {
+        if (!is_committed) environment_.report_fatal_error(error);
+      });
+  if (!is_committed) return;
   spdlog::error("{}; copying it again unless it is in object storage", error);
   log.index.erase({run->start_lsn, run->end_lsn});
   handle_damage_(log);

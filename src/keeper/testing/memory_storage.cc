@@ -2,12 +2,9 @@
 
 #include <algorithm>
 
+#include "keeper/journal/sector_table.h"
+
 namespace baton::keeper {
-namespace {
-
-constexpr uint64_t kSectorBytes = 512;
-
-}  // namespace
 
 StatusOr<std::vector<uint64_t>> MemoryStorage::list_segments() {
   std::vector<uint64_t> segment_ids;
@@ -56,6 +53,7 @@ Status MemoryStorage::rename_segment(uint64_t segment_id, uint64_t new_segment_i
 Status MemoryStorage::remove_segment(uint64_t segment_id) {
   segments.erase(segment_id);
   summaries.erase(segment_id);
+  sector_tables.erase(segment_id);
   std::erase_if(unsynced_sectors_, [&](const auto& sector) { return sector.segment_id == segment_id; });
   return OkStatus();
 }
@@ -71,17 +69,15 @@ StatusOr<std::string> MemoryStorage::read_summary(uint64_t segment_id) {
   return summaries[segment_id];
 }
 
-Status MemoryStorage::quarantine_segments() {
-  summaries.clear();
-  segments.clear();
-  unsynced_sectors_.clear();
-  has_quarantine = true;
+Status MemoryStorage::write_sector_table(uint64_t segment_id, std::string_view bytes) {
+  sector_tables[segment_id] = bytes;
   return OkStatus();
 }
 
-Status MemoryStorage::remove_quarantine() {
-  has_quarantine = false;
-  return OkStatus();
+StatusOr<std::string> MemoryStorage::read_sector_table(uint64_t segment_id) {
+  if (!sector_tables.contains(segment_id))
+    return make_error(StatusCode::kNotFound, "segment {} has no sector table", segment_id);
+  return sector_tables[segment_id];
 }
 
 StatusOr<uint64_t> MemoryStorage::get_free_bytes() {

@@ -21,8 +21,8 @@ class MemoryStorage : public JournalStorage {
   Status remove_segment(uint64_t segment_id) override;
   Status write_summary(uint64_t segment_id, std::string_view bytes) override;
   StatusOr<std::string> read_summary(uint64_t segment_id) override;
-  Status quarantine_segments() override;
-  Status remove_quarantine() override;
+  Status write_sector_table(uint64_t segment_id, std::string_view bytes) override;
+  StatusOr<std::string> read_sector_table(uint64_t segment_id) override;
   StatusOr<uint64_t> get_free_bytes() override;
   StatusOr<std::string> get_identity() override { return identity; }
 
@@ -34,7 +34,7 @@ class MemoryStorage : public JournalStorage {
 
   std::map<uint64_t, std::string> segments;
   std::map<uint64_t, std::string> summaries;
-  bool has_quarantine = false;
+  std::map<uint64_t, std::string> sector_tables;
   uint64_t capacity_bytes = 1024 * kGiB;
   /// Change it to model a file-level copy.
   std::string identity = "original";

@@ -37,6 +37,7 @@ void SimulatedHost::cut_power() {
     queued_writes_.front().work();
   }
   kill();
+  if (!keeps_local_marker) local_marker.reset();
   storage.lose_power(cluster_.random);
 }
 

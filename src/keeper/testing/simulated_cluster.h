@@ -12,8 +12,8 @@
 
 namespace baton::keeper {
 
-/// The machine of one keeper: its disk, its marker in the witness, and its process while that runs.
-class SimulatedHost : public SimulatedProcess, public Environment, public ControlPlane {
+/// The machine of one keeper: its disk, its markers in memory and in etcd, and its process while that runs.
+class SimulatedHost : public SimulatedProcess, public Environment, public ControlPlane, public LocalWitness {
  public:
   using MessageHandler = std::function<void(const google::protobuf::Message&)>;
 
@@ -28,7 +28,7 @@ class SimulatedHost : public SimulatedProcess, public Environment, public Contro
   void start();
   /// Ends the process at once; writes that were not synced remain.
   void kill();
-  /// Ends the process in the middle of the write that it has started, and tears that write.
+  /// Ends the process in the middle of the write that it has started, tears that write and reboots.
   void cut_power();
   void stop_cleanly();
   void wipe();
@@ -63,6 +63,7 @@ class SimulatedHost : public SimulatedProcess, public Environment, public Contro
   uint64_t get_unix_time_us() override { return 0; }
   uint64_t generate_random_id() override;
   JournalStorage& get_storage() override { return storage; }
+  LocalWitness& get_local_witness() override { return *this; }
   ControlPlane& get_control_plane() override { return *this; }
   std::shared_ptr<object_store::ObjectStore> get_object_store() override;
   void defer(std::function<void()> action) override { schedule({}, std::move(action)); }
@@ -79,10 +80,17 @@ class SimulatedHost : public SimulatedProcess, public Environment, public Contro
   Status write_marker(const proto::DiskMarker& marker) override;
   StatusOr<std::vector<proto::TenantRecord>> list_tenants() override;
 
+  std::optional<proto::DiskMarker> read_local_marker() override { return local_marker; }
+  void write_local_marker(const proto::DiskMarker& marker) override { local_marker = marker; keeps_local_marker = false; }
+  void remove_local_marker() override { local_marker.reset(); }
+
   Options options;
   MemoryStorage storage;
   Duration sync_latency = 200us;
   std::optional<proto::DiskMarker> witness_marker;
+  std::optional<proto::DiskMarker> local_marker;
+  /// Until the next local marker, cut_power does not reboot.
+  bool keeps_local_marker = false;
   bool has_witness_outage = false;
   Status fatal_error;
   /// Runs after report_fatal_error, if set.

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "common/file.h"
+#include "keeper/environment.h"
+
+namespace baton::keeper {
+
+/// Keeps the marker in a POSIX shared memory object that is named after the data directory. If the object
+/// cannot be opened, it logs a warning and stores nothing, so every start is treated like one after a boot.
+class SharedMemoryWitness : public LocalWitness {
+ public:
+  explicit SharedMemoryWitness(const std::filesystem::path& data_directory);
+
+  std::optional<proto::DiskMarker> read_local_marker() override;
+  void write_local_marker(const proto::DiskMarker& marker) override;
+  void remove_local_marker() override;
+
+ private:
+  std::string name_;
+  FileDescriptor file_;
+};
+
+}  // namespace baton::keeper
