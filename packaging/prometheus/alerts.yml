@@ -12,6 +12,10 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "Most keepers of {{ $value }} tenants are down"}
+      - alert: BatonLogDiverged
+        expr: max by (tenant) (baton_keeper_log_is_diverged) == 1
+        labels: {severity: critical}
+        annotations: {summary: "Two histories of {{ $labels.tenant }} have committed different WAL"}
       - alert: BatonTenantHasNoPageServer
         expr: max by (tenant) (baton_keeper_log_has_pageserver) == 0 and on (tenant) baton_compute_term
         for: 1m

@@ -44,6 +44,10 @@ void print_plan(const std::string& name, const proto::TenantRecovery& plan) {
   }
   print_table(sources, {"source", "wal_end", "remark"});
   fmt::print("\nKept: all WAL up to {}.\n", Lsn(plan.end_lsn()));
+  if (plan.fork_lsn() != 0) {
+    fmt::print("  Two histories diverge at {}. The commits of the other one after that position are lost.\n",
+               Lsn(plan.fork_lsn()));
+  }
   if (plan.end_lsn() > plan.committed_lsn()) {
     fmt::print("  Its last {} bytes may hold transactions that were never acknowledged.\n",
                plan.end_lsn() - plan.committed_lsn());

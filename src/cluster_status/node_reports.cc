@@ -33,6 +33,11 @@ void describe_log(const proto::TenantRecord& record, const NodeReports& reports,
     return state == nullptr ? std::nullopt : std::optional(state->last_log_term());
   });
   tenant["state"] = term ? "no primary" : "no quorum";
+  if (std::any_of(first, last,
+                  [](const auto& entry) { return entry.second.status() == proto::LogState::DIVERGED; })) {
+    tenant["state"] = "diverged";
+    return;
+  }
   if (!term) return;
   tenant["term"] = *term;
   if (view.has_quorum([](const proto::LogState& state) { return state.is_writer_silent(); })) return;

@@ -40,6 +40,11 @@ void Acceptor::mark_stale() {
   if (!metadata_.is_stale()) change_metadata().set_is_stale(true);
 }
 
+void Acceptor::record_fork(Lsn fork_lsn) {
+  if (fork_lsn != Lsn() && (metadata_.fork_lsn() == 0 || fork_lsn.value < metadata_.fork_lsn()))
+    change_metadata().set_fork_lsn(fork_lsn.value);
+}
+
 void Acceptor::mark_proven(uint64_t incarnation) {
   change_metadata().set_is_stale(false);
   metadata_.set_proven_incarnation(incarnation);
@@ -127,7 +132,8 @@ void Acceptor::skip_to(Lsn lsn) {
 }
 
 void Acceptor::discard_from(Lsn lsn) {
-  BATON_CHECK(get_commit_lsn() <= lsn && lsn <= end_lsn_, "lsn={} commit_lsn={} end_lsn={}", lsn, get_commit_lsn(), end_lsn_);
+  BATON_CHECK(get_commit_lsn() <= lsn && lsn <= end_lsn_, "lsn={} commit_lsn={} end_lsn={}", lsn,
+              get_commit_lsn(), end_lsn_);
   truncation_lsn_ = std::min(truncation_lsn_, lsn);
   end_lsn_ = lsn;
   change_metadata().set_is_stale(true);

@@ -26,6 +26,8 @@ class Acceptor {
   /// Leaves a tombstone.
   void remove(bool is_deleted);
   void mark_stale();
+  /// Keeps the lowest known fork; 0 is none.
+  void record_fork(Lsn fork_lsn);
   /// The log is new or has been recovered from its peers.
   void mark_proven(uint64_t incarnation);
   /// Returns whether `configuration` was newer and has been adopted.

@@ -132,6 +132,10 @@ bool QuorumView::has_quorum(absl::FunctionRef<bool(const proto::LogState&)> pred
 }
 
 std::string describe_missing_quorum(const QuorumView& view) {
+  for (const auto& [keeper_id, state] : view.get_states()) {
+    if (state.status() == proto::LogState::DIVERGED)
+      return "no quorum of keepers: their logs have diverged; run `baton tenant recover`";
+  }
   std::vector<std::string> causes;
   for (const auto& keeper : list_keepers(view.get_configuration())) {
     if (view.find_counting_state(keeper.id()) != nullptr) continue;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "consensus/fork_detection.h"
 #include "consensus/quorum.h"
 
 namespace baton::keeper {
@@ -229,7 +230,8 @@ void Keeper::handle_attach(ConnectionId connection, bool is_cluster_node, const 
   Log* log = is_cluster_node ? membership_.apply_configuration(timeline, request.configuration(),
                                                                Lsn(request.history(0).start_lsn()))
                              : store_.find_log(timeline);
-  if (log == nullptr || log->is_removed()) return handler(streams_.make_state(timeline, true));
+  if (log == nullptr || log->is_removed() || log->is_diverged())
+    return handler(streams_.make_state(timeline, true));
 
   const StatusOr<bool> is_attached = log->acceptor.attach(request);
   if (is_attached.ok() && *is_attached) {
@@ -239,6 +241,7 @@ void Keeper::handle_attach(ConnectionId connection, bool is_cluster_node, const 
   store_.save_metadata(*log);
   if (!is_attached.ok()) {
     spdlog::error("refusing a writer of timeline {}: {}", timeline, is_attached.status());
+    synchronizer_.request_sync(*log);
     return handler(is_attached.status());
   }
   if (*is_attached &&
@@ -291,6 +294,18 @@ void Keeper::handle_read_wal(const proto::ReadWalRequest& request,
                              PayloadReplyHandler<proto::ReadWalReply> handler) {
   const StatusOr<Log*> log = get_hosted_log(request.timeline());
   if (!log.ok()) return handler(log.status(), {});
+  if (const auto fork_lsn = consensus::find_reader_fork(
+          (*log)->acceptor.get_metadata().history(), (*log)->acceptor.get_commit_lsn(),
+          Term(request.previous_term()), Lsn(request.start_lsn()))) {
+    store_.record_fork(**log, *fork_lsn);
+    synchronizer_.request_sync(**log);
+  }
+  if ((*log)->is_diverged() && Lsn(request.start_lsn()) >= (*log)->get_served_lsn()) {
+    return handler(
+        make_error(StatusCode::kAborted, "timeline {} has diverged at {}; run `baton tenant recover`",
+                   (*log)->timeline, Lsn((*log)->acceptor.get_metadata().fork_lsn())),
+        {});
+  }
   if (!(*log)->is_active() && Lsn(request.start_lsn()) >= (*log)->readable_lsn) {
     return handler(make_error(StatusCode::kUnavailable, "keeper {} is recovering timeline {}",
                               options_.keeper_id, (*log)->timeline),
@@ -350,7 +365,9 @@ Keeper::Statistics Keeper::get_statistics() {
 void Keeper::visit_busy_logs(
     const std::function<void(const proto::LogState&, const proto::LogPressure&)>& visit) {
   for (const auto& [timeline, log] : store_.get_logs()) {
-    if (log->is_removed() || (log->acceptor.is_idle() && log->flush_lsn <= log->uploaded_lsn)) continue;
+    const bool is_idle =
+        log->acceptor.is_idle() && log->flush_lsn <= log->uploaded_lsn && !log->is_diverged();
+    if (log->is_removed() || is_idle) continue;
     visit(streams_.make_state(timeline, false), get_pressure(*log));
   }
 }

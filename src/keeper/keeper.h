@@ -76,7 +76,7 @@ class Keeper {
   /// Whether a log may be missing, does not count yet, or lacks WAL that is not in object storage.
   [[nodiscard]] bool is_recovering() const;
   [[nodiscard]] Statistics get_statistics();
-  /// Visits each log that has a writer or WAL to upload.
+  /// Visits each log that has a writer, WAL to upload or a fork.
   void visit_busy_logs(const std::function<void(const proto::LogState&, const proto::LogPressure&)>& visit);
   /// Returns 0 without a live replica.
   [[nodiscard]] Lsn get_slowest_replay_lsn(TimelineId timeline) const {

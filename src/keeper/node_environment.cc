@@ -25,7 +25,10 @@ Task<> notify_peer(rpc::Client* client, std::string address, proto::UploadProgre
 }  // namespace
 
 NodeEnvironment::NodeEnvironment(node::Node& node)
-    : node_(node), storage_(node.data_directory), local_witness_(node.data_directory), control_plane_(node.etcd, node.catalog, node.get_id()) {
+    : node_(node),
+      storage_(node.data_directory),
+      local_witness_(node.data_directory),
+      control_plane_(node.etcd, node.catalog, node.get_id()) {
   thread_pools_.emplace(WorkKind::kJournalWrite, 1);
   thread_pools_.emplace(WorkKind::kSegmentFile, 1);
   thread_pools_.emplace(WorkKind::kJournalRead, 4);

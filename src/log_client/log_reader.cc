@@ -115,6 +115,7 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read(Lsn lsn, Duration wait) {
   request.set_start_lsn(lsn.value);
   request.set_max_bytes(kMaxReadBytes);
   request.set_wait_ms(to_milliseconds(wait));
+  if (lsn == end_lsn_) request.set_previous_term(end_term_);
   request.set_is_local_only(archive_.has_value());
 
   Status error = make_error(StatusCode::kUnavailable, "timeline {} has no keepers", timeline_);
@@ -126,10 +127,17 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read(Lsn lsn, Duration wait) {
     if (response.ok()) {
       reply_timeout_ = std::max<Duration>(kReplyTimeout, reply_timeout_ * 15 / 16);
       commit_lsn_ = std::max(commit_lsn_, Lsn(response->message.commit_lsn()));
-      if (response->payload.empty()) select_next_keeper();
+      if (response->payload.empty()) {
+        select_next_keeper();
+      } else {
+        end_lsn_ = lsn + response->payload.size();
+        end_term_ = response->message.end_term();
+      }
       co_return Chunk{std::move(response->payload), commit_lsn_};
     }
     error = response.status();
+    // Beyond a fork, object storage can have WAL of either history.
+    if (absl::IsAborted(error)) co_return absl::UnavailableError(error.message());
     is_trimmed_everywhere &= absl::IsOutOfRange(error);
     if (absl::IsDeadlineExceeded(error)) {
       unresponsive_address_ = address;

@@ -43,7 +43,7 @@ class LogReader {
 
   /// Waits up to `wait` for WAL at `lsn`. After an empty result or an error, the next read uses
   /// another keeper, because this one may be cut off from the writer. Returns OutOfRange if neither
-  /// any keeper nor object storage has the WAL.
+  /// any keeper nor object storage has the WAL, and Unavailable beyond a fork.
   Task<StatusOr<Chunk>> read(Lsn lsn, Duration wait);
 
   /// Sends `progress` to every keeper, without waiting.
@@ -63,6 +63,9 @@ class LogReader {
   TimePoint unresponsive_until_;
   Duration reply_timeout_;
   Lsn commit_lsn_;
+  /// The end of the last WAL from a keeper, and the term that wrote it.
+  Lsn end_lsn_;
+  uint64_t end_term_ = 0;
 };
 
 }  // namespace baton::log_client

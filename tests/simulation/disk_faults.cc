@@ -23,10 +23,13 @@ JournalEnd read_journal_end(const SimulatedHost& host, keeper::MemoryStorage sto
   storage.should_fail_next_sync = false;
   JournalEnd end;
   const auto read_state = [&](const keeper::Record& record, const auto&) {
-    if (record.type == keeper::RecordType::kKeeperState) end.state.ParseFromString(std::string(record.payload));
+    if (record.type == keeper::RecordType::kKeeperState)
+      end.state.ParseFromString(std::string(record.payload));
     return OkStatus();
   };
-  end.tail = keeper::replay_journal(storage, host.options.segment_bytes, 1, {read_state, [](auto...) {}, [](auto) {}}).value();
+  end.tail = keeper::replay_journal(storage, host.options.segment_bytes, 1,
+                                    {read_state, [](auto...) {}, [](auto) {}})
+                 .value();
   end.marker = {(*end.state.mutable_incarnations())[end.state.keeper_id()], end.tail.sequence};
   return end;
 }
@@ -38,7 +41,8 @@ bool passes_witness(const SimulatedHost& host, const Marker& marker) {
 }
 
 bool has_published_incarnation(const SimulatedHost& host) {
-  return host.witness_marker && host.witness_marker->incarnation() == read_journal_end(host, host.storage).marker.first;
+  return host.witness_marker &&
+         host.witness_marker->incarnation() == read_journal_end(host, host.storage).marker.first;
 }
 
 }  // namespace
@@ -78,10 +82,12 @@ bool DiskFaults::is_in_last_marker_interval(const SimulatedHost& host, const Sna
   if (!snapshot.was_running || !passes_witness(host, end.marker)) return false;
   const auto lacks_later_marker = [&](const std::string& peer_id) {
     const SimulatedHost& peer = world_.find_host(peer_id);
-    const proto::DiskMarker marker = (*read_journal_end(peer, peer.storage).state.mutable_peer_markers())[host.get_id()];
+    const proto::DiskMarker marker =
+        (*read_journal_end(peer, peer.storage).state.mutable_peer_markers())[host.get_id()];
     return !peer.fatal_error.ok() || Marker(marker.incarnation(), marker.sequence()) <= end.marker;
   };
-  return end.state.witness_peer_ids().empty() || std::ranges::any_of(end.state.witness_peer_ids(), lacks_later_marker);
+  return end.state.witness_peer_ids().empty() ||
+         std::ranges::any_of(end.state.witness_peer_ids(), lacks_later_marker);
 }
 
 void DiskFaults::corrupt_journal(SimulatedHost& host) {
@@ -93,8 +99,11 @@ void DiskFaults::corrupt_journal(SimulatedHost& host) {
   const Marker marker = read_journal_end(host, storage).marker;
   const bool loses_unpublished_batch = marker != intact_end.marker && passes_witness(host, marker);
   // Zeros or a missing file can look as if the batch had never been written.
-  const bool needs_local_marker = loses_unpublished_batch && (fault == kZeroedSectors || fault == kMissingSegment);
-  if ((needs_local_marker && !host.local_marker) || !allows_rollback(!loses_unpublished_batch) || !begin_loss(host)) return;
+  const bool needs_local_marker =
+      loses_unpublished_batch && (fault == kZeroedSectors || fault == kMissingSegment);
+  if ((needs_local_marker && !host.local_marker) || !allows_rollback(!loses_unpublished_batch) ||
+      !begin_loss(host))
+    return;
   world_.record_event(*fault, host.get_machine_index());
   if (loses_unpublished_batch) world_.record_event("damage_past_etcd", host.get_machine_index());
   if (fault == kMissingSegment) host.kill();
@@ -104,16 +113,20 @@ void DiskFaults::corrupt_journal(SimulatedHost& host) {
   snapshots_.erase(host.get_machine_index());
 }
 
-std::optional<std::string_view> DiskFaults::damage_segment(keeper::MemoryStorage& storage, const keeper::JournalTail& tail) {
+std::optional<std::string_view> DiskFaults::damage_segment(keeper::MemoryStorage& storage,
+                                                           const keeper::JournalTail& tail) {
   const bool is_at_tail = world_.pick_event(2) && tail.offset > 0 && !tail.is_ambiguous;
-  const auto position = is_at_tail ? storage.segments.find(tail.segment_id)
-      : std::next(storage.segments.begin(), static_cast<ptrdiff_t>(world_.pick_index(storage.segments.size())));
+  const auto position = is_at_tail
+                            ? storage.segments.find(tail.segment_id)
+                            : std::next(storage.segments.begin(),
+                                        static_cast<ptrdiff_t>(world_.pick_index(storage.segments.size())));
   if (world_.pick_event(8)) {
     storage.remove_segment(position->first).IgnoreError();
     return kMissingSegment;
   }
   std::string& segment = position->second;
-  size_t offset = segment.find_first_not_of('\0', is_at_tail ? tail.offset - keeper::kBlockBytes : world_.pick_index(segment.size()));
+  size_t offset = segment.find_first_not_of(
+      '\0', is_at_tail ? tail.offset - keeper::kBlockBytes : world_.pick_index(segment.size()));
   if (offset == std::string::npos) return std::nullopt;
   offset += world_.pick_index(std::min<size_t>(256, segment.size() - offset));
   if (world_.pick_event(2)) {

@@ -17,7 +17,9 @@ class DiskFaults {
         needs_witness_(may_lose_majority_ && world.pick_event(2)) {}
 
   void take_snapshot(SimulatedHost& host) {
-    snapshots_.insert_or_assign(host.get_machine_index(), Snapshot{host.storage, is_corrupt(host), host.is_running() || host.keeps_local_marker});
+    snapshots_.insert_or_assign(
+        host.get_machine_index(),
+        Snapshot{host.storage, is_corrupt(host), host.is_running() || host.keeps_local_marker});
   }
   /// These two leave the keeper stopped if they have an effect.
   void wipe_disk(SimulatedHost& host);
@@ -51,7 +53,8 @@ class DiskFaults {
   /// Whether a witness that was storing markers when `snapshot` was taken has stored none since.
   bool is_in_last_marker_interval(const SimulatedHost& host, const Snapshot& snapshot);
   /// Returns the name of the fault, or nothing if the journal is empty at the chosen position.
-  std::optional<std::string_view> damage_segment(keeper::MemoryStorage& storage, const keeper::JournalTail& tail);
+  std::optional<std::string_view> damage_segment(keeper::MemoryStorage& storage,
+                                                 const keeper::JournalTail& tail);
 
   World& world_;
   bool may_lose_majority_;

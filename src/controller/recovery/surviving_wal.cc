@@ -1,5 +1,6 @@
 #include "controller/recovery/surviving_wal.h"
 
+#include "consensus/fork_detection.h"
 #include "consensus/quorum.h"
 #include "log_client/log_reader.h"
 #include "protocol/keeper_peer.pb.h"
@@ -27,8 +28,13 @@ class WalSearch {
     CO_RETURN_IF_ERROR(co_await read_archive_end());
     CO_RETURN_IF_ERROR(co_await read_ingested_positions());
     co_await read_keeper_states();
+    if (result_.fork_lsn != Lsn()) {
+      CO_RETURN_IF_ERROR(co_await select_longest_fork());
+      co_return std::move(result_);
+    }
     if (ingested_lsn_ > result_.committed_lsn) CO_RETURN_IF_ERROR(co_await upload_ingested_wal());
-    CO_RETURN_IF_ERROR(co_await fetch_tail());
+    // Beyond its own commit position, the donor's WAL may diverge from what another source committed.
+    if (Lsn(donor_.commit_lsn()) == result_.committed_lsn) CO_RETURN_IF_ERROR(co_await fetch_tail());
     co_return std::move(result_);
   }
 
@@ -103,6 +109,7 @@ class WalSearch {
     for (const proto::NodeAddress& keeper : consensus::list_keepers(tenant_.keepers())) {
       const auto state =
           co_await cluster_.node.client->call<proto::LogState>(keeper.address(), request, kRequestTimeout);
+      if (state.ok()) record_keeper_state(*state, keeper.address());
       if (!state.ok() || state->flush_lsn() <= state->start_lsn()) {
         add_source(keeper.id(), 0, state.ok() ? "has no WAL" : "unreachable");
       } else if (Lsn(state->commit_lsn()) > known_lsn &&
@@ -122,10 +129,40 @@ class WalSearch {
     }
   }
 
+  void record_keeper_state(const proto::LogState& state, const std::string& address) {
+    states_by_address_[address] = state;
+    if (state.fork_lsn() != 0 && (result_.fork_lsn == Lsn() || Lsn(state.fork_lsn()) < result_.fork_lsn))
+      result_.fork_lsn = Lsn(state.fork_lsn());
+  }
+
+  /// Keeps the history that has committed the most. Beyond the fork, object storage may mix the histories.
+  Task<Status> select_longest_fork() {
+    std::tie(donor_address_, donor_) = *std::ranges::max_element(
+        states_by_address_, {}, [](const auto& entry) { return entry.second.commit_lsn(); });
+    result_.committed_lsn = result_.fork_lsn;
+    if (Lsn(donor_.flush_lsn()) <= result_.fork_lsn + kMaxTailBytes && (co_await fetch_tail()).ok())
+      co_return OkStatus();
+    // Page servers that are beyond the end of every other history have followed the donor's.
+    Lsn rival_lsn;
+    for (const auto& [address, state] : states_by_address_) {
+      if (consensus::find_writer_term(state.history(), result_.fork_lsn) !=
+          consensus::find_writer_term(donor_.history(), result_.fork_lsn))
+        rival_lsn = std::max(rival_lsn, Lsn(state.flush_lsn()));
+    }
+    if (ingested_lsn_ > std::max(rival_lsn, result_.fork_lsn))
+      CO_RETURN_IF_ERROR(co_await upload_ingested_wal());
+    // Without a rival keeper, it is the page servers that have the other history.
+    const bool is_on_donor_history = rival_lsn != Lsn() || result_.committed_lsn == result_.fork_lsn;
+    result_.tail.clear();
+    if (!is_on_donor_history) co_return OkStatus();
+    const Status status = co_await fetch_tail();
+    co_return absl::IsOutOfRange(status) ? OkStatus() : status;
+  }
+
+  /// Reads the donor's WAL from committed_lsn.
   Task<Status> fetch_tail() {
-    // Beyond its own commit position, the donor's WAL may diverge from what another source committed.
-    if (Lsn(donor_.commit_lsn()) != result_.committed_lsn) co_return OkStatus();
-    const uint64_t size_bytes = std::min(donor_.flush_lsn() - donor_.commit_lsn(), kMaxTailBytes);
+    const Lsn end_lsn = std::max(Lsn(donor_.flush_lsn()), result_.committed_lsn);
+    const uint64_t size_bytes = std::min(end_lsn - result_.committed_lsn, kMaxTailBytes);
     std::optional<uint64_t> history_term;
     while (result_.tail.size() < size_bytes) {
       CO_ASSIGN_OR_RETURN(const auto response,
@@ -147,6 +184,7 @@ class WalSearch {
   /// The keeper that an election would copy from.
   proto::LogState donor_;
   std::string donor_address_;
+  std::map<std::string, proto::LogState> states_by_address_;
 };
 
 }  // namespace

@@ -13,6 +13,8 @@ struct SurvivingWal {
   /// One keeper's WAL from committed_lsn on. It may hold acknowledged commits, since keepers learn of a
   /// commit after the client does.
   std::string tail;
+  /// Where the keepers' histories diverge; 0 if they do not.
+  Lsn fork_lsn;
 };
 
 /// Asks the keepers, the page servers and object storage. Its only side effect is that page servers upload

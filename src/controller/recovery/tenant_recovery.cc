@@ -138,6 +138,7 @@ Task<StatusOr<proto::TenantRecovery>> recover_tenant(Cluster* cluster, proto::Re
   proto::TenantRecovery recovery;
   recovery.set_old_timeline(tenant.timeline());
   recovery.mutable_sources()->Assign(wal.sources.begin(), wal.sources.end());
+  recovery.set_fork_lsn(wal.fork_lsn.value);
   recovery.set_committed_lsn(wal.committed_lsn.value);
   recovery.set_end_lsn(wal.committed_lsn.value + wal.tail.size());
   if (!request.has_abandoned_timeline()) {

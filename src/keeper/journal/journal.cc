@@ -130,8 +130,9 @@ void Journal::write_batch(Batch& batch) {
   }
   // No write follows an error: a repeated sync could succeed although the kernel has discarded the data.
   if (write_status_.ok()) {
-    write_status_ = environment_.get_storage().write(batch.header.segment_id, batch.offset,
-                                                     batch.builder.finish(batch.header, *batch.sectors, batch.offset));
+    write_status_ =
+        environment_.get_storage().write(batch.header.segment_id, batch.offset,
+                                         batch.builder.finish(batch.header, *batch.sectors, batch.offset));
   }
   batch.status = write_status_;
 }

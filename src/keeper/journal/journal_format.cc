@@ -89,8 +89,9 @@ std::string_view BatchBuilder::finish(BatchHeader header, SectorTable& sectors, 
   std::memset(buffer_.get() + size_bytes_, 0, padded_bytes - size_bytes_);
   const std::string_view bytes(buffer_.get(), padded_bytes);
   header.unchanged_sector_count = sectors.update_sectors(offset + kSectorBytes, bytes.substr(kSectorBytes));
-  encode_record({RecordType::kBatchHeader, TimelineId(header.unchanged_sector_count), Lsn(header.state_digest),
-                 view_bytes(header).substr(0, kHeaderPayloadBytes)}, buffer_.get());
+  encode_record({RecordType::kBatchHeader, TimelineId(header.unchanged_sector_count),
+                 Lsn(header.state_digest), view_bytes(header).substr(0, kHeaderPayloadBytes)},
+                buffer_.get());
   sectors.update_sectors(offset, bytes.substr(0, kSectorBytes));
   return bytes;
 }

@@ -62,12 +62,14 @@ bool is_provably_unsynced(const Segment& segment, uint64_t offset, const std::op
 /// Passes the batches of consecutive segments to the handlers, and reports what is missing between them.
 class Replay {
  public:
-  Replay(uint64_t journal_id, const ReplayHandlers& handlers) : journal_id_(journal_id), handlers_(handlers) {}
+  Replay(uint64_t journal_id, const ReplayHandlers& handlers)
+      : journal_id_(journal_id), handlers_(handlers) {}
 
   /// Returns the offset after the segment's last readable batch.
   StatusOr<uint64_t> read_segment(const Segment& segment) {
     uint64_t end_offset = 0;
-    for (uint64_t offset = 0; offset < segment.bytes.size(); offset = std::max(offset + kBlockBytes, end_offset)) {
+    for (uint64_t offset = 0; offset < segment.bytes.size();
+         offset = std::max(offset + kBlockBytes, end_offset)) {
       const std::optional<BatchHeader> header = find_header(segment, offset);
       if (!header) continue;
       // A batch is written only after its predecessor has been synced.
@@ -92,17 +94,24 @@ class Replay {
     for (const proto::SegmentSummary::Entry& entry : summary.entries()) {
       const Record record{static_cast<RecordType>(entry.type()), TimelineId(entry.timeline()),
                           Lsn(entry.start_lsn()), entry.payload(), Lsn(entry.end_lsn())};
-      RETURN_IF_ERROR(handlers_.handle_record(record, {segment_id, entry.begin_offset(), entry.end_offset()}));
+      RETURN_IF_ERROR(
+          handlers_.handle_record(record, {segment_id, entry.begin_offset(), entry.end_offset()}));
     }
-    finish_batch({.journal_id = journal_id_, .segment_id = segment_id, .sequence = summary.last_sequence(),
-                  .first_segment_id = summary.first_segment_id(), .state_digest = summary.state_digest()}, 0);
+    finish_batch({.journal_id = journal_id_,
+                  .segment_id = segment_id,
+                  .sequence = summary.last_sequence(),
+                  .first_segment_id = summary.first_segment_id(),
+                  .state_digest = summary.state_digest()},
+                 0);
     return true;
   }
 
   /// Returns whether a synced batch may start at `offset`, which is after the last readable batch.
-  [[nodiscard]] bool may_have_synced_batch(const Segment& segment, uint64_t offset, uint64_t segment_bytes) const {
+  [[nodiscard]] bool may_have_synced_batch(const Segment& segment, uint64_t offset,
+                                           uint64_t segment_bytes) const {
     if (offset >= segment.bytes.size()) return offset < segment_bytes;
-    for (uint64_t later_offset = offset + kBlockBytes; later_offset < segment.bytes.size(); later_offset += kBlockBytes) {
+    for (uint64_t later_offset = offset + kBlockBytes; later_offset < segment.bytes.size();
+         later_offset += kBlockBytes) {
       if (find_header(segment, later_offset)) return true;
     }
     const std::optional<BatchHeader> header = find_header(segment, offset);
@@ -111,7 +120,8 @@ class Replay {
 
   /// Only the last batch tells where the journal has to start.
   void check_journal_start() const {
-    if (std::pair(first_batch_.segment_id, first_offset_) <= std::pair(last_batch_.first_segment_id, uint64_t{0}))
+    if (std::pair(first_batch_.segment_id, first_offset_) <=
+        std::pair(last_batch_.first_segment_id, uint64_t{0}))
       return;
     report_damage(last_batch_.first_segment_id, 0);
     handlers_.handle_digest(last_batch_.state_digest);
@@ -128,7 +138,8 @@ class Replay {
  private:
   /// Returns the header at `offset`, if it is of a batch that follows those read so far.
   [[nodiscard]] std::optional<BatchHeader> find_header(const Segment& segment, uint64_t offset) const {
-    const auto header = parse_batch_header(std::string_view(segment.bytes).substr(offset)).value_or(std::nullopt);
+    const auto header =
+        parse_batch_header(std::string_view(segment.bytes).substr(offset)).value_or(std::nullopt);
     const bool is_later = header && header->journal_id == journal_id_ && header->segment_id == segment.id &&
                           header->sequence > last_batch_.sequence;
     return is_later ? header : std::nullopt;
@@ -146,10 +157,11 @@ class Replay {
     }
     if (!extents) return false;
     for (const RecordExtent& extent : *extents) {
-      RecordCursor cursor(bytes.substr(extent.begin_offset, extent.end_offset - extent.begin_offset), segment.id,
-                          offset + extent.begin_offset);
+      RecordCursor cursor(bytes.substr(extent.begin_offset, extent.end_offset - extent.begin_offset),
+                          segment.id, offset + extent.begin_offset);
       if (!extent.is_intact)
-        report_damage(segment.id, offset + extent.begin_offset, cursor.advance() ? &cursor.get_record() : nullptr);
+        report_damage(segment.id, offset + extent.begin_offset,
+                      cursor.advance() ? &cursor.get_record() : nullptr);
       while (extent.is_intact && cursor.advance())
         RETURN_IF_ERROR(handlers_.handle_record(cursor.get_record(), cursor.get_span()));
     }
@@ -185,7 +197,9 @@ class TailLocator {
  public:
   TailLocator(uint64_t first_segment_id, uint64_t last_segment_id, uint64_t segment_bytes)
       : segment_bytes_(segment_bytes),
-        tail_{.segment_id = first_segment_id, .first_segment_id = first_segment_id, .last_segment_id = last_segment_id} {}
+        tail_{.segment_id = first_segment_id,
+              .first_segment_id = first_segment_id,
+              .last_segment_id = last_segment_id} {}
 
   /// Unless readable batches follow, the journal ends ambiguously in this segment.
   void skip_segment(uint64_t segment_id) { move_tail(segment_id, segment_bytes_, true); }
@@ -199,10 +213,12 @@ class TailLocator {
   void add_segment(const Segment& segment, uint64_t end_offset) {
     if (end_offset > 0) move_tail(segment.id, end_offset, false);
     tail_.sector_tables[segment.id] = std::make_shared<SectorTable>(segment.bytes);
-    if (auto table = refresh_sector_table(segment, end_offset)) outdated_tables_.emplace(segment.id, *std::move(table));
+    if (auto table = refresh_sector_table(segment, end_offset))
+      outdated_tables_.emplace(segment.id, *std::move(table));
   }
 
-  StatusOr<JournalTail> finish(JournalStorage& storage, const BatchHeader& last_batch, uint64_t new_journal_id) {
+  StatusOr<JournalTail> finish(JournalStorage& storage, const BatchHeader& last_batch,
+                               uint64_t new_journal_id) {
     tail_.sequence = last_batch.sequence;
     tail_.journal_id = tail_.sequence != 0 ? last_batch.journal_id : new_journal_id;
     for (const auto& [segment_id, table] : tail_.sector_tables) {
@@ -238,7 +254,8 @@ StatusOr<JournalTail> replay_journal(JournalStorage& storage, uint64_t segment_b
   TailLocator locator(segment_ids.front(), segment_ids.back(), segment_bytes);
   uint64_t expected_segment_id = segment_ids.front();
   for (const uint64_t segment_id : segment_ids) {
-    if (std::exchange(expected_segment_id, segment_id + 1) != segment_id) locator.skip_segment(segment_id - 1);
+    if (std::exchange(expected_segment_id, segment_id + 1) != segment_id)
+      locator.skip_segment(segment_id - 1);
     ASSIGN_OR_RETURN(const bool is_summarized, replay.read_summary(storage, segment_id));
     if (is_summarized) {
       locator.add_summarized_segment(segment_id);
@@ -246,8 +263,9 @@ StatusOr<JournalTail> replay_journal(JournalStorage& storage, uint64_t segment_b
     }
     ASSIGN_OR_RETURN(const Segment segment, load_segment(storage, segment_id, segment_bytes));
     ASSIGN_OR_RETURN(const uint64_t end_offset, replay.read_segment(segment));
-    replay.may_have_synced_batch(segment, end_offset, segment_bytes) ? locator.skip_segment(segment_id)
-                                                                     : locator.add_segment(segment, end_offset);
+    replay.may_have_synced_batch(segment, end_offset, segment_bytes)
+        ? locator.skip_segment(segment_id)
+        : locator.add_segment(segment, end_offset);
   }
   replay.check_journal_start();
   ASSIGN_OR_RETURN(JournalTail tail, locator.finish(storage, replay.get_last_batch(), new_journal_id));
@@ -264,11 +282,12 @@ Status summarize_segment(JournalStorage& storage, uint64_t journal_id, uint64_t 
                                   summary.add_record(record, span);
                                   return OkStatus();
                                 },
-                                [&](const SegmentSpan&, const Record*) { is_damaged = true; }, [](uint64_t) {}};
+                                [&](const SegmentSpan&, const Record*) { is_damaged = true; },
+                                [](uint64_t) {}};
   ASSIGN_OR_RETURN(std::string bytes, storage.read(segment_id, 0, UINT32_MAX));
   Replay replay(journal_id, handlers);
-  ASSIGN_OR_RETURN(const uint64_t end_offset,
-                   replay.read_segment({segment_id, std::move(bytes), SectorTable::load(storage, segment_id)}));
+  ASSIGN_OR_RETURN(const uint64_t end_offset, replay.read_segment({segment_id, std::move(bytes),
+                                                                   SectorTable::load(storage, segment_id)}));
   if (is_damaged || end_offset == 0 || replay.get_first_offset() != 0)
     return make_error(StatusCode::kDataLoss, "segment {} is damaged", segment_id);
   summary.add_batch(replay.get_first_batch(), 0);

@@ -25,13 +25,15 @@ ReplayResult replay(JournalStorage& storage) {
                                   result.positions.push_back(record.lsn.value);
                                   return OkStatus();
                                 },
-                                [&](const SegmentSpan&, const Record*) { result.has_damage = true; }, [](uint64_t) {}};
+                                [&](const SegmentSpan&, const Record*) { result.has_damage = true; },
+                                [](uint64_t) {}};
   result.is_ambiguous = replay_journal(storage, kSegmentBytes, kJournalId, handlers).value().is_ambiguous;
   return result;
 }
 
 /// Writes a batch with one record, whose position is the sequence number.
-void write_batch(JournalStorage& storage, const BatchHeader& header, uint64_t offset, std::string_view payload) {
+void write_batch(JournalStorage& storage, const BatchHeader& header, uint64_t offset,
+                 std::string_view payload) {
   SectorTable sectors = SectorTable::load(storage, header.segment_id).value_or(SectorTable());
   BatchBuilder builder;
   builder.add_record({RecordType::kWal, TimelineId(1), Lsn(header.sequence), payload});
@@ -44,7 +46,8 @@ void write_segment(JournalStorage& storage, uint64_t segment_id, uint64_t first_
   ASSERT_OK(storage.create_segment(segment_id, kSegmentBytes, true));
   SectorTable().store(storage, kJournalId, segment_id);
   for (uint64_t index = 0; index < 3; ++index)
-    write_batch(storage, {kJournalId, segment_id, first_sequence + index, first_segment_id}, index * kBlockBytes, "payload");
+    write_batch(storage, {kJournalId, segment_id, first_sequence + index, first_segment_id},
+                index * kBlockBytes, "payload");
 }
 
 TEST(JournalTest, ReplaysFilesAndIgnoresContentOfRecycledSegment) {
@@ -83,7 +86,8 @@ TEST(JournalTest, EveryFlippedBitIsReportedAndCostsOneRecord) {
       std::vector<uint64_t> expected_positions{1, 2, 3, 4, 5, 6};
       std::erase(expected_positions, batch_index + 1);
       EXPECT_EQ(result.positions, expected_positions) << offset;
-      EXPECT_TRUE(result.has_damage || (batch_index == 5 && result.is_ambiguous)) << batch_index << " " << offset;
+      EXPECT_TRUE(result.has_damage || (batch_index == 5 && result.is_ambiguous))
+          << batch_index << " " << offset;
     }
   }
 }

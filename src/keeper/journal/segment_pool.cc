@@ -30,7 +30,8 @@ uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std:
 Status ignore_missing_file(const Status& status) { return absl::IsNotFound(status) ? OkStatus() : status; }
 
 /// Returns null if the segment is missing, short or unreadable. Blocks.
-std::shared_ptr<SectorTable> compute_sector_table(JournalStorage& storage, uint64_t segment_id, uint64_t segment_bytes) {
+std::shared_ptr<SectorTable> compute_sector_table(JournalStorage& storage, uint64_t segment_id,
+                                                  uint64_t segment_bytes) {
   auto table = std::make_shared<SectorTable>();
   for (uint64_t offset = 0; offset < segment_bytes; offset += kBackgroundRequestBytes) {
     const uint64_t size_bytes = std::min(kBackgroundRequestBytes, segment_bytes - offset);
@@ -70,7 +71,8 @@ void SegmentPool::set_current_segment(uint64_t segment_id) {
 
 void SegmentPool::record_durable_batch(uint64_t segment_id, uint64_t first_segment_id) {
   durable_segment_id_ = segment_id;
-  if (sector_tables_.begin()->first + kMaxClosedSectorTableCount < segment_id) sector_tables_.erase(sector_tables_.begin());
+  if (sector_tables_.begin()->first + kMaxClosedSectorTableCount < segment_id)
+    sector_tables_.erase(sector_tables_.begin());
   if (first_segment_id <= first_needed_segment_id_) return;
   first_needed_segment_id_ = first_segment_id;
   while (!summaries_.empty() && summaries_.front()->get_segment_id() < first_segment_id)
@@ -115,7 +117,8 @@ void SegmentPool::start_next_operation() {
     recycle_segment();
   } else if (first_id < first_needed_segment_id_ && (!is_busy || now >= next_removal_time_)) {
     next_removal_time_ = now + kRemovalInterval;
-    run_operation([=] { return ignore_missing_file(storage->remove_segment(first_id)); }, [this] { sector_tables_.erase(first_segment_id_++); });
+    run_operation([=] { return ignore_missing_file(storage->remove_segment(first_id)); },
+                  [this] { sector_tables_.erase(first_segment_id_++); });
   } else if (get_spare_count() < options_.spare_segment_count && now >= next_creation_time_) {
     create_segment();
   } else if (get_spare_count() > max_spare_count) {

@@ -30,7 +30,9 @@ class SegmentPool {
 
   [[nodiscard]] uint64_t get_last_segment_id() const { return last_segment_id_; }
   /// `segment_id` is a prepared segment that is not closed. The journal's writer thread updates the table.
-  [[nodiscard]] std::shared_ptr<SectorTable> get_sector_table(uint64_t segment_id) const { return sector_tables_.at(segment_id); }
+  [[nodiscard]] std::shared_ptr<SectorTable> get_sector_table(uint64_t segment_id) const {
+    return sector_tables_.at(segment_id);
+  }
   [[nodiscard]] uint64_t get_size_bytes() const;
   /// Returns by how much the journal's content can grow within the disk quota and the file system.
   [[nodiscard]] uint64_t get_available_bytes() const;

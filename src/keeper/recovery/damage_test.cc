@@ -10,7 +10,9 @@ namespace {
 using DamageFunction = std::function<void(std::string& segment, size_t batch_offset)>;
 
 const std::map<std::string, DamageFunction>& get_damage_kinds() {
-  const auto flip_bit = [](size_t offset) { return [=](std::string& bytes, size_t start) { bytes[start + offset] ^= 1; }; };
+  const auto flip_bit = [](size_t offset) {
+    return [=](std::string& bytes, size_t start) { bytes[start + offset] ^= 1; };
+  };
   const auto fill_range = [](size_t offset, size_t size, char value) {
     return [=](std::string& bytes, size_t start) { bytes.replace(start + offset, size, size, value); };
   };
@@ -45,7 +47,8 @@ class DamageTest : public RecoveryTest, public testing::WithParamInterface<std::
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(AllKinds, DamageTest, testing::ValuesIn(list_damage_names()), [](const auto& info) { return info.param; });
+INSTANTIATE_TEST_SUITE_P(AllKinds, DamageTest, testing::ValuesIn(list_damage_names()),
+                         [](const auto& info) { return info.param; });
 
 TEST_P(DamageTest, AcknowledgedLastBatchWaitsForPeerThatHasIt) {
   writer.unreachable_keeper_ids = {"keeper-2"};
@@ -129,7 +132,8 @@ TEST(DamageSweepTest, LossOfAnyBlocksAroundTruncationServesNoDivergentWal) {
 TEST_F(RecoveryTest, DamagedVoteIsNotGrantedAgain) {
   writer.stop();
   constexpr uint64_t kNonce = 0x1122334455667788;
-  for (const size_t index : {0, 1}) ASSERT_OK(cluster.call(index, &Keeper::handle_vote, make_vote(5, kNonce)));
+  for (const size_t index : {0, 1})
+    ASSERT_OK(cluster.call(index, &Keeper::handle_vote, make_vote(5, kNonce)));
   cluster.run_for(3s);
   hosts[0].cut_power();
   hosts[1].cut_power();

@@ -15,7 +15,11 @@ constexpr Duration kIdleMarkerInterval = 1s;
 
 DiskVerifier::DiskVerifier(const Options& options, Environment& environment, LogStore& store,
                            Handlers handlers)
-    : options_(options), environment_(environment), store_(store), handlers_(std::move(handlers)), peer_witnesses_(options, store) {}
+    : options_(options),
+      environment_(environment),
+      store_(store),
+      handlers_(std::move(handlers)),
+      peer_witnesses_(options, store) {}
 
 Status DiskVerifier::start() {
   ASSIGN_OR_RETURN(storage_identity_, environment_.get_storage().get_identity());
@@ -27,7 +31,8 @@ Status DiskVerifier::start() {
   const std::optional<proto::DiskMarker> local_marker = environment_.get_local_witness().read_local_marker();
   const bool has_local_marker = local_marker && consensus::contains_marker(state.lineage(), *local_marker);
   if (local_marker && !has_local_marker) mark_disk_stale(*local_marker);
-  peer_witnesses_.start(has_local_marker && local_marker->incarnation() == state.lineage().rbegin()->incarnation());
+  peer_witnesses_.start(has_local_marker &&
+                        local_marker->incarnation() == state.lineage().rbegin()->incarnation());
   store_.save_state();
   // The next local marker replaces the evidence, so the verdict has to be durable first.
   store_.get_journal().run_when_durable([this] { store_.start_local_markers(); });

@@ -9,8 +9,8 @@
 
 namespace baton::keeper {
 
-/// Decides after a start whether the disk can be trusted without recovery from the peers, and publishes the markers
-/// that the next start is checked against. README.md has the rules.
+/// Decides after a start whether the disk can be trusted without recovery from the peers, and publishes the
+/// markers that the next start is checked against. README.md has the rules.
 ///
 /// The steps run in order, each retried until it succeeds: read the witness's marker; make the verdict
 /// durable; write a new marker; join the logs that the catalog lists; then publish markers periodically.
@@ -40,7 +40,9 @@ class DiskVerifier {
   void publish_shutdown(std::function<void()> finish);
 
   /// Whether a log that the journal lacks is one that this keeper never voted in.
-  [[nodiscard]] bool has_all_logs() const { return published_marker_.incarnation() != 0 && store_.get_state().has_all_logs(); }
+  [[nodiscard]] bool has_all_logs() const {
+    return published_marker_.incarnation() != 0 && store_.get_state().has_all_logs();
+  }
   /// Whether has_all_logs is about to become true, unless the witness is down or contradicts the disk.
   [[nodiscard]] bool is_verdict_imminent() const;
   /// Whether the witness may still answer within `unverified_timeout`. Only a copy waits for a retry.

@@ -68,7 +68,8 @@ Log& Membership::create_log(TimelineId timeline, const proto::Configuration& con
   // Until then flush_lsn is 0, which must not be reported by a keeper that counts.
   store_.get_journal().run_when_durable([this, &log, verification] {
     if (log.verification == Verification::kNone)
-      log.verification = verification == Verification::kWitness ? verifier_.get_witness_verification(log) : verification;
+      log.verification =
+          verification == Verification::kWitness ? verifier_.get_witness_verification(log) : verification;
     handle_change_(log);
   });
   return log;

@@ -49,8 +49,10 @@ void PeerPoller::handle_request(const proto::PollPeerRequest& request,
   for (const proto::PollPeerRequest::Log& entry : request.logs()) {
     const TimelineId timeline(entry.timeline());
     if (entry.start_lsn() == 0 && store_.find_log(timeline) == nullptr) continue;
-    const Log* log = membership_.apply_configuration(timeline, entry.configuration(), Lsn(entry.start_lsn()));
-    if (log != nullptr) logs.push_back(log);
+    Log* log = membership_.apply_configuration(timeline, entry.configuration(), Lsn(entry.start_lsn()));
+    if (log == nullptr) continue;
+    store_.record_fork(*log, Lsn(entry.fork_lsn()));
+    logs.push_back(log);
   }
   auto send_reply = [this, logs, known_marker, peer_id = request.keeper_id(), handler = std::move(handler)] {
     proto::PollPeerReply reply;
@@ -70,7 +72,8 @@ bool PeerPoller::may_be_stale(const Log& log) const {
   if (log.is_active()) return false;
   const proto::Configuration& configuration = log.acceptor.get_configuration();
   const auto is_unchecked_voter = [&](const proto::NodeAddress& keeper) {
-    return consensus::is_voter(configuration, keeper.id()) && !verifier_.get_peer_witnesses().is_checked(keeper.id());
+    return consensus::is_voter(configuration, keeper.id()) &&
+           !verifier_.get_peer_witnesses().is_checked(keeper.id());
   };
   return log.acceptor.get_metadata().is_stale() || log.uncommitted_gap || verifier_.is_verdict_pending() ||
          std::ranges::any_of(consensus::list_keepers(configuration), is_unchecked_voter);
@@ -78,7 +81,8 @@ bool PeerPoller::may_be_stale(const Log& log) const {
 
 void PeerPoller::tick() {
   if (!marker_replies_.empty()) store_.save_state();
-  for (auto& send_reply : std::exchange(marker_replies_, {})) store_.get_journal().run_when_durable(std::move(send_reply));
+  for (auto& send_reply : std::exchange(marker_replies_, {}))
+    store_.get_journal().run_when_durable(std::move(send_reply));
   for (auto& [peer_id, peer] : peers_) send_request(peer);
 }
 
@@ -88,7 +92,8 @@ PeerPoller::Peer& PeerPoller::get_peer(const proto::NodeAddress& node) {
   return peer;
 }
 
-const proto::DiskMarker& PeerPoller::record_peer_marker(const std::string& peer_id, const proto::DiskMarker& marker) {
+const proto::DiskMarker& PeerPoller::record_peer_marker(const std::string& peer_id,
+                                                        const proto::DiskMarker& marker) {
   proto::DiskMarker& known_marker = (*store_.get_state().mutable_peer_markers())[peer_id];
   const bool is_new_incarnation = marker.incarnation() > known_marker.incarnation();
   if (consensus::is_marker_behind(known_marker, marker)) known_marker = marker;
@@ -101,7 +106,8 @@ void PeerPoller::send_request(Peer& peer) {
   if (peer.is_request_running || now < peer.retry_time) return;
   const std::optional<proto::DiskMarker> marker = verifier_.get_marker();
   if (!marker) return;
-  const bool is_marker_due = now >= peer.next_marker_time && consensus::is_marker_behind(peer.sent_marker, *marker);
+  const bool is_marker_due =
+      now >= peer.next_marker_time && consensus::is_marker_behind(peer.sent_marker, *marker);
   if (peer.queued_timelines.empty() && !is_marker_due) return;
 
   auto request = std::make_shared<proto::PollPeerRequest>();
@@ -112,11 +118,13 @@ void PeerPoller::send_request(Peer& peer) {
     request->set_needs_durable_marker(is_marker_due && verifier_.is_etcd_late());
     if (is_marker_due) peer.next_marker_time = now + options_.marker_interval - kTickInterval / 2;
   }
-  while (peer.is_marker_checked && !peer.queued_timelines.empty() && request->logs_size() < kMaxLogsPerRequest) {
+  while (peer.is_marker_checked && !peer.queued_timelines.empty() &&
+         request->logs_size() < kMaxLogsPerRequest) {
     const Log& log = *store_.find_log(*peer.queued_timelines.begin());
     peer.queued_timelines.erase(peer.queued_timelines.begin());
     proto::PollPeerRequest::Log& entry = *request->add_logs();
     entry.set_timeline(log.timeline.value);
+    entry.set_fork_lsn(log.acceptor.get_metadata().fork_lsn());
     *entry.mutable_configuration() = log.acceptor.get_configuration();
     if (log.acceptor.get_term() != Term()) entry.set_start_lsn(log.acceptor.get_metadata().start_lsn());
   }
@@ -143,7 +151,8 @@ void PeerPoller::handle_reply(Peer& peer, const proto::PollPeerRequest& request,
       peer.is_request_running = true;
       verifier_.check_peer_marker(peer_id, reply->known_marker());
     }
-    if (request.needs_durable_marker()) verifier_.get_peer_witnesses().record_durable_marker(peer_id, peer.request_time);
+    if (request.needs_durable_marker())
+      verifier_.get_peer_witnesses().record_durable_marker(peer_id, peer.request_time);
     store_.merge_incarnations(reply->incarnations());
     record_peer_marker(peer_id, reply->marker());
     if (!peer.is_marker_checked) {

@@ -14,7 +14,8 @@ void PeerWitnesses::start(bool has_last_batch) {
 void PeerWitnesses::record_check(const std::string& peer_id, const proto::DiskMarker& known_marker) {
   checked_peer_ids_.insert(peer_id);
   // A witness without any marker has lost its own disk.
-  if (known_marker.incarnation() != 0 && std::ranges::count(store_.get_state().witness_peer_ids(), peer_id) > 0)
+  if (known_marker.incarnation() != 0 &&
+      std::ranges::count(store_.get_state().witness_peer_ids(), peer_id) > 0)
     finish_check();
 }
 
@@ -50,7 +51,8 @@ void PeerWitnesses::finish_check() {
 bool PeerWitnesses::has_enough_checks(const proto::Configuration& configuration) const {
   // An incarnation that etcd never recorded was recorded by a quorum without this keeper, or by all voters.
   return !store_.get_state().has_unchecked_witness_peers() &&
-         consensus::has_quorum(configuration, [this](const std::string& keeper_id) { return is_checked(keeper_id); });
+         consensus::has_quorum(configuration,
+                               [this](const std::string& keeper_id) { return is_checked(keeper_id); });
 }
 
 }  // namespace baton::keeper

@@ -21,7 +21,9 @@ class PeerWitnesses {
   /// The disk has been compared with `known_marker`, the peer's latest marker from an earlier process.
   void record_check(const std::string& peer_id, const proto::DiskMarker& known_marker);
   /// The peer has synced the marker that was current at `request_time`.
-  void record_durable_marker(const std::string& peer_id, TimePoint request_time) { marker_times_[peer_id] = request_time; }
+  void record_durable_marker(const std::string& peer_id, TimePoint request_time) {
+    marker_times_[peer_id] = request_time;
+  }
   /// Stores in the journal which peers a later start has to consult.
   void update_journal(bool is_etcd_late);
   /// Ends the need to consult the witness peers of the previous process.

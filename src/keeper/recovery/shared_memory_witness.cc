@@ -29,11 +29,13 @@ uint32_t compute_marker_crc(const StoredMarker& marker) {
 StatusOr<FileDescriptor> open_private_object(const std::string& name) {
   FileDescriptor file(::shm_open(name.c_str(), O_RDWR | O_CREAT, 0600));
   struct stat attributes{};
-  if (!file.is_open() || ::fstat(file.get(), &attributes) != 0) return make_errno_error(errno, "cannot open it");
+  if (!file.is_open() || ::fstat(file.get(), &attributes) != 0)
+    return make_errno_error(errno, "cannot open it");
   if (attributes.st_uid != ::geteuid())
     return make_error(StatusCode::kPermissionDenied, "it belongs to uid={}", attributes.st_uid);
   // Later writes then cannot fail for lack of space.
-  if (::fallocate(file.get(), 0, 0, sizeof(StoredMarker)) != 0) return make_errno_error(errno, "cannot allocate it");
+  if (::fallocate(file.get(), 0, 0, sizeof(StoredMarker)) != 0)
+    return make_errno_error(errno, "cannot allocate it");
   return file;
 }
 
@@ -45,7 +47,8 @@ SharedMemoryWitness::SharedMemoryWitness(const std::filesystem::path& data_direc
   if (StatusOr<FileDescriptor> file = open_private_object(name_); file.ok()) {
     file_ = *std::move(file);
   } else {
-    spdlog::warn("the journal's position is not kept in the shared memory object {}: {}", name_, file.status());
+    spdlog::warn("the journal's position is not kept in the shared memory object {}: {}", name_,
+                 file.status());
   }
 }
 
@@ -53,7 +56,8 @@ std::optional<proto::DiskMarker> SharedMemoryWitness::read_local_marker() {
   std::array<char, sizeof(StoredMarker)> bytes{};
   if (!file_.is_open() || !read_at(file_.get(), bytes, 0).ok()) return std::nullopt;
   const auto stored = load_value<StoredMarker>(bytes.data());
-  if (stored.crc != compute_marker_crc(stored) || stored.version != StoredMarker().version) return std::nullopt;
+  if (stored.crc != compute_marker_crc(stored) || stored.version != StoredMarker().version)
+    return std::nullopt;
   proto::DiskMarker marker;
   marker.set_incarnation(stored.incarnation);
   marker.set_sequence(stored.sequence);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "consensus/fork_detection.h"
 #include "consensus/quorum.h"
 
 namespace baton::keeper {
@@ -66,12 +67,17 @@ void Synchronizer::handle_answer(Log& log, const std::string& peer_id, const pro
     const proto::LogMetadata& metadata = state->metadata();
     if (metadata.is_deleted()) membership_.remove_log(log.timeline, metadata.configuration(), true);
     membership_.apply_configuration(log.timeline, metadata.configuration(), Lsn(metadata.start_lsn()));
+    const Lsn commit_lsn = std::min(log.acceptor.get_commit_lsn(), Lsn(state->commit_lsn()));
+    store_.record_fork(
+        log, consensus::find_fork(log.acceptor.get_metadata(), metadata, commit_lsn).value_or(Lsn()));
+    store_.record_fork(log, Lsn(metadata.fork_lsn()));
   }
   const auto position = syncs_.find(log.timeline);
   if (position == syncs_.end()) return;
   Sync& sync = position->second;
   sync.awaited_peer_ids.erase(peer_id);
-  if (state == nullptr || state->incarnation() < store_.get_incarnation(peer_id) || log.is_removed()) {
+  if (state == nullptr || state->incarnation() < store_.get_incarnation(peer_id) || log.is_removed() ||
+      log.is_diverged()) {
     sync.failed_peer_ids.insert(peer_id);
   } else {
     sync.failed_peer_ids.erase(peer_id);
@@ -149,6 +155,8 @@ void Synchronizer::advance(Sync& sync) {
     if (!sync.is_fetching) syncs_.erase(log.timeline);
     return;
   }
+  // The entry remains, so that its polls tell every peer of the fork.
+  if (log.is_diverged()) return;
   adopt_peer_history(sync);
   adopt_peer_positions(sync);
   if (log.uncommitted_gap && log.pending_checkpoint_count == 0) {
@@ -247,10 +255,12 @@ void Synchronizer::discard_unreplicated_wal(Sync& sync) {
   const Lsn gap_lsn = log.uncommitted_gap->start_lsn;
   const auto has_wal = [&](const auto& entry) {
     const proto::PeerLogState& peer = entry.second;
-    return !peer.metadata().is_stale() && std::min(find_common_lsn(log, peer), Lsn(peer.flush_lsn())) > gap_lsn;
+    return !peer.metadata().is_stale() &&
+           std::min(find_common_lsn(log, peer), Lsn(peer.flush_lsn())) > gap_lsn;
   };
   if (std::ranges::any_of(sync.peers, has_wal)) return;
-  spdlog::warn("timeline {} discards its WAL from the damage at {}, which no peer has", log.timeline, gap_lsn);
+  spdlog::warn("timeline {} discards its WAL from the damage at {}, which no peer has", log.timeline,
+               gap_lsn);
   log.acceptor.discard_from(gap_lsn);
   store_.save_metadata(log);
 }
@@ -277,11 +287,13 @@ std::optional<Synchronizer::Fetch> Synchronizer::find_fetch(Sync& sync) {
     const Lsn common_lsn = find_common_lsn(log, peer);
     const Lsn lsn = std::min(common_lsn, Lsn(peer.flush_lsn()));
     if (log.uncommitted_gap) {
-      if (gap && lsn > gap->start_lsn) return Fetch{peer_id, {gap->start_lsn, std::min(gap->end_lsn, lsn)}, true};
+      if (gap && lsn > gap->start_lsn)
+        return Fetch{peer_id, {gap->start_lsn, std::min(gap->end_lsn, lsn)}, true};
     } else if (lsn > best_lsn && can_extend(log)) {
       best_lsn = lsn;
       fetch = Fetch{peer_id, {end_lsn, common_lsn}};
-    } else if (const Lsn valid_lsn = std::max(lsn, Lsn(peer.commit_lsn())); !fetch && gap && valid_lsn > gap->start_lsn) {
+    } else if (const Lsn valid_lsn = std::max(lsn, Lsn(peer.commit_lsn()));
+               !fetch && gap && valid_lsn > gap->start_lsn) {
       // Committed WAL is the same in all histories.
       fetch = Fetch{peer_id, {gap->start_lsn, std::min(gap->end_lsn, valid_lsn)}, true};
     }
@@ -356,8 +368,8 @@ void Synchronizer::finish_fetch(Sync& sync) {
 bool Synchronizer::store_fetched_wal(Log& log, const Fetch& fetch, const proto::FetchWalReply& reply,
                                      std::string_view wal) {
   const Lsn start_lsn = fetch.range.start_lsn;
-  const Lsn end_lsn = fetch.is_gap ? std::min(fetch.range.end_lsn, log.acceptor.get_end_lsn())
-                          : fetch.range.end_lsn;
+  const Lsn end_lsn =
+      fetch.is_gap ? std::min(fetch.range.end_lsn, log.acceptor.get_end_lsn()) : fetch.range.end_lsn;
   if (end_lsn <= start_lsn || wal.empty() || !store_.get_journal().has_space(wal.size())) return false;
   wal = wal.substr(0, end_lsn - start_lsn);
   fetch_budget_bytes_ -= static_cast<int64_t>(wal.size());

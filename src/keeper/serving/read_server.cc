@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "consensus/fork_detection.h"
 #include "log_client/wal_archive.h"
 
 namespace baton::keeper {
@@ -18,11 +19,22 @@ uint64_t limit_read_size(uint64_t max_bytes) {
   return max_bytes == 0 ? kMaxReadBytes : std::min(max_bytes, kMaxReadBytes);
 }
 
-proto::ReadWalReply make_reply(const Log& log) {
+/// `end_lsn` is the end of the payload, or 0 without one.
+proto::ReadWalReply make_reply(const Log& log, Lsn end_lsn = {}) {
   proto::ReadWalReply reply;
-  reply.set_commit_lsn(log.readable_lsn.value);
+  if (end_lsn != Lsn() && end_lsn <= log.get_served_lsn())
+    reply.set_end_term(
+        consensus::find_writer_term(log.durable_metadata.history(), Lsn(end_lsn.value - 1)).value);
+  reply.set_commit_lsn(log.get_served_lsn().value);
   reply.set_uploaded_lsn(log.uploaded_lsn.value);
   return reply;
+}
+
+/// A waiting read gets an empty reply in that case, and Keeper records the fork when the reader asks again.
+bool is_from_other_fork(const Log& log, const proto::ReadWalRequest& request) {
+  return consensus::find_reader_fork(log.durable_metadata.history(), log.readable_lsn,
+                                     Term(request.previous_term()), Lsn(request.start_lsn()))
+      .has_value();
 }
 
 Status make_not_local_error(const Log& log, Lsn lsn) {
@@ -66,7 +78,9 @@ void ReadServer::fetch_wal(Log& log, const proto::FetchWalRequest& request,
 }
 
 void ReadServer::serve_waiting_reads(Log& log) {
-  serve_reads_if(log, [&](const Read& read) { return Lsn(read.request.start_lsn()) < log.readable_lsn; });
+  serve_reads_if(log, [&](const Read& read) {
+    return Lsn(read.request.start_lsn()) < log.readable_lsn || is_from_other_fork(log, read.request);
+  });
 }
 
 void ReadServer::tick() {
@@ -98,7 +112,11 @@ void ReadServer::serve_reads_if(Log& log, const std::function<bool(const Read&)>
 
 void ReadServer::serve_read(Log& log, Read read) {
   const Lsn start_lsn(read.request.start_lsn());
-  if (start_lsn >= log.readable_lsn) return read.handler(make_reply(log), {});
+  if (start_lsn >= log.get_served_lsn() || is_from_other_fork(log, read.request))
+    return read.handler(make_reply(log), {});
+  if (log.is_diverged())
+    read.request.set_max_bytes(
+        std::min(limit_read_size(read.request.max_bytes()), log.get_served_lsn() - start_lsn));
   const uint64_t max_bytes = limit_read_size(read.request.max_bytes());
   const LsnRange range{
       start_lsn, WalReader::find_read_end(log, {start_lsn, std::min(log.readable_lsn, start_lsn + max_bytes)},
@@ -108,13 +126,13 @@ void ReadServer::serve_read(Log& log, Read read) {
     return read_archive(log, std::move(read));
   }
   if (const auto cached = reader_.find_cached(log, range))
-    return read.handler(make_reply(log), cached->bytes);
+    return read.handler(make_reply(log, range.end_lsn), cached->bytes);
   if (const Status status = begin_background_read(); !status.ok()) return read.handler(status, {});
-  reader_.read(log, range, [this, &log, handler = std::move(read.handler)](StatusOr<std::string> wal) {
+  reader_.read(log, range, [this, &log, range, handler = std::move(read.handler)](StatusOr<std::string> wal) {
     --background_read_count_;
     // Another keeper, or this one later, can serve what is damaged here.
     if (!wal.ok()) return handler(Status(StatusCode::kUnavailable, wal.status().message()), {});
-    handler(make_reply(log), *wal);
+    handler(make_reply(log, range.end_lsn), *wal);
   });
 }
 

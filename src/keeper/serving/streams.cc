@@ -11,6 +11,7 @@ constexpr Duration kPressureInterval = 50ms;
 
 proto::LogState::Status get_status(const Log& log) {
   if (log.is_removed()) return proto::LogState::REMOVED;
+  if (log.is_diverged()) return proto::LogState::DIVERGED;
   // A crash would undo a recovery that is not yet durable, after a membership change has relied on it.
   return log.is_active() && !log.durable_metadata.is_stale() ? proto::LogState::ACTIVE
                                                              : proto::LogState::RECOVERING;
@@ -53,8 +54,11 @@ proto::LogState Streams::make_state(TimelineId timeline, bool has_history) const
   }
   state.set_last_log_term(log->get_position().last_log_term.value);
   // WAL after an uncommitted gap may yet be discarded, and a reported position must not decrease in a term.
-  state.set_flush_lsn((log->uncommitted_gap ? std::max(log->uncommitted_gap->start_lsn, log->readable_lsn) : log->flush_lsn).value);
+  state.set_flush_lsn(
+      (log->uncommitted_gap ? std::max(log->uncommitted_gap->start_lsn, log->readable_lsn) : log->flush_lsn)
+          .value);
   state.set_commit_lsn(log->readable_lsn.value);
+  state.set_fork_lsn(log->acceptor.get_metadata().fork_lsn());
   state.set_start_lsn(log->acceptor.get_metadata().start_lsn());
   state.set_uploaded_lsn(log->uploaded_lsn.value);
   *state.mutable_writer() = log->durable_metadata.writer();

@@ -17,6 +17,8 @@ void collect_tenant_metrics(Keeper& keeper, const catalog::CatalogCache& catalog
     add_gauge("baton_keeper_log_flush_lsn_bytes", "The end of this keeper's durable WAL", state.flush_lsn());
     add_gauge("baton_keeper_log_is_writer_silent", "1 while the tenant has no live primary",
               state.is_writer_silent());
+    add_gauge("baton_keeper_log_is_diverged", "1 if two histories have committed different WAL",
+              state.fork_lsn() != 0);
     add_gauge("baton_keeper_log_quota_usage_ratio", "Used fraction of the log quota", pressure.quota_usage());
     add_gauge("baton_keeper_log_upload_lag_bytes", "Committed WAL that is not in object storage",
               get_lag_bytes(state.uploaded_lsn()));

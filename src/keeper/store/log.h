@@ -22,10 +22,16 @@ struct Log {
   Log(TimelineId log_timeline, JournalUsage& usage) : timeline(log_timeline), index(usage) {}
 
   [[nodiscard]] bool is_removed() const { return acceptor.get_metadata().is_removed(); }
+  [[nodiscard]] bool is_diverged() const { return acceptor.get_metadata().fork_lsn() != 0; }
+  /// Returns the end of the WAL that readers and object storage may get.
+  [[nodiscard]] Lsn get_served_lsn() const {
+    return is_diverged() ? std::min(readable_lsn, Lsn(acceptor.get_metadata().fork_lsn())) : readable_lsn;
+  }
   [[nodiscard]] bool is_verified() const { return verification >= Verification::kWitness; }
   /// Whether this keeper is eligible for the log's quorums.
   [[nodiscard]] bool is_active() const {
-    return is_verified() && !acceptor.get_metadata().is_stale() && !is_removed() && !uncommitted_gap;
+    return is_verified() && !acceptor.get_metadata().is_stale() && !is_removed() && !uncommitted_gap &&
+           !is_diverged();
   }
   /// Requires that no checkpoint is queued.
   void update_uncommitted_gap() { uncommitted_gap = index.find_gap({acceptor.get_commit_lsn(), flush_lsn}); }

@@ -39,10 +39,11 @@ LogStore::LogStore(const Options& options, Environment& environment, Handlers ha
 
 Status LogStore::open() {
   const RecordHandler handle_record = std::bind_front(&LogStore::apply_record, this);
-  ASSIGN_OR_RETURN(const JournalTail tail,
-                   replay_journal(environment_.get_storage(), options_.segment_bytes, environment_.generate_random_id(),
-                                  {handle_record, std::bind_front(&LogStore::handle_damage, this),
-                                   std::bind_front(&LogStore::handle_digest, this)}));
+  ASSIGN_OR_RETURN(
+      const JournalTail tail,
+      replay_journal(environment_.get_storage(), options_.segment_bytes, environment_.generate_random_id(),
+                     {handle_record, std::bind_front(&LogStore::handle_damage, this),
+                      std::bind_front(&LogStore::handle_digest, this)}));
   if (!state_.keeper_id().empty() && state_.keeper_id() != options_.keeper_id) {
     return make_error(StatusCode::kFailedPrecondition, "the journal belongs to keeper {}, not to {}",
                       state_.keeper_id(), options_.keeper_id);
@@ -53,7 +54,8 @@ Status LogStore::open() {
       options_, environment_, tail,
       Journal::Handlers{handle_record, [this] { finish_batch(); }, handlers_.handle_new_segment});
   if (tail.is_ambiguous) {
-    spdlog::error("the journal is damaged after batch {}, so each log has to recover from its peers", tail.sequence);
+    spdlog::error("the journal is damaged after batch {}, so each log has to recover from its peers",
+                  tail.sequence);
     state_.set_needs_peer_recovery(true);
   }
   if (may_lack_metadata_) state_.set_has_all_logs(false);
@@ -93,7 +95,8 @@ void LogStore::handle_damage(const SegmentSpan& span, const Record* unverified_r
   });
   for (const auto& [timeline, log] : logs_) damage_tracker_.handle_damage(*log);
   if (unverified_record == nullptr || unverified_record->type != RecordType::kWal) return;
-  if (Log* log = find_log(unverified_record->timeline)) set_replayed_end_lsn(*log, unverified_record->end_lsn);
+  if (Log* log = find_log(unverified_record->timeline))
+    set_replayed_end_lsn(*log, unverified_record->end_lsn);
 }
 
 void LogStore::handle_digest(uint64_t state_digest) {
@@ -156,6 +159,15 @@ void LogStore::save_progress(Log& log) {
   if (payload == log.saved_progress.SerializeAsString()) return;
   log.saved_progress = progress;
   append_record({.type = RecordType::kLogProgress, .timeline = log.timeline, .payload = payload});
+}
+
+void LogStore::record_fork(Log& log, Lsn fork_lsn) {
+  if (fork_lsn == Lsn() || log.is_removed()) return;
+  if (!log.is_diverged())
+    spdlog::error("timeline {} has two committed histories from {}; run `baton tenant recover`", log.timeline,
+                  fork_lsn);
+  log.acceptor.record_fork(fork_lsn);
+  save_metadata(log);
 }
 
 LogStore::AppendResult LogStore::append_wal(Log& log, Lsn start_lsn, std::string_view wal) {

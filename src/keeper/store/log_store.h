@@ -34,8 +34,8 @@ class LogStore {
 
   LogStore(const Options& options, Environment& environment, Handlers handlers);
 
-  /// Replays the journal, which blocks, and starts a new incarnation. Damaged WAL becomes a gap in its log. If
-  /// damage may have hidden anything else, every log becomes stale.
+  /// Replays the journal, which blocks, and starts a new incarnation. Damaged WAL becomes a gap in its log.
+  /// If damage may have hidden anything else, every log becomes stale.
   Status open();
   /// From now on, gives the local witness the marker of each batch before anything in it is confirmed.
   void start_local_markers();
@@ -53,6 +53,9 @@ class LogStore {
   void save_checkpoint(Log& log);
   /// Queues the commit, upload and trim positions if they have changed.
   void save_progress(Log& log);
+
+  /// Makes the log diverged, unless `fork_lsn` is 0.
+  void record_fork(Log& log, Lsn fork_lsn);
 
   enum class AppendResult { kAccepted, kGap, kNoSpace };
   /// Extends the log by the part of `wal` that it lacks. `wal` belongs to the installed history.

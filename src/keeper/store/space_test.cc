@@ -125,7 +125,7 @@ TEST_F(SpaceTest, SummariesNeedNoReadAndEqualThoseReadFromSegments) {
   EXPECT_EQ(storage.read_bytes, 0);
   MemoryStorage copy = storage;
   for (const auto& [segment_id, summary] : storage.summaries) {
-    ASSERT_OK(summarize_segment(copy, segment_id));
+    ASSERT_OK(summarize_segment(copy, SectorTable::load(copy, segment_id)->get_journal_id(), segment_id));
     EXPECT_EQ(copy.summaries[segment_id], summary) << segment_id;
   }
 }

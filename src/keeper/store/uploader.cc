@@ -60,6 +60,8 @@ void Uploader::handle_upload_progress(Log& log, const proto::UploadProgress& pro
 }
 
 void Uploader::upload_until(Log& log, Lsn lsn, std::function<void(const Status&)> handler) {
+  if (log.is_diverged())
+    return handler(make_error(StatusCode::kDataLoss, "timeline {} has diverged", log.timeline));
   if (lsn <= log.uploaded_lsn) return handler(OkStatus());
   Backlog& backlog = get_backlog(log);
   if (backlog.waiters.size() >= kMaxWaiterCount) {
@@ -111,7 +113,7 @@ uint64_t Uploader::get_upload_bytes(const Log& log) const {
 
 bool Uploader::is_upload_due(const Backlog& backlog, TimePoint now) const {
   const Log& log = *backlog.log;
-  if (log.readable_lsn <= backlog.next_lsn || now < backlog.retry_time) return false;
+  if (log.readable_lsn <= backlog.next_lsn || now < backlog.retry_time || log.is_diverged()) return false;
   if (backlog.running_count >= (backlog.last_error.ok() ? kMaxConcurrentUploadsPerLog : 1)) return false;
   const int64_t rank = log.has_taken_over_uploads ? 0 : get_rank(log, options_.keeper_id);
   for (const Waiter& waiter : backlog.waiters) {

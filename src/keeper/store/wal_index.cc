@@ -8,7 +8,8 @@ void WalIndex::insert(const WalRun& run, const SegmentSpan& damage) {
   erase({run.start_lsn, run.end_lsn});
   const auto previous = runs_.find(run.start_lsn);
   if (previous == runs_.end() || !can_merge_spans(previous->second.span, run.span)) return add_run(run);
-  if (damage.segment_id == run.span.segment_id && previous->second.span.end_offset <= damage.begin_offset) return add_run(run);
+  if (damage.segment_id == run.span.segment_id && previous->second.span.end_offset <= damage.begin_offset)
+    return add_run(run);
   WalRun merged = take_run(previous);
   merged.end_lsn = run.end_lsn;
   merged.span.end_offset = run.span.end_offset;

@@ -81,7 +81,10 @@ class SimulatedHost : public SimulatedProcess, public Environment, public Contro
   StatusOr<std::vector<proto::TenantRecord>> list_tenants() override;
 
   std::optional<proto::DiskMarker> read_local_marker() override { return local_marker; }
-  void write_local_marker(const proto::DiskMarker& marker) override { local_marker = marker; keeps_local_marker = false; }
+  void write_local_marker(const proto::DiskMarker& marker) override {
+    local_marker = marker;
+    keeps_local_marker = false;
+  }
   void remove_local_marker() override { local_marker.reset(); }
 
   Options options;

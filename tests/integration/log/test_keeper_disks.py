@@ -105,7 +105,7 @@ def test_corrupt_journal_is_repaired_under_load(cluster):
             segment.write(b"damage")
         cluster.start_node("keeper-1")
         cluster.wait_until_up("keeper-1")
-        assert "the journal is corrupt" in cluster.read_log("keeper-1")
+        assert "the journal is damaged" in cluster.read_log("keeper-1")
         cluster.kill_node("keeper-2")
         assert load.wait_for_progress() < 10
     load.check_durability()
@@ -196,6 +196,8 @@ def test_keeper_with_3000_logs_restarts_within_3_seconds_and_stays_idle(cluster)
     def is_idle_for_a_second():
         cpu_seconds, written_bytes = sum(process.cpu_times()[:2]), process.io_counters().write_bytes
         time.sleep(1)
-        return sum(process.cpu_times()[:2]) - cpu_seconds < 0.03 and process.io_counters().write_bytes == written_bytes
+        # An idle keeper writes one empty batch per second, for its marker.
+        has_one_batch = process.io_counters().write_bytes <= written_bytes + 4096
+        return sum(process.cpu_times()[:2]) - cpu_seconds < 0.03 and has_one_batch
 
     wait_until(is_idle_for_a_second, "an idle keeper")
