@@ -1,4 +1,4 @@
-# When a restarted keeper counts
+# When a restarted keeper is eligible for a quorum
 
 ## Problem
 
@@ -10,8 +10,8 @@ power, and one keeper for good, must restart unattended. Three keepers cannot te
 | Option | Result |
 | --- | --- |
 | Trust any disk that replays | Loses commits after a restore |
-| Always recover from both peers | Safe against every rollback, but refuses writes after a power loss with one keeper gone. Kept as `strict_recovery`, off by default |
-| Markers in a witness and at the peers, and a 2 s timeout | Chosen. Misses only a block-level copy that contains the last marker |
+| Always recover from both peers | Safe against every rollback, but refuses writes after a power loss with one keeper gone. Was the setting `strict_recovery` up to commit `8f25d47` |
+| Markers in a witness and at the peers, and a 2 s timeout | Chosen. Its first form missed more than we thought; see `keeper-disk-faults.md` |
 
 The writer could also report the position that it saw acknowledged, which would narrow that window while it is alive.
 That is not built.
@@ -36,8 +36,7 @@ Bounding the lag instead would let the slowest keeper throttle every commit. The
 position and fills the gap afterwards. Gaps need no record of their own: they are the holes in the index, so the same
 code repairs WAL that fails its checksum.
 
-A corrupt journal is set aside as a whole instead of being replayed up to the damage. The keeper is stale either way, and
-has to copy only what is not in object storage.
+A corrupt journal was at first set aside as a whole, because the keeper seemed stale either way. `keeper-disk-faults.md` says why that was wrong.
 
 ## Uploads by a keeper that is still copying
 
