@@ -61,8 +61,10 @@ Keeper::Keeper(Options options, Environment& environment)
                   }),
       poller_(options_, environment, store_, verifier_, membership_,
               std::bind_front(&Synchronizer::handle_answer, &synchronizer_)),
-      synchronizer_(options_, environment, store_, poller_, membership_, uploader_,
-                    [this](Log& log) { handle_log_change(log); }) {}
+      synchronizer_(options_, environment, store_, poller_, membership_, uploader_, [this](Log& log) {
+        handle_log_change(log);
+        read_server_.serve_waiting_reads(log);
+      }) {}
 
 Status Keeper::start() {
   RETURN_IF_ERROR(store_.open());
@@ -70,6 +72,7 @@ Status Keeper::start() {
   for (const auto& [timeline, log] : store_.get_logs()) {
     silence_detector_.add_restored_log(*log, environment_.get_time());
     uploader_.add_log(*log);
+    log->is_awaiting_first_poll = true;
     synchronizer_.request_sync(*log);
   }
   return OkStatus();

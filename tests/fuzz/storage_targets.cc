@@ -31,9 +31,18 @@ bool replay_batch(std::string_view input) {
   for (keeper::RecordCursor cursor(input, 1, 0); cursor.advance();) builder.add_record(cursor.get_record());
   keeper::MemoryStorage storage;
   storage.segments[1] = input;
-  keeper::replay_journal(storage, [](const auto&, const auto&) { return OkStatus(); }).IgnoreError();
-  storage.segments[1] =
-      builder.finish(load_value<keeper::BatchHeader>(input.data() + keeper::kRecordHeaderBytes));
+  const auto replay = [&](const keeper::RecordHandler& handle_record) {
+    return keeper::replay_journal(storage, keeper::kBlockBytes, 7,
+                                  {handle_record, [](auto...) {}, [](auto) {}})
+        .ok();
+  };
+  keeper::SectorTable sectors;
+  sectors.store(storage, 7, 1);
+  replay([](const auto&, const auto&) { return OkStatus(); });
+  std::string header_bytes(input.substr(keeper::kRecordHeaderBytes));
+  header_bytes.resize(sizeof(keeper::BatchHeader));
+  const auto header = load_value<keeper::BatchHeader>(header_bytes.data());
+  storage.segments[1] = builder.finish(header, sectors, 0);
   size_t record_count = 0;
   const auto check_record = [&](const keeper::Record& record, const keeper::SegmentSpan& span) {
     BATON_CHECK(span.begin_offset + record.payload.size() < span.end_offset &&
@@ -41,8 +50,8 @@ bool replay_batch(std::string_view input) {
     ++record_count;
     return OkStatus();
   };
-  const bool is_accepted = keeper::replay_journal(storage, check_record).ok() && record_count > 0;
-  if (keeper::summarize_segment(storage, 1).ok()) keeper::replay_journal(storage, check_record).IgnoreError();
+  const bool is_accepted = replay(check_record) && record_count > 0;
+  if (keeper::summarize_segment(storage, header.journal_id, 1).ok()) replay(check_record);
   for (keeper::RecordCursor cursor(input, 1, 0); cursor.advance();) {
     check_bounds(cursor.get_record().payload, input);
     std::ignore = cursor.has_valid_checksum();
@@ -55,7 +64,8 @@ std::vector<std::string> make_batches() {
   builder.add_record({keeper::RecordType::kWal, TimelineId(1), Lsn(8), "12345678"});
   builder.add_record({keeper::RecordType::kWal, TimelineId(1), Lsn(16), "12345678"});
   builder.add_record({keeper::RecordType::kLogProgress, TimelineId(1), Lsn(), "progress"});
-  builder.finish({.journal_id = 7, .segment_id = 1, .sequence = 1, .first_segment_id = 1});
+  keeper::SectorTable sectors;
+  builder.finish({.journal_id = 7, .segment_id = 1, .sequence = 1, .first_segment_id = 1}, sectors, 0);
   return {std::string(builder.get_bytes())};
 }
 

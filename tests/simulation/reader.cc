@@ -23,10 +23,14 @@ void Reader::send_read() {
   request.set_start_lsn(read_lsn_.value);
   request.set_max_bytes(32 * kKiB);
   request.set_wait_ms(kWaitMs);
+  request.set_previous_term(end_term_);
   world_.find_host(keeper_id_)
       .call_from<proto::ReadWalReply>(
           *this, kReadTimeout,
-          [this](const auto& reply, std::string_view wal) { handle_reply(reply.ok(), wal); },
+          [this](const auto& reply, std::string_view wal) {
+            if (!wal.empty()) end_term_ = reply->end_term();
+            handle_reply(reply.ok(), wal);
+          },
           [request](Keeper& keeper, const auto& send_reply) { keeper.handle_read_wal(request, send_reply); });
 }
 

@@ -19,6 +19,7 @@ class Reader : public Process {
 
   bool is_pinned_;
   std::string keeper_id_;
+  uint64_t end_term_ = 0;
   Lsn read_lsn_ = kStartLsn;
 };
 

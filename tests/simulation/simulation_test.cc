@@ -62,7 +62,7 @@ TEST(SimulationTest, ShortSchedulesKeepEveryInvariantUnderEveryFault) {
 }
 
 TEST(SimulationTest, LongSchedulesKeepEveryInvariant) {
-  Counters counters = run_seeds(100, 30s);
+  Counters counters = run_seeds(150, 30s);
   EXPECT_GT(counters["ready"], 500);
 }
 

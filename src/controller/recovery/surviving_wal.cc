@@ -1,5 +1,7 @@
 #include "controller/recovery/surviving_wal.h"
 
+#include <absl/strings/ascii.h>
+
 #include "consensus/fork_detection.h"
 #include "consensus/quorum.h"
 #include "log_client/log_reader.h"
@@ -116,10 +118,13 @@ class WalSearch {
                  !(co_await fetch_wal(keeper.address(), known_lsn)).ok()) {
         add_source(keeper.id(), state->flush_lsn(), fmt::format("unusable: lacks the WAL at {}", known_lsn));
       } else {
-        add_source(keeper.id(), state->flush_lsn(),
-                   fmt::format("{}term {}; committed up to {}",
-                               state->status() == proto::LogState::ACTIVE ? "" : "recovering; ",
-                               state->last_log_term(), Lsn(state->commit_lsn())));
+        add_source(
+            keeper.id(), state->flush_lsn(),
+            fmt::format("{}term {}; committed up to {}",
+                        state->status() == proto::LogState::ACTIVE
+                            ? ""
+                            : absl::AsciiStrToLower(proto::LogState::Status_Name(state->status())) + "; ",
+                        state->last_log_term(), Lsn(state->commit_lsn())));
         result_.committed_lsn = std::max(result_.committed_lsn, Lsn(state->commit_lsn()));
         if (get_donor_rank(*state) > get_donor_rank(donor_)) {
           donor_ = *state;

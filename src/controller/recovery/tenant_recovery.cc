@@ -15,6 +15,8 @@ namespace {
 using proto::TenantRecord;
 
 constexpr Duration kRetryTimeout = 10s;
+/// A keeper that has just started is live only after the next probe.
+constexpr Duration kPlacementTimeout = 3s;
 constexpr Duration kBranchTimeout = 30min;
 constexpr Duration kConfirmationTimeout = 5s;
 constexpr std::string_view kMissingKeepersAdvice = "for the new log, first start keepers with empty disks";
@@ -108,6 +110,8 @@ Task<Status> create_successor(Cluster* cluster, TenantRecord tenant, SurvivingWa
 }
 
 Task<StatusOr<TenantRecord>> switch_timeline(Cluster* cluster, TenantRecord tenant, SurvivingWal wal) {
+  const TimePoint deadline = Clock::now() + kPlacementTimeout;
+  while (!place_successor(*cluster, tenant).ok() && Clock::now() < deadline) co_await sleep_for(100ms);
   CO_ASSIGN_OR_RETURN(TenantRecord successor, place_successor(*cluster, tenant));
   Status status = co_await create_successor(cluster, tenant, std::move(wal), &successor);
   if (status.ok()) status = co_await check_quorum_is_lost(cluster, tenant);

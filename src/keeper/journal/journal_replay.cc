@@ -187,7 +187,7 @@ class Replay {
 /// one is current. It differs after a torn write.
 std::optional<SectorTable> refresh_sector_table(const Segment& segment, uint64_t offset) {
   SectorTable table = segment.old_sectors.value_or(SectorTable());
-  const std::string_view unused_bytes = std::string_view(segment.bytes).substr(offset);
+  const std::string_view unused_bytes = std::string_view(segment.bytes).substr(std::min(offset, segment.bytes.size()));
   const bool is_current = table.update_sectors(offset, unused_bytes) == unused_bytes.size() / kSectorBytes;
   return is_current && segment.old_sectors ? std::nullopt : std::optional(std::move(table));
 }

@@ -155,6 +155,10 @@ void Synchronizer::advance(Sync& sync) {
     if (!sync.is_fetching) syncs_.erase(log.timeline);
     return;
   }
+  if (log.is_awaiting_first_poll && (!sync.peers.empty() || sync.awaited_peer_ids.empty())) {
+    log.is_awaiting_first_poll = false;
+    handle_status_change_(log);
+  }
   // The entry remains, so that its polls tell every peer of the fork.
   if (log.is_diverged()) return;
   adopt_peer_history(sync);

@@ -15,7 +15,7 @@ namespace baton::keeper {
 /// until it is active, complete and as far as every reachable peer.
 class Synchronizer {
  public:
-  /// `handle_status_change` runs when a log has finished its recovery.
+  /// `handle_status_change` runs when a log has finished its first poll or its recovery.
   Synchronizer(const Options& options, Environment& environment, LogStore& store, PeerPoller& poller,
                Membership& membership, Uploader& uploader, std::function<void(Log&)> handle_status_change);
 

@@ -37,6 +37,14 @@ bool is_from_other_fork(const Log& log, const proto::ReadWalRequest& request) {
       .has_value();
 }
 
+/// Returns whether the log has WAL that continues what the reader already has.
+bool can_serve(const Log& log, const proto::ReadWalRequest& request) {
+  if (log.is_awaiting_first_poll || Lsn(request.start_lsn()) >= log.get_served_lsn()) return false;
+  if (request.previous_term() == 0) return true;
+  const Term term = consensus::find_writer_term(log.durable_metadata.history(), Lsn(request.start_lsn() - 1));
+  return term == Term() || term == Term(request.previous_term());
+}
+
 Status make_not_local_error(const Log& log, Lsn lsn) {
   return make_error(StatusCode::kOutOfRange, "this keeper has no WAL of timeline {} at {}; uploaded_lsn={}",
                     log.timeline, lsn, log.uploaded_lsn);
@@ -48,8 +56,7 @@ void ReadServer::read_wal(Log& log, const proto::ReadWalRequest& request,
                           PayloadReplyHandler<proto::ReadWalReply> handler) {
   const Duration wait = std::min<Duration>(std::chrono::milliseconds(request.wait_ms()), kMaxWait);
   Read read{request, std::move(handler), environment_.get_time() + wait};
-  if (Lsn(request.start_lsn()) < log.readable_lsn || request.wait_ms() == 0)
-    return serve_read(log, std::move(read));
+  if (can_serve(log, request) || request.wait_ms() == 0) return serve_read(log, std::move(read));
   std::vector<Read>& reads = waiting_reads_[log.timeline];
   if (reads.size() >= kMaxWaitingReadsPerLog) {
     return read.handler(make_error(StatusCode::kUnavailable, "{} reads already wait for WAL of timeline {}",
@@ -79,7 +86,7 @@ void ReadServer::fetch_wal(Log& log, const proto::FetchWalRequest& request,
 
 void ReadServer::serve_waiting_reads(Log& log) {
   serve_reads_if(log, [&](const Read& read) {
-    return Lsn(read.request.start_lsn()) < log.readable_lsn || is_from_other_fork(log, read.request);
+    return can_serve(log, read.request) || is_from_other_fork(log, read.request);
   });
 }
 
@@ -112,8 +119,7 @@ void ReadServer::serve_reads_if(Log& log, const std::function<bool(const Read&)>
 
 void ReadServer::serve_read(Log& log, Read read) {
   const Lsn start_lsn(read.request.start_lsn());
-  if (start_lsn >= log.get_served_lsn() || is_from_other_fork(log, read.request))
-    return read.handler(make_reply(log), {});
+  if (!can_serve(log, read.request)) return read.handler(make_reply(log), {});
   if (log.is_diverged())
     read.request.set_max_bytes(
         std::min(limit_read_size(read.request.max_bytes()), log.get_served_lsn() - start_lsn));

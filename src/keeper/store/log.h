@@ -47,6 +47,9 @@ struct Log {
   Verification verification = Verification::kNone;
   /// The latest incarnation of this process that a quorum of the log's peers has stored; 0 without one.
   uint64_t confirmed_incarnation = 0;
+  /// After a start, readers wait until a peer's history has been checked for a fork, or every poll has
+  /// failed.
+  bool is_awaiting_first_poll = false;
   /// From the catalog; 0 selects the default.
   uint64_t quota_bytes = 0;
   /// When the holder of the promised term becomes silent, unless it is heard.

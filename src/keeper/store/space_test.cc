@@ -236,7 +236,7 @@ TEST_F(SpaceTest, FullDiskAllowsElectionsAndTrimmingAndResumesUnattended) {
   }
 }
 
-TEST_F(SpaceTest, ThousandsOfIdleLogsRestartQuicklyAndCauseNoWork) {
+TEST_F(SpaceTest, ThousandsOfIdleLogsRestartQuicklyAndCauseOnlyMarkers) {
   writer_.set_phase(proto::Writer::SUSPENDED);
   cluster.run_for(10ms);
   writer_.stop();
@@ -247,8 +247,9 @@ TEST_F(SpaceTest, ThousandsOfIdleLogsRestartQuicklyAndCauseNoWork) {
   const uint64_t message_count = hosts[0].sent_message_count;
   const uint64_t sync_count = hosts[0].storage.sync_count;
   cluster.run_for(600s);
-  EXPECT_EQ(hosts[0].sent_message_count, message_count);
-  EXPECT_EQ(hosts[0].storage.sync_count, sync_count);
+  // Each second has one batch, whose marker goes to three witnesses. Those batches also use up segments.
+  EXPECT_LE(hosts[0].sent_message_count, message_count + 3 * uint64_t{700});
+  EXPECT_LE(hosts[0].storage.sync_count, sync_count + 700);
   EXPECT_EQ(hosts[0].get_keeper().get_statistics().log_count, 3001);
 }
 

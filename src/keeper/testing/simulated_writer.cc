@@ -115,7 +115,8 @@ void SimulatedWriter::send_to_keeper(size_t index, SimulatedHost& host) {
     const auto handle_reply = [=, this, &host](const StatusOr<proto::LogState>& state) {
       host.send([=, this, &host] {
         if (!host.is_connected(connection)) return;
-        proposer_->handle_attach_reply(index, state.value(), cluster_.get_time());
+        if (!state.ok()) return host.disconnect(connection);
+        proposer_->handle_attach_reply(index, *state, cluster_.get_time());
         send_appends();
       });
     };

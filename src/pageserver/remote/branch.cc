@@ -85,7 +85,7 @@ StatusOr<std::unique_ptr<wal::Ingester>> restore_ingester(const Context& context
   }
   HistoryReader history(*context.objects, parent);
   SealReader reader(context.storage, parent_key, history);
-  Lsn lsn = std::min(point.lsn, get_uploaded_lsn(parent));
+  Lsn lsn = std::min({point.lsn, point.tail_lsn, get_uploaded_lsn(parent)});
   if (point.time_us) {
     ASSIGN_OR_RETURN(lsn, find_sealed_lsn_at_time(reader, cutoff_lsn, lsn, *point.time_us));
   }

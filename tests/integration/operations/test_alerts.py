@@ -43,6 +43,9 @@ def make_keeper_series(name, *values):
 
 
 CASES = {
+    "LogDiverged": make_tenant_case(
+        "keeper_log_is_diverged", 1, 0, "Two histories of depot have committed different WAL"
+    ),
     "TenantHasNoPrimary": make_tenant_case(
         "keeper_log_is_writer_silent",
         1,
