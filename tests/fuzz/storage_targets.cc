@@ -31,6 +31,7 @@ bool replay_batch(std::string_view input) {
   for (keeper::RecordCursor cursor(input, 1, 0); cursor.advance();) builder.add_record(cursor.get_record());
   keeper::MemoryStorage storage;
   storage.segments[1] = input;
+  storage.segments[1].resize(keeper::round_up_to_block(input.size()));
   const auto replay = [&](const keeper::RecordHandler& handle_record) {
     return keeper::replay_journal(storage, keeper::kBlockBytes, 7,
                                   {handle_record, [](auto...) {}, [](auto) {}})

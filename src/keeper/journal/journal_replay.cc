@@ -27,6 +27,7 @@ StatusOr<Segment> load_segment(JournalStorage& storage, uint64_t segment_id, uin
     }
   }
   RETURN_IF_ERROR(bytes.status());
+  bytes->resize(bytes->size() / kBlockBytes * kBlockBytes);
   // Only the start of a segment is certain to be no WAL, so only there is a format version believed.
   RETURN_IF_ERROR(parse_batch_header(*bytes).status());
   return Segment{segment_id, *std::move(bytes), SectorTable::load(storage, segment_id)};
@@ -187,7 +188,7 @@ class Replay {
 /// one is current. It differs after a torn write.
 std::optional<SectorTable> refresh_sector_table(const Segment& segment, uint64_t offset) {
   SectorTable table = segment.old_sectors.value_or(SectorTable());
-  const std::string_view unused_bytes = std::string_view(segment.bytes).substr(std::min(offset, segment.bytes.size()));
+  const std::string_view unused_bytes = std::string_view(segment.bytes).substr(offset);
   const bool is_current = table.update_sectors(offset, unused_bytes) == unused_bytes.size() / kSectorBytes;
   return is_current && segment.old_sectors ? std::nullopt : std::optional(std::move(table));
 }
