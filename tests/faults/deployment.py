@@ -33,14 +33,17 @@ class Deployment(Cluster):
         self.processes = {}  # The nodes that should be running.
         self.replica_counts = {}
 
-    def start(self, node_options):
-        """Starts the nodes and creates the tenants. Returns their targets."""
-        write_configuration(self.directory, self.hosts, {**NODE_OPTIONS, **node_options})
+    def start_nodes(self, node_options):
+        write_configuration(self.directory, self.hosts, node_options)
         (self.directory / "logs").mkdir()
         for node_id in self.hosts:
             self.start_node(node_id)
         wait_until(lambda: self.run("status", check=False).returncode == 0, "the catalog")
         self.wait_until_repaired()
+
+    def start(self, node_options):
+        """Starts the nodes and creates the tenants. Returns their targets."""
+        self.start_nodes({**NODE_OPTIONS, **node_options})
         targets = []
         for name, (replica_count, arguments, shared_buffers) in TENANTS.items():
             settings = {"shared_buffers": shared_buffers, "max_prepared_transactions": 100}

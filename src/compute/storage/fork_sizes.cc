@@ -18,21 +18,40 @@ void invalidate_relation(const ForkId& fork, Lsn lsn) {
   invalidate_cached_relation(fork);
 }
 
+SizeCall make_size_call(const ForkId& fork) {
+  return {.fork = fork, .position = make_read_position(get_read_lsn(), get_lsns().get_size_lsn(fork))};
+}
+
+/// Returns the current size.
+ForkSize cache_fetched_size(const SizeCall& call) {
+  ForkSize size = call.size;
+  // A change raises the LSN before it updates the entry. So a slow reply neither overwrites a newer entry
+  // nor takes the place of one that was evicted meanwhile.
+  storage.size_cache->update_size(call.fork, [&](std::optional<ForkSize> current) -> std::optional<ForkSize> {
+    if (current) return size = *current;
+    if (get_lsns().get_size_lsn(call.fork) > call.position.not_modified_since) return std::nullopt;
+    return size;
+  });
+  return size;
+}
+
 }  // namespace
 
 ForkSize get_fork_size(const ForkId& fork) {
   if (const auto cached = storage.size_cache->find_size(fork)) return *cached;
+  SizeCall call = make_size_call(fork);
+  fetch_fork_sizes({&call, 1});
+  return cache_fetched_size(call);
+}
 
-  const ReadPosition position = make_read_position(get_read_lsn(), get_lsns().get_size_lsn(fork));
-  ForkSize size = fetch_fork_size(fork, position);
-  // A change raises the LSN before it updates the entry. So a slow reply neither overwrites a newer entry
-  // nor takes the place of one that was evicted meanwhile.
-  storage.size_cache->update_size(fork, [&](std::optional<ForkSize> current) -> std::optional<ForkSize> {
-    if (current) return size = *current;
-    if (get_lsns().get_size_lsn(fork) > position.not_modified_since) return std::nullopt;
-    return size;
-  });
-  return size;
+void prefetch_fork_sizes(std::span<const ForkId> forks) {
+  std::array<SizeCall, kMaxSizeBatchCount> calls;
+  size_t call_count = 0;
+  for (const ForkId& fork : forks) {
+    if (!storage.size_cache->find_size(fork)) calls.at(call_count++) = make_size_call(fork);
+  }
+  fetch_fork_sizes({calls.data(), call_count});
+  std::ranges::for_each(std::span(calls.data(), call_count), cache_fetched_size);
 }
 
 void record_creation(const ForkId& fork, Lsn lsn) {

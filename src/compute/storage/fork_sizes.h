@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "common/ids.h"
 #include "compute/storage/fork_id.h"
 #include "compute/storage/size_cache.h"
@@ -11,6 +13,10 @@ namespace baton::compute {
 
 /// Asks a page server on a cache miss, and so may raise an error.
 ForkSize get_fork_size(const ForkId& fork);
+
+inline constexpr size_t kMaxSizeBatchCount = 256;
+/// Caches the sizes of at most kMaxSizeBatchCount forks in one round trip. May raise an error.
+void prefetch_fork_sizes(std::span<const ForkId> forks);
 
 /// Creating the main fork also records that the relation has no other fork.
 void record_creation(const ForkId& fork, Lsn lsn);

@@ -19,7 +19,6 @@ namespace {
 
 constexpr uint32_t kMaxRequestBlocks = 32;
 constexpr size_t kMaxQueuedRequests = 128;
-constexpr size_t kMaxQueuedBlocks = 512;
 constexpr uint64_t kColdStartBudgetBlocks = 2048;
 
 struct PageRequest {
@@ -92,10 +91,21 @@ RequestQueue& get_queue() {
 
 ReadaheadPlanner readahead_planner;
 
+/// A new compute's connections have small congestion windows, and each lost packet delays a chain of reads.
+bool is_cold_start() {
+  const StorageCounters& counters = storage.shared->counters;
+  return counters.pages_read < kColdStartBudgetBlocks && counters.pages_prefetched < kColdStartBudgetBlocks;
+}
+
 /// Combines the pages of one fork into as few requests as possible. Has a trivial destructor.
 class RequestBatcher {
  public:
-  RequestBatcher(const ForkId& fork, bool is_prefetch) : is_prefetch_(is_prefetch), request_{.fork = fork} {}
+  RequestBatcher(const ForkId& fork, bool is_prefetch, bool accepts_compression = is_cold_start())
+      : is_prefetch_(is_prefetch), accepts_compression_(accepts_compression), request_{.fork = fork} {}
+
+  void add_unless_buffered(BlockNumber block) {
+    if (run_if_not_buffered(request_.fork, block, [] {})) add_block(block);
+  }
 
   /// Adds `block` unless the queue has its current version.
   void add_block(BlockNumber block) {
@@ -133,16 +143,22 @@ class RequestBatcher {
     fill_position(*message.mutable_position(), request_.position);
     message.mutable_blocks()->Add(request_.get_blocks().begin(), request_.get_blocks().end());
     message.set_is_prefetch(is_prefetch_);
+    message.set_accepts_compression(accepts_compression_);
     request_.call_id = get_pageserver_client().start_call(request_.shard_index, std::move(message));
     get_queue().add_request(request_);
-    if (is_prefetch_) storage.shared->counters.pages_prefetched += request_.block_count;
-    if (!is_prefetch_) record_random_read();
+    if (is_prefetch_) {
+      storage.shared->counters.pages_prefetched += request_.block_count;
+    } else {
+      ++storage.shared->counters.round_trips;
+      record_random_read();
+    }
     request_.block_count = 0;
     request_.position = {};
   }
 
  private:
   bool is_prefetch_;
+  bool accepts_compression_;
   Lsn read_lsn_ = get_read_lsn();
   PageRequest request_;
 };
@@ -184,11 +200,11 @@ class DeferredPrefetches {
 
 DeferredPrefetches deferred_prefetches;
 
-/// Returns the aligned group around `block` until the compute has used its budget for a cold start. The
-/// first connection and statements otherwise take one round trip for each of about 200 pages.
+/// Returns the aligned group around `block` until the compute has used its budget for a cold start. An
+/// index's metapage, root and first leaves then take one round trip.
 BlockRange plan_cold_read(BlockNumber block) {
   const auto group_blocks = static_cast<uint32_t>(storage_settings.cold_read_blocks);
-  if (group_blocks == 0 || storage.shared->counters.pages_prefetched >= kColdStartBudgetBlocks) return {};
+  if (group_blocks == 0 || !is_cold_start()) return {};
   return {block - block % group_blocks, group_blocks};
 }
 
@@ -199,9 +215,7 @@ void read_ahead(const ForkId& fork, BlockRange read) {
   const auto size = storage.size_cache->find_size(fork);
   const uint32_t end = std::min(range.first + range.count, size ? size->block_count : InvalidBlockNumber);
   RequestBatcher batcher(fork, true);
-  for (BlockNumber block = range.first; block < end; ++block) {
-    if (run_if_not_buffered(fork, block, [] {})) batcher.add_block(block);
-  }
+  for (BlockNumber block = range.first; block < end; ++block) batcher.add_unless_buffered(block);
   batcher.send_request();
 }
 
@@ -262,11 +276,25 @@ void read_pages(const ForkId& fork, BlockRange blocks, void* const* buffers) {
 }
 
 void prefetch_pages(const ForkId& fork, BlockRange blocks) {
-  if (blocks.count > MAX_IO_COMBINE_LIMIT) return readahead_planner.announce_scan(fork, blocks);
+  if (blocks.count > MAX_IO_COMBINE_LIMIT) return announce_scan(fork, blocks);
   for (uint32_t index = 0; index < blocks.count; ++index)
     deferred_prefetches.add_block(fork, blocks.first + index);
   deferred_prefetches.send_if_due(fork, {});
 }
+
+void prefetch_listed_pages(const ForkId& fork, std::span<const uint32_t> blocks) {
+  RequestBatcher batcher(fork, true);
+  for (const uint32_t block : blocks) batcher.add_unless_buffered(block);
+  batcher.send_request();
+}
+
+void prefetch_compressed_pages(const ForkId& fork, BlockRange blocks) {
+  RequestBatcher batcher(fork, true, true);
+  for (uint32_t index = 0; index < blocks.count; ++index) batcher.add_unless_buffered(blocks.first + index);
+  batcher.send_request();
+}
+
+void announce_scan(const ForkId& fork, BlockRange blocks) { readahead_planner.announce_scan(fork, blocks); }
 
 void discard_prefetched_pages() {
   deferred_prefetches.clear();

@@ -1,11 +1,16 @@
 #pragma once
 
+#include <span>
+
 #include "compute/storage/fork_id.h"
 #include "compute/storage/readahead.h"
 
 // One process's page reads. Demand reads, prefetches and readahead share one bounded queue of requests.
 
 namespace baton::compute {
+
+/// Beyond this, a new request replaces the oldest ones.
+inline constexpr size_t kMaxQueuedBlocks = 512;
 
 /// Fills `buffers` with the current version of `blocks`, none of which is valid in shared buffers.
 /// May raise an error; the abandoned requests then remain as prefetches.
@@ -14,6 +19,14 @@ void read_pages(const ForkId& fork, BlockRange blocks, void* const* buffers);
 /// Requests `blocks` without waiting for a page server or for a WAL flush. A range beyond PostgreSQL's
 /// largest read is the chunk of a parallel scan, and only directs the readahead.
 void prefetch_pages(const ForkId& fork, BlockRange blocks);
+
+/// Like prefetch_pages, but sends the requests at once and skips the pages in shared buffers.
+void prefetch_listed_pages(const ForkId& fork, std::span<const uint32_t> blocks);
+/// The same for pages that compress well.
+void prefetch_compressed_pages(const ForkId& fork, BlockRange blocks);
+
+/// Tells the readahead that this process is about to read exactly `blocks`.
+void announce_scan(const ForkId& fork, BlockRange blocks);
 
 /// Releases the memory of prefetched pages.
 void discard_prefetched_pages();

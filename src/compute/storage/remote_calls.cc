@@ -29,6 +29,9 @@ constexpr auto kMaxStepDuration = std::chrono::milliseconds(200);
 
 /// The call of the latest execute_call, which an error may have abandoned.
 CallId single_call_id = 0;
+/// The same for the consecutive calls of the latest fetch_fork_sizes: [first, end).
+CallId first_size_call_id = 0;
+CallId end_size_call_id = 0;
 
 const char* describe_fork(const ForkId& fork) {
   if (fork.relation != 0) return get_fork_path(fork);
@@ -73,6 +76,13 @@ Message parse_reply(const PageServerClient::Reply& reply) {
 /// The compute has written nothing below this LSN.
 Lsn get_start_lsn() { return Lsn(get_spec().start_lsn()); }
 
+CallId start_size_call(const SizeCall& call) {
+  proto::GetRelationSizeRequest request;
+  fill_fork(*request.mutable_fork(), call.fork);
+  fill_position(*request.mutable_position(), call.position);
+  return get_pageserver_client().start_call(0, std::move(request));
+}
+
 /// `blocks` belong to one shard. The result is valid until the next call.
 std::string_view fetch_pages(const ForkId& fork, BlockRange blocks, ReadPosition position,
                              bool accepts_compression) {
@@ -85,6 +95,7 @@ std::string_view fetch_pages(const ForkId& fork, BlockRange blocks, ReadPosition
     const uint32_t shard_index = get_shard_index(fork.get_page_key(blocks.first), client.get_shard_count());
     return client.start_call(shard_index, std::move(request));
   });
+  ++storage.shared->counters.round_trips;
   return reply.payload;
 }
 
@@ -151,16 +162,22 @@ bool await_call(CallId id, const ForkId& fork) {
   }
 }
 
-ForkSize fetch_fork_size(const ForkId& fork, ReadPosition position) {
-  const auto& reply = execute_call(fork, [&](PageServerClient& client) {
-    proto::GetRelationSizeRequest request;
-    fill_fork(*request.mutable_fork(), fork);
-    fill_position(*request.mutable_position(), position);
-    return client.start_call(0, std::move(request));
-  });
-  ++storage.shared->counters.sizes_fetched;
-  const auto size = parse_reply<proto::RelationSize>(reply);
-  return {size.exists(), size.block_count()};
+void fetch_fork_sizes(std::span<SizeCall> calls) {
+  if (calls.empty()) return;
+  while (first_size_call_id < end_size_call_id) get_pageserver_client().erase_call(first_size_call_id++);
+  for (SizeCall& call : calls) call.id = start_size_call(call);
+  first_size_call_id = calls.front().id;
+  end_size_call_id = calls.back().id + 1;
+  for (SizeCall& call : calls) {
+    const auto& reply =
+        await_call(call.id, call.fork)
+            ? get_pageserver_client().get_reply(call.id)
+            : execute_call(call.fork, [&](PageServerClient&) { return start_size_call(call); });
+    const auto size = parse_reply<proto::RelationSize>(reply);
+    call.size = {size.exists(), size.block_count()};
+  }
+  storage.shared->counters.sizes_fetched += calls.size();
+  ++storage.shared->counters.round_trips;
 }
 
 StorageUsage fetch_storage_usage(uint32_t database, uint32_t tablespace) {

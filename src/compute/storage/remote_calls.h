@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "common/ids.h"
 #include "compute/storage/fork_id.h"
 #include "compute/storage/pageserver_client.h"
@@ -34,7 +36,15 @@ void fill_position(proto::ReadPosition& message, ReadPosition position);
 /// names `fork` if every server refuses the call or none answers within baton.pageserver_timeout.
 bool await_call(PageServerClient::CallId id, const ForkId& fork);
 
-ForkSize fetch_fork_size(const ForkId& fork, ReadPosition position);
+struct SizeCall {
+  ForkId fork;
+  ReadPosition position;
+  PageServerClient::CallId id = 0;
+  ForkSize size;
+};
+
+/// Fills each call's `size` from its `fork` and `position`, in one round trip.
+void fetch_fork_sizes(std::span<SizeCall> calls);
 
 struct StorageUsage {
   uint64_t block_count = 0;

@@ -12,7 +12,7 @@ namespace baton::compute {
 
 /// The settings baton.*; docs/configuration/compute-storage.md describes them.
 struct StorageSettings {
-  int size_cache_entries = 16384;
+  int size_cache_entries = 131072;
   int readahead_blocks = 128;
   int cold_read_blocks = 8;
   int pageserver_timeout_ms = 20000;
@@ -27,6 +27,7 @@ struct StorageCounters {
   std::atomic<uint64_t> pages_prefetched;
   std::atomic<uint64_t> file_cache_hits;
   std::atomic<uint64_t> sizes_fetched;
+  std::atomic<uint64_t> round_trips;
   std::atomic<uint64_t> pages_spilled;
   std::atomic<uint64_t> pages_verified;
   std::atomic<uint64_t> page_mismatches;

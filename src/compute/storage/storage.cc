@@ -4,9 +4,12 @@
 #include <utility>
 
 #include "compute/spec.h"
+#include "compute/storage/catalog_preload.h"
 #include "compute/storage/file_cache.h"
+#include "compute/storage/index_prefetch.h"
 #include "compute/storage/omitted_files.h"
 #include "compute/storage/page_reader.h"
+#include "compute/storage/partition_prefetch.h"
 #include "compute/storage/replica_redo.h"
 #include "compute/storage/shared_state.h"
 #include "compute/storage/slru_segments.h"
@@ -72,6 +75,9 @@ void init_storage() {
   init_spill_files();
   init_omitted_files();
   init_slru_segments();
+  init_catalog_preload();
+  init_index_prefetch();
+  init_partition_prefetch();
   RegisterXactCallback(handle_transaction_event, nullptr);
   install_storage_manager();
   if (storage.is_replica) install_replica_redo_hooks();
@@ -90,6 +96,7 @@ Datum baton_get_storage_statistics(PG_FUNCTION_ARGS) {
       {"pages_prefetched", counters.pages_prefetched},
       {"file_cache_hits", counters.file_cache_hits},
       {"sizes_fetched", counters.sizes_fetched},
+      {"round_trips", counters.round_trips},
       {"pages_spilled", counters.pages_spilled},
       {"pages_verified", counters.pages_verified},
       {"page_mismatches", counters.page_mismatches},

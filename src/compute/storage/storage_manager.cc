@@ -9,6 +9,7 @@
 #include "compute/storage/fork_sizes.h"
 #include "compute/storage/page_reader.h"
 #include "compute/storage/page_verifier.h"
+#include "compute/storage/partition_prefetch.h"
 #include "compute/storage/remote_calls.h"
 #include "compute/storage/replica_redo.h"
 #include "compute/storage/shared_state.h"
@@ -101,13 +102,15 @@ bool has_many_dead_items(Page page) {
     auto* tuple = reinterpret_cast<IndexTuple>(PageGetItem(page, item));
     dead_count += BTreeTupleIsPosting(tuple) ? BTreeTupleGetNPosting(tuple) : 1;
   }
-  return dead_count >= kMinDeadItemCount;
+  // A checkpoint writes every dirty leaf, and its images serve only the next compute.
+  return dead_count >= kMinDeadItemCount &&
+         (!AmCheckpointerProcess() || 2 * dead_count >= PageGetMaxOffsetNumber(page));
 }
 
 /// Logs what PostgreSQL does not, as a page leaves shared buffers: the free space map, and B-tree hints.
 /// Returns the LSN of the page's last change.
 Lsn log_unlogged_changes(const ForkId& fork, BlockNumber block, const void* page) {
-  const bool has_hints = fork.fork == MAIN_FORKNUM && !AmCheckpointerProcess() && !needs_spill(fork, page) &&
+  const bool has_hints = fork.fork == MAIN_FORKNUM && !needs_spill(fork, page) &&
                          has_many_dead_items(static_cast<Page>(const_cast<void*>(page)));
   if (storage.is_replica || (fork.fork != FSM_FORKNUM && !has_hints)) return get_page_lsn(page);
   PGAlignedBlock copy;
@@ -226,6 +229,7 @@ void read_blocks(SMgrRelation relation, ForkNumber fork_number, BlockNumber firs
                  BlockNumber block_count) {
   if (is_local(relation)) return mdreadv(relation, fork_number, first_block, buffers, block_count);
   const ForkId fork = make_fork_id(relation, fork_number);
+  prefetch_next_partitions(fork, first_block);
   read_pages(fork, {first_block, block_count}, buffers);
   // Page servers return zeros beyond the end, so no other page costs a request for the size.
   for (BlockNumber index = 0; index < block_count; ++index) {

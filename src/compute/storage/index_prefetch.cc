@@ -1,0 +1,92 @@
+#include "compute/storage/index_prefetch.h"
+
+#include <algorithm>
+#include <array>
+
+#include "compute/storage/page_reader.h"
+// clang-format off
+#include "compute/storage/postgres_storage_api.h"
+// clang-format on
+
+extern "C" {
+#include "access/nbtree.h"
+#include "access/relscan.h"
+#include "access/visibilitymap.h"
+#include "storage/prefetch_hooks.h"
+}
+
+namespace baton::compute {
+namespace {
+
+constexpr size_t kMaxDistanceBlocks = 128;
+
+/// Only a hint: `scan` is never dereferenced, and may name a later scan at the same address.
+struct ScanProgress {
+  const IndexScanDescData* scan = nullptr;
+  BlockNumber leaf = InvalidBlockNumber;
+  BlockNumber next_leaf = InvalidBlockNumber;
+  /// Positions count the leaf's matching entries in scan order.
+  int position = 0;
+  int prefetched_position = 0;
+  uint32_t miss_count = 0;
+  uint64_t last_use = 0;
+};
+
+std::array<ScanProgress, 8> scans;
+
+/// Records a miss at `position`. A rescan, as in a nested loop, starts to count again.
+ScanProgress& record_miss(const IndexScanDescData* scan, const BTScanPosData& leaf, int position) {
+  static uint64_t use_count = 0;
+  auto* progress = std::ranges::find(scans, scan, &ScanProgress::scan);
+  if (progress == scans.end()) progress = std::ranges::min_element(scans, {}, &ScanProgress::last_use);
+  const bool is_same_leaf = leaf.currPage == progress->leaf;
+  const bool is_adjacent_leaf = ScanDirectionIsForward(leaf.dir) ? leaf.currPage == progress->next_leaf
+                                                                 : leaf.nextPage == progress->leaf;
+  if (progress->scan != scan || !(is_same_leaf ? position > progress->position : is_adjacent_leaf))
+    *progress = {.scan = scan};
+  if (!is_same_leaf) progress->prefetched_position = 0;
+  progress->leaf = leaf.currPage;
+  progress->next_leaf = leaf.nextPage;
+  progress->position = position;
+  progress->last_use = ++use_count;
+  ++progress->miss_count;
+  return *progress;
+}
+
+void prefetch_heap_pages(IndexScanDescData* scan) {
+  if (scan->indexRelation->rd_rel->relam != BTREE_AM_OID || !RelationIsPermanent(scan->heapRelation)) return;
+  const BTScanPosData& leaf = static_cast<BTScanOpaque>(scan->opaque)->currPos;
+  if (!BTScanPosIsValid(leaf) || leaf.firstItem == leaf.lastItem) return;
+  const bool is_forward = ScanDirectionIsForward(leaf.dir);
+  const auto get_block = [&](int position) {
+    return ItemPointerGetBlockNumber(
+        &leaf.items[is_forward ? leaf.firstItem + position : leaf.lastItem - position].heapTid);
+  };
+  int position = is_forward ? leaf.itemIndex - leaf.firstItem : leaf.lastItem - leaf.itemIndex;
+  ScanProgress& progress = record_miss(scan, leaf, position);
+  if (position < progress.prefetched_position) return;
+
+  // The distance grows with the misses, so a scan that LIMIT ends requests at most three times its pages.
+  const auto distance =
+      std::min<size_t>({2 * size_t{progress.miss_count - 1},
+                        4 * static_cast<size_t>(effective_io_concurrency), kMaxDistanceBlocks});
+  std::array<uint32_t, kMaxDistanceBlocks> blocks;
+  size_t block_count = 0;
+  Buffer map_buffer = InvalidBuffer;
+  while (block_count < distance && position < leaf.lastItem - leaf.firstItem) {
+    const BlockNumber block = get_block(++position);
+    if (block == get_block(position - 1)) continue;
+    if (!scan->xs_want_itup || !VM_ALL_VISIBLE(scan->heapRelation, block, &map_buffer))
+      blocks[block_count++] = block;
+  }
+  if (map_buffer != InvalidBuffer) ReleaseBuffer(map_buffer);
+  progress.prefetched_position = position;
+  prefetch_listed_pages(make_fork_id(scan->heapRelation->rd_locator, MAIN_FORKNUM),
+                        {blocks.data(), block_count});
+}
+
+}  // namespace
+
+void init_index_prefetch() { index_heap_read_hook = prefetch_heap_pages; }
+
+}  // namespace baton::compute

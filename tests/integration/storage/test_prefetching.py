@@ -1,0 +1,86 @@
+"""A cold compute needs few serial round trips to page servers, and prefetching changes no result."""
+
+import pytest
+
+from support.computes import crash_primary
+from support.storage import get_storage_statistics, get_value
+
+
+@pytest.fixture
+def restart_with(shared_cluster, request):
+    """Runs statements in a new tenant, crashes its primary and returns a connection to the next one."""
+    name = f"tenant-{len(shared_cluster.get_status()['tenants'])}"
+    shared_cluster.create_tenant(
+        name, settings={"shared_buffers": "128MB", "baton.cold_read_blocks": 0, "autovacuum": "off"}
+    )
+
+    def restart(*statements):
+        with shared_cluster.connect(name, admin=True) as connection:
+            for statement in statements:
+                connection.execute(statement)
+        crash_primary(shared_cluster, name)
+        connection = shared_cluster.connect(name, admin=True)
+        request.addfinalizer(connection.close)
+        return connection
+
+    return restart
+
+
+def count_round_trips(connection, statement, expected_value):
+    """The result includes up to about 50 round trips of the agent's connection."""
+    previous_count = get_storage_statistics(connection)["round_trips"]
+    assert get_value(connection, statement) == expected_value
+    return get_storage_statistics(connection)["round_trips"] - previous_count
+
+
+def test_first_connection_loads_catalogs_in_batches(restart_with):
+    connection = restart_with("CREATE TABLE item (id serial PRIMARY KEY)")
+    connection.execute("INSERT INTO item DEFAULT VALUES")
+
+    assert get_storage_statistics(connection)["round_trips"] < 100
+
+
+def test_rewritten_catalogs_are_not_preloaded_from_their_old_files(restart_with):
+    connection = restart_with("VACUUM FULL", "CREATE TABLE item AS SELECT 7 AS id")
+
+    assert get_value(connection, "TABLE item") == 7
+
+
+@pytest.mark.parametrize("direction", ["ASC", "DESC"])
+def test_index_scan_prefetches_heap_pages(restart_with, direction):
+    connection = restart_with(
+        "CREATE TABLE item AS SELECT id, repeat('x', 1500) AS note FROM generate_series(1, 20000) id ORDER BY random()",
+        "CREATE INDEX ON item (id)",
+    )
+    connection.execute("SET enable_sort = off")
+    scan = f"SELECT sum(length(note)) FROM (SELECT note FROM item ORDER BY id {direction} LIMIT 2000)"
+
+    assert count_round_trips(connection, scan, 2000 * 1500) < 150
+    assert get_storage_statistics(connection)["pages_prefetched"] < 3000
+
+
+@pytest.mark.parametrize("worker_count", [0, 2])
+def test_query_on_many_partitions_batches_sizes_and_first_pages(restart_with, worker_count):
+    connection = restart_with(
+        "CREATE TABLE event (day int PRIMARY KEY) PARTITION BY LIST (day)",
+        ";".join(f"CREATE TABLE event_{day} PARTITION OF event FOR VALUES IN ({day})" for day in range(500)),
+        "INSERT INTO event SELECT generate_series(0, 499)",
+    )
+    connection.execute(f"SET max_parallel_workers_per_gather = {worker_count}; SET parallel_setup_cost = 0")
+    connection.execute("SET parallel_leader_participation = off")
+
+    assert count_round_trips(connection, "SELECT sum(day) FROM event", sum(range(500))) < 200
+
+
+def test_dead_index_entries_stay_marked_after_a_checkpoint_and_a_crash(restart_with):
+    first_row = "SELECT id FROM queue ORDER BY due_time LIMIT 1"
+    connection = restart_with(
+        "CREATE TABLE queue AS SELECT id, random() AS due_time FROM generate_series(1, 100000) id",
+        "CREATE INDEX ON queue (due_time)",
+        "DELETE FROM queue WHERE due_time < 0.5",
+        first_row,
+        "CHECKPOINT",
+    )
+
+    plan = get_value(connection, f"EXPLAIN (ANALYZE, BUFFERS, FORMAT JSON) {first_row}")[0]["Plan"]
+    assert plan["Shared Hit Blocks"] + plan["Shared Read Blocks"] < 600
