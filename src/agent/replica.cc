@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "agent/health/health_probe.h"
 #include "agent/term/pageserver_client.h"
 #include "log_client/log_reader.h"
 #include "runtime/metrics.h"
@@ -30,6 +29,7 @@ void Replica::stop() {
 
 void Replica::update_tenant(catalog::TenantPtr tenant) {
   tenant_ = std::move(tenant);
+  settings_fallback_.update_tenant(*tenant_);
   if (compute_) compute_->update_tenant(tenant_);
 }
 
@@ -40,16 +40,31 @@ std::optional<proto::ComputeInfo> Replica::get_info() const {
   return info;
 }
 
+Status Replica::check_settings_applied(uint64_t options_version) const {
+  // A replica also exits because of the WAL that it reads, so only a start with other settings is proof.
+  if (is_ready_) RETURN_IF_ERROR(settings_fallback_.get_error());
+  const bool is_applied = !compute_ || start_options_version_ >= options_version ||
+                          (is_ready_ && probe_->is_configuration_in_effect());
+  return is_applied ? OkStatus() : absl::UnavailableError("a replica runs with the previous settings");
+}
+
 Task<> Replica::run(std::shared_ptr<Replica> self) {
   Duration retry_delay = kMinRetryDelay;
   while (!self->is_stopped_) {
-    Status cause = co_await self->start_compute();
+    self->settings_fallback_.update_tenant(*self->tenant_);
+    const FallbackSettings fallback_settings = self->settings_fallback_.select_settings(Clock::now());
+    Status cause = co_await self->start_compute(fallback_settings);
     if (cause.ok()) {
+      self->settings_fallback_.handle_success(fallback_settings);
       retry_delay = kMinRetryDelay;
       cause = co_await self->supervise_compute();
     }
     // A replica that is not yet consistent exits at such a limit instead of pausing.
+    const PrimaryLimits previous_limits = self->limits_;
     if (self->compute_) self->follow_primary_limits().IgnoreError();
+    if (absl::IsInvalidArgument(cause) && self->limits_ == previous_limits && retry_delay > kMinRetryDelay)
+      self->settings_fallback_.handle_failure(fallback_settings, cause, Clock::now());
+    self->probe_.reset();
     if (self->compute_) std::exchange(self->compute_, nullptr)->kill(cause);
     self->is_ready_ = false;
     if (self->is_stopped_) break;
@@ -64,7 +79,7 @@ Task<> Replica::run(std::shared_ptr<Replica> self) {
   }
 }
 
-Task<Status> Replica::start_compute() {
+Task<Status> Replica::start_compute(FallbackSettings fallback_settings) {
   CO_RETURN_IF_ERROR(context_.disk_status);
   const TimePoint start_time = Clock::now();
   CO_ASSIGN_OR_RETURN(const auto states, co_await log_client::read_quorum_states(
@@ -75,30 +90,36 @@ Task<Status> Replica::start_compute() {
   for (const proto::LogState& state : states) commit_lsn = std::max(commit_lsn, Lsn(state.commit_lsn()));
 
   const StartQueue::Permit permit = co_await context_.start_queue.acquire(kStartPriority);
-  CO_ASSIGN_OR_RETURN(auto reservation, context_.resources.reserve(find_shared_buffers_bytes(*tenant_)));
+  CO_ASSIGN_OR_RETURN(auto reservation,
+                      context_.resources.reserve(find_shared_buffers_bytes(*tenant_, fallback_settings)));
   CO_ASSIGN_OR_RETURN(auto startup, co_await fetch_startup_archive(&context_.node, tenant_, commit_lsn, true,
                                                                    kArchiveTimeout));
   if (is_stopped_) co_return absl::CancelledError();
   if (startup.message.start_lsn() < tenant_->start_lsn()) {
     co_return absl::FailedPreconditionError("the timeline has no checkpoint until its first primary starts");
   }
-  compute_ = std::make_shared<Compute>(context_, tenant_, std::move(reservation), true);
+  compute_ = std::make_shared<Compute>(context_, tenant_, std::move(reservation), true, fallback_settings);
+  start_options_version_ = tenant_->options_version();
   CO_RETURN_IF_ERROR(
       co_await compute_->install_archive(std::move(startup.payload), {}, Lsn(startup.message.start_lsn())));
+  for (const auto& [name, value] : compute_->find_exceeded_limits())
+    limits_[name] = std::max(limits_[name], value);
   CO_RETURN_IF_ERROR(follow_primary_limits());
   CO_RETURN_IF_ERROR(co_await compute_->start(Clock::now() + kStartTimeout));
+  probe_.emplace(context_, compute_,
+                 [this](const std::string& reason) { compute_->kill(absl::UnavailableError(reason)); });
+  if (fallback_settings) CO_RETURN_IF_ERROR(co_await probe_->reload_tenant_settings());
   is_ready_ = true;
   spdlog::info("{}: ready after {} ms", compute_->get_label(), to_milliseconds(Clock::now() - start_time));
   co_return OkStatus();
 }
 
 Task<Status> Replica::supervise_compute() {
-  HealthProbe probe(context_, compute_,
-                    [this](const std::string& reason) { compute_->kill(absl::UnavailableError(reason)); });
   while (compute_->get_end_cause().ok()) {
     // Replay pauses at a limit above the replica's own; raising that makes a restart pending.
     CO_RETURN_IF_ERROR(follow_primary_limits());
-    if (co_await probe.run_once() && co_await probe.is_restart_needed()) {
+    if (co_await probe_->run_once() && probe_->is_restart_needed() &&
+        !settings_fallback_.select_settings(Clock::now())) {
       co_return absl::UnavailableError("a changed parameter needs a restart");
     }
   }

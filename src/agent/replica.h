@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "agent/process/compute.h"
+#include "agent/health/health_probe.h"
 
 namespace baton::agent {
 
@@ -19,10 +19,12 @@ class Replica : public std::enable_shared_from_this<Replica> {
 
   /// Returns the compute while its postmaster runs.
   [[nodiscard]] std::optional<proto::ComputeInfo> get_info() const;
+  /// As in CheckOptionsAppliedRequest.
+  [[nodiscard]] Status check_settings_applied(uint64_t options_version) const;
 
  private:
   static Task<> run(std::shared_ptr<Replica> self);
-  Task<Status> start_compute();
+  Task<Status> start_compute(FallbackSettings fallback_settings);
   Task<Status> supervise_compute();
   Status follow_primary_limits();
 
@@ -31,6 +33,10 @@ class Replica : public std::enable_shared_from_this<Replica> {
   std::shared_ptr<Compute> compute_;
   /// The highest values seen. They outlive a compute, whose successor may replay the same records.
   PrimaryLimits limits_;
+  std::optional<HealthProbe> probe_;
+  SettingsFallback settings_fallback_;
+  /// The options_version with which `compute_` was created.
+  uint64_t start_options_version_ = 0;
   bool is_ready_ = false;
   bool is_stopped_ = false;
 };

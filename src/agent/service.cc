@@ -7,6 +7,7 @@
 #include "agent/health/disk_check.h"
 #include "agent/options.h"
 #include "agent/process/memory_limit.h"
+#include "agent/process/settings_trial.h"
 #include "agent/tenant_supervisor.h"
 #include "agent/term/handover.h"
 #include "agent/term/pageserver_client.h"
@@ -49,7 +50,11 @@ class AgentService : public node::Service {
   void update_tenant(TimelineId timeline);
   void schedule_update_of_all_tenants();
   Task<StatusOr<proto::Writer>> start_primary(proto::StartPrimaryRequest request);
+  Task<StatusOr<proto::StopProgress>> stop_primary(proto::StopPrimaryRequest request);
+  Task<StatusOr<proto::Empty>> check_options_applied(proto::CheckOptionsAppliedRequest request);
   Task<StatusOr<proto::Empty>> check_pageserver_access(TimelineId timeline);
+  /// Returns null if this agent has no part in the tenant.
+  [[nodiscard]] SupervisorPtr find_supervisor(uint64_t timeline) const;
   Task<> stop_tenant(SupervisorPtr supervisor, Status cause);
   Task<> refresh_catalog();
   [[nodiscard]] proto::ComputeList list_computes(TimelineId timeline) const;
@@ -60,6 +65,7 @@ class AgentService : public node::Service {
 
   Options options_;
   std::unique_ptr<Context> context_;
+  std::optional<SettingsTrial> settings_trial_;
   /// Separate from the node's pool, so that waiting for etcd never delays a start.
   std::optional<asio::thread_pool> refresh_pool_;
   absl::flat_hash_map<TimelineId, SupervisorPtr> supervisors_;
@@ -94,6 +100,7 @@ Status AgentService::start(node::Node& node) {
           {.handle_change = handle_view_change, .handle_pong = [](const auto&, auto) {}})});
   update_disk_status(check_disk(node.data_directory, options_.min_free_disk_bytes));
   node.record.set_capacity_bytes(options_.compute_memory_bytes);
+  settings_trial_.emplace(*context_);
   refresh_pool_.emplace(2);
   add_handlers(node);
   spawn(node.executor, run_housekeeping());
@@ -119,7 +126,8 @@ Task<> AgentService::stop() {
 
 Task<> AgentService::stop_tenant(SupervisorPtr supervisor, Status cause) {
   if (auto primary = supervisor->get_primary()) {
-    co_await hand_over_primary(&context_->node, std::move(primary), std::string(cause.message()));
+    co_await hand_over_primary(&context_->node, std::move(primary), std::string(cause.message()),
+                               consensus::kForcedDrain);
   }
   supervisor->shut_down(cause);
 }
@@ -131,6 +139,12 @@ void AgentService::add_handlers(node::Node& node) {
       });
   node.router->add_async_handler<proto::StartPrimaryRequest>(
       [this](proto::StartPrimaryRequest request) { return start_primary(std::move(request)); });
+  node.router->add_async_handler<proto::StopPrimaryRequest>(
+      std::bind_front(&AgentService::stop_primary, this));
+  node.router->add_async_handler<proto::CheckOptionsAppliedRequest>(
+      std::bind_front(&AgentService::check_options_applied, this));
+  node.router->add_async_handler<proto::CheckSettingsRequest>(
+      std::bind_front(&SettingsTrial::check_settings, &*settings_trial_));
   node.router->add_handler<proto::ListComputesRequest>(
       [this](const rpc::Responder& responder, proto::ListComputesRequest&& request, std::string_view) {
         responder.reply(list_computes(TimelineId(request.timeline())));
@@ -201,7 +215,41 @@ Task<StatusOr<proto::Writer>> AgentService::start_primary(proto::StartPrimaryReq
                          context_->node.get_id(), timeline);
   }
   const SupervisorPtr supervisor = entry->second;
-  co_return co_await supervisor->start_primary(Term(request.replaces_term()), request.reason());
+  co_return co_await supervisor->start_primary(
+      Term(request.replaces_term()), request.reason(),
+      {std::chrono::milliseconds(request.drain_timeout_ms()), request.is_optional()});
+}
+
+Task<StatusOr<proto::StopProgress>> AgentService::stop_primary(proto::StopPrimaryRequest request) {
+  const SupervisorPtr supervisor = find_supervisor(request.timeline());
+  const auto primary = supervisor ? supervisor->get_primary() : nullptr;
+  if (!primary || !primary->is_serving() || primary->get_term() != Term(request.term())) {
+    co_return make_error(StatusCode::kNotFound, "{} runs no primary of term {}", context_->node.get_id(),
+                         request.term());
+  }
+  const consensus::DrainOptions drain{std::chrono::milliseconds(request.drain_timeout_ms()),
+                                      request.is_optional()};
+  CO_ASSIGN_OR_RETURN(const std::optional<Lsn> stop_lsn,
+                      co_await primary->get_clean_stop()->request_stop(drain));
+  proto::StopProgress progress;
+  progress.set_is_complete(stop_lsn.has_value());
+  co_return progress;
+}
+
+Task<StatusOr<proto::Empty>> AgentService::check_options_applied(proto::CheckOptionsAppliedRequest request) {
+  const SupervisorPtr known_supervisor = find_supervisor(request.timeline());
+  if (!known_supervisor || known_supervisor->get_tenant()->options_version() < request.options_version()) {
+    co_await refresh_catalog();
+    update_tenant(TimelineId(request.timeline()));
+  }
+  if (const SupervisorPtr supervisor = find_supervisor(request.timeline()))
+    CO_RETURN_IF_ERROR(supervisor->check_options_applied(request));
+  co_return proto::Empty();
+}
+
+AgentService::SupervisorPtr AgentService::find_supervisor(uint64_t timeline) const {
+  const auto entry = supervisors_.find(TimelineId(timeline));
+  return entry == supervisors_.end() ? nullptr : entry->second;
 }
 
 Task<StatusOr<proto::Empty>> AgentService::check_pageserver_access(TimelineId timeline) {

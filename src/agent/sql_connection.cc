@@ -15,14 +15,16 @@ namespace {
 constexpr const char* kSqlStateKey = "sqlstate";
 constexpr std::string_view kCrashShutdownState = "57P02";
 
-/// Overrides every tenant, database or role setting that could disturb or subvert the session.
+/// Overrides every tenant setting that could disturb or subvert the session.
 constexpr std::string_view kSessionOptions =
     "-c search_path=pg_catalog,pg_temp -c statement_timeout=0 -c transaction_timeout=0 -c lock_timeout=1s "
     "-c idle_session_timeout=0 -c default_transaction_read_only=off -c log_statement=none "
     "-c default_transaction_isolation=read\\ committed -c log_min_duration_statement=-1 -c jit=off "
     "-c log_min_error_statement=panic -c event_triggers=off -c bytea_output=hex -c "
     "client_min_messages=warning "
-    "-c pg_stat_statements.track=none";
+    "-c pg_stat_statements.track=none -c client_encoding=UTF8 -c debug_parallel_query=off -c "
+    "exit_on_error=off "
+    "-c default_table_access_method=heap -c default_tablespace= -c max_stack_depth=2MB";
 
 using ResultPtr = std::unique_ptr<PGresult, decltype(&PQclear)>;
 
@@ -43,7 +45,7 @@ SqlConnection::Rows copy_rows(const PGresult* result) {
   SqlConnection::Rows rows(PQntuples(result));
   for (int row = 0; row < PQntuples(result); ++row) {
     for (int column = 0; column < PQnfields(result); ++column) {
-      rows[row].emplace_back(PQgetvalue(result, row, column));
+      rows[row].emplace_back(PQgetvalue(result, row, column), PQgetlength(result, row, column));
     }
   }
   return rows;
@@ -71,23 +73,25 @@ Task<Status> SqlConnection::connect() {
   close();
   const std::string port = std::to_string(target_.port);
   const std::string user(kAgentRole);
-  const std::string options = fmt::format("{} -c baton.proxy_token={}", kSessionOptions, target_.proxy_token);
+  std::string options = fmt::format("{} -c baton.proxy_token={}", kSessionOptions, target_.proxy_token);
+  if (target_.database.empty()) options += " -c baton.control_password=" + target_.password;
   const char* tls_mode = target_.authority_file.empty() ? "disable" : "verify-ca";
   const std::array<const char*, 11> keys = {"host",        "port",     "user",
                                             "dbname",      "options",  "sslmode",
                                             "gssencmode",  "password", "application_name",
                                             "sslrootcert", nullptr};
-  const std::array<const char*, 11> values = {target_.host.c_str(),
-                                              port.c_str(),
-                                              user.c_str(),
-                                              "postgres",
-                                              options.c_str(),
-                                              tls_mode,
-                                              "disable",
-                                              target_.password.c_str(),
-                                              "baton agent",
-                                              target_.authority_file.c_str(),
-                                              nullptr};
+  const std::array<const char*, 11> values = {
+      target_.host.c_str(),
+      port.c_str(),
+      user.c_str(),
+      target_.database.empty() ? "postgres" : target_.database.c_str(),
+      options.c_str(),
+      tls_mode,
+      "disable",
+      target_.password.c_str(),
+      "baton agent",
+      target_.authority_file.c_str(),
+      nullptr};
   connection_ = PQconnectStartParams(keys.data(), values.data(), 0);
   if (PQstatus(connection_) == CONNECTION_BAD) co_return close_with_error();
   PQsetErrorVerbosity(connection_, PQERRORS_VERBOSE);
@@ -135,6 +139,14 @@ Task<StatusOr<SqlConnection::Rows>> SqlConnection::execute(std::string sql,
       rows = copy_rows(result.get());
     }
   }
+}
+
+Task<StatusOr<proto::ControlStatus>> SqlConnection::run_control_command(proto::ControlCommand command) {
+  CO_ASSIGN_OR_RETURN(const Rows rows, co_await execute(proto::ControlCommand_Name(command)));
+  proto::ControlStatus status;
+  if (rows.size() == 1 && rows[0].size() == 1 && status.ParseFromString(rows[0][0])) co_return status;
+  co_return make_error(StatusCode::kInternal, "the reply to {} is no ControlStatus",
+                       proto::ControlCommand_Name(command));
 }
 
 Task<Status> SqlConnection::wait_while_open(Duration duration) {

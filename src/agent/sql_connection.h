@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "protocol/compute_control.pb.h"
 #include "runtime/async.h"
 
 struct pg_conn;
@@ -28,6 +29,8 @@ class SqlConnection {
   static constexpr Duration kStallInterval = 250ms;
 
   struct Target {
+    /// If empty, the connection is a control session (compute/control/control_session.h).
+    std::string database;
     std::string host;
     uint16_t port = 0;
     std::string proxy_token;
@@ -47,6 +50,8 @@ class SqlConnection {
   /// Without parameters `sql` may hold several statements; they form one transaction, and the rows are
   /// those of the last one.
   Task<StatusOr<Rows>> execute(std::string sql, std::vector<std::string> parameters = {});
+
+  Task<StatusOr<proto::ControlStatus>> run_control_command(proto::ControlCommand command);
 
   /// Waits for `duration`; returns an error as soon as the server closes the connection.
   Task<Status> wait_while_open(Duration duration);

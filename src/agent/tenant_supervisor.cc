@@ -17,6 +17,8 @@ constexpr Duration kStartRequestTimeout = 30s;
 constexpr Duration kRequestLifetime = 1s;
 constexpr Duration kQuorumTimeout = 2s;
 constexpr Duration kHandoverRetryDelay = 1s;
+/// How long a drained agent waits for a moment at which its primary can move without interrupting a session.
+constexpr Duration kMaxHandoverDeferral = 5min;
 
 void count_term_end(const char* outcome) {
   metrics::get_counter("baton_agent_terms_total", "Terms of this agent that have ended",
@@ -37,6 +39,7 @@ TenantSupervisor::TenantSupervisor(Context& context, catalog::TenantPtr tenant)
 void TenantSupervisor::update_tenant(catalog::TenantPtr tenant) {
   if (!shutdown_cause_.ok()) return;
   tenant_ = std::move(tenant);
+  settings_fallback_.update_tenant(*tenant_);
   context_.watcher.watch(timeline_, tenant_->keepers());
   std::vector<std::string> candidates;
   for (const bool is_draining : {false, true}) {
@@ -79,7 +82,8 @@ void TenantSupervisor::handle_view_change() {
   schedule_reconcile();
 }
 
-Task<StatusOr<proto::Writer>> TenantSupervisor::start_primary(Term replaces_term, std::string reason) {
+Task<StatusOr<proto::Writer>> TenantSupervisor::start_primary(Term replaces_term, std::string reason,
+                                                              consensus::DrainOptions drain) {
   const TimePoint start_time = Clock::now();
   const uint64_t initial_error_count = start_error_count_;
   while (true) {
@@ -99,10 +103,25 @@ Task<StatusOr<proto::Writer>> TenantSupervisor::start_primary(Term replaces_term
       co_return make_error(StatusCode::kDeadlineExceeded, "no primary above term {} became ready",
                            replaces_term);
     }
-    policy_.request_primary(replaces_term, reason, now + kRequestLifetime);
+    policy_.request_primary(replaces_term, reason, now + kRequestLifetime, drain);
     reconcile();
     co_await changed_.wait(now + kRequestLifetime / 2);
   }
+}
+
+Status TenantSupervisor::check_options_applied(const proto::CheckOptionsAppliedRequest& request) const {
+  if (tenant_->options_version() < request.options_version()) {
+    const bool has_compute = starting_ || running_ || !replicas_.empty();
+    return has_compute ? absl::UnavailableError("the agent has not received the change") : OkStatus();
+  }
+  if (request.checks_settings()) {
+    RETURN_IF_ERROR(settings_fallback_.get_error());
+    for (const auto& replica : replicas_)
+      RETURN_IF_ERROR(replica->check_settings_applied(request.options_version()));
+  }
+  if (starting_ && (request.checks_settings() || request.credentials_version() > 0))
+    return absl::UnavailableError("a primary is starting");
+  return running_ ? running_->check_options_applied(request) : OkStatus();
 }
 
 void TenantSupervisor::list_computes(proto::ComputeList& list) const {
@@ -157,11 +176,18 @@ void TenantSupervisor::collect_starting_primary() {
   }
   if (starting_->was_ready()) {
     policy_.handle_start_success(*term);
+    settings_fallback_.handle_success(starting_->get_fallback_settings());
     running_ = std::exchange(starting_, nullptr);
     last_start_error_ = OkStatus();
     spawn(context_.node.executor, watch_pageserver_access(&context_.node, running_));
   } else if (const std::optional<Status> cause = starting_->get_end_cause()) {
     policy_.handle_start_failure(term, *cause, Clock::now());
+    // A fenced compute also exits by itself.
+    if (absl::IsInvalidArgument(*cause) &&
+        starting_tenant_->options_version() == tenant_->options_version() &&
+        !(term && consensus::get_highest_term(get_view()) > *term)) {
+      settings_fallback_.handle_failure(starting_->get_fallback_settings(), *cause, Clock::now());
+    }
     starting_.reset();
     if (term) count_term_end("failed_start");
     if (absl::IsAborted(*cause)) {
@@ -200,20 +226,40 @@ void TenantSupervisor::launch_primary(consensus::SwapPolicy::Decision decision) 
   Primary::Parameters parameters{.decision = std::move(decision), .priority = wal_bytes_per_second_};
   parameters.spare = running_ ? running_->take_spare() : spare_;
   if (running_) parameters.replaced_buffers_bytes = running_->get_compute()->get_shared_buffers_bytes();
-  Primary::Handlers handlers{.handle_change =
-                                 [weak_self = weak_from_this()] {
-                                   if (const auto self = weak_self.lock()) self->schedule_reconcile();
-                                 },
-                             .request_replacement =
-                                 [weak_self = weak_from_this()](Term term, const std::string& reason) {
-                                   if (const auto self = weak_self.lock()) {
-                                     self->policy_.request_primary(term, reason,
-                                                                   Clock::now() + kRequestLifetime);
-                                     self->schedule_reconcile();
-                                   }
-                                 }};
+  parameters.fallback_settings = settings_fallback_.select_settings(Clock::now());
+  if (parameters.fallback_settings) {
+    parameters.decision.reason += fmt::format("; it uses the {} settings, because with the current ones {}",
+                                              parameters.fallback_settings->empty() ? "default" : "previous",
+                                              settings_fallback_.get_error());
+  }
+  const std::weak_ptr weak_self = weak_from_this();
+  Primary::Handlers handlers;
+  handlers.handle_change = [weak_self] {
+    if (const auto self = weak_self.lock()) self->schedule_reconcile();
+  };
+  handlers.request_replacement = [weak_self](Term term, const std::string& reason) {
+    if (const auto self = weak_self.lock()) self->request_replacement(term, reason, {});
+  };
+  handlers.request_restart = [weak_self](Term term) {
+    if (const auto self = weak_self.lock()) self->request_restart(term);
+  };
+  starting_tenant_ = tenant_;
   starting_ = std::make_shared<Primary>(context_, tenant_, std::move(parameters), std::move(handlers));
   starting_->start();
+}
+
+void TenantSupervisor::request_replacement(Term term, const std::string& reason,
+                                           consensus::DrainOptions drain) {
+  policy_.request_primary(term, reason, Clock::now() + kRequestLifetime, drain);
+  schedule_reconcile();
+}
+
+void TenantSupervisor::request_restart(Term term) {
+  if (settings_fallback_.select_settings(Clock::now())) return;
+  // No operator waits for another try of settings that have failed.
+  request_replacement(
+      term, "a changed parameter needs a restart",
+      settings_fallback_.get_error().ok() ? consensus::kForcedDrain : consensus::kOptionalDrain);
 }
 
 void TenantSupervisor::update_replicas() {
@@ -261,9 +307,14 @@ Status TenantSupervisor::check_can_elect() const {
 }
 
 Task<> TenantSupervisor::drain_primary(std::shared_ptr<TenantSupervisor> self) {
+  const TimePoint forced_time = Clock::now() + kMaxHandoverDeferral;
   while (self->should_hand_over()) {
+    consensus::DrainOptions drain =
+        Clock::now() < forced_time ? consensus::kOptionalDrain : consensus::kForcedDrain;
+    // A clean stop writes files.
+    if (!self->context_.disk_status.ok()) drain = {};
     co_await hand_over_primary(&self->context_.node, self->running_,
-                               std::string(self->check_can_elect().message()));
+                               std::string(self->check_can_elect().message()), drain);
     co_await sleep_for(kHandoverRetryDelay);
   }
   self->is_draining_ = false;

@@ -21,7 +21,9 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   void shut_down(const Status& cause);
   void handle_view_change();
 
-  Task<StatusOr<proto::Writer>> start_primary(Term replaces_term, std::string reason);
+  Task<StatusOr<proto::Writer>> start_primary(Term replaces_term, std::string reason,
+                                              consensus::DrainOptions drain);
+  [[nodiscard]] Status check_options_applied(const proto::CheckOptionsAppliedRequest& request) const;
 
   void list_computes(proto::ComputeList& list) const;
   /// Null unless a primary has become READY.
@@ -36,6 +38,8 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   void collect_starting_primary();
   void collect_running_primary();
   void launch_primary(consensus::SwapPolicy::Decision decision);
+  void request_replacement(Term term, const std::string& reason, consensus::DrainOptions drain);
+  void request_restart(Term term);
   void update_replicas();
 
   [[nodiscard]] const consensus::QuorumView& get_view() const;
@@ -49,6 +53,9 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   catalog::TenantPtr tenant_;
   TimelineId timeline_;
   consensus::SwapPolicy policy_;
+  SettingsFallback settings_fallback_;
+  /// The record that `starting_` was launched with.
+  catalog::TenantPtr starting_tenant_;
   /// Both are set while this agent replaces its own primary.
   std::shared_ptr<Primary> starting_;
   std::shared_ptr<Primary> running_;

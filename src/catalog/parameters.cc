@@ -39,6 +39,7 @@ constexpr std::array kRefusals = {
     Refusal{"shared_memory_type", kSetByAgent},
     Refusal{"logging_collector", kSetByAgent},
     Refusal{"log_destination", kSetByAgent},
+    Refusal{"baton.configuration_version", kSetByAgent},
     Refusal{"ssl*", "proxies terminate TLS"},
     Refusal{"baton.tenant", kSetByProxy},
     Refusal{"baton.proxy_token", kSetByProxy},
@@ -117,6 +118,8 @@ const Parameters& get_default_parameters() {
       {"max_prepared_transactions", "100"},
       {"max_worker_processes", "12"},
       {"shared_buffers", "1GB"},
+      // The agent's two sessions also count toward max_connections.
+      {"superuser_reserved_connections", "2"},
       // A backend whose proxy's machine has vanished releases its locks after 10 s instead of 2 h.
       {"tcp_keepalives_count", "5"},
       {"tcp_keepalives_idle", "5"},

@@ -4,6 +4,7 @@
 #include "cli/point_in_time.h"
 #include "cli/table.h"
 #include "cli/tenant_access.h"
+#include "consensus/swap_policy.h"
 #include "log_client/log_reader.h"
 #include "protocol/agent.pb.h"
 #include "protocol/controller.pb.h"
@@ -186,6 +187,7 @@ Status swap_primary(ClusterClient& cluster, const Arguments& arguments) {
   request.set_timeline(tenant.timeline());
   request.set_replaces_term(newest.term());
   request.set_reason("baton tenant swap");
+  request.set_drain_timeout_ms(to_milliseconds(consensus::kForcedDrain.timeout));
   ASSIGN_OR_RETURN(const auto writer, request_primary(cluster, std::move(candidates), request));
   fmt::print("{}: term {} on {}\n", tenant.name(), writer.term(), writer.agent_id());
   return OkStatus();

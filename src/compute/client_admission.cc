@@ -7,6 +7,8 @@
 #include <string_view>
 
 #include "common/crypto.h"
+#include "compute/control/clean_stop.h"
+#include "compute/control/control_session.h"
 #include "compute/cpu_affinity.h"
 #include "compute/replica/replay_progress.h"
 #include "compute/spec.h"
@@ -45,19 +47,18 @@ const char* take_parameter(Port* port, std::string_view name) {
   return value;
 }
 
-/// libpq sends no custom start-up parameters, so the agent passes `-c baton.proxy_token=...` in `options`.
-std::string_view find_token_in_options(const Port* port) {
+/// libpq sends no custom start-up parameters, so the agent passes `-c NAME=VALUE` in `options`.
+std::string_view find_option(const Port* port, std::string_view name) {
   const std::string_view options = port->cmdline_options != nullptr ? port->cmdline_options : "";
-  const size_t name_offset = options.find(kTokenParameter);
+  const size_t name_offset = options.find(name);
   if (name_offset == std::string_view::npos) return {};
-  const std::string_view rest =
-      options.substr(std::min(options.size(), name_offset + sizeof(kTokenParameter)));
+  const std::string_view rest = options.substr(std::min(options.size(), name_offset + name.size() + 1));
   return rest.substr(0, rest.find(' '));
 }
 
 void check_proxy_token(Port* port) {
   const char* parameter = take_parameter(port, kTokenParameter);
-  const std::string_view token = parameter != nullptr ? parameter : find_token_in_options(port);
+  const std::string_view token = parameter != nullptr ? parameter : find_option(port, kTokenParameter);
   if (!token.empty() && (is_equal_in_constant_time(token, get_spec().proxy_token()) ||
                          is_equal_in_constant_time(token, get_spec().second_proxy_token())))
     return;
@@ -103,6 +104,11 @@ void present_as_loopback(Port* port) {
 
 void admit_client(Port* port) {
   check_proxy_token(port);
+  if (port->user_name == kAgentRole) {
+    admit_agent(port, find_option(port, "baton.control_password"));
+  } else {
+    register_direct_client();
+  }
   if (port->laddr.addr.ss_family == AF_UNIX) {
     present_as_loopback(port);
     start_adapting_cpu_affinity();

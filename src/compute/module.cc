@@ -1,6 +1,8 @@
 #include "common/local_socket.h"
 #include "compute/agent_login.h"
 #include "compute/client_admission.h"
+#include "compute/control/clean_stop.h"
+#include "compute/control/control_session.h"
 #include "compute/cpu_affinity.h"
 #include "compute/full_disk.h"
 #include "compute/huge_pages.h"
@@ -52,6 +54,7 @@ void init_compute() {
   init_storage();
   init_statistics();
   define_replay_settings();
+  init_control_sessions();
   if (get_spec().is_replica()) {
     init_replay_progress();
     init_wal_receiver();
@@ -63,6 +66,7 @@ void init_compute() {
   init_prepared_state_limit();
   init_replica_feedback();
   init_commit_visibility();
+  init_clean_stop();
   register_proposer_worker();
   // Only a primary defines every parameter. The controller relies on this to refuse a misspelled name.
   MarkGUCPrefixReserved("baton");

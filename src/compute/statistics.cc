@@ -62,7 +62,6 @@ struct SharedStatistics {
 };
 
 SharedStatistics* shared = nullptr;
-char* unused_parameter_value = nullptr;
 /// Unset for a transaction without a transaction id.
 std::optional<TimePoint> commit_start_time;
 int64_t counted_buffer_hits = 0;
@@ -88,8 +87,14 @@ void count_transaction(XactEvent event, void* /*argument*/) {
   }
 }
 
-const char* format_statistics() {
-  if (shared == nullptr) return "";
+}  // namespace
+
+void init_statistics() {
+  register_shared_state("baton statistics", &shared);
+  RegisterXactCallback(count_transaction, nullptr);
+}
+
+std::string serialize_statistics() {
   proto::ComputeStatistics total;
   for (const Stripe& stripe : shared->stripes) {
     total.set_transaction_count(total.transaction_count() + stripe.transaction_count);
@@ -103,20 +108,7 @@ const char* format_statistics() {
   total.set_rejected_check_count(shared->rejected_check_count);
   total.set_ingest_lag_bytes(shared->ingest_lag_bytes);
   total.set_quota_usage(shared->quota_usage);
-  static auto* const text = new std::string();
-  *text = total.ShortDebugString();
-  return text->c_str();
-}
-
-}  // namespace
-
-void init_statistics() {
-  register_shared_state("baton statistics", &shared);
-  DefineCustomStringVariable("baton.statistics", "Counters since the start of this compute.", nullptr,
-                             &unused_parameter_value, "", PGC_INTERNAL,
-                             GUC_NO_SHOW_ALL | GUC_SUPERUSER_ONLY | GUC_DISALLOW_IN_FILE, nullptr, nullptr,
-                             format_statistics);
-  RegisterXactCallback(count_transaction, nullptr);
+  return total.SerializeAsString();
 }
 
 void record_page_wait(Duration duration) { get_stripe().page_wait.observe(duration); }

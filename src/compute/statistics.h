@@ -1,16 +1,19 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "common/units.h"
 
-// Counters in shared memory, which the agent reads as the parameter baton.statistics. Unlike a function,
-// a parameter needs no catalog page and no extension in the database.
+// Counters in shared memory, which the agent reads through its control session.
 
 namespace baton::compute {
 
 /// Call it from _PG_init.
 void init_statistics();
+
+/// Returns a ComputeStatistics message.
+std::string serialize_statistics();
 
 void record_page_wait(Duration duration);
 /// Only the proposer calls it, for each check that finds writers throttled or rejected.

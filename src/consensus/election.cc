@@ -77,6 +77,7 @@ TimePoint Election::get_next_deadline() const {
 
 proto::AttachRequest Election::make_attach_request(const std::string& agent_id) const {
   BATON_CHECK(phase_ == Phase::kWon);
+  proto::AttachRequest attach;
   const proto::LogState* donor = nullptr;
   for (const auto& [keeper_id, voter] : voters_) {
     if (!has_granted(keeper_id)) continue;
@@ -85,8 +86,10 @@ proto::AttachRequest Election::make_attach_request(const std::string& agent_id) 
                                 std::pair(donor->last_log_term(), donor->flush_lsn())) {
       donor = state;
     }
+    // A term that fails to start must not make its successor forget the version.
+    if (state->writer().credentials_version() > attach.writer().credentials_version())
+      attach.mutable_writer()->set_credentials_version(state->writer().credentials_version());
   }
-  proto::AttachRequest attach;
   attach.set_timeline(request_.timeline());
   attach.set_nonce(request_.nonce());
   *attach.mutable_configuration() = get_configuration();

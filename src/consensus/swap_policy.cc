@@ -36,11 +36,17 @@ Term get_highest_term(const QuorumView& view) {
   return term;
 }
 
-void SwapPolicy::request_primary(Term replaces_term, std::string reason, TimePoint expiry) {
-  if (request_ && request_->replaces_term >= replaces_term) {
-    request_->expiry = std::max(request_->expiry, expiry);
+void SwapPolicy::request_primary(Term replaces_term, std::string reason, TimePoint expiry,
+                                 DrainOptions drain) {
+  const auto get_priority = [](const Demand& demand) {
+    return std::tuple(demand.replaces_term, !demand.drain.is_optional, -demand.drain.timeout);
+  };
+  Demand demand{replaces_term, std::move(reason), request_ ? std::max(request_->expiry, expiry) : expiry,
+                drain};
+  if (request_ && get_priority(*request_) >= get_priority(demand)) {
+    request_->expiry = demand.expiry;
   } else {
-    request_ = {replaces_term, std::move(reason), request_ ? std::max(request_->expiry, expiry) : expiry};
+    request_ = std::move(demand);
   }
 }
 
@@ -59,7 +65,8 @@ std::optional<SwapPolicy::Decision> SwapPolicy::evaluate(const QuorumView& view,
       .replaces_term = plan->demand.replaces_term,
       .start_timeout = options_.start_timeout * (1 << std::min(failure_count_, kMaxTimeoutDoublingCount)),
       .reason = std::move(plan->demand.reason),
-      .is_planned = find_live_term(view).has_value()};
+      .is_planned = find_live_term(view).has_value(),
+      .drain = plan->demand.drain};
 }
 
 void SwapPolicy::handle_start_success(Term term) {
@@ -73,6 +80,8 @@ void SwapPolicy::handle_start_success(Term term) {
 
 void SwapPolicy::handle_start_failure(std::optional<Term> elected_term, const Status& cause, TimePoint now) {
   is_attempt_running_ = false;
+  // The old primary still serves, so the requester decides whether another attempt is worthwhile.
+  if (!elected_term && request_ && request_->drain.timeout > 0s) request_.reset();
   // The random part separates candidates that split the vote. Their next attempt waits for the keepers
   // to report silence, which they all see at once, so it also applies from then.
   retry_jitter_ = std::chrono::milliseconds(random_() % (2 * kMinRetryDelayMs));

@@ -29,6 +29,20 @@ struct SwapPolicyOptions {
   Duration higher_term_delay = 2s;
 };
 
+/// How a live primary's sessions are treated before it is replaced.
+struct DrainOptions {
+  /// How long open transactions get to end. With 0, the primary is fenced without a clean stop.
+  Duration timeout{};
+  /// The swap is abandoned instead of interrupting a session.
+  bool is_optional = false;
+
+  bool operator==(const DrainOptions&) const = default;
+};
+
+/// For swaps that an operator waits for, and for automatic moves.
+inline constexpr DrainOptions kForcedDrain{.timeout = 5s};
+inline constexpr DrainOptions kOptionalDrain{.timeout = 5s, .is_optional = true};
+
 /// Decides when one agent runs an election for one tenant. Its decisions affect only liveness: the
 /// keepers refuse an election that would depose a live holder of a term above `replaces_term`.
 class SwapPolicy {
@@ -39,6 +53,7 @@ class SwapPolicy {
     std::string reason;
     /// The old writer may still be serving, so whatever needs no term is prepared before the election.
     bool is_planned = false;
+    DrainOptions drain;
   };
 
   SwapPolicy(std::string agent_id, uint32_t seed, SwapPolicyOptions options = {})
@@ -47,8 +62,9 @@ class SwapPolicy {
   /// Best first. An agent that is not listed ignores silent writers.
   void set_candidates(std::vector<std::string> agent_ids) { candidates_ = std::move(agent_ids); }
 
-  /// Asks, until `expiry`, for a READY writer in a term above `replaces_term`.
-  void request_primary(Term replaces_term, std::string reason, TimePoint expiry);
+  /// Asks, until `expiry`, for a READY writer in a term above `replaces_term`. Of several requests for one
+  /// term, the most urgent `drain` applies.
+  void request_primary(Term replaces_term, std::string reason, TimePoint expiry, DrainOptions drain = {});
 
   /// Call it after every event and at get_next_deadline. A decision starts an attempt; there is no
   /// further one until handle_start_success or handle_start_failure ends it.
@@ -66,6 +82,7 @@ class SwapPolicy {
     Term replaces_term;
     std::string reason;
     TimePoint expiry = TimePoint::max();
+    DrainOptions drain;
   };
   struct Plan {
     TimePoint due_time;

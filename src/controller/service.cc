@@ -14,8 +14,8 @@
 #include "controller/tenant/tenant_creation.h"
 #include "controller/tenant/tenant_deletion.h"
 #include "controller/tenant/tenant_flush.h"
-#include "controller/tenant/tenant_options.h"
 #include "controller/tenant/tenant_split.h"
+#include "controller/tenant/tenant_update.h"
 
 namespace baton::controller {
 namespace {

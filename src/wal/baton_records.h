@@ -31,4 +31,19 @@ inline std::optional<XidReservation> parse_xid_reservation(std::string_view main
   return reservation;
 }
 
+/// Begins the main data of an XLOG_NOOP record. The rest, which only computes interpret, becomes the file
+/// kCleanStopFile of the next term's data directory. A record without a rest revokes an earlier one.
+struct CleanStopHeader {
+  uint32_t magic = 0x50545342;  // "BSTP"
+  uint32_t version = 1;
+};
+inline constexpr const char* kCleanStopFile = "baton_clean_stop";
+
+/// Returns what follows the CleanStopHeader, or nullopt if `main_data` has none.
+inline std::optional<std::string_view> parse_clean_stop(std::string_view main_data) {
+  constexpr CleanStopHeader kHeader;
+  if (!main_data.starts_with(view_bytes(kHeader))) return std::nullopt;
+  return main_data.substr(sizeof(kHeader));
+}
+
 }  // namespace baton::wal

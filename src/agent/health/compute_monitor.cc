@@ -1,7 +1,5 @@
 #include "agent/health/compute_monitor.h"
 
-#include <google/protobuf/text_format.h>
-
 #include <numeric>
 
 #include "agent/process/compute.h"
@@ -72,10 +70,9 @@ bool ComputeMonitor::is_due(const Compute& compute) const {
 }
 
 void ComputeMonitor::record_statistics(const std::shared_ptr<const Compute>& compute,
-                                       const std::string& text) {
+                                       const std::string& serialized) {
   proto::ComputeStatistics current;
-  if (!google::protobuf::TextFormat::ParseFromString(text, &current) ||
-      current.commit_latency().counts_size() != kLatencyBucketCount ||
+  if (!current.ParseFromString(serialized) || current.commit_latency().counts_size() != kLatencyBucketCount ||
       current.page_wait().counts_size() != kLatencyBucketCount) {
     return;
   }

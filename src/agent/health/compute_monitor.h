@@ -19,8 +19,8 @@ class ComputeMonitor {
 
   /// Whether `compute` is due for `record_statistics`.
   [[nodiscard]] bool is_due(const Compute& compute) const;
-  /// `text` is the value of baton.statistics, which a tenant's superuser can forge.
-  void record_statistics(const std::shared_ptr<const Compute>& compute, const std::string& text);
+  /// `serialized` is a ComputeStatistics message, which a tenant's superuser can forge.
+  void record_statistics(const std::shared_ptr<const Compute>& compute, const std::string& serialized);
   /// Forgets the computes that ended long ago.
   void expire_entries();
 

@@ -1,7 +1,6 @@
 #include "agent/health/health_probe.h"
 
 #include "agent/term/pageserver_client.h"
-#include "agent/term/provisioning.h"
 #include "log_client/log_reader.h"
 
 namespace baton::agent {
@@ -14,8 +13,7 @@ constexpr Duration kReconnectInterval = 10s;
 constexpr Duration kStopTimeout = 750ms;
 constexpr int kStorageCheckIntervalCount = 4;
 constexpr Duration kStorageCheckTimeout = 1s;
-/// Backends learn of a reload from the postmaster, asynchronously.
-constexpr Duration kReloadDuration = 5s;
+constexpr Duration kReloadTimeout = 2s;
 
 constexpr std::string_view kTooManyConnectionsState = "53300";
 constexpr std::string_view kCannotConnectNowState = "57P03";
@@ -28,36 +26,36 @@ HealthProbe::HealthProbe(Context& context, std::shared_ptr<Compute> compute, Han
     : context_(context),
       compute_(std::move(compute)),
       handle_hang_(std::move(handle_hang)),
-      connection_(context.node.executor, compute_->get_sql_target(),
+      connection_(context.node.executor, compute_->get_control_target(),
                   [this](int interval_count) { return handle_stall(interval_count); }),
       reconnect_time_(Clock::now() + kReconnectInterval) {}
 
 Task<bool> HealthProbe::run_once() {
   // A user may terminate the probe's backend, so a closed connection alone means nothing.
-  (co_await connection_.wait_while_open(kProbeInterval)).IgnoreError();
+  if (std::exchange(has_probed_, true)) (co_await connection_.wait_while_open(kProbeInterval)).IgnoreError();
   if (connection_.has_seen_server_crash()) compute_->kill(absl::UnavailableError("a backend crashed"));
   if (!compute_->get_end_cause().ok()) co_return false;
   check_postmaster();
   const Status status = co_await query_compute();
   if (status.ok()) {
     failed_probe_count_ = 0;
-    if (context_.monitor.is_due(*compute_)) co_await sample_statistics();
+    if (context_.monitor.is_due(*compute_))
+      context_.monitor.record_statistics(compute_, status_.statistics());
   } else {
     handle_error(status);
   }
   co_return status.ok();
 }
 
-Task<bool> HealthProbe::is_restart_needed() {
-  const std::optional<TimePoint> reload_time = compute_->get_reload_time();
-  if (reload_time == checked_reload_time_) co_return is_restart_needed_;
-  const bool is_reload_complete = Clock::now() > *reload_time + kReloadDuration;
-  const auto rows = co_await connection_.execute("SELECT name FROM pg_settings WHERE pending_restart");
-  if (rows.ok()) {
-    is_restart_needed_ = !rows->empty();
-    if (is_reload_complete) checked_reload_time_ = reload_time;
+Task<Status> HealthProbe::reload_tenant_settings() {
+  compute_->clear_fallback_settings();
+  // PostgreSQL ignores a file with an unknown parameter, so the wait is bounded.
+  const TimePoint deadline = Clock::now() + kReloadTimeout;
+  while (!is_reloaded() && Clock::now() < deadline) {
+    co_await sleep_for(5ms);
+    (co_await query_compute()).IgnoreError();
   }
-  co_return is_restart_needed_;
+  co_return compute_->get_end_cause();
 }
 
 Task<Status> HealthProbe::query_compute() {
@@ -66,22 +64,13 @@ Task<Status> HealthProbe::query_compute() {
     connection_.close();
     check_system_processes();
   }
-  if (compute_->is_replica()) co_return (co_await connection_.execute("SELECT 1")).status();
-
-  CO_ASSIGN_OR_RETURN(const auto rows, co_await connection_.execute(
-                                           "SELECT pg_current_wal_flush_lsn(), pg_current_wal_insert_lsn() - "
-                                           "pg_current_wal_flush_lsn() > 40"));
-  // WAL that stays unflushed (beyond a page header) is either not urgent or stuck behind a hung process.
-  CO_ASSIGN_OR_RETURN(const Lsn flush_lsn, parse_lsn(rows[0][0]));
-  const bool is_flush_pending = has_unflushed_wal_ && flush_lsn == flush_lsn_;
-  has_unflushed_wal_ = rows[0][1] == "t";
-  flush_lsn_ = flush_lsn;
-  co_return is_flush_pending ? (co_await flush_wal(&connection_)).status() : OkStatus();
-}
-
-Task<> HealthProbe::sample_statistics() {
-  const auto rows = co_await connection_.execute("SHOW baton.statistics");
-  if (rows.ok() && rows->size() == 1) context_.monitor.record_statistics(compute_, rows->front().at(0));
+  CO_ASSIGN_OR_RETURN(proto::ControlStatus status,
+                      co_await connection_.run_control_command(proto::GET_STATUS));
+  // WAL that stays unflushed is either not urgent or stuck behind a hung process.
+  const bool is_flush_pending = status_.has_unflushed_wal() && status.flush_lsn() == status_.flush_lsn();
+  status_ = std::move(status);
+  co_return is_flush_pending ? (co_await connection_.run_control_command(proto::FLUSH_WAL)).status()
+                             : OkStatus();
 }
 
 Status HealthProbe::handle_stall(int interval_count) {
@@ -108,7 +97,7 @@ void HealthProbe::handle_error(const Status& error) {
   const std::string sql_state = get_sql_state(error);
   if (sql_state == kCannotConnectNowState) {
     compute_->kill(add_context(error, "the postmaster is shutting down"));
-  } else if (connection_.is_open() || sql_state == kTooManyConnectionsState || is_agent_locked_out(error)) {
+  } else if (sql_state == kTooManyConnectionsState) {
     failed_probe_count_ = 0;
   } else if (++failed_probe_count_ * kProbeInterval >= context_.hang_timeout) {
     handle_hang_(fmt::format("the compute refuses connections: {}", error));
@@ -144,15 +133,6 @@ Task<> HealthProbe::check_storage(node::Node* node, std::shared_ptr<Compute> com
   if (is_writing || !states.ok() || !(co_await check_pageservers(node, tenant, kStorageCheckTimeout)).ok()) {
     stall->unexplained_interval_count = 0;
   }
-}
-
-Task<StatusOr<Lsn>> flush_wal(SqlConnection* connection) {
-  // A non-transactional message needs no transaction id, so the log quota does not refuse it.
-  CO_ASSIGN_OR_RETURN(
-      const auto rows,
-      co_await connection->execute(
-          "SELECT pg_logical_emit_message(false, 'baton', '', true); SELECT pg_current_wal_flush_lsn()"));
-  co_return parse_lsn(rows[0][0]);
 }
 
 }  // namespace baton::agent

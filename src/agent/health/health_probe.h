@@ -8,7 +8,7 @@
 
 namespace baton::agent {
 
-/// Owns the agent's connection to a compute and judges the compute by how that connection responds.
+/// Judges a compute by how a control session responds, which no SQL of the tenant can block.
 /// A crash kills the compute. A hang is only reported, repeatedly while it lasts. Time without CPU,
 /// keepers or page servers does not count as a hang, because a swap would not end it.
 class HealthProbe {
@@ -17,17 +17,20 @@ class HealthProbe {
 
   HealthProbe(Context& context, std::shared_ptr<Compute> compute, HangHandler handle_hang);
 
-  /// Waits for one probe interval and checks the compute. Returns whether it answered.
+  /// Waits for one probe interval, except the first time, and checks the compute. Returns whether it
+  /// answered.
   Task<bool> run_once();
 
-  /// Returns whether a recently reloaded parameter needs a new postmaster.
-  Task<bool> is_restart_needed();
+  /// Has a compute that started with fallback settings reload the tenant's own, and waits until it has.
+  Task<Status> reload_tenant_settings();
 
-  /// A primary's flush position at the last answered probe.
-  [[nodiscard]] Lsn get_flush_lsn() const { return flush_lsn_; }
-
-  /// For other statements between probes; their stalls count like a probe's.
-  [[nodiscard]] SqlConnection& get_connection() { return connection_; }
+  /// The last answer.
+  [[nodiscard]] const proto::ControlStatus& get_status() const { return status_; }
+  /// Whether the compute has reloaded its latest configuration and needs a new postmaster for it.
+  [[nodiscard]] bool is_restart_needed() const { return is_reloaded() && status_.is_restart_pending(); }
+  [[nodiscard]] bool is_configuration_in_effect() const {
+    return is_reloaded() && !status_.is_restart_pending();
+  }
 
  private:
   /// Shared with storage checks, which may outlive the probe.
@@ -38,7 +41,9 @@ class HealthProbe {
   };
 
   Task<Status> query_compute();
-  Task<> sample_statistics();
+  [[nodiscard]] bool is_reloaded() const {
+    return status_.configuration_version() == compute_->get_configuration_version();
+  }
   Status handle_stall(int interval_count);
   void handle_error(const Status& error);
   void check_postmaster();
@@ -52,15 +57,10 @@ class HealthProbe {
   SqlConnection connection_;
   std::shared_ptr<Stall> stall_ = std::make_shared<Stall>();
   TimePoint reconnect_time_;
+  bool has_probed_ = false;
   bool has_stopped_system_process_ = false;
   int failed_probe_count_ = 0;
-  Lsn flush_lsn_;
-  bool has_unflushed_wal_ = false;
-  std::optional<TimePoint> checked_reload_time_;
-  bool is_restart_needed_ = false;
+  proto::ControlStatus status_;
 };
-
-/// Commits everything that the primary behind `connection` has logged, and returns its flush position.
-Task<StatusOr<Lsn>> flush_wal(SqlConnection* connection);
 
 }  // namespace baton::agent

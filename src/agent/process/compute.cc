@@ -25,6 +25,8 @@ constexpr const char* kAuthorityFile = "authority.crt";
 constexpr int kPidFileStatusLine = 8;
 constexpr Duration kRemovalDelay = 200ms;
 constexpr int kRemovalAttemptCount = 10;
+/// The size of a lock in a prepared transaction's state file.
+constexpr uint64_t kPreparedLockBytes = 32;
 
 /// The delay keeps the removal off the swap path and lets killed backends stop creating files.
 Task<> remove_data_directory(Executor blocking_executor, fs::path directory) {
@@ -39,7 +41,8 @@ Task<> remove_data_directory(Executor blocking_executor, fs::path directory) {
 
 }  // namespace
 
-Compute::Compute(Context& context, catalog::TenantPtr tenant, ReservationPtr reservation, bool is_replica)
+Compute::Compute(Context& context, catalog::TenantPtr tenant, ReservationPtr reservation, bool is_replica,
+                 FallbackSettings fallback_settings)
     : context_(context),
       tenant_(std::move(tenant)),
       reservation_(std::move(reservation)),
@@ -52,7 +55,8 @@ Compute::Compute(Context& context, catalog::TenantPtr tenant, ReservationPtr res
             .listen_host = context.node.listen_host,
             .port = reservation_->port,
             .shared_buffers_bytes = reservation_->shared_buffers_bytes,
-            .is_replica = is_replica};
+            .is_replica = is_replica,
+            .fallback_settings = std::move(fallback_settings)};
   directory_ = context.computes_directory / fmt::format("{}-{}", timeline, name);
 
   spec_.set_is_placeholder(true);
@@ -113,13 +117,27 @@ Task<Status> Compute::install_archive(std::string archive, proto::AttachRequest 
   co_return OkStatus();
 }
 
-std::optional<int> Compute::find_excess_prepared_transactions() const {
+PrimaryLimits Compute::find_exceeded_limits() const {
+  int transaction_count = 0;
+  uint64_t state_bytes = 0;
   std::error_code error;
-  const auto count =
-      static_cast<int>(std::distance(fs::directory_iterator(directory_ / "pg_twophase", error), {}));
-  if (count == 0) return std::nullopt;
-  const std::string limit = make_compute_parameters(*tenant_, local_)["max_prepared_transactions"];
-  return count > std::strtol(limit.c_str(), nullptr, 0) ? std::optional(count) : std::nullopt;
+  for (const auto& file : fs::directory_iterator(directory_ / "pg_twophase", error)) {
+    ++transaction_count;
+    state_bytes += file.file_size(error);
+  }
+  PrimaryLimits limits;
+  if (transaction_count == 0) return limits;
+  catalog::Parameters parameters = make_compute_parameters(*tenant_, local_);
+  const auto require_value = [&](const std::string& name, int minimum) {
+    const auto value = static_cast<int>(std::strtod(parameters[name].c_str(), nullptr));
+    if (value < minimum) limits[name] = minimum;
+    return std::max(value, minimum);
+  };
+  const int owner_count =
+      require_value("max_prepared_transactions", transaction_count) + require_value("max_connections", 1);
+  require_value("max_locks_per_transaction",
+                static_cast<int>(state_bytes / kPreparedLockBytes / owner_count));
+  return limits;
 }
 
 Task<Status> Compute::start(TimePoint deadline) {
@@ -172,16 +190,31 @@ void Compute::set_minimums(PrimaryLimits limits) {
   if (std::exchange(local_.minimums, std::move(limits)) != local_.minimums) update_tenant(tenant_);
 }
 
+void Compute::clear_fallback_settings() {
+  if (std::exchange(local_.fallback_settings, std::nullopt)) update_tenant(tenant_);
+}
+
 void Compute::set_autovacuum_expedited(bool is_expedited) {
   if (std::exchange(local_.is_autovacuum_expedited, is_expedited) != is_expedited) update_tenant(tenant_);
 }
 
-SqlConnection::Target Compute::get_sql_target() const {
+SqlConnection::Target Compute::get_control_target() const {
   const bool is_wildcard = local_.listen_host == "0.0.0.0" || local_.listen_host == "::";
   const std::string loopback_host = local_.listen_host == "::" ? "::1" : "127.0.0.1";
   const std::string host = is_wildcard ? loopback_host : local_.listen_host;
-  return {host, local_.port, spec_.proxy_token(), is_loopback_host(host) ? "" : directory_ / kAuthorityFile,
+  return {"",
+          host,
+          local_.port,
+          spec_.proxy_token(),
+          is_loopback_host(host) ? "" : directory_ / kAuthorityFile,
           spec_.agent_password()};
+}
+
+SqlConnection Compute::make_connection(std::string database) const {
+  SqlConnection::Target target = get_control_target();
+  target.database = std::move(database);
+  return {context_.node.executor, std::move(target),
+          [self = shared_from_this()](int /*interval_count*/) { return self->end_cause_; }};
 }
 
 proto::ComputeInfo Compute::get_info() const {
@@ -243,13 +276,15 @@ Status Compute::spawn_postmaster(int input_descriptor) {
   ProcessOptions options =
       context_.runtime.make_options("postgres", {"-D", PostgresRuntime::kDataDirectory}, directory_);
   options.input_descriptor = input_descriptor;
-  options.error_descriptor = STDERR_FILENO;
+  options.error_descriptor = log_descriptor_;
   // An immediate shutdown, unlike SIGKILL, also ends the backends.
   options.parent_death_signal = SIGQUIT;
-  const auto handle_exit = [weak_self = weak_from_this()](const std::string& description) {
+  const auto handle_exit = [weak_self = weak_from_this()](const std::string& description, bool is_killed) {
     if (const auto self = weak_self.lock()) {
       self->is_running_ = false;
-      self->kill(make_error(StatusCode::kUnavailable, "the postmaster {}", description));
+      const StatusCode code =
+          self->is_ready_ || is_killed ? StatusCode::kUnavailable : StatusCode::kInvalidArgument;
+      self->kill(make_error(code, "the postmaster {}", description));
     }
   };
   ASSIGN_OR_RETURN(pid_, context_.reaper.spawn(options, handle_exit));
@@ -272,8 +307,9 @@ Status Compute::write_changed_files() {
   if (is_running_ && !is_ready_) configuration = written_configuration_;
   if (spec == written_spec_ && configuration == written_configuration_) return OkStatus();
   RETURN_IF_ERROR(replace_file("baton.spec", spec));
-  RETURN_IF_ERROR(replace_file("postgresql.conf", configuration));
-  if (is_running_ && configuration != written_configuration_) reload_time_ = Clock::now();
+  if (configuration != written_configuration_) ++configuration_version_;
+  RETURN_IF_ERROR(replace_file("postgresql.conf", fmt::format("{}baton.configuration_version = {}\n",
+                                                              configuration, configuration_version_)));
   written_spec_ = std::move(spec);
   written_configuration_ = std::move(configuration);
   if (is_ready_) send_signal(SIGHUP);

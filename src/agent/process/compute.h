@@ -22,11 +22,13 @@ class Compute : public std::enable_shared_from_this<Compute> {
  public:
   using ReservationPtr = std::shared_ptr<const ResourcePool::Reservation>;
 
-  Compute(Context& context, catalog::TenantPtr tenant, ReservationPtr reservation, bool is_replica);
+  Compute(Context& context, catalog::TenantPtr tenant, ReservationPtr reservation, bool is_replica,
+          FallbackSettings fallback_settings = {});
   Compute(const Compute&) = delete;
   ~Compute();
 
-  /// `handle_end` runs once, when the postmaster exits or is killed.
+  /// `handle_end` runs once, when the postmaster exits or is killed. The cause is InvalidArgument if the
+  /// postmaster ended by itself before it was ready, which suggests that it cannot run with its settings.
   void set_end_handler(std::function<void(const Status& cause)> handle_end) {
     handle_end_ = std::move(handle_end);
   }
@@ -36,14 +38,16 @@ class Compute : public std::enable_shared_from_this<Compute> {
   void prestart();
   /// The same for a long wait, during which the postmaster allocates its buffers if the memory budget allows.
   void prestart_as_spare();
+  /// Call it before prestart. The default is the agent's own standard error.
+  void set_log_descriptor(int descriptor) { log_descriptor_ = descriptor; }
   Task<Status> wait_for_start_gate(TimePoint deadline = TimePoint::max());
   /// Whether a prestarted compute is alive and has the parameters that `tenant` calls for.
   [[nodiscard]] bool can_serve(const proto::TenantRecord& tenant) const;
 
   /// Fills the data directory. `attach` is empty for a replica.
   Task<Status> install_archive(std::string archive, proto::AttachRequest attach, Lsn start_lsn);
-  /// Returns the number of the archive's prepared transactions if it exceeds max_prepared_transactions.
-  [[nodiscard]] std::optional<int> find_excess_prepared_transactions() const;
+  /// Returns the parameters that are too low for the archive's prepared transactions, with sufficient values.
+  [[nodiscard]] PrimaryLimits find_exceeded_limits() const;
   /// Returns once the postmaster accepts connections, or with an error once it has ended.
   Task<Status> start(TimePoint deadline = TimePoint::max());
   /// Kills all processes and returns the reservation. Does nothing once get_end_cause is an error.
@@ -54,6 +58,8 @@ class Compute : public std::enable_shared_from_this<Compute> {
   void update_tenant(catalog::TenantPtr tenant);
   /// The parameters are at least `limits`.
   void set_minimums(PrimaryLimits limits);
+  /// Reloads the tenant's own settings. Parameters that need a restart keep their fallback values.
+  void clear_fallback_settings();
   void set_autovacuum_expedited(bool is_expedited);
 
   /// OK until the compute has ended.
@@ -66,9 +72,11 @@ class Compute : public std::enable_shared_from_this<Compute> {
   [[nodiscard]] const std::vector<pid_t>& get_system_pids() const { return system_pids_; }
   [[nodiscard]] bool is_replica() const { return local_.is_replica; }
   [[nodiscard]] uint64_t get_shared_buffers_bytes() const { return local_.shared_buffers_bytes; }
-  /// When postgresql.conf last changed under the running postmaster.
-  [[nodiscard]] std::optional<TimePoint> get_reload_time() const { return reload_time_; }
-  [[nodiscard]] SqlConnection::Target get_sql_target() const;
+  /// The value of baton.configuration_version in postgresql.conf.
+  [[nodiscard]] uint32_t get_configuration_version() const { return configuration_version_; }
+  [[nodiscard]] SqlConnection::Target get_control_target() const;
+  /// Returns a closed connection whose operations wait until the compute ends.
+  [[nodiscard]] SqlConnection make_connection(std::string database) const;
   /// Leaves is_ready unset.
   [[nodiscard]] proto::ComputeInfo get_info() const;
 
@@ -89,7 +97,8 @@ class Compute : public std::enable_shared_from_this<Compute> {
   std::filesystem::path directory_;
   std::string written_configuration_;
   std::string written_spec_;
-  std::optional<TimePoint> reload_time_;
+  uint32_t configuration_version_ = 0;
+  int log_descriptor_ = STDERR_FILENO;
   asio::local::stream_protocol::socket gate_;
   AsyncCondition gate_reached_;
   bool is_prestarted_ = false;

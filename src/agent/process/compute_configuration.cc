@@ -12,9 +12,23 @@ namespace {
 
 std::string format_size(uint64_t size_bytes) { return fmt::format("{}kB", size_bytes / kKiB); }
 
+/// Returns a record that has only settings.
+proto::TenantRecord select_settings(const proto::TenantRecord& tenant,
+                                    const FallbackSettings& fallback_settings) {
+  proto::TenantRecord selected;
+  if (fallback_settings) {
+    selected.mutable_settings()->insert(fallback_settings->begin(), fallback_settings->end());
+  } else {
+    *selected.mutable_settings() = tenant.settings();
+  }
+  return selected;
+}
+
 }  // namespace
 
-std::optional<uint64_t> find_shared_buffers_bytes(const proto::TenantRecord& tenant) {
+std::optional<uint64_t> find_shared_buffers_bytes(const proto::TenantRecord& record,
+                                                  const FallbackSettings& fallback_settings) {
+  const proto::TenantRecord tenant = select_settings(record, fallback_settings);
   const auto setting = tenant.settings().find("shared_buffers");
   if (setting == tenant.settings().end()) return std::nullopt;
   if (uint64_t page_count = 0; absl::SimpleAtoi(setting->second, &page_count)) return page_count * kPageSize;
@@ -22,7 +36,8 @@ std::optional<uint64_t> find_shared_buffers_bytes(const proto::TenantRecord& ten
   return size_bytes.ok() ? std::optional(*size_bytes) : std::nullopt;
 }
 
-catalog::Parameters make_compute_parameters(const proto::TenantRecord& tenant, const LocalParameters& local) {
+catalog::Parameters make_compute_parameters(const proto::TenantRecord& record, const LocalParameters& local) {
+  const proto::TenantRecord tenant = select_settings(record, local.fallback_settings);
   catalog::Parameters parameters = catalog::get_effective_parameters(tenant);
   parameters["listen_addresses"] = local.listen_host;
   parameters["port"] = std::to_string(local.port);
@@ -41,9 +56,7 @@ catalog::Parameters make_compute_parameters(const proto::TenantRecord& tenant, c
   // Stated even at its default, so that a minimum below it does not lower it.
   parameters.try_emplace("max_locks_per_transaction", "64");
   for (const auto& [name, minimum] : local.minimums) {
-    int value = 0;
-    if (absl::SimpleAtoi(parameters[name], &value) && value < minimum)
-      parameters[name] = std::to_string(minimum);
+    if (std::strtod(parameters[name].c_str(), nullptr) < minimum) parameters[name] = std::to_string(minimum);
   }
   return parameters;
 }

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "agent/process/control_file.h"
+#include "agent/process/settings_fallback.h"
 #include "catalog/parameters.h"
 
 namespace baton::agent {
@@ -18,12 +19,15 @@ struct LocalParameters {
   uint64_t shared_buffers_bytes = 0;
   bool is_replica = false;
   PrimaryLimits minimums;
+  /// Replaces the tenant's settings.
+  FallbackSettings fallback_settings;
   /// Makes autovacuum visit every database within a second.
   bool is_autovacuum_expedited = false;
 };
 
 /// Returns the tenant's own value of shared_buffers, if it has one.
-std::optional<uint64_t> find_shared_buffers_bytes(const proto::TenantRecord& tenant);
+std::optional<uint64_t> find_shared_buffers_bytes(const proto::TenantRecord& tenant,
+                                                  const FallbackSettings& fallback_settings = {});
 
 catalog::Parameters make_compute_parameters(const proto::TenantRecord& tenant, const LocalParameters& local);
 

@@ -85,7 +85,8 @@ void ProcessReaper::reap_children() {
   for (const pid_t child_pid : list_child_processes(getpid())) {
     if (!children_.contains(child_pid)) kill(child_pid, SIGKILL);
   }
-  for (const auto& [handle_exit, exit_status] : exits) handle_exit(describe_exit(exit_status));
+  for (const auto& [handle_exit, exit_status] : exits)
+    handle_exit(describe_exit(exit_status), WIFSIGNALED(exit_status) && WTERMSIG(exit_status) == SIGKILL);
 }
 
 char read_process_state(pid_t pid) {

@@ -19,8 +19,8 @@ namespace baton::agent {
 /// descendant that loses its parent. It belongs to the main thread.
 class ProcessReaper {
  public:
-  /// Receives a description such as "was terminated by signal 9".
-  using ExitHandler = std::function<void(const std::string& description)>;
+  /// Receives a description such as "was terminated by signal 9", and whether the cause was SIGKILL.
+  using ExitHandler = std::function<void(const std::string& description, bool is_killed)>;
 
   explicit ProcessReaper(const Executor& executor);
 

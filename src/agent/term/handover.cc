@@ -11,12 +11,14 @@ constexpr Duration kAccessCheckInterval = 2s;
 constexpr Duration kAccessCheckTimeout = 2s;
 
 Task<bool> request_takeover(node::Node* node, std::shared_ptr<const Primary> primary,
-                            proto::NodeAddress successor, std::string reason) {
+                            proto::NodeAddress successor, std::string reason, consensus::DrainOptions drain) {
   if (!primary->is_serving()) co_return true;
   proto::StartPrimaryRequest request;
   request.set_timeline(primary->get_tenant()->timeline());
   request.set_replaces_term(primary->get_term()->value);
   request.set_reason(std::move(reason));
+  request.set_drain_timeout_ms(to_milliseconds(drain.timeout));
+  request.set_is_optional(drain.is_optional);
   const auto writer =
       co_await node->client->call<proto::Writer>(successor.address(), request, kHandoverTimeout);
   if (!writer.ok()) {
@@ -37,13 +39,14 @@ std::vector<proto::NodeAddress> list_successors(const node::Node& node, const pr
   return successors;
 }
 
-Task<> hand_over_primary(node::Node* node, std::shared_ptr<const Primary> primary, std::string reason) {
+Task<> hand_over_primary(node::Node* node, std::shared_ptr<const Primary> primary, std::string reason,
+                         consensus::DrainOptions drain) {
   for (const proto::NodeAddress& successor : list_successors(*node, *primary->get_tenant())) {
     // A frozen successor would cost the whole handover timeout.
     const auto status = co_await node->client->call<proto::NodeStatus>(
         successor.address(), proto::GetNodeStatusRequest(), kLivenessTimeout);
     if (!status.ok() || !status->health_error().empty()) continue;
-    if (co_await request_takeover(node, primary, successor, reason)) co_return;
+    if (co_await request_takeover(node, primary, successor, reason, drain)) co_return;
   }
 }
 
@@ -61,7 +64,7 @@ Task<> watch_pageserver_access(node::Node* node, std::shared_ptr<const Primary> 
         continue;
       // The page servers may have come back for everyone.
       if ((co_await check_pageservers(node, tenant, kAccessCheckTimeout)).ok()) break;
-      if (co_await request_takeover(node, primary, successor, node->get_id() + " reaches no page server"))
+      if (co_await request_takeover(node, primary, successor, node->get_id() + " reaches no page server", {}))
         break;
     }
   }

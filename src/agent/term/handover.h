@@ -12,7 +12,8 @@ namespace baton::agent {
 std::vector<proto::NodeAddress> list_successors(const node::Node& node, const proto::TenantRecord& tenant);
 
 /// Asks the successors in turn to replace `primary`, until one has done so.
-Task<> hand_over_primary(node::Node* node, std::shared_ptr<const Primary> primary, std::string reason);
+Task<> hand_over_primary(node::Node* node, std::shared_ptr<const Primary> primary, std::string reason,
+                         consensus::DrainOptions drain);
 
 /// Runs while `primary` is serving, and hands it over if this machine reaches no page server but a
 /// successor does. An outage of the page servers themselves causes no swap.

@@ -1,7 +1,7 @@
 #include "agent/term/primary.h"
 
+#include "agent/term/maintenance.h"
 #include "agent/term/pageserver_client.h"
-#include "agent/term/provisioning.h"
 #include "common/crypto.h"
 #include "consensus/term_check.h"
 #include "runtime/metrics.h"
@@ -60,6 +60,7 @@ Task<> Primary::run(std::shared_ptr<Primary> self) {
     self->abandon(status);
     co_return;
   }
+  spawn(self->context_.node.executor, maintain_compute(self));
   co_await self->supervise_compute();
   // Keeps the handlers alive until a suspension has ended.
   (co_await self->driver_->wait_for_phase(Phase::kSuspended)).IgnoreError();
@@ -77,6 +78,13 @@ Task<Status> Primary::start_term() {
     CO_RETURN_IF_ERROR(
         co_await compute_->wait_for_start_gate(Clock::now() + parameters_.decision.start_timeout));
     record_step("prestart");
+    // Waiting for the old primary's transactions must not delay other starts.
+    start_permit_.reset();
+    CO_RETURN_IF_ERROR(co_await stop_predecessor(&context_, TimelineId(tenant_->timeline()),
+                                                 parameters_.decision.replaces_term,
+                                                 parameters_.decision.drain));
+    if (end_cause_) co_return *end_cause_;
+    record_step("clean_stop");
   }
   start_election();
   CO_RETURN_IF_ERROR(co_await driver_->wait_for_phase(Phase::kCommittingTail));
@@ -97,7 +105,7 @@ Task<Status> Primary::admit_compute() {
   if (end_cause_) co_return *end_cause_;
   start_permit_ = std::move(permit);
   std::shared_ptr<Compute> spare = std::exchange(parameters_.spare, nullptr);
-  if (spare && spare->can_serve(*tenant_)) {
+  if (spare && !parameters_.fallback_settings && spare->can_serve(*tenant_)) {
     spare->update_tenant(tenant_);
     adopt_compute(std::move(spare));
     co_return OkStatus();
@@ -107,9 +115,11 @@ Task<Status> Primary::admit_compute() {
 }
 
 Status Primary::create_compute() {
-  ASSIGN_OR_RETURN(auto reservation, context_.resources.reserve(find_shared_buffers_bytes(*tenant_),
-                                                                parameters_.replaced_buffers_bytes));
-  adopt_compute(std::make_shared<Compute>(context_, tenant_, std::move(reservation), false));
+  ASSIGN_OR_RETURN(auto reservation, context_.resources.reserve(
+                                         find_shared_buffers_bytes(*tenant_, parameters_.fallback_settings),
+                                         parameters_.replaced_buffers_bytes));
+  adopt_compute(std::make_shared<Compute>(context_, tenant_, std::move(reservation), false,
+                                          parameters_.fallback_settings));
   return OkStatus();
 }
 
@@ -124,11 +134,6 @@ void Primary::adopt_compute(std::shared_ptr<Compute> compute) {
 void Primary::start_election() {
   const TimelineId timeline(tenant_->timeline());
   const consensus::QuorumView& view = *context_.watcher.find_view(timeline);
-  for (const auto& [keeper_id, state] : view.get_states()) {
-    if (!state.writer().has_credentials_version()) continue;
-    applied_credentials_version_ =
-        std::max(applied_credentials_version_.value_or(0), state.writer().credentials_version());
-  }
   consensus::TermSequence sequence({.timeline = timeline,
                                     .configuration = view.get_configuration(),
                                     .nonce = generate_random_id(),
@@ -168,14 +173,14 @@ Task<Status> Primary::start_compute() {
 Task<Status> Primary::install_archive(std::string archive, Lsn start_lsn) {
   const proto::AttachRequest attach = driver_->get_sequence().get_attach_request();
   CO_RETURN_IF_ERROR(co_await compute_->install_archive(archive, attach, start_lsn));
-  const std::optional<int> prepared_count = compute_->find_excess_prepared_transactions();
-  if (!prepared_count || end_cause_) co_return OkStatus();
+  const PrimaryLimits limits = compute_->find_exceeded_limits();
+  if (limits.empty() || end_cause_) co_return OkStatus();
   // Otherwise the tenant could never start to finish them.
-  spdlog::warn("{}: raising max_prepared_transactions to {}, the number of prepared transactions",
-               tenant_->name(), *prepared_count);
-  compute_->kill(absl::CancelledError("max_prepared_transactions is too low"));
+  for (const auto& [name, value] : limits)
+    spdlog::warn("{}: raising {} to {} for the prepared transactions", tenant_->name(), name, value);
+  compute_->kill(absl::CancelledError("a limit is too low for the prepared transactions"));
   CO_RETURN_IF_ERROR(create_compute());
-  compute_->set_minimums({{"max_prepared_transactions", *prepared_count}});
+  compute_->set_minimums(limits);
   compute_->prestart();
   co_return co_await compute_->install_archive(std::move(archive), attach, start_lsn);
 }
@@ -184,66 +189,48 @@ Task<Status> Primary::provision_compute() {
   probe_.emplace(context_, compute_, [this](const std::string& reason) {
     if (was_ready_) handlers_.request_replacement(*get_term(), reason);
   });
-  SqlConnection* connection = &probe_->get_connection();
-  saved_state_.emplace(connection, context_.prewarm_worker_count);
-  idle_monitor_.emplace(context_.reaper, compute_, connection, &*saved_state_);
-  const catalog::TenantPtr tenant = tenant_;
-  if (applied_credentials_version_ >= tenant->credentials_version()) co_return OkStatus();
-  const Status status = co_await connection->connect();
-  if (is_agent_locked_out(status)) {
-    spdlog::error("{}: running without probes, password changes or suspension: {}", compute_->get_label(),
-                  status);
-    co_return OkStatus();
-  }
-  CO_RETURN_IF_ERROR(status);
-  CO_RETURN_IF_ERROR(
-      add_context(co_await provision_tenant(connection, tenant), "cannot provision the tenant"));
-  applied_credentials_version_ = tenant->credentials_version();
-  record_step("provisioning");
-  co_return OkStatus();
+  clean_stop_ = std::make_shared<CleanStop>(context_, compute_);
+  provisioner_.emplace(compute_, driver_->get_sequence().get_attach_request().writer().credentials_version());
+  const Status status = co_await provisioner_->provision_tenant();
+  // A password change is repeated while the primary serves. Only a new timeline depends on its success.
+  if (provisioner_->get_applied_version() == 0)
+    co_return make_error(StatusCode::kInvalidArgument, "cannot provision the tenant: {}", status);
+  co_return parameters_.fallback_settings ? co_await probe_->reload_tenant_settings() : OkStatus();
 }
 
 Task<> Primary::supervise_compute() {
-  // Prewarming starts now. maintain_compute retries after an error, and reports it.
-  (co_await saved_state_->synchronize()).IgnoreError();
-  Status last_error;
   while (is_serving()) {
     if (!co_await probe_->run_once() || !is_serving()) continue;
     republish_writer();
-    const Status status = co_await maintain_compute();
-    if (status.ok() || !is_serving() || std::exchange(last_error, status) == status) continue;
-    spdlog::warn("{}: {}", compute_->get_label(), status);
+    spare_.update(*compute_, Lsn(probe_->get_status().flush_lsn()));
+    if (probe_->is_restart_needed()) handlers_.request_restart(*get_term());
   }
 }
 
-Task<Status> Primary::maintain_compute() {
-  spare_.update(*compute_, probe_->get_flush_lsn());
-  if (co_await probe_->is_restart_needed()) {
-    handlers_.request_replacement(*get_term(), "a changed parameter needs a restart");
-  }
-  if (const catalog::TenantPtr tenant = tenant_;
-      applied_credentials_version_ < tenant->credentials_version()) {
-    CO_RETURN_IF_ERROR(
-        add_context(co_await provision_tenant(&probe_->get_connection(), tenant), "cannot change passwords"));
-    applied_credentials_version_ = tenant->credentials_version();
-  }
-  CO_RETURN_IF_ERROR(add_context(co_await saved_state_->synchronize(), "cannot save or restore its state"));
-  CO_ASSIGN_OR_RETURN(auto final_state, co_await idle_monitor_->try_stop_compute());
-  if (!final_state) co_return OkStatus();
-
-  proto::Writer writer = describe_writer();
+Task<> Primary::maintain_compute(std::shared_ptr<Primary> self) {
+  auto final_state =
+      co_await maintain_primary(&self->context_, self->compute_, self->clean_stop_, &*self->provisioner_);
+  if (!final_state) co_return;
+  proto::Writer writer = self->describe_writer();
   if (final_state->logins) {
     *writer.mutable_logins() = *std::move(final_state->logins);
-    writer.mutable_logins()->set_credentials_version(*applied_credentials_version_);
+    writer.mutable_logins()->set_credentials_version(writer.credentials_version());
   }
-  compute_->kill(absl::CancelledError("the tenant is being suspended"));
-  driver_->suspend(final_state->commit_lsn, writer);
-  co_return OkStatus();
+  self->compute_->kill(absl::CancelledError("the tenant is being suspended"));
+  self->driver_->suspend(final_state->commit_lsn, writer);
+}
+
+Status Primary::check_options_applied(const proto::CheckOptionsAppliedRequest& request) const {
+  if (request.checks_settings() && !probe_->is_configuration_in_effect())
+    return absl::UnavailableError("the primary runs with the previous settings");
+  if (provisioner_->get_applied_version() >= request.credentials_version()) return OkStatus();
+  const Status& result = provisioner_->get_last_result();
+  return result.ok() ? absl::UnavailableError("the primary has the previous passwords") : result;
 }
 
 proto::Writer Primary::describe_writer() const {
   proto::Writer writer;
-  if (applied_credentials_version_) writer.set_credentials_version(*applied_credentials_version_);
+  writer.set_credentials_version(provisioner_->get_applied_version());
   return writer;
 }
 

@@ -7,7 +7,8 @@
 #include "agent/health/health_probe.h"
 #include "agent/process/compute.h"
 #include "agent/process/spare_compute.h"
-#include "agent/term/suspension.h"
+#include "agent/term/clean_stop.h"
+#include "agent/term/provisioning.h"
 #include "agent/term/term_driver.h"
 
 namespace baton::agent {
@@ -20,6 +21,8 @@ class Primary : public std::enable_shared_from_this<Primary> {
     std::function<void()> handle_change;
     /// The READY compute should be replaced. Repeated while the reason persists.
     std::function<void(Term term, const std::string& reason)> request_replacement;
+    /// A changed parameter needs a new postmaster. Also repeated.
+    std::function<void(Term term)> request_restart;
   };
   struct Parameters {
     consensus::SwapPolicy::Decision decision;
@@ -29,6 +32,7 @@ class Primary : public std::enable_shared_from_this<Primary> {
     std::optional<uint64_t> replaced_buffers_bytes;
     /// The previous primary's take_spare.
     std::shared_ptr<Compute> spare;
+    FallbackSettings fallback_settings;
   };
 
   Primary(Context& context, catalog::TenantPtr tenant, Parameters parameters, Handlers handlers);
@@ -38,10 +42,18 @@ class Primary : public std::enable_shared_from_this<Primary> {
   void abandon(const Status& cause);
   void update_tenant(catalog::TenantPtr tenant);
 
+  /// Requires was_ready.
+  [[nodiscard]] std::shared_ptr<CleanStop> get_clean_stop() const { return clean_stop_; }
+  /// As in CheckOptionsAppliedRequest. Requires was_ready.
+  [[nodiscard]] Status check_options_applied(const proto::CheckOptionsAppliedRequest& request) const;
+
   /// Returns the prestarted compute that a busy primary keeps for its successor, or null.
   std::shared_ptr<Compute> take_spare() { return spare_.take(); }
 
   [[nodiscard]] const catalog::TenantPtr& get_tenant() const { return tenant_; }
+  [[nodiscard]] const FallbackSettings& get_fallback_settings() const {
+    return parameters_.fallback_settings;
+  }
   /// Unset until the election is won.
   [[nodiscard]] std::optional<Term> get_term() const;
   /// Whether a quorum stored the phase READY; stays true after the end.
@@ -70,7 +82,7 @@ class Primary : public std::enable_shared_from_this<Primary> {
   Task<Status> install_archive(std::string archive, Lsn start_lsn);
   Task<Status> provision_compute();
   Task<> supervise_compute();
-  Task<Status> maintain_compute();
+  static Task<> maintain_compute(std::shared_ptr<Primary> self);
   [[nodiscard]] proto::Writer describe_writer() const;
   void republish_writer();
   void handle_phase_change(Phase previous_phase);
@@ -84,9 +96,8 @@ class Primary : public std::enable_shared_from_this<Primary> {
   std::shared_ptr<Compute> compute_;
   SpareCompute spare_;
   std::optional<HealthProbe> probe_;
-  std::optional<SavedState> saved_state_;
-  std::optional<IdleMonitor> idle_monitor_;
-  std::optional<uint64_t> applied_credentials_version_;
+  std::optional<Provisioner> provisioner_;
+  std::shared_ptr<CleanStop> clean_stop_;
   StartQueue::Permit start_permit_;
   TimePoint start_time_ = Clock::now();
   TimePoint step_time_ = start_time_;

@@ -1,13 +1,12 @@
 #include "agent/term/provisioning.h"
 
-#include <array>
-
+#include "agent/term/blocking_transactions.h"
 #include "common/ids.h"
 
 namespace baton::agent {
 namespace {
 
-constexpr size_t kMaxVerifierCount = 256;
+constexpr std::string_view kLockTimeoutState = "55P03";
 
 /// The comment on the agent's role: "timeline T credentials_version V".
 std::string make_marker_prefix(const proto::TenantRecord& tenant) {
@@ -22,54 +21,93 @@ std::string make_rename_statement(const SqlConnection& connection, const std::st
       connection.quote_literal(name), kTenantDatabaseOid);
 }
 
-}  // namespace
+StatusOr<std::string> make_password_statement(const SqlConnection& connection,
+                                              const proto::TenantRecord& tenant, std::string_view role) {
+  ASSIGN_OR_RETURN(
+      const std::string verifier,
+      connection.make_scram_verifier(role == kOwnerRole ? tenant.owner_password() : tenant.admin_password()));
+  return fmt::format("ALTER ROLE {} PASSWORD {};", role, connection.quote_literal(verifier));
+}
 
-Task<Status> provision_tenant(SqlConnection* connection, catalog::TenantPtr tenant) {
+/// Returns the version that the marker records for the tenant's timeline, or 0.
+Task<StatusOr<uint64_t>> read_marker(SqlConnection* connection, catalog::TenantPtr tenant) {
   CO_ASSIGN_OR_RETURN(const auto markers, co_await connection->execute(fmt::format(
                                               "SELECT description FROM pg_shdescription WHERE objoid = "
-                                              "'{}'::regrole AND classoid = 'pg_authid'::regclass",
+                                              "to_regrole('{}') AND classoid = 'pg_authid'::regclass",
                                               kAgentRole)));
-  const std::string old_marker = markers.empty() ? "" : markers[0][0];
   const std::string prefix = make_marker_prefix(*tenant);
-  const bool is_new_timeline = !old_marker.starts_with(prefix);
-  // An agent with an outdated catalog must not bring back an old password.
-  if (!is_new_timeline &&
-      std::strtoull(old_marker.c_str() + prefix.size(), nullptr, 10) >= tenant->credentials_version()) {
-    co_return OkStatus();
-  }
+  if (markers.empty() || !markers[0][0].starts_with(prefix)) co_return 0;
+  co_return std::strtoull(markers[0][0].c_str() + prefix.size(), nullptr, 10);
+}
 
-  CO_ASSIGN_OR_RETURN(const auto roles, co_await connection->execute(fmt::format(
-                                            "SELECT rolname FROM pg_authid WHERE rolname IN ('{}', '{}')",
-                                            kOwnerRole, kAdminRole)));
+Task<Status> apply_changes(SqlConnection* connection, catalog::TenantPtr tenant, uint64_t* applied_version) {
+  CO_ASSIGN_OR_RETURN(const uint64_t marked_version, co_await read_marker(connection, tenant));
+  *applied_version = std::max(*applied_version, marked_version);
+  // An agent with an outdated catalog must not bring back an old password.
+  if (*applied_version >= tenant->credentials_version()) co_return OkStatus();
+  const bool is_new_timeline = *applied_version == 0;
+
   // `baton catalog restore` names a tenant after its timeline if the original name is lost.
   const bool has_new_name =
       is_new_timeline || tenant->name().ends_with(to_string(TimelineId(tenant->timeline())));
   std::string script = has_new_name ? make_rename_statement(*connection, tenant->name()) : "";
+  CO_ASSIGN_OR_RETURN(const auto roles,
+                      co_await connection->execute(
+                          fmt::format("SELECT rolname FROM pg_authid WHERE rolname IN ('{}', '{}', '{}')",
+                                      kOwnerRole, kAdminRole, kAgentRole)));
+  bool has_agent_role = false;
   for (const auto& role : roles) {
-    const std::string& password = role[0] == kOwnerRole ? tenant->owner_password() : tenant->admin_password();
-    CO_ASSIGN_OR_RETURN(const std::string verifier, connection->make_scram_verifier(password));
-    script += fmt::format("ALTER ROLE {} PASSWORD {};", connection->quote_identifier(role[0]),
-                          connection->quote_literal(verifier));
+    has_agent_role |= role[0] == kAgentRole;
+    if (role[0] == kAgentRole) continue;
+    CO_ASSIGN_OR_RETURN(const std::string statement, make_password_statement(*connection, *tenant, role[0]));
+    script += statement;
   }
-  script += fmt::format("COMMENT ON ROLE {} IS '{}{}'", kAgentRole, prefix, tenant->credentials_version());
-  co_return (co_await connection->execute(std::move(script))).status();
+  if (!has_agent_role) script += fmt::format("CREATE ROLE {} LOGIN SUPERUSER;", kAgentRole);
+  script += fmt::format("COMMENT ON ROLE {} IS '{}{}'", kAgentRole, make_marker_prefix(*tenant),
+                        tenant->credentials_version());
+  CO_RETURN_IF_ERROR((co_await connection->execute(std::move(script))).status());
+  *applied_version = tenant->credentials_version();
+  co_return OkStatus();
 }
 
-Task<StatusOr<std::optional<proto::LoginVerifiers>>> read_login_verifiers(SqlConnection* connection) {
-  CO_ASSIGN_OR_RETURN(const auto rows, co_await connection->execute(fmt::format(
-                                           "SELECT rolname, rolpassword FROM pg_authid WHERE rolcanlogin AND "
-                                           "rolpassword LIKE 'SCRAM-SHA-256%' LIMIT {}",
-                                           kMaxVerifierCount + 1)));
-  if (rows.size() > kMaxVerifierCount) co_return std::nullopt;
-  proto::LoginVerifiers verifiers;
-  for (const auto& row : rows) (*verifiers.mutable_roles())[row[0]] = row[1];
-  co_return verifiers;
+}  // namespace
+
+Task<Status> Provisioner::provision_tenant() {
+  const catalog::TenantPtr tenant = compute_->get_tenant();
+  if (applied_version_ >= tenant->credentials_version()) co_return OkStatus();
+  last_result_ = co_await connect_and_provision(tenant);
+  co_return last_result_;
 }
 
-bool is_agent_locked_out(const Status& connect_error) {
-  // No such role or no LOGIN; no such database; ALLOW_CONNECTIONS false; no privilege.
-  constexpr std::array kStates = {"28000", "3D000", "55000", "42501"};
-  return std::ranges::count(kStates, get_sql_state(connect_error)) > 0;
+Task<Status> Provisioner::connect_and_provision(catalog::TenantPtr tenant) {
+  // Only shared catalogs change, so any database will do if a superuser has dropped or locked the first.
+  const std::array<std::string, 4> databases = {"postgres", "template0", "template1", tenant->name()};
+  Status error;
+  for (const std::string& database : databases) {
+    SqlConnection connection = compute_->make_connection(database);
+    const Status status = co_await connection.connect();
+    if (status.ok()) co_return co_await provision_in_database(&connection, database, tenant);
+    error.Update(status);
+  }
+  co_return error;
+}
+
+Task<Status> Provisioner::provision_in_database(SqlConnection* connection, std::string database,
+                                                catalog::TenantPtr tenant) {
+  const Status status = co_await apply_changes(connection, tenant, &applied_version_);
+  if (get_sql_state(status) != kLockTimeoutState) co_return status;
+  if (applied_version_ == 0) {
+    CO_RETURN_IF_ERROR((co_await connection->execute("SET lock_timeout = '10s'")).status());
+    co_return co_await run_with_blocker_rollback(compute_, std::move(database), connection->get_backend_pid(),
+                                                 apply_changes(connection, tenant, &applied_version_));
+  }
+  // An operator needs a URL that works in order to end the blocking transaction.
+  if (std::exchange(admin_version_, tenant->credentials_version()) != tenant->credentials_version()) {
+    CO_ASSIGN_OR_RETURN(std::string statement, make_password_statement(*connection, *tenant, kAdminRole));
+    (co_await connection->execute(std::move(statement))).IgnoreError();
+  }
+  co_return absl::FailedPreconditionError(
+      "an open or prepared transaction has altered the roles; the passwords change when it ends");
 }
 
 }  // namespace baton::agent

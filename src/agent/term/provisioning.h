@@ -1,20 +1,37 @@
 #pragma once
 
-#include "agent/sql_connection.h"
-#include "catalog/catalog_cache.h"
-#include "protocol/keeper.pb.h"
+#include "agent/process/compute.h"
 
 namespace baton::agent {
 
-/// Gives a new timeline its database name, and applies the tenant's passwords unless this
-/// credentials_version has been applied to this timeline before. One transaction makes the changes and
-/// records them, so a password that a user sets afterwards survives every swap.
-Task<Status> provision_tenant(SqlConnection* connection, catalog::TenantPtr tenant);
+/// Gives a new timeline its database name, and applies each credentials_version of the tenant once. One
+/// transaction makes the changes and records them, so a password that a user sets afterwards survives
+/// every swap.
+class Provisioner {
+ public:
+  /// `applied_version` is what the keepers know to be committed, or 0.
+  Provisioner(std::shared_ptr<const Compute> compute, uint64_t applied_version)
+      : compute_(std::move(compute)), applied_version_(applied_version) {}
 
-/// Returns the SCRAM verifiers of the roles that can log in, or none if there are too many of them.
-Task<StatusOr<std::optional<proto::LoginVerifiers>>> read_login_verifiers(SqlConnection* connection);
+  /// Does nothing if the tenant's version is applied. On a new timeline it rolls back the inherited
+  /// prepared transactions that block it. On any other it returns FailedPrecondition while it is blocked.
+  Task<Status> provision_tenant();
 
-/// Returns whether a superuser has removed or disabled the role or the database that agents connect to.
-bool is_agent_locked_out(const Status& connect_error);
+  /// 0 while the timeline may still accept the passwords of its source, so no client may connect.
+  [[nodiscard]] uint64_t get_applied_version() const { return applied_version_; }
+  /// The result of the last provision_tenant.
+  [[nodiscard]] const Status& get_last_result() const { return last_result_; }
+
+ private:
+  Task<Status> connect_and_provision(catalog::TenantPtr tenant);
+  Task<Status> provision_in_database(SqlConnection* connection, std::string database,
+                                     catalog::TenantPtr tenant);
+
+  std::shared_ptr<const Compute> compute_;
+  uint64_t applied_version_;
+  /// The version of which only the password of kAdminRole has been applied.
+  uint64_t admin_version_ = 0;
+  Status last_result_;
+};
 
 }  // namespace baton::agent

@@ -51,8 +51,8 @@ Task<Status> SavedState::restore_state() {
                       co_await connection_->execute("SELECT to_regclass('baton_agent.saved_state')"));
   const std::string import_state = fmt::format(
       "SELECT baton_agent.import_hot_pages(value, {}) FROM baton_agent.saved_state WHERE name = 'hot_pages';"
-      "SELECT baton_agent.import_counters(value) FROM baton_agent.saved_state WHERE name = 'counters'",
-      prewarm_worker_count_);
+      "SELECT baton_agent.import_counters(value) FROM baton_agent.saved_state WHERE name = 'counters' AND {}",
+      prewarm_worker_count_, !has_statistics_);
   CO_RETURN_IF_ERROR(
       (co_await connection_->execute(tables[0][0].empty() ? kCreateSchema : import_state)).status());
   is_restored_ = true;

@@ -13,8 +13,11 @@ namespace baton::agent {
 /// the last save. The SQL functions are in module/.
 class SavedState {
  public:
-  SavedState(SqlConnection* connection, int prewarm_worker_count)
-      : connection_(connection), prewarm_worker_count_(prewarm_worker_count) {}
+  /// `has_statistics` is true after a clean stop, which passes on all counters.
+  SavedState(SqlConnection* connection, int prewarm_worker_count, bool has_statistics)
+      : connection_(connection),
+        prewarm_worker_count_(prewarm_worker_count),
+        has_statistics_(has_statistics) {}
 
   /// Restores the state on the first call. Later calls save it, at intervals that grow with its size.
   Task<Status> synchronize();
@@ -31,6 +34,7 @@ class SavedState {
 
   SqlConnection* connection_;
   int prewarm_worker_count_;
+  bool has_statistics_;
   bool is_restored_ = false;
   bool is_table_vacuumed_ = false;
   bool have_counters_changed_ = false;

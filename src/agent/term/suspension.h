@@ -1,14 +1,16 @@
 #pragma once
 
-#include <filesystem>
 #include <memory>
 #include <optional>
 #include <string>
 
-#include "agent/process/compute.h"
+#include "agent/term/clean_stop.h"
 #include "agent/term/saved_state.h"
 
 namespace baton::agent {
+
+/// With Compute::set_autovacuum_expedited, every database has had a worker after this time.
+inline constexpr Duration kAutovacuumRoundDuration = 2500ms;
 
 /// Decides when an idle primary can be suspended, and stops it so that no client is cut off.
 class IdleMonitor {
@@ -19,22 +21,27 @@ class IdleMonitor {
     std::optional<proto::LoginVerifiers> logins;
   };
 
-  IdleMonitor(const ProcessReaper& reaper, std::shared_ptr<Compute> compute, SqlConnection* connection,
-              SavedState* saved_state)
-      : reaper_(reaper), compute_(std::move(compute)), connection_(connection), saved_state_(saved_state) {}
+  IdleMonitor(std::shared_ptr<Compute> compute, std::shared_ptr<CleanStop> clean_stop,
+              SqlConnection* connection, SavedState* saved_state)
+      : compute_(std::move(compute)),
+        clean_stop_(std::move(clean_stop)),
+        connection_(connection),
+        saved_state_(saved_state) {}
 
-  /// Call it after each probe. With a result, the postmaster is stopped by SIGSTOP, has no client and no
-  /// unlogged data, and has committed its whole log: the caller kills it.
+  /// Call it periodically. With a result, the compute has no client and has stopped cleanly: the caller
+  /// kills it at once.
   Task<StatusOr<std::optional<FinalState>>> try_stop_compute();
+  /// While this holds, the caller expedites autovacuum.
+  [[nodiscard]] bool is_waiting_for_autovacuum() const;
 
  private:
   Task<StatusOr<bool>> is_idle_timeout_reached();
   /// Returns whether the round is complete or unnecessary.
   bool run_autovacuum_round();
-  Task<StatusOr<std::optional<FinalState>>> read_final_state();
+  Task<StatusOr<Lsn>> wait_for_clean_stop();
 
-  const ProcessReaper& reaper_;
   std::shared_ptr<Compute> compute_;
+  std::shared_ptr<CleanStop> clean_stop_;
   SqlConnection* connection_;
   SavedState* saved_state_;
   TimePoint sample_time_ = TimePoint::min();
@@ -42,8 +49,5 @@ class IdleMonitor {
   std::string session_count_;
   std::optional<TimePoint> autovacuum_start_;
 };
-
-/// Returns whether an unlogged relation in `data_directory` may differ from its initial state.
-bool has_unlogged_data(const std::filesystem::path& data_directory);
 
 }  // namespace baton::agent

@@ -5,8 +5,11 @@
 #include "compute/postgres_api.h"
 
 extern "C" {
+#include "access/transam.h"
+#include "access/xact.h"
 #include "catalog/objectaccess.h"
 #include "commands/defrem.h"
+#include "storage/lock.h"
 #include "tcop/utility.h"
 #include "utils/fmgroids.h"
 }
@@ -84,9 +87,25 @@ void handle_object_access(ObjectAccessType access, Oid class_id, Oid object_id, 
   if (previous_access_hook != nullptr) previous_access_hook(access, class_id, object_id, sub_id, argument);
 }
 
+/// Such a lock outlives every swap and can block all logins, including the one that could release it.
+void check_prepared_locks(XactEvent event, void* /*argument*/) {
+  if (event != XACT_EVENT_PRE_PREPARE || (MyXactFlags & XACT_FLAGS_ACQUIREDACCESSEXCLUSIVELOCK) == 0) return;
+  const LockData* locks = GetLockStatusData();
+  for (int index = 0; index < locks->nelements; ++index) {
+    const LockInstanceData& lock = locks->locks[index];
+    if (lock.pid == MyProcPid && lock.locktag.locktag_type == LOCKTAG_RELATION &&
+        lock.locktag.locktag_field2 < FirstUnpinnedObjectId &&
+        (lock.holdMask & LOCKBIT_ON(AccessExclusiveLock)) != 0) {
+      reject_feature("PREPARE TRANSACTION with an ACCESS EXCLUSIVE lock on a system catalog",
+                     "Lock or reindex system catalogs in an ordinary transaction.");
+    }
+  }
+}
+
 }  // namespace
 
 void init_unsupported_checks() {
+  RegisterXactCallback(check_prepared_locks, nullptr);
   previous_utility_hook = std::exchange(ProcessUtility_hook, process_utility);
   previous_access_hook = std::exchange(object_access_hook, handle_object_access);
 }

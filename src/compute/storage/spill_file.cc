@@ -75,11 +75,6 @@ class SpillFile {
 
 off_t get_offset(uint32_t block) { return off_t{block} * BLCKSZ; }
 
-bool is_sequence_page(Page page) {
-  return PageGetSpecialSize(page) == MAXALIGN(sizeof(kSequenceMagic)) &&
-         load_value<uint32_t>(PageGetSpecialPointer(page)) == kSequenceMagic;
-}
-
 bool write_page(int descriptor, uint32_t block, const void* page) {
   const ssize_t written_bytes = pwrite(descriptor, page, BLCKSZ, get_offset(block));
   if (written_bytes >= 0) errno = ENOSPC;
@@ -108,6 +103,11 @@ bool remove_blocks(const SpillFile& file, const ForkId& fork, uint32_t first_blo
 void init_spill_files() {
   register_zeroed_memory("baton spill file counts", &file_counts, kFileCounterCount);
   register_locks("BatonSpill", &locks, kLockCount);
+}
+
+bool is_sequence_page(char* page) {
+  return PageGetSpecialSize(page) == MAXALIGN(sizeof(kSequenceMagic)) &&
+         load_value<uint32_t>(PageGetSpecialPointer(page)) == kSequenceMagic;
 }
 
 bool needs_spill(const ForkId& fork, const void* content) {

@@ -1,5 +1,7 @@
 #include "compute/storage/unlogged_relations.h"
 
+#include <unistd.h>
+
 #include "compute/storage/fork_sizes.h"
 #include "compute/storage/omitted_files.h"
 #include "wal/startup/relation_filter.h"
@@ -7,10 +9,27 @@
 #include "compute/storage/postgres_storage_api.h"
 // clang-format on
 
+extern "C" {
+#include "storage/lock.h"
+}
+
 namespace baton::compute {
 namespace {
 
 ForkId get_init_fork(const ForkId& fork) { return make_fork_id(get_locator(fork), INIT_FORKNUM); }
+
+/// The first segment file comes last, so its existence shows that the fork is complete.
+void download_fork(const ForkId& source, uint32_t block_count, const ForkId& target) {
+  char* path = get_fork_path(target);
+  if (access(path, F_OK) != 0) {
+    for (uint32_t segment = block_count / RELSEG_SIZE + 1; segment-- > 0;) {
+      const uint32_t first_block = segment * RELSEG_SIZE;
+      download_file(source, {first_block, std::min<uint32_t>(block_count - first_block, RELSEG_SIZE)},
+                    segment == 0 ? path : psprintf("%s.%u", path, segment), 0);
+    }
+  }
+  pfree(path);
+}
 
 }  // namespace
 
@@ -19,14 +38,25 @@ bool is_inherited_unlogged_relation(const ForkId& fork) {
          get_fork_size(get_init_fork(fork)).exists;
 }
 
+SavedBlockCounts& get_saved_block_counts() {
+  static auto* const block_counts = new SavedBlockCounts();
+  return *block_counts;
+}
+
 void materialize_unlogged_relation(const ForkId& fork) {
   const ForkId init_fork = get_init_fork(fork);
+  download_fork(init_fork, get_fork_size(init_fork).block_count, init_fork);
   // The main fork comes last, because its file marks the relation as local.
-  for (const ForkId& target : {init_fork, fork.get_main_fork()}) {
-    char* path = get_fork_path(target);
-    download_file(init_fork, {0, get_fork_size(init_fork).block_count}, path, 0);
-    pfree(path);
-  }
+  const ForkId main_fork = fork.get_main_fork();
+  const auto saved = get_saved_block_counts().find({fork.tablespace, fork.database, fork.relation});
+  if (saved == get_saved_block_counts().end())
+    return download_fork(init_fork, get_fork_size(init_fork).block_count, main_fork);
+  // A saved fork can be large, so concurrent sessions wait for one download.
+  LOCKTAG tag;
+  SET_LOCKTAG_OBJECT(tag, fork.database, InvalidOid, fork.relation, 0);
+  LockAcquire(&tag, ExclusiveLock, false, false);
+  download_fork(main_fork, saved->second, main_fork);
+  LockRelease(&tag, ExclusiveLock, false);
 }
 
 }  // namespace baton::compute

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <array>
+#include <map>
+
 #include "compute/storage/fork_id.h"
 
 // An unlogged relation from an earlier term has no local files until its first use. Both functions may ask a
@@ -10,7 +13,13 @@ namespace baton::compute {
 /// Returns whether the relation of `fork` is an unlogged one that existed when this primary started.
 bool is_inherited_unlogged_relation(const ForkId& fork);
 
-/// Creates the files of such a relation from its init fork. Keeps the files that exist.
+/// The main forks that a clean stop left on the page servers, by tablespace, database and relation. The
+/// postmaster fills it.
+using SavedBlockCounts = std::map<std::array<uint32_t, 3>, uint32_t>;
+SavedBlockCounts& get_saved_block_counts();
+
+/// Creates the files of such a relation from its saved main fork, or else from its init fork. Keeps the files
+/// that exist.
 void materialize_unlogged_relation(const ForkId& fork);
 
 }  // namespace baton::compute

@@ -184,8 +184,7 @@ Task<StatusOr<TenantRecord>> create_tenant(Cluster* cluster, proto::CreateTenant
   const BusyTimeline busy_timeline(*cluster, timeline);
   cluster->planned_tenants[timeline] = creation.tenant;
   const absl::Cleanup forget_plan = [&] { cluster->planned_tenants.erase(timeline); };
-  CO_RETURN_IF_ERROR(co_await run_blocking(cluster->node.blocking_executor,
-                                           [&] { return validate_settings(*cluster, creation.tenant); }));
+  CO_RETURN_IF_ERROR(co_await validate_settings(cluster, creation.tenant));
 
   const StatusOr<TenantRecord> tenant = co_await run_creation(cluster, creation);
   if (tenant.ok()) {

@@ -4,6 +4,7 @@
 
 #include "common/crypto.h"
 #include "controller/placement/placement.h"
+#include "protocol/agent.pb.h"
 
 namespace baton::controller {
 namespace {
@@ -12,6 +13,7 @@ constexpr uint32_t kMaxReplicaCount = 16;
 constexpr size_t kMaxSettingCount = 256;
 constexpr uint64_t kMaxSeconds = 100ULL * 365 * 24 * 3600;
 constexpr size_t kPasswordBytes = 16;
+constexpr Duration kTrialTimeout = 5s;
 
 Status check_range(std::string_view name, uint64_t value, uint64_t minimum, uint64_t maximum) {
   if (value >= minimum && value <= maximum) return OkStatus();
@@ -27,6 +29,22 @@ Status apply_settings(const proto::TenantOptions& options, proto::TenantRecord& 
     (*tenant.mutable_settings())[absl::AsciiStrToLower(name)] = value;
   }
   return check_range("setting_count", tenant.settings().size(), 0, kMaxSettingCount);
+}
+
+Status check_settings_locally(Cluster& cluster, const proto::TenantRecord& tenant) {
+  ASSIGN_OR_RETURN(const uint64_t shared_memory_bytes, cluster.validator.validate_settings(tenant));
+  // Without the setting, each agent sizes shared_buffers for its own memory.
+  if (!tenant.settings().contains("shared_buffers")) return OkStatus();
+  for (const std::string& agent_id : tenant.agents()) {
+    const catalog::NodePtr agent = cluster.node.catalog->find_node(agent_id);
+    if (agent && agent->capacity_bytes() != 0 && shared_memory_bytes > agent->capacity_bytes()) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "shared_buffers={} needs {} MiB of shared memory, but {} has {} MiB for computes",
+                        tenant.settings().at("shared_buffers"), shared_memory_bytes / kMiB, agent_id,
+                        agent->capacity_bytes() / kMiB);
+    }
+  }
+  return OkStatus();
 }
 
 }  // namespace
@@ -54,39 +72,31 @@ Status apply_options(const proto::TenantOptions& options, const Inventory& inven
   return apply_settings(options, tenant);
 }
 
-Status validate_settings(Cluster& cluster, const proto::TenantRecord& tenant) {
-  if (tenant.settings().empty()) return OkStatus();
-  ASSIGN_OR_RETURN(const uint64_t shared_memory_bytes, cluster.validator.validate_settings(tenant));
-  // Without the setting, each agent sizes shared_buffers for its own memory.
-  if (!tenant.settings().contains("shared_buffers")) return OkStatus();
-  for (const std::string& agent_id : tenant.agents()) {
-    const catalog::NodePtr agent = cluster.node.catalog->find_node(agent_id);
-    if (agent && agent->capacity_bytes() != 0 && shared_memory_bytes > agent->capacity_bytes()) {
-      return make_error(StatusCode::kInvalidArgument,
-                        "shared_buffers={} needs {} MiB of shared memory, but {} has {} MiB for computes",
-                        tenant.settings().at("shared_buffers"), shared_memory_bytes / kMiB, agent_id,
-                        agent->capacity_bytes() / kMiB);
-    }
+NodeIds list_agents(const proto::TenantRecord& tenant) {
+  std::set<std::string> agent_ids(tenant.agents().begin(), tenant.agents().end());
+  agent_ids.insert(tenant.replica_agents().begin(), tenant.replica_agents().end());
+  return {agent_ids.begin(), agent_ids.end()};
+}
+
+Task<Status> validate_settings(Cluster* cluster, proto::TenantRecord tenant) {
+  if (tenant.settings().empty()) co_return OkStatus();
+  CO_RETURN_IF_ERROR(co_await run_blocking(cluster->node.blocking_executor,
+                                           [&] { return check_settings_locally(*cluster, tenant); }));
+  proto::CheckSettingsRequest request;
+  *request.mutable_settings() = tenant.settings();
+  // An agent that gives no verdict falls back to the previous settings if it has to.
+  for (const auto& reply :
+       co_await cluster->call_live_nodes<proto::Empty>(list_agents(tenant), request, kTrialTimeout)) {
+    if (absl::IsInvalidArgument(reply.status()))
+      co_return add_context(reply.status(), "PostgreSQL cannot start with the settings");
   }
-  return OkStatus();
+  co_return OkStatus();
 }
 
 void generate_passwords(proto::TenantRecord& tenant) {
   tenant.set_owner_password(encode_hex(generate_random_bytes(kPasswordBytes)));
   tenant.set_admin_password(encode_hex(generate_random_bytes(kPasswordBytes)));
   tenant.set_credentials_version(tenant.credentials_version() + 1);
-}
-
-Task<StatusOr<proto::TenantRecord>> update_tenant(Cluster* cluster, proto::UpdateTenantRequest request) {
-  CO_ASSIGN_OR_RETURN(const proto::TenantRecord tenant, co_await cluster->read_active_tenant(request.name()));
-  const Inventory inventory = cluster->make_inventory();
-  const proto::TenantOptions& options = request.options();
-  co_return co_await cluster->modify_active_tenant(tenant, [&](proto::TenantRecord& current) {
-    RETURN_IF_ERROR(apply_options(options, inventory, current));
-    if (request.rotate_passwords()) generate_passwords(current);
-    const bool changes_settings = !options.settings().empty() || !options.reset_settings().empty();
-    return changes_settings ? validate_settings(*cluster, current) : OkStatus();
-  });
 }
 
 }  // namespace baton::controller

@@ -10,12 +10,14 @@ namespace baton::controller {
 Status apply_options(const proto::TenantOptions& options, const Inventory& inventory,
                      proto::TenantRecord& tenant);
 
-/// Returns InvalidArgument unless PostgreSQL accepts the settings and they fit the candidate agents. Blocks.
-Status validate_settings(Cluster& cluster, const proto::TenantRecord& tenant);
+/// Returns the candidates for the primary and the agents of the replicas, each once.
+NodeIds list_agents(const proto::TenantRecord& tenant);
+
+/// Returns InvalidArgument unless PostgreSQL accepts the settings, they fit the candidate agents, and a
+/// postmaster initializes with them on each live agent of the tenant.
+Task<Status> validate_settings(Cluster* cluster, proto::TenantRecord tenant);
 
 /// Generates both passwords and increases credentials_version.
 void generate_passwords(proto::TenantRecord& tenant);
-
-Task<StatusOr<proto::TenantRecord>> update_tenant(Cluster* cluster, proto::UpdateTenantRequest request);
 
 }  // namespace baton::controller

@@ -6,6 +6,8 @@ namespace {
 
 /// Bounds the term-start WAL. A compute reserves about 2,000 transaction ids ahead.
 constexpr uint64_t kMaxReservedXidCount = 1 << 20;
+/// Bounds the memory and the snapshot of a timeline. A compute writes about half as much at most.
+constexpr size_t kMaxCleanStopBytes = 32 << 20;
 
 }  // namespace
 
@@ -15,11 +17,13 @@ void RecordEffects::apply_xlog_record() {
       return apply_shutdown_checkpoint();
     case XLOG_CHECKPOINT_REDO:
       state_.pending_checkpoint = state_.cluster;
+      state_.pending_checkpoint->files.erase(kCleanStopFile);
       state_.pending_checkpoint->control.checkPointCopy.redo = record_.start_lsn.value;
       return;
     case XLOG_CHECKPOINT_ONLINE:
       return apply_online_checkpoint();
     case XLOG_NOOP:
+      if (const auto payload = parse_clean_stop(record_.main_data)) return apply_clean_stop(*payload);
       return apply_xid_reservation();
     case XLOG_NEXTOID:
       get_counters().nextOid = reader_.read_value<Oid>();
@@ -38,6 +42,7 @@ void RecordEffects::apply_shutdown_checkpoint() {
   get_counters() = reader_.read_value<CheckPoint>();
   is_malformed_ = get_counters().redo != record_.start_lsn.value;
   state_.cluster.control.checkPoint = record_.start_lsn.value;
+  state_.cluster.files.erase(kCleanStopFile);
   state_.pending_checkpoint.reset();
   state_.latest_checkpoint = state_.cluster;
   // Only prepared transactions outlive a term.
@@ -74,6 +79,12 @@ void RecordEffects::apply_parameter_change() {
   control.wal_level = control.checkPointCopy.wal_level = change.wal_level;
   control.wal_log_hints = reader_.read_value<uint8_t>() != 0;
   control.track_commit_timestamp = reader_.read_value<uint8_t>() != 0;
+}
+
+void RecordEffects::apply_clean_stop(std::string_view payload) {
+  state_.cluster.files.erase(kCleanStopFile);
+  if (!payload.empty() && payload.size() <= kMaxCleanStopBytes)
+    state_.cluster.files[kCleanStopFile] = payload;
 }
 
 void RecordEffects::apply_xid_reservation() {

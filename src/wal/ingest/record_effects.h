@@ -27,6 +27,7 @@ class RecordEffects {
   void apply_shutdown_checkpoint();
   void apply_online_checkpoint();
   void apply_parameter_change();
+  void apply_clean_stop(std::string_view payload);
   void apply_xid_reservation();
 
   // transaction_effects.cc

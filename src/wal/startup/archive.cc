@@ -6,7 +6,6 @@
 #include "common/compression.h"
 #include "common/file.h"
 #include "common/units.h"
-#include "wal/startup/startup.h"
 
 namespace baton::wal {
 namespace {

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <filesystem>
 #include <string>
 #include <string_view>
 
+#include "common/status.h"
 #include "protocol/wal.pb.h"
 
 namespace baton::wal {
@@ -18,5 +20,8 @@ class ArchiveWriter {
  private:
   proto::StartupArchive message_;
 };
+
+/// Writes an archive's files into the existing `data_directory`, without syncing.
+Status extract_archive(std::string_view archive, const std::filesystem::path& data_directory);
 
 }  // namespace baton::wal

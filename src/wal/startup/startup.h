@@ -7,6 +7,7 @@
 
 #include "common/postgres_runtime.h"
 #include "wal/ingest/ingester.h"
+#include "wal/startup/archive.h"
 
 namespace baton::wal {
 
@@ -34,9 +35,6 @@ inline constexpr const char* kOmittedFilesPath = "baton.omitted";
 /// Builds what a compute starts from: a primary or a replica, depending on the origin of `state`.
 StatusOr<Startup> build_startup(const StartupState& state, const PageReader& read_pages,
                                 ArchiveScope scope = ArchiveScope::kComplete);
-
-/// Writes an archive's files into the existing `data_directory`, without syncing.
-Status extract_archive(std::string_view archive, const std::filesystem::path& data_directory);
 
 /// Creates the database from which every tenant starts, by running initdb in `scratch_directory`. Emits
 /// one image per key, all at the get_record_end_lsn of the returned Ingester snapshot, in any key order.

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from support.computes import crash_primary
 from support.computes import wait_for_event
 from support.postgres_suites import get_conninfo
 from support.storage import evict_pages, freeze_pageservers, get_storage_statistics, get_value
@@ -324,7 +325,7 @@ def test_databases_and_mapped_and_unlogged_relations_open_after_swap(tenant_clus
         )
         connection.execute("VACUUM FULL pg_class, pg_database")
         assert get_value(connection, "SELECT count(*) FROM unlogged") == 100000
-    tenant_cluster.swap(TENANT)
+    crash_primary(tenant_cluster, TENANT)
     with psycopg.connect(conninfo, autocommit=True) as connection:
         assert get_value(connection, "SELECT count(*) FROM logged") == 1000
         assert get_value(connection, "SELECT count(*) FROM unlogged") == 0

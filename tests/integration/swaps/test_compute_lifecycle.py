@@ -171,19 +171,6 @@ def test_tenant_with_a_connection_is_not_suspended(shared_cluster):
         connection.execute("SELECT 1")
 
 
-@pytest.mark.parametrize(
-    "name, statement",
-    [
-        ("unlogged_rows", "CREATE UNLOGGED TABLE rows AS SELECT 1"),
-        ("unlogged_sequence", "CREATE UNLOGGED SEQUENCE counter; SELECT nextval('counter')"),
-    ],
-)
-def test_tenant_with_unlogged_data_is_not_suspended(shared_cluster, name, statement):
-    shared_cluster.create_tenant(name, "--suspend-after=1s")
-    shared_cluster.query(statement, name=name)
-    check_stays_running(shared_cluster, name)
-
-
 def test_dead_rows_of_short_terms_add_up_to_an_autovacuum(shared_cluster):
     cluster = shared_cluster
     cluster.create_tenant("churn", "--suspend-after=1s")

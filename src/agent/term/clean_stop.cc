@@ -1,0 +1,102 @@
+#include "agent/term/clean_stop.h"
+
+namespace baton::agent {
+namespace {
+
+/// Covers the successor's election.
+constexpr Duration kLeaseDuration = 3s;
+constexpr Duration kReplyDelay = 250ms;
+constexpr Duration kMaxRequestTimeout = 2s;
+constexpr Duration kResumeRetryDelay = 100ms;
+/// Clients wait while unlogged relations are copied into the WAL.
+constexpr uint64_t kMaxOptionalUnloggedBytes = 256 * kMiB;
+
+}  // namespace
+
+CleanStop::CleanStop(Context& context, std::shared_ptr<Compute> compute)
+    : context_(context),
+      compute_(std::move(compute)),
+      connection_(context.node.executor, compute_->get_control_target(),
+                  [this](int interval_count) { return handle_stall(interval_count); }),
+      changed_(context.node.executor) {}
+
+Task<StatusOr<std::optional<Lsn>>> CleanStop::request_stop(Mode mode) {
+  const auto self = shared_from_this();
+  const TimePoint deadline = Clock::now() + kReplyDelay;
+  const auto can_join = [&] { return !attempt_ || (attempt_->mode == mode && !is_resuming_); };
+  if (!co_await changed_.wait_until(can_join, deadline)) co_return std::nullopt;
+  const std::shared_ptr<Attempt> attempt = attempt_ ? attempt_ : std::make_shared<Attempt>(mode);
+  attempt->lease_expiry = deadline + kLeaseDuration;
+  if (!std::exchange(attempt_, attempt)) spawn(context_.node.executor, run_attempt(self));
+  if (!co_await changed_.wait_until([&] { return attempt->result.has_value(); }, deadline))
+    co_return std::nullopt;
+  co_return *attempt->result;
+}
+
+Task<> CleanStop::run_attempt(std::shared_ptr<CleanStop> self) {
+  Attempt& attempt = *self->attempt_;
+  const auto is_running = [&] { return self->compute_->get_end_cause().ok(); };
+  attempt.result = co_await self->stop_compute(attempt.mode);
+  self->changed_.notify_all();
+  while (attempt.result->ok() && is_running() && Clock::now() < attempt.lease_expiry)
+    co_await sleep_for(kResumeRetryDelay);
+  self->is_resuming_ = true;
+  while (is_running() && !(co_await self->resume_compute()).ok()) co_await sleep_for(kResumeRetryDelay);
+  self->connection_.close();
+  self->is_resuming_ = false;
+  self->attempt_.reset();
+  self->changed_.notify_all();
+}
+
+Task<StatusOr<Lsn>> CleanStop::stop_compute(Mode mode) {
+  CO_ASSIGN_OR_RETURN(const proto::ControlStatus measurement,
+                      co_await connection_.run_control_command(proto::MEASURE_UNLOGGED_RELATIONS));
+  if (measurement.unlogged_bytes() > kMaxOptionalUnloggedBytes && (!mode || mode->is_optional)) {
+    co_return make_error(StatusCode::kResourceExhausted, "the unlogged relations in use exceed {} MiB",
+                         kMaxOptionalUnloggedBytes / kMiB);
+  }
+  CO_ASSIGN_OR_RETURN(
+      const proto::ControlStatus status,
+      co_await connection_.run_control_command(mode ? proto::STOP_CLEANLY : proto::STOP_CLEANLY_IF_IDLE));
+  if (!status.is_stopped()) co_return absl::FailedPreconditionError("the compute is not idle");
+  co_return Lsn(status.flush_lsn());
+}
+
+Task<Status> CleanStop::resume_compute() {
+  co_return (co_await connection_.run_control_command(proto::RESUME_AFTER_STOP)).status();
+}
+
+Status CleanStop::handle_stall(int interval_count) {
+  if (!attempt_->result && interval_count * SqlConnection::kStallInterval >= context_.hang_timeout) {
+    attempt_->result = absl::UnavailableError("the clean stop makes no progress");
+    changed_.notify_all();
+  }
+  return compute_->get_end_cause();
+}
+
+Task<Status> stop_predecessor(Context* context, TimelineId timeline, Term replaces_term,
+                              consensus::DrainOptions drain) {
+  proto::StopPrimaryRequest request;
+  request.set_timeline(timeline.value);
+  request.set_drain_timeout_ms(to_milliseconds(drain.timeout));
+  request.set_is_optional(drain.is_optional);
+  while (drain.timeout > 0s) {
+    const consensus::QuorumView* view = context->watcher.find_view(timeline);
+    const proto::Writer* writer = view == nullptr ? nullptr : consensus::find_ready_writer(*view);
+    if (writer == nullptr || Term(writer->term()) > replaces_term) break;
+    const catalog::NodePtr agent = context->node.catalog->find_node(writer->agent_id());
+    if (!agent) break;
+    request.set_term(writer->term());
+    const auto progress = co_await context->node.client->call<proto::StopProgress>(
+        agent->node().address(), request, std::min(kReplyDelay + drain.timeout, kMaxRequestTimeout));
+    if (progress.ok() && !progress->is_complete()) continue;
+    const Status status =
+        add_context(progress.status(), fmt::format("cannot stop term {} cleanly", request.term()));
+    if (status.ok() || drain.is_optional) co_return status;
+    spdlog::warn("timeline {}: {}", timeline, status);
+    break;
+  }
+  co_return OkStatus();
+}
+
+}  // namespace baton::agent

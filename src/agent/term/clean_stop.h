@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "agent/process/compute.h"
+
+namespace baton::agent {
+
+/// Drives the clean stops of one primary (compute/control/clean_stop.h). A stop is a lease: unless the
+/// compute ends, it resumes a few seconds after the last request. Safety never depends on it, only on
+/// fencing.
+class CleanStop : public std::enable_shared_from_this<CleanStop> {
+ public:
+  /// Unset for a suspension, which stops only a compute without sessions.
+  using Mode = std::optional<consensus::DrainOptions>;
+
+  CleanStop(Context& context, std::shared_ptr<Compute> compute);
+
+  /// Begins a stop or renews it, and waits briefly. Returns the final flush position, or nullopt while the
+  /// stop is in progress. FailedPrecondition means that `mode` does not permit a stop now.
+  Task<StatusOr<std::optional<Lsn>>> request_stop(Mode mode);
+
+ private:
+  struct Attempt {
+    Mode mode;
+    TimePoint lease_expiry;
+    std::optional<StatusOr<Lsn>> result;
+  };
+
+  static Task<> run_attempt(std::shared_ptr<CleanStop> self);
+  Task<StatusOr<Lsn>> stop_compute(Mode mode);
+  Task<Status> resume_compute();
+  Status handle_stall(int interval_count);
+
+  Context& context_;
+  std::shared_ptr<Compute> compute_;
+  /// No command is abandoned, so a resumption cannot overtake its stop.
+  SqlConnection connection_;
+  std::shared_ptr<Attempt> attempt_;
+  bool is_resuming_ = false;
+  AsyncCondition changed_;
+};
+
+/// The successor's side: has the live writer of `timeline` stopped, if its term is at most `replaces_term`.
+/// Returns an error only for an optional drain. Otherwise a primary that cannot stop is treated as crashed.
+Task<Status> stop_predecessor(Context* context, TimelineId timeline, Term replaces_term,
+                              consensus::DrainOptions drain);
+
+}  // namespace baton::agent

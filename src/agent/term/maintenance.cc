@@ -1,0 +1,52 @@
+#include "agent/term/maintenance.h"
+
+#include "wal/baton_records.h"
+
+namespace baton::agent {
+namespace {
+
+constexpr Duration kRoundInterval = 500ms;
+
+Task<bool> needs_wraparound_vacuum(SqlConnection* connection) {
+  const auto rows = co_await connection->execute(R"(
+    SELECT FROM pg_database WHERE age(datfrozenxid) > current_setting('autovacuum_freeze_max_age')::int
+      OR mxid_age(datminmxid) > current_setting('autovacuum_multixact_freeze_max_age')::int)");
+  co_return rows.ok() && !rows->empty();
+}
+
+}  // namespace
+
+Task<std::optional<IdleMonitor::FinalState>> maintain_primary(Context* context,
+                                                              std::shared_ptr<Compute> compute,
+                                                              std::shared_ptr<CleanStop> clean_stop,
+                                                              Provisioner* provisioner) {
+  SqlConnection connection = compute->make_connection("postgres");
+  std::error_code ignored_error;
+  SavedState saved_state(
+      &connection, context->prewarm_worker_count,
+      std::filesystem::exists(compute->get_directory() / wal::kCleanStopFile, ignored_error));
+  IdleMonitor idle_monitor(compute, std::move(clean_stop), &connection, &saved_state);
+  // Prewarming starts now.
+  Status error = co_await saved_state.synchronize();
+  // With restored statistics, autovacuum starts no worker in a term that is much shorter than its naptime.
+  const TimePoint vacuum_end_time =
+      co_await needs_wraparound_vacuum(&connection) ? Clock::now() + kAutovacuumRoundDuration : TimePoint();
+  Status last_error;
+  while (compute->get_end_cause().ok()) {
+    error.Update(co_await saved_state.synchronize());
+    error = add_context(error, "cannot save or restore its state");
+    error.Update(add_context(co_await provisioner->provision_tenant(), "cannot change passwords"));
+    const auto final_state = co_await idle_monitor.try_stop_compute();
+    if (final_state.ok() && *final_state) co_return *final_state;
+    compute->set_autovacuum_expedited(idle_monitor.is_waiting_for_autovacuum() ||
+                                      Clock::now() < vacuum_end_time);
+    error.Update(add_context(final_state.status(), "cannot suspend"));
+    if (!error.ok() && compute->get_end_cause().ok() && std::exchange(last_error, error) != error)
+      spdlog::warn("{}: {}", compute->get_label(), error);
+    error = OkStatus();
+    (co_await connection.wait_while_open(kRoundInterval)).IgnoreError();
+  }
+  co_return std::nullopt;
+}
+
+}  // namespace baton::agent

@@ -1,0 +1,167 @@
+#include "compute/control/clean_stop.h"
+
+#include <unistd.h>
+
+#include <atomic>
+
+#include "common/file.h"
+#include "common/ids.h"
+#include "compute/control/sequence_values.h"
+#include "compute/control/unlogged_pages.h"
+#include "compute/shared_memory.h"
+#include "protocol/compute_control.pb.h"
+#include "wal/baton_records.h"
+#include "wal/startup/archive.h"
+
+#include "compute/worker_sleep.h"
+
+extern "C" {
+#include "access/xact.h"
+#include "access/xloginsert.h"
+#include "catalog/pg_control.h"
+#include "libpq/auth.h"
+#include "storage/proc.h"
+#include "storage/procsignal.h"
+#include "utils/pgstat_internal.h"
+}
+
+namespace baton::compute {
+namespace {
+
+constexpr const char* kStatementsFile = PGSTAT_STAT_PERMANENT_DIRECTORY "/pg_stat_statements.stat";
+/// Page servers keep the record in memory. About 500,000 relations have this much, compressed.
+constexpr size_t kMaxArchiveBytes = 16 * kMiB;
+constexpr size_t kMaxStatisticsFileBytes = 256 * kMiB;
+
+struct StopState {
+  std::atomic<bool> is_stopped;
+  std::atomic<uint32_t> direct_client_count;
+};
+
+StopState* state = nullptr;
+
+bool can_modify_tenant() { return OidIsValid(MyDatabaseId) && !IsPrivilegedSession; }
+
+void wait_while_stopped() {
+  while (state->is_stopped) sleep_in_worker(10ms);
+}
+
+/// A process that starts after the barrier waits here at the end of its initialization.
+void hold_commit(XactEvent event, void* /*argument*/) {
+  if (event == XACT_EVENT_PRE_COMMIT && IsInitProcessingMode() && can_modify_tenant()) wait_while_stopped();
+}
+
+bool absorb_stop_barrier() {
+  if (!can_modify_tenant() || IsInitProcessingMode()) return true;
+  // The exit reports the statistics and absorbs the barrier.
+  ProcDiePending = InterruptPending = true;
+  SetLatch(MyLatch);
+  return false;
+}
+
+bool is_autovacuum_running() {
+  for (uint32 index = 0; index < ProcGlobal->allProcCount; ++index) {
+    const PGPROC& process = ProcGlobal->allProcs[index];
+    if (process.pid != 0 && OidIsValid(process.databaseId) &&
+        process.procgloballist == &ProcGlobal->autovacFreeProcs)
+      return true;
+  }
+  return false;
+}
+
+void write_statistics_files() {
+  pgstat_before_server_shutdown(0, 0);
+  pgStatLocal.shmem->is_shutdown = false;
+  if (strstr(shared_preload_libraries_string, "pg_stat_statements") == nullptr) return;
+  void* function = load_external_function("pg_stat_statements", "pgss_write_dump_file", true, nullptr);
+  reinterpret_cast<void (*)()>(function)();
+}
+
+std::string archive_statistics() {
+  write_statistics_files();
+  wal::ArchiveWriter writer;
+  std::string archive = writer.encode_archive();
+  for (const char* path : {PGSTAT_STAT_PERMANENT_FILENAME, kStatementsFile}) {
+    std::error_code error;
+    const uint64_t size_bytes = std::filesystem::file_size(path, error);
+    if (error) continue;
+    if (size_bytes <= kMaxStatisticsFileBytes) writer.add_entry(path, read_file(path).value_or(""));
+    unlink(path);
+    std::string extended_archive = writer.encode_archive();
+    if (size_bytes > kMaxStatisticsFileBytes || extended_archive.size() > kMaxArchiveBytes) {
+      ereport(LOG, errmsg("discarding \"%s\", which has " UINT64_FORMAT " bytes", path, size_bytes));
+      break;
+    }
+    archive = std::move(extended_archive);
+  }
+  return archive;
+}
+
+void commit_record(std::string payload) {
+  wal::CleanStopHeader header;
+  XLogBeginInsert();
+  XLogRegisterData(reinterpret_cast<char*>(&header), sizeof(header));
+  XLogRegisterData(payload.data(), payload.size());
+  XLogFlush(XLogInsert(RM_XLOG_ID, XLOG_NOOP));
+}
+
+/// Runs in the postmaster, after the start gate and before pg_stat_statements reads its file.
+void restore_state() {
+  const StatusOr<std::string> payload = read_file(wal::kCleanStopFile);
+  if (absl::IsNotFound(payload.status())) return;
+  proto::CleanStopState saved;
+  Status status = payload.ok() ? decode_stored_message(*payload, saved) : payload.status();
+  if (status.ok()) status = wal::extract_archive(saved.archive(), ".");
+  if (!status.ok())
+    ereport(FATAL, errmsg("cannot restore the state of a clean stop: %s", status.ToString().c_str()));
+  restore_unlogged_relations(saved);
+}
+
+}  // namespace
+
+void init_clean_stop() {
+  register_shared_memory(
+      "baton clean stop", [] { return sizeof(StopState); },
+      [](std::span<char> memory) {
+        state = new (memory.data()) StopState();
+        restore_state();
+      });
+  extension_barrier_hook = absorb_stop_barrier;
+  RegisterXactCallback(hold_commit, nullptr);
+}
+
+void register_direct_client() {
+  if (state == nullptr) return;
+  // Either this process sees the flag, or stop_cleanly_if_idle sees the count.
+  ++state->direct_client_count;
+  on_shmem_exit([](int, Datum) { --state->direct_client_count; }, 0);
+  wait_while_stopped();
+}
+
+void stop_cleanly() {
+  state->is_stopped = true;
+  WaitForProcSignalBarrier(EmitProcSignalBarrier(PROCSIGNAL_BARRIER_EXTENSION));
+  proto::CleanStopState saved;
+  StartTransactionCommand();
+  log_exact_sequence_values();
+  save_unlogged_relations(saved);
+  CommitTransactionCommand();
+  saved.set_archive(archive_statistics());
+  commit_record(encode_stored_message(saved));
+}
+
+void stop_cleanly_if_idle() {
+  if (state->is_stopped.exchange(true)) return;
+  if (state->direct_client_count == 0 && !is_autovacuum_running()) return stop_cleanly();
+  state->is_stopped = false;
+}
+
+void resume_after_stop() {
+  if (!state->is_stopped) return;
+  commit_record("");
+  state->is_stopped = false;
+}
+
+bool is_stopped_cleanly() { return state->is_stopped; }
+
+}  // namespace baton::compute
