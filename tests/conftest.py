@@ -115,6 +115,9 @@ def pytest_collection_modifyitems(items):
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport():
     report = (yield).get_result()
+    if report.skipped and os.environ.get("CI"):
+        report.outcome = "failed"
+        report.longrepr = f"CI may skip no test, because a fault would then go untested: {report.longrepr}"
     if report.failed:
         for cluster in running_clusters:
             for path in sorted(cluster.directory.glob("logs/*.log")):
