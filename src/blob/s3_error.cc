@@ -1,6 +1,7 @@
 #include "blob/s3_error.h"
 
 #include <absl/strings/cord.h>
+#include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
 #include <sstream>
@@ -36,6 +37,7 @@ http::Response make_error_response(const Status& error) {
   const pugi::xml_node root = document.append_child("Error");
   append_text(root, "Code", std::string(*s3_error.GetPayload(kCodePayload)));
   append_text(root, "Message", std::string(s3_error.message()));
+  append_text(root, "ServerTime", absl::FormatTime(absl::RFC3339_sec, absl::Now(), absl::UTCTimeZone()));
   return make_xml_response(document, std::stoi(std::string(*s3_error.GetPayload(kStatusPayload))));
 }
 

@@ -18,9 +18,14 @@ bool is_encrypted_or_local(const std::string& url) {
 object_store::S3Options read_object_store_options(Settings& settings) {
   object_store::S3Options options = {.endpoint = settings.get_required_string("object_store.endpoint"),
                                      .bucket = settings.get_required_string("object_store.bucket"),
-                                     .region = settings.get_string("object_store.region", "us-east-1"),
-                                     .access_key = settings.get_required_string("object_store.access_key"),
-                                     .secret_key = settings.get_required_string("object_store.secret_key")};
+                                     .region = settings.get_string("object_store.region", "us-east-1")};
+  options.credentials_command = settings.get_string("object_store.credentials_command", "");
+  for (auto [key, value] : {std::pair("object_store.access_key", &options.access_key),
+                            {"object_store.secret_key", &options.secret_key}}) {
+    *value = options.credentials_command.empty() ? settings.get_required_string(key)
+                                                 : settings.get_string(key, "");
+  }
+  options.is_virtual_hosted = settings.get_boolean("object_store.virtual_hosted", false);
   options.ca_file = settings.get_string("object_store.ca_file", "");
   // Off by default, since tenants' data would cross the network in the clear. Turn it on for a
   // store without TLS on a trusted network; see journal/internal-encryption.md.

@@ -59,12 +59,16 @@ class ObjectStore {
 };
 
 struct S3Options {
-  /// Such as https://s3.eu-west-1.amazonaws.com; buckets are addressed by path.
+  /// Such as https://s3.eu-west-1.amazonaws.com.
   std::string endpoint;
   std::string bucket;
   std::string region;
   std::string access_key;
   std::string secret_key;
+  /// Replaces the keys: a shell command that prints them in the JSON format of AWS's credential_process.
+  std::string credentials_command;
+  /// Whether the bucket is addressed by host name instead of by path.
+  bool is_virtual_hosted = false;
   /// CA certificates for an https endpoint; empty selects the system's.
   std::string ca_file;
   /// PEM certificates to trust beside the system's; ignored with ca_file.

@@ -1,14 +1,10 @@
 #include "object_store/s3_transport.h"
 
-#include <absl/time/clock.h>
-
 #include <algorithm>
-#include <pugixml.hpp>
 #include <thread>
 
 #include "common/checksum.h"
 #include "common/crypto.h"
-#include "http/url.h"
 
 namespace baton::object_store {
 namespace {
@@ -36,12 +32,6 @@ http::Fields make_payload_headers(std::string_view body) {
   return {{kPayloadHashHeader, kUnsignedPayload}, {kCrc32cHeader, encode_crc32c(compute_crc32c(body))}};
 }
 
-std::string get_error_field(const http::Response& response, const char* name) {
-  pugi::xml_document document;
-  document.load_buffer(response.body.data(), response.body.size());
-  return document.child("Error").child_value(name);
-}
-
 /// S3 can fail a write after it has sent the status 200. Only an ETag confirms that an object is stored.
 Status check_write_response(std::string_view method, const http::Response& response) {
   if (response.status != 200) return OkStatus();
@@ -54,8 +44,6 @@ Status check_write_response(std::string_view method, const http::Response& respo
 }
 
 }  // namespace
-
-std::string get_error_code(const http::Response& response) { return get_error_field(response, "Code"); }
 
 void ConcurrencyLimiter::acquire_slot() {
   std::unique_lock lock(mutex_);
@@ -72,17 +60,15 @@ void ConcurrencyLimiter::release_slot(bool was_throttled) {
 
 S3Transport::S3Transport(S3Options options)
     : options_(std::move(options)),
-      credentials_{options_.access_key, options_.secret_key,
-                   options_.region.empty() ? "us-east-1" : options_.region},
+      signer_(options_),
       client_({.ca_file = options_.ca_file, .extra_authorities = options_.extra_authorities}) {
   while (options_.endpoint.ends_with('/')) options_.endpoint.pop_back();
 }
 
 StatusOr<http::Response> S3Transport::send(const S3Request& request) {
-  SignedRequest signed_request{request.method, "/" + options_.bucket, request.query, request.headers};
-  if (!request.key.empty()) signed_request.path += "/" + request.key;
+  SignedRequest signed_request{request.method, request.key.empty() ? "" : "/" + request.key, request.query,
+                               request.headers};
   signed_request.headers.merge(make_payload_headers(request.body));
-  signed_request.headers["host"] = options_.endpoint.substr(options_.endpoint.rfind('/') + 1);
 
   const TimePoint deadline = Clock::now() + options_.retry_timeout;
   for (Duration backoff = kInitialBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
@@ -90,7 +76,7 @@ StatusOr<http::Response> S3Transport::send(const S3Request& request) {
     StatusOr<http::Response> response = send_once(signed_request, request.body, request.max_send_rate_bytes);
     limiter_.release_slot(response.ok() && response->status == 503 &&
                           get_error_code(*response) == "SlowDown");
-    if (response.ok() && !is_transient(*response)) return response;
+    if (response.ok() && !is_transient(*response) && !signer_.adapt_to_response(*response)) return response;
     if (Clock::now() >= deadline) {
       return response.ok() ? make_response_error(request, *response)
                            : add_context(response.status(), describe_request(request));
@@ -101,16 +87,10 @@ StatusOr<http::Response> S3Transport::send(const S3Request& request) {
 
 StatusOr<http::Response> S3Transport::send_once(SignedRequest signed_request, std::string_view body,
                                                 uint64_t max_send_rate_bytes) {
-  signed_request.headers[kDateHeader] = absl::FormatTime(kDateFormat, absl::Now(), absl::UTCTimeZone());
-  http::ClientRequest request{
-      .method = signed_request.method,
-      .url = options_.endpoint + http::encode_percent(signed_request.path, "/"),
-      .headers = signed_request.headers,
-      .body = body,
-      .max_send_rate_bytes = max_send_rate_bytes,
-      .idle_timeout = kIdleTimeout + std::chrono::seconds(body.size() / kMinSyncBytesPerSecond)};
-  if (!signed_request.query.empty()) request.url += "?" + http::encode_query(signed_request.query);
-  request.headers["authorization"] = make_authorization(signed_request, credentials_);
+  ASSIGN_OR_RETURN(http::ClientRequest request, signer_.sign_request(std::move(signed_request)));
+  request.body = body;
+  request.max_send_rate_bytes = max_send_rate_bytes;
+  request.idle_timeout = kIdleTimeout + std::chrono::seconds(body.size() / kMinSyncBytesPerSecond);
   if (request.method != "GET") {
     ASSIGN_OR_RETURN(http::Response response, client_.send(request));
     RETURN_IF_ERROR(check_write_response(request.method, response));

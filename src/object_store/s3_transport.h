@@ -6,7 +6,7 @@
 
 #include "http/client.h"
 #include "object_store/object_store.h"
-#include "object_store/signature.h"
+#include "object_store/request_signer.h"
 
 namespace baton::object_store {
 
@@ -20,9 +20,6 @@ struct S3Request {
   /// Bytes per second; 0 is no limit.
   uint64_t max_send_rate_bytes = 0;
 };
-
-/// Returns the <Code> of an S3 error response, or an empty string.
-std::string get_error_code(const http::Response& response);
 
 /// Bounds the requests in flight: the limit halves when S3 answers SlowDown and grows with each success.
 class ConcurrencyLimiter {
@@ -58,7 +55,7 @@ class S3Transport {
   [[nodiscard]] std::string describe_request(const S3Request& request) const;
 
   S3Options options_;
-  Credentials credentials_;
+  RequestSigner signer_;
   http::Client client_;
   ConcurrencyLimiter limiter_;
   /// A moving average over small reads, from which the hedge delay follows.

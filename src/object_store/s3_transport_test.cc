@@ -1,0 +1,118 @@
+// Tests addressing, credentials and clock correction against servers on loopback.
+#include <absl/time/clock.h>
+
+#include "common/file.h"
+#include "common/testing.h"
+#include "http/server.h"
+#include "object_store/object_store.h"
+#include "object_store/signature.h"
+#include "rpc/server.h"
+
+namespace baton::object_store {
+namespace {
+
+using http::get_field;
+using http::Response;
+using http::ServerRequest;
+using testing::HasSubstr;
+
+Response make_refusal(int status, const std::string& code, const std::string& elements = "") {
+  return {.status = status, .body = fmt::format("<Error><Code>{}</Code>{}</Error>", code, elements)};
+}
+
+Response echo_request(const ServerRequest& request) {
+  return {.body = fmt::format("{}{} {}", get_field(request.headers, "host"), request.path,
+                              get_field(request.headers, "authorization"))};
+}
+
+class S3TransportTest : public testing::Test {
+ protected:
+  ~S3TransportTest() override { event_loop_.stop(); }
+
+  /// Makes the new server the endpoint, and returns its host and port.
+  std::string start_server(const std::function<Response(const ServerRequest&)>& answer_request) {
+    auto listener = rpc::open_listener(event_loop_.get_executor(), "127.0.0.1:0").value();
+    std::string host = fmt::format("localhost:{}", listener.local_endpoint().port());
+    http::start_server(std::move(listener), {}, [answer_request](http::Exchange& exchange) {
+      exchange.send_response(answer_request(exchange.get_request()));
+    });
+    options_.endpoint = "http://" + host;
+    return host;
+  }
+
+  asio::thread_pool event_loop_{1};
+  S3Options options_{.bucket = "bucket", .access_key = "access", .secret_key = "secret"};
+};
+
+TEST_F(S3TransportTest, VirtualHostedAddressHasBucketInHost) {
+  const std::string host = start_server(echo_request);
+  options_.is_virtual_hosted = true;
+
+  EXPECT_THAT(make_s3_store(options_)->get("key").value().content,
+              testing::StartsWith("bucket." + host + "/key "));
+}
+
+TEST_F(S3TransportTest, FollowsRedirectAndSignsForItsRegion) {
+  const std::string host = start_server(echo_request);
+  for (Response redirect : {make_refusal(301, "PermanentRedirect", "<Endpoint>" + host + "</Endpoint>"),
+                            Response{307, {{"location", "http://" + host + "/bucket/key"}}}}) {
+    redirect.headers["x-amz-bucket-region"] = "eu-west-1";
+    start_server([redirect](const ServerRequest&) { return redirect; });
+
+    EXPECT_THAT(make_s3_store(options_)->get("key").value().content,
+                testing::AllOf(testing::StartsWith(host + "/bucket/key "), HasSubstr("/eu-west-1/s3/")));
+  }
+}
+
+TEST_F(S3TransportTest, RefusesRedirectToAnotherScheme) {
+  const std::string host = start_server(echo_request);
+  start_server([host](const ServerRequest&) { return Response{307, {{"location", "ftp://" + host}}}; });
+
+  EXPECT_THAT(make_s3_store(options_)->get("key").status().ToString(), HasSubstr("HTTP 307"));
+}
+
+TEST_F(S3TransportTest, SignsWithServerTimeAfterSkewError) {
+  const absl::Time server_time = absl::Now() + absl::Hours(3);
+  start_server([server_time](const ServerRequest& request) {
+    absl::Time time;
+    absl::ParseTime(kDateFormat, get_field(request.headers, kDateHeader), &time, nullptr);
+    if (absl::AbsDuration(time - server_time) < absl::Minutes(15)) return Response();
+    Response refusal = make_refusal(403, "RequestTimeTooSkewed");
+    refusal.headers["date"] = absl::FormatTime("%a, %d %b %Y %T GMT", server_time, absl::UTCTimeZone());
+    return refusal;
+  });
+
+  EXPECT_OK(make_s3_store(options_)->get("key"));
+}
+
+TEST_F(S3TransportTest, RenewsTemporaryCredentialsThatTheStoreRefuses) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "token";
+  start_server([path](const ServerRequest& request) {
+    const bool is_current = get_field(request.headers, "x-amz-security-token") == read_file(path).value();
+    return is_current ? echo_request(request) : make_refusal(400, "ExpiredToken");
+  });
+  options_.credentials_command = fmt::format(
+      R"(sed 's/.*/{{"AccessKeyId": "&", "SecretAccessKey": "s", "SessionToken": "&", "Expiration": "2100-01-01T00:00:00Z"}}/' {})",
+      path.string());
+  const auto store = make_s3_store(options_);
+
+  for (const std::string token : {"first", "second"}) {
+    ASSERT_OK(write_file_atomically(path, token));
+    EXPECT_THAT(store->get("key").value().content,
+                testing::AllOf(HasSubstr("Credential=" + token), HasSubstr(";x-amz-security-token")));
+  }
+}
+
+TEST_F(S3TransportTest, InvalidCommandOutputIsNamedButNotQuoted) {
+  start_server(echo_request);
+  options_.credentials_command = "echo confidential";
+  options_.retry_timeout = 0s;
+
+  EXPECT_THAT(
+      make_s3_store(options_)->get("key").status().ToString(),
+      testing::AllOf(HasSubstr("credentials_command failed"), testing::Not(HasSubstr("confidential"))));
+}
+
+}  // namespace
+}  // namespace baton::object_store
