@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include <absl/functional/function_ref.h>
+
+// Makes a pooled backend indistinguishable from the dedicated backend of the session that it serves.
+//
+// A session's state lives in dynamic shared memory, so the gateway stores only a handle. At most one
+// backend at a time may have a session attached, and that backend must have been started for the
+// session's database and login role, with no other start-up parameter.
+//
+// Functions that can raise a PostgreSQL error say so. Callbacks must not throw.
+
+namespace baton::compute::session {
+
+enum class SessionHandle : uint64_t { kInvalid = 0 };
+
+/// A start-up parameter, or an entry of portable state. State entries are opaque to other modules.
+struct Entry {
+  std::string_view key;
+  std::string_view value;
+};
+
+/// Receives one changed state entry. An empty optional erases `key`.
+using ChangeVisitor = absl::FunctionRef<void(std::string_view key, std::optional<std::string_view> value)>;
+
+/// Why a session must keep its backend between transactions, in order of increasing severity.
+enum class Pin : uint8_t {
+  kNone,
+  /// The session continues correctly on another compute if this one is lost (pg_backend_pid()).
+  kMovable,
+  /// The session moves at a planned handover, and must be disconnected after a crash (LISTEN).
+  kMovableAtHandover,
+  /// The session must be disconnected when its backend is lost (temporary tables, advisory locks).
+  kImmovable,
+};
+
+/// Call it from _PG_init.
+void init_session_state();
+
+/// Call it in a pooled backend before InitPostgres. The backend then applies neither the settings of
+/// its role and database nor login triggers: open_session() does both for each session.
+void init_pooled_backend();
+
+/// These two work in every process that has a PGPROC, including the gateway. allocate_session()
+/// returns kInvalid if memory is exhausted. No live backend may have a freed session attached.
+SessionHandle allocate_session();
+void free_session(SessionHandle session);
+
+/// Initializes and attaches `session`, outside a transaction and after the login checks.
+/// `startup_parameters` are those of the client's start-up packet, including `options`.
+///
+/// For a new session `moved_entries` is empty: this applies the settings of the role, the database and
+/// the client, and fires login triggers. Otherwise it restores the entries that the proxy has stored.
+/// Afterwards the caller sends the ParameterStatus messages with BeginReportingGUCOptions() and calls
+/// collect_state_changes(). Can raise an error, which must end the session but not the backend.
+void open_session(SessionHandle session, std::span<const Entry> startup_parameters,
+                  std::span<const Entry> moved_entries);
+
+/// Attaches an open session, outside a transaction. Sends no message. Can raise an error, which must
+/// end the session but not the backend.
+void attach_session(SessionHandle session);
+
+/// Saves what has changed since the last call and passes it to `visit_change`. Call it before every
+/// ReadyForQuery and after every Flush message, inside a transaction too, because prepared statements
+/// and currval() are not transactional. Only state that would survive a rollback is reported.
+void collect_state_changes(ChangeVisitor visit_change);
+
+/// Passes to `visit_change` what collect_state_changes() would report if the current transaction
+/// committed now, without saving it, for the request's commit record. The changes are short for an
+/// ordinary write: about 20 bytes for each sequence that it used. Returns false if they cannot be
+/// described, in which case the session must be disconnected if the request's reply is lost.
+/// Call it outside a critical section.
+[[nodiscard]] bool peek_state_changes(ChangeVisitor visit_change);
+
+/// Returns the attached session's pin. Inside a transaction, it counts only state that would survive
+/// a rollback. When a pinned session closes, its backend must exit.
+Pin get_pin();
+
+/// Ends the attachment, after collect_state_changes(), outside a transaction and with Pin::kNone.
+/// Also call it after open_session() or attach_session() raised an error.
+void detach_session();
+
+}  // namespace baton::compute::session
