@@ -59,6 +59,12 @@ void TermCheck::remove_primary(const Primary& primary) {
   if (remaining == primaries_.end() || remaining->first.first != timeline) watch_table_.unwatch(timeline);
 }
 
+void TermCheck::handle_commit_lsn(Primary& primary, Lsn lsn) {
+  if (lsn <= primary.commit_lsn_) return;
+  if (std::exchange(primary.commit_lsn_, lsn) < primary.requested_commit_lsn_)
+    output_.report_progress(primary);
+}
+
 void TermCheck::handle_connect(const std::string& keeper_id) {
   streams_[keeper_id] = Stream();
   const WatchTable::Keeper* keeper = watch_table_.find_keeper(keeper_id);

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <string>
@@ -38,6 +39,10 @@ class TermCheck {
     [[nodiscard]] TimelineId get_timeline() const { return timeline_; }
     [[nodiscard]] Term get_term() const { return term_; }
     [[nodiscard]] bool is_confirmed(uint64_t ticket) const { return ticket <= confirmed_ticket_; }
+    /// Whether this term's WAL below `lsn` is on a quorum, so that every later term has it. True for 0.
+    [[nodiscard]] bool is_committed(Lsn lsn) const { return lsn <= commit_lsn_; }
+    /// Never decreases. A request that is sent from now on has no WAL record below this position.
+    [[nodiscard]] Lsn get_commit_lsn() const { return commit_lsn_; }
     [[nodiscard]] const QuorumView& get_view() const { return *view_; }
     /// Once true, no further ticket is confirmed.
     [[nodiscard]] bool is_fenced() const { return is_fenced_; }
@@ -52,6 +57,8 @@ class TermCheck {
     uint64_t requested_ticket_ = 0;
     uint64_t pinged_ticket_ = 0;
     uint64_t confirmed_ticket_ = 0;
+    Lsn requested_commit_lsn_;
+    Lsn commit_lsn_;
     /// When every voter is pinged unless pinged_ticket_ has been confirmed.
     TimePoint fallback_time_ = TimePoint::max();
     /// By keeper: its last answered ping when its latest LogState arrived. That answer does not affirm it.
@@ -68,7 +75,8 @@ class TermCheck {
     virtual void send_watch(const std::string& keeper_id, const proto::WatchLogsRequest& request) = 0;
     /// Called only between handle_connect and handle_disconnect.
     virtual void send_ping(const std::string& keeper_id, uint64_t ping_id) = 0;
-    /// A further ticket of `primary` was confirmed, or it was fenced.
+    /// A further ticket of `primary` was confirmed, its commit position advanced toward a requested one, or
+    /// it was fenced.
     virtual void report_progress(const Primary& primary) = 0;
   };
 
@@ -88,6 +96,13 @@ class TermCheck {
     }
     return next_ping_id_;
   }
+
+  /// Makes report_progress follow each advance of the commit position until it has reached `lsn`.
+  static void request_commit(Primary& primary, Lsn lsn) {
+    primary.requested_commit_lsn_ = std::max(primary.requested_commit_lsn_, lsn);
+  }
+  /// Records a flush position that the compute of `primary` reported. It may call report_progress.
+  void handle_commit_lsn(Primary& primary, Lsn lsn);
 
   /// The events of one keeper's stream, in stream order. handle_connect sends the initial watch request.
   void handle_connect(const std::string& keeper_id);
