@@ -12,6 +12,7 @@
 #include "compute/sandbox.h"
 #include "compute/spec.h"
 #include "compute/sql/commit_visibility.h"
+#include "compute/sql/lost_transaction.h"
 #include "compute/sql/unsupported.h"
 #include "compute/start_gate.h"
 #include "compute/statistics.h"
@@ -44,6 +45,7 @@ void init_compute() {
   init_client_admission();
   init_cpu_affinity();
   init_unsupported_checks();
+  init_lost_transactions();
   init_full_disk_handling();
   init_storage();
   init_statistics();

@@ -1,1 +1,2 @@
-baton_add_library(proxy DEPENDS baton_node baton_log_client baton_consensus OpenSSL::SSL)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+baton_add_library(proxy SOURCES ${sources} DEPENDS baton_node baton_log_client baton_consensus OpenSSL::SSL)

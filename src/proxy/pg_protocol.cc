@@ -2,8 +2,6 @@
 
 #include <absl/strings/cord.h>
 
-#include "runtime/metrics.h"
-
 namespace baton::proxy {
 namespace {
 
@@ -29,17 +27,14 @@ std::string encode_message(char type, std::string_view body) {
   return (type + encode_uint32(kLengthBytes + body.size())).append(body);
 }
 
-std::string report_fatal_error(std::string_view code, std::string_view message) {
-  metrics::get_counter("baton_proxy_errors_total", "Errors that the proxy itself sent to clients.",
-                       {{"sqlstate", std::string(code)}})
-      .Increment();
+std::string encode_error(std::string_view severity, std::string_view code, std::string_view message) {
   std::string body;
   const auto append_field = [&](char field, std::string_view value) {
     body.push_back(field);
     append_string(body, value);
   };
-  append_field(kLocalizedSeverityField, "FATAL");
-  append_field(error_field::kSeverity, "FATAL");
+  append_field(kLocalizedSeverityField, severity);
+  append_field(error_field::kSeverity, severity);
   append_field(error_field::kSqlState, code);
   append_field(error_field::kMessage, message);
   body.push_back('\0');

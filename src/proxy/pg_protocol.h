@@ -19,8 +19,10 @@ namespace frontend {
 inline constexpr char kCopyData = 'd';
 inline constexpr char kCopyDone = 'c';
 inline constexpr char kCopyFail = 'f';
+inline constexpr char kExecute = 'E';
 inline constexpr char kFlush = 'H';
 inline constexpr char kFunctionCall = 'F';
+inline constexpr char kParse = 'P';
 inline constexpr char kPassword = 'p';
 inline constexpr char kQuery = 'Q';
 inline constexpr char kSync = 'S';
@@ -30,13 +32,27 @@ inline constexpr char kTerminate = 'X';
 namespace backend {
 inline constexpr char kAuthentication = 'R';
 inline constexpr char kBackendKeyData = 'K';
+inline constexpr char kBindComplete = '2';
+inline constexpr char kCloseComplete = '3';
 inline constexpr char kCommandComplete = 'C';
 inline constexpr char kCopyInResponse = 'G';
+inline constexpr char kEmptyQueryResponse = 'I';
 inline constexpr char kError = 'E';
 inline constexpr char kNegotiateProtocolVersion = 'v';
+inline constexpr char kNoData = 'n';
 inline constexpr char kNotice = 'N';
+inline constexpr char kNotification = 'A';
+inline constexpr char kParameterDescription = 't';
+inline constexpr char kParameterStatus = 'S';
+inline constexpr char kParseComplete = '1';
 inline constexpr char kReadyForQuery = 'Z';
+inline constexpr char kRowDescription = 'T';
 }  // namespace backend
+
+namespace transaction_status {
+inline constexpr char kFailed = 'E';
+inline constexpr char kIdle = 'I';
+}  // namespace transaction_status
 
 namespace error_field {
 inline constexpr char kMessage = 'M';
@@ -55,6 +71,7 @@ inline constexpr std::string_view kInvalidAuthorization = "28000";
 inline constexpr std::string_view kInvalidPassword = "28P01";
 inline constexpr std::string_view kOutcomeUnknown = "08007";
 inline constexpr std::string_view kProtocolViolation = "08P01";
+inline constexpr std::string_view kSerializationFailure = "40001";
 inline constexpr std::string_view kTooManyConnections = "53300";
 inline constexpr std::string_view kUnknownDatabase = "3D000";
 }  // namespace sqlstate
@@ -74,8 +91,7 @@ void append_string(std::string& output, std::string_view text);
 std::optional<std::string_view> consume_string(std::string_view& input);
 
 std::string encode_message(char type, std::string_view body);
-/// Returns an ErrorResponse with severity FATAL, and counts it in baton_proxy_errors_total.
-std::string report_fatal_error(std::string_view code, std::string_view message);
+std::string encode_error(std::string_view severity, std::string_view code, std::string_view message);
 /// Returns a view into the `body` of an ErrorResponse or NoticeResponse; empty if the field is absent.
 std::string_view find_error_field(std::string_view body, char field);
 

@@ -112,7 +112,7 @@ class ProxyService final : public node::Service {
     if (!code) co_return;
     spdlog::debug("refused a client with {}: {}", *code, status);
     const Deadline deadline{Clock::now() + (is_admitted ? kRefusalTimeout : 0s)};
-    (co_await client.write_bytes(report_fatal_error(*code, std::string(status.message())), deadline))
+    (co_await client.write_bytes(encode_error("FATAL", *code, std::string(status.message())), deadline))
         .IgnoreError();
     co_await client.close_gracefully(deadline);
   }

@@ -125,8 +125,8 @@ void Session::terminate(std::string_view cause) {
   if (tracker_.can_append_error() && !has_client_left) {
     const std::string_view code = tracker_.get_closing_sqlstate();
     const bool is_unknown = code == sqlstate::kOutcomeUnknown;
-    replies_ += report_fatal_error(
-        code,
+    replies_ += encode_error(
+        "FATAL", code,
         fmt::format("{}{}", cause, is_unknown ? "; the outcome of the outstanding request is unknown" : ""));
   }
   released_end_ = confirmed_end_ = replies_.size();

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string_view>
+
+// How a proxy and a compute continue a session whose open transaction ended with an earlier compute.
+
+namespace baton {
+
+/// Leaves the session in a failed transaction whose COMMIT raises an error. PostgreSQL would answer that
+/// COMMIT with the tag ROLLBACK, which most drivers report as success.
+inline constexpr std::string_view kLostTransactionQuery = "BEGIN; SET LOCAL baton.lost_transaction = on";
+inline constexpr std::string_view kLostTransactionParameter = "baton.lost_transaction";
+inline constexpr char kLostTransactionMessage[] =
+    "the transaction was rolled back because its compute was replaced; it can be repeated";
+
+}  // namespace baton

@@ -1,0 +1,155 @@
+// ClientSession: the client's input, attachments and the end of the session.
+
+#include "proxy/session/client_session.h"
+
+#include "common/lost_transaction.h"
+
+namespace baton::proxy {
+namespace {
+
+constexpr size_t kMaxUnsentBytes = 64 * kKiB;
+constexpr size_t kIdleBufferBytes = 16 * kKiB;
+constexpr uint32_t kAuthenticationOk = 0;
+
+}  // namespace
+
+ClientSession::ClientSession(Output& output, Parameters parameters)
+    : output_(output),
+      parameters_(parameters),
+      client_output_(encode_message(backend::kAuthentication, encode_uint32(kAuthenticationOk))) {
+  BATON_CHECK(parameters.window_bytes > 2 * kMaxWholeMessageBytes, "window_bytes={}",
+              parameters.window_bytes);
+}
+
+bool ClientSession::can_accept_input() const {
+  return phase_ == Phase::kClosed || requests_.get_unsent_bytes().size() < kMaxUnsentBytes;
+}
+
+void ClientSession::handle_client_bytes(std::string_view bytes) {
+  if (phase_ == Phase::kClosed) return;
+  requests_.append_bytes(bytes);
+  if (is_discarding_request_) discard_failed_request();
+  send_requests();
+  close_if_client_is_done();
+}
+
+void ClientSession::handle_client_end() {
+  if (!requests_.has_terminate_message()) close();
+}
+
+/// PostgreSQL executes the complete requests that precede the end of the input.
+void ClientSession::close_if_client_is_done() {
+  if (!requests_.has_terminate_message() && !requests_.has_invalid_message()) return;
+  const RequestQueue::Request* request = requests_.find_current_request();
+  const bool needs_copy_data = view_.get_partial_reply().is_copying_in && !requests_.has_copy_end();
+  if (request != nullptr && request->terminator != 0 && !needs_copy_data) return;
+  if (requests_.has_invalid_message())
+    close_with_error(sqlstate::kProtocolViolation, "invalid message length: the minimum is 4");
+  close();
+}
+
+void ClientSession::handle_cancel_request() {
+  const size_t repeating_count = view_.get_repeating_request_count();
+  if (requests_.get_unanswered_count() <= repeating_count) return;
+  // The compute may be lost before it acts, so each later attachment repeats the cancellation.
+  is_cancel_pending_ = true;
+  if (phase_ != Phase::kAttached) return;
+  const bool has_setup_request = has_failed_transaction_request_ && setup_step_ != SetupStep::kDone;
+  output_.send_cancel(request_number_ + repeating_count + (has_setup_request ? 1 : 0));
+}
+
+void ClientSession::consume_client_output(size_t size_bytes) {
+  client_output_.erase(0, size_bytes);
+  if (client_output_.empty() && !has_outstanding_request()) {
+    for (std::string* buffer : {&client_output_, &held_bytes_}) {
+      if (buffer->capacity() > kIdleBufferBytes) buffer->shrink_to_fit();
+    }
+  }
+  return_credit();
+}
+
+void ClientSession::return_credit() {
+  const size_t buffered_bytes = client_output_.size() + held_bytes_.size() - held_start_;
+  if (phase_ != Phase::kAttached || uncredited_reply_bytes_ < buffered_bytes + parameters_.window_bytes / 4)
+    return;
+  output_.send_credit(std::exchange(uncredited_reply_bytes_, buffered_bytes) - buffered_bytes);
+}
+
+bool ClientSession::needs_compute() const {
+  return phase_ == Phase::kDetached && !is_discarding_request_ &&
+         (has_outstanding_request() || portability_ == Portability::kPortableAtHandover);
+}
+
+void ClientSession::attach(uint64_t session_key, consensus::TermCheck* term_check,
+                           consensus::TermCheck::Primary* primary) {
+  BATON_CHECK(phase_ == Phase::kDetached && !is_discarding_request_);
+  phase_ = Phase::kAttached;
+  session_key_ = session_key;
+  term_check_ = term_check;
+  primary_ = primary;
+  can_write_ = primary != nullptr;
+  setup_step_ = SetupStep::kOpen;
+  send_credit_bytes_ = parameters_.window_bytes;
+  input_base_offset_ = requests_.get_sent_offset();
+  if (primary_ != nullptr) last_ticket_ = term_check_->request_ticket(*primary_);
+  output_.send_open(request_number_, state_.get_entries());
+
+  has_failed_transaction_request_ = view_.is_in_transaction() && !view_.is_repeatable();
+  if (has_failed_transaction_request_) {
+    const std::string query = encode_message(frontend::kQuery, std::string(kLostTransactionQuery) + '\0');
+    input_base_offset_ -= query.size();
+    send_data(query);
+  }
+  send_requests();
+  if (is_cancel_pending_) handle_cancel_request();
+}
+
+void ClientSession::send_requests() {
+  if (phase_ != Phase::kAttached || is_closed_by_compute_ || is_interrupted_) return;
+  const std::string_view bytes = requests_.get_unsent_bytes().substr(0, send_credit_bytes_);
+  if (bytes.empty()) return;
+  if (primary_ != nullptr) last_ticket_ = term_check_->request_ticket(*primary_);
+  send_data(bytes);
+  requests_.mark_sent(bytes.size(), primary_ != nullptr ? primary_->get_commit_lsn() : Lsn());
+}
+
+void ClientSession::send_data(std::string_view bytes) {
+  send_credit_bytes_ -= bytes.size();
+  output_.send_data(bytes);
+}
+
+void ClientSession::handle_credit(size_t size_bytes) {
+  send_credit_bytes_ += size_bytes;
+  send_requests();
+}
+
+void ClientSession::close() {
+  if (phase_ == Phase::kAttached && !is_closed_by_compute_) output_.send_close();
+  phase_ = Phase::kClosed;
+  held_chunks_.clear();
+}
+
+void ClientSession::close_with_error(std::string_view code, std::string_view cause) {
+  if (phase_ == Phase::kClosed) return;
+  close();
+  if (remaining_message_bytes_ > 0 || requests_.has_terminate_message()) return;
+  if (!interruption_error_.empty()) {
+    const std::string_view body = std::string_view(interruption_error_).substr(kMessageHeaderBytes);
+    if (const std::string_view field = find_error_field(body, error_field::kSqlState); !field.empty())
+      code.copy(&interruption_error_[field.data() - interruption_error_.data()], field.size());
+    client_output_ += interruption_error_;
+    return;
+  }
+  const bool is_unknown = code == sqlstate::kOutcomeUnknown;
+  client_output_ += encode_error(
+      "FATAL", code,
+      fmt::format("{}{}", cause, is_unknown ? "; the outcome of the outstanding request is unknown" : ""));
+  output_.report_error(code);
+}
+
+std::string_view ClientSession::get_closing_sqlstate() const {
+  if (can_write_ && requests_.has_sent_request()) return sqlstate::kOutcomeUnknown;
+  return is_established_ ? sqlstate::kAdminShutdown : sqlstate::kCannotConnectNow;
+}
+
+}  // namespace baton::proxy

@@ -1,0 +1,248 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "consensus/term_check.h"
+#include "proxy/outcome/term_outcome.h"
+#include "proxy/session/client_view.h"
+#include "proxy/session/portable_state.h"
+#include "proxy/session/request_queue.h"
+
+namespace baton::proxy {
+
+/// Whether a session's state can be restored on another compute.
+enum class Portability : uint8_t { kPortable, kPortableAtHandover, kNotPortable };
+
+/// A piece of a compute's output for one session.
+struct ReplyChunk {
+  std::string_view bytes;
+  /// The position that must be committed before the client may see `bytes`.
+  Lsn dependency_lsn;
+  Portability portability = Portability::kPortable;
+  /// Set if and only if `bytes` ends with a ReadyForQuery: how much of the data since send_open the compute
+  /// had consumed. No chunk continues beyond a ReadyForQuery.
+  std::optional<uint64_t> consumed_input_bytes;
+};
+
+/// An authenticated client's session, which outlives the computes that it is attached to. Performs no I/O
+/// and reads no clock. README.md in the parent directory has the rules for a lost compute.
+///
+/// Invariants:
+/// - A primary's bytes reach the client only if their dependency is committed, and either their ticket is
+///   confirmed or a commit that followed their request has survived.
+/// - A request is sent again only if the earlier attempt is proved to have had no effect.
+class ClientSession {
+ public:
+  enum class Phase {
+    /// No compute has the session. The driver calls attach once needs_compute is true.
+    kDetached,
+    kAttached,
+    /// The compute has handed over, and its last replies wait for their term check.
+    kHandedOver,
+    /// The compute was lost with requests outstanding. The driver calls handle_outcome or terminate.
+    kUnresolved,
+    /// The client gets the remaining output and is disconnected.
+    kClosed,
+  };
+
+  /// Messages to the attached compute, and events. No method may call back into the session.
+  class Output {
+   public:
+    virtual ~Output() = default;
+    /// The compute answers with a ReadyForQuery that has no request number. `state` is empty at first.
+    virtual void send_open(uint64_t next_request_number, const PortableState::Entries& state) = 0;
+    virtual void send_data(std::string_view bytes) = 0;
+    virtual void send_cancel(uint64_t request_number) = 0;
+    virtual void send_credit(size_t size_bytes) = 0;
+    virtual void send_close() = 0;
+    /// The proxy itself has sent an error to the client.
+    virtual void report_error(std::string_view sqlstate) = 0;
+  };
+
+  struct Parameters {
+    /// The secret half of the cancel key.
+    uint32_t cancel_secret = 0;
+    /// The initial credit of each direction. It exceeds twice kMaxWholeMessageBytes.
+    size_t window_bytes = 0;
+  };
+
+  /// Messages up to this size are forwarded only when complete, so that an error can follow them.
+  static constexpr size_t kMaxWholeMessageBytes = 32 * kKiB;
+  /// A request that crashes every compute must not be repeated forever.
+  static constexpr int kMaxRepetitionCount = 2;
+
+  ClientSession(Output& output, Parameters parameters);
+  ClientSession(const ClientSession&) = delete;
+
+  // The client's side.
+
+  /// False while earlier input waits for a compute or for credit.
+  [[nodiscard]] bool can_accept_input() const;
+  void handle_client_bytes(std::string_view bytes);
+  void handle_client_end();
+  void handle_cancel_request();
+  [[nodiscard]] std::string_view get_client_output() const { return client_output_; }
+  void consume_client_output(size_t size_bytes);
+
+  // The compute's side.
+
+  [[nodiscard]] bool needs_compute() const;
+  /// Opens the session under `session_key`, in kDetached. `term_check` and `primary` are null for a replica;
+  /// otherwise they stay valid while the phase is kAttached or kHandedOver.
+  void attach(uint64_t session_key, consensus::TermCheck* term_check, consensus::TermCheck::Primary* primary);
+  /// The change takes effect when the next chunk is released.
+  void handle_state_change(StateChange change);
+  void handle_reply(const ReplyChunk& chunk);
+  void handle_credit(size_t size_bytes);
+  void handle_session_closed();
+  /// Call it after the primary's term check has made progress.
+  void release_replies();
+
+  /// The compute has answered every request of this session that it started, and starts no further one.
+  void handle_handover();
+  /// The compute is fenced or its link is broken.
+  void handle_compute_loss();
+  /// Returns the position below which the outstanding requests have no record, in kUnresolved.
+  [[nodiscard]] Lsn get_unresolved_start_lsn() const { return requests_.find_current_request()->start_lsn; }
+  void handle_outcome(const TermOutcome& outcome);
+
+  /// Whether the compute has ended the session in a way that can also precede its own exit. If no
+  /// handle_compute_loss follows shortly, the driver calls terminate.
+  [[nodiscard]] bool is_interrupted() const { return phase_ == Phase::kAttached && is_interrupted_; }
+  /// Returns why the compute cannot open the session yet, if it has refused since the last call.
+  std::optional<std::string> take_refusal() { return std::exchange(refusal_, std::nullopt); }
+
+  /// Discards unreleased replies and sends a fatal error with the SQLSTATE that is truthful at this point.
+  void terminate(std::string_view cause) { close_with_error(get_closing_sqlstate(), cause); }
+  /// The same in kDetached, when no compute could be provided.
+  void refuse_service(std::string_view cause) { close_with_error(sqlstate::kCannotConnectNow, cause); }
+
+  [[nodiscard]] Phase get_phase() const { return phase_; }
+  [[nodiscard]] uint64_t get_session_key() const { return session_key_; }
+  /// Whether the client has been sent its first ReadyForQuery.
+  [[nodiscard]] bool is_established() const { return is_established_; }
+  /// Valid once the session is established.
+  [[nodiscard]] uint64_t get_cancel_key() const {
+    return uint64_t{process_id_} << 32 | parameters_.cancel_secret;
+  }
+  [[nodiscard]] bool has_held_replies() const { return !held_chunks_.empty(); }
+  [[nodiscard]] bool has_outstanding_request() const {
+    return !is_established_ || requests_.get_unanswered_count() > 0;
+  }
+  /// Whether the session is outside a transaction, and nothing is in flight.
+  [[nodiscard]] bool is_idle() const {
+    return !has_outstanding_request() && !view_.is_in_transaction() && !has_held_replies() &&
+           setup_step_ == SetupStep::kDone;
+  }
+  [[nodiscard]] Portability get_portability() const { return portability_; }
+
+ private:
+  /// The reply that an attachment expects before those to the client's requests.
+  enum class SetupStep { kOpen, kFailTransaction, kDone };
+
+  struct HeldChunk {
+    size_t size_bytes = 0;
+    uint64_t ticket = 0;
+    Lsn dependency_lsn;
+    Portability portability = Portability::kPortable;
+    std::optional<uint64_t> consumed_input_bytes;
+    std::vector<StateChange> state_changes;
+  };
+
+  // client_session.cc
+  void send_requests();
+  void send_data(std::string_view bytes);
+  void return_credit();
+  void close_if_client_is_done();
+  void close();
+  void close_with_error(std::string_view code, std::string_view cause);
+  [[nodiscard]] std::string_view get_closing_sqlstate() const;
+
+  // reply_release.cc
+  void release_first_chunk();
+  void discard_first_chunk();
+  /// Returns how many of `bytes` it has consumed. The rest is an incomplete message.
+  size_t forward_messages(std::string_view bytes);
+  void forward_message(std::string_view message);
+  /// Returns false if the client may not see the message.
+  bool accept_match(ClientView::Match match);
+  void forward_parameter_status(std::string_view message);
+  void forward_setup_message(std::string_view message);
+  void handle_fatal_error(std::string_view message);
+  void send_lost_transaction_error();
+  void finish_setup_step();
+  void finish_request(uint64_t consumed_offset);
+
+  // recovery.cc
+  void recover(const TermOutcome& outcome, bool is_handover);
+  void skip_setup_replies();
+  bool release_surviving_reply(const TermOutcome& outcome);
+  bool forward_logged_reply(const RequestOutcome& record);
+  void detach();
+  void continue_without_effects(bool was_interrupted);
+  void fail_current_request();
+  void discard_failed_request();
+
+  Output& output_;
+  const Parameters parameters_;
+  Phase phase_ = Phase::kDetached;
+
+  // What outlives an attachment.
+  RequestQueue requests_;
+  ClientView view_;
+  PortableState state_;
+  Portability portability_ = Portability::kPortable;
+  std::string client_output_;
+  absl::btree_map<std::string, std::string> reported_parameters_;
+  /// The number of the oldest request whose reply is not yet released.
+  uint64_t request_number_ = 1;
+  /// The client has the replies to its input below this offset.
+  uint64_t answered_offset_ = 0;
+  uint32_t process_id_ = 0;
+  int repetition_count_ = 0;
+  bool is_established_ = false;
+  bool is_cancel_pending_ = false;
+  /// The open transaction was rolled back, and the client has not yet been told.
+  bool has_unreported_rollback_ = false;
+  /// The current request has failed, and the rest of it is still to arrive.
+  bool is_discarding_request_ = false;
+  std::optional<std::string> refusal_;
+
+  // The current attachment.
+  uint64_t session_key_ = 0;
+  consensus::TermCheck* term_check_ = nullptr;
+  consensus::TermCheck::Primary* primary_ = nullptr;
+  bool can_write_ = false;
+  SetupStep setup_step_ = SetupStep::kDone;
+  bool has_failed_transaction_request_ = false;
+  /// Converts a chunk's consumed_input_bytes to an offset of requests_, modulo 2^64.
+  uint64_t input_base_offset_ = 0;
+  uint64_t last_ticket_ = 0;
+  /// In kUnresolved: the last ticket of a held chunk that the term check had confirmed.
+  uint64_t confirmed_ticket_ = 0;
+  size_t send_credit_bytes_ = 0;
+  size_t uncredited_reply_bytes_ = 0;
+  std::deque<HeldChunk> held_chunks_;
+  std::vector<StateChange> next_state_changes_;
+  /// From held_start_ on: the start of an incomplete message, which is released_bytes_ long, and then the
+  /// bytes of held_chunks_.
+  std::string held_bytes_;
+  size_t held_start_ = 0;
+  size_t released_bytes_ = 0;
+  uint64_t remaining_message_bytes_ = 0;
+  /// The size and checksum of what has been consumed of the current request's reply.
+  uint64_t partial_reply_bytes_ = 0;
+  uint32_t partial_reply_checksum_ = 0;
+  bool is_closed_by_compute_ = false;
+  bool is_interrupted_ = false;
+  /// The compute's fatal error that caused is_interrupted_, if any.
+  std::string interruption_error_;
+};
+
+}  // namespace baton::proxy

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "common/units.h"
+#include "proxy/pg_protocol.h"
+
+namespace baton::proxy {
+
+/// What a client has been shown of its current transaction and request. It decides whether the transaction
+/// can be repeated on another compute, and recognizes the replies that a repetition produces again.
+class ClientView {
+ public:
+  /// A transaction that has shown more than this is not repeated.
+  static constexpr size_t kMaxRepeatedReplyBytes = 16 * kKiB;
+
+  /// Facts about the shown part of the reply to the current request.
+  struct PartialReply {
+    bool has_message = false;
+    bool has_error = false;
+    bool has_parse_complete = false;
+    bool has_begin = false;
+    /// It completed a statement whose change of the session's state survives a rollback.
+    bool has_state_change = false;
+    bool is_copying_in = false;
+  };
+  enum class Match { kNew, kRepeated, kDifferent };
+
+  /// Takes the next whole message of a reply. Only a kNew message may go to the client.
+  Match add_message(std::string_view message);
+  /// The same for a message that is forwarded in pieces.
+  Match add_large_message(char type);
+  /// Records that the compute has reported the state changes of everything shown so far.
+  void mark_state_reported() { reply_.has_parse_complete = reply_.has_state_change = false; }
+
+  /// Whether the transaction has shown no result: only descriptions, and the completion of statements such
+  /// as BEGIN and SET. True outside a transaction.
+  [[nodiscard]] bool is_repeatable() const { return is_repeatable_; }
+  /// Expects the transaction's replies again. Requires is_repeatable.
+  void start_repetition() { matched_bytes_ = matched_request_count_ = 0; }
+  [[nodiscard]] bool is_repeating() const { return matched_bytes_ < shown_replies_.size(); }
+  /// Returns the number of answered requests whose repeated reply is still expected.
+  [[nodiscard]] size_t get_repeating_request_count() const {
+    return shown_request_count_ - matched_request_count_;
+  }
+  void forbid_repetition();
+
+  [[nodiscard]] bool is_in_transaction() const { return is_in_transaction_; }
+  [[nodiscard]] const PartialReply& get_partial_reply() const { return reply_; }
+
+ private:
+  /// Returns whether the message depends on the database's content.
+  bool record_message(char type, std::string_view body);
+
+  bool is_in_transaction_ = false;
+  bool is_repeatable_ = true;
+  PartialReply reply_;
+  /// The transaction's messages while it is repeatable.
+  std::string shown_replies_;
+  size_t matched_bytes_ = 0;
+  size_t shown_request_count_ = 0;
+  size_t matched_request_count_ = 0;
+};
+
+}  // namespace baton::proxy

@@ -1,0 +1,195 @@
+// ClientSession: continuing after the compute is lost or has handed over.
+
+#include <algorithm>
+#include <limits>
+#include <ranges>
+
+#include "common/checksum.h"
+#include "proxy/session/client_session.h"
+
+namespace baton::proxy {
+namespace {
+
+constexpr std::string_view kLostStateCause =
+    "the compute was replaced, and this session had state that cannot move to its successor, such as a "
+    "temporary table, an advisory lock, a held cursor or LISTEN";
+constexpr std::string_view kLostInputCause =
+    "the compute was replaced during a pipeline that is too large to repeat";
+
+/// Returns the session's records from request `first` on.
+auto list_records(const TermOutcome& outcome, RequestId first) {
+  return std::ranges::subrange(
+      outcome.requests.lower_bound(first),
+      outcome.requests.upper_bound({first.session_key, std::numeric_limits<uint64_t>::max()}));
+}
+
+}  // namespace
+
+void ClientSession::handle_handover() {
+  if (phase_ != Phase::kAttached) return;
+  // A backend that was terminated before the handover may have committed without a reply.
+  if (is_interrupted_ || is_closed_by_compute_) return terminate("the compute has ended the session");
+  phase_ = Phase::kHandedOver;
+  release_replies();
+}
+
+void ClientSession::handle_compute_loss() {
+  release_replies();
+  if (phase_ != Phase::kAttached && phase_ != Phase::kHandedOver) return;
+  is_interrupted_ = false;
+  interruption_error_.clear();
+  phase_ = Phase::kUnresolved;
+  for (const HeldChunk& chunk : held_chunks_) {
+    if (primary_->is_confirmed(chunk.ticket)) confirmed_ticket_ = chunk.ticket;
+  }
+  if (!can_write_ || !requests_.has_sent_request()) recover({}, /*is_handover=*/false);
+}
+
+void ClientSession::handle_outcome(const TermOutcome& outcome) {
+  if (phase_ != Phase::kUnresolved) return;
+  recover(outcome, /*is_handover=*/false);
+  close_if_client_is_done();
+}
+
+void ClientSession::recover(const TermOutcome& outcome, bool is_handover) {
+  if (is_interrupted_ && !refusal_) return terminate("the compute has ended the session");
+  phase_ = Phase::kUnresolved;
+  skip_setup_replies();
+  while (phase_ != Phase::kClosed && is_established_ && requests_.has_sent_request()) {
+    if (release_surviving_reply(outcome)) continue;
+    const auto record = outcome.requests.find({session_key_, request_number_});
+    if (record == outcome.requests.end() || !forward_logged_reply(record->second)) break;
+  }
+  if (phase_ == Phase::kClosed) return;
+  if (!list_records(outcome, {session_key_, request_number_}).empty()) {
+    return close_with_error(sqlstate::kOutcomeUnknown,
+                            "the compute was lost after a request had taken effect at least in part, and the "
+                            "reply cannot be reproduced");
+  }
+  detach();
+  if (portability_ == Portability::kNotPortable ||
+      (portability_ == Portability::kPortableAtHandover && !is_handover)) {
+    return close_with_error(sqlstate::kAdminShutdown, kLostStateCause);
+  }
+  continue_without_effects(/*was_interrupted=*/!is_handover && requests_.has_sent_request());
+}
+
+/// The client sees nothing of these replies, and their state follows from the state that the proxy sent.
+void ClientSession::skip_setup_replies() {
+  while (is_established_ && setup_step_ != SetupStep::kDone) {
+    if (!has_held_replies()) {
+      state_.discard_pending_changes();
+      finish_setup_step();
+      continue;
+    }
+    HeldChunk& chunk = held_chunks_.front();
+    for (StateChange& change : chunk.state_changes) state_.add_change(std::move(change));
+    if (chunk.consumed_input_bytes) finish_setup_step();
+    discard_first_chunk();
+  }
+}
+
+/// Releases the current request's held reply if it is complete and valid in the surviving history.
+bool ClientSession::release_surviving_reply(const TermOutcome& outcome) {
+  const auto last_chunk = std::ranges::find_if(
+      held_chunks_, [](const HeldChunk& chunk) { return chunk.consumed_input_bytes.has_value(); });
+  if (last_chunk == held_chunks_.end()) return false;
+  const std::ranges::subrange chunks(held_chunks_.begin(), last_chunk + 1);
+  if (std::ranges::any_of(chunks, [&](const auto& chunk) { return chunk.dependency_lsn > outcome.end_lsn; }))
+    return false;
+  // No later term committed anything before a commit that survived, so that commit replaces the term check
+  // of the input that arrived before it. A surviving dependency proves nothing of the kind.
+  const RequestQueue::Request& request = *requests_.find_current_request();
+  const bool precedes_own_commit = request.was_complete_when_sent || request.statement_count <= 1;
+  const bool has_later_commit = std::ranges::any_of(
+      list_records(outcome, {session_key_, request_number_ + (precedes_own_commit ? 0 : 1)}),
+      [](const auto& record) { return record.second.has_commit; });
+  if (last_chunk->ticket > confirmed_ticket_ && !has_later_commit) return false;
+  for (size_t count = chunks.size(); count > 0 && has_held_replies(); --count) release_first_chunk();
+  return true;
+}
+
+bool ClientSession::forward_logged_reply(const RequestOutcome& record) {
+  const RequestQueue::Request request = *requests_.find_current_request();
+  if (!record.has_commit || !record.reply || request.terminator == 0) return false;
+  const std::string_view reply = *record.reply;
+  if (partial_reply_bytes_ > reply.size() ||
+      compute_crc32c(reply.substr(0, partial_reply_bytes_)) != partial_reply_checksum_) {
+    return false;
+  }
+  // Later chunks depend on at least as much as the unusable ones of this request.
+  while (has_held_replies()) discard_first_chunk();
+  forward_messages(reply.substr(partial_reply_bytes_));
+  for (const StateChange& change : record.state_changes) state_.add_change(change);
+  if (record.has_lost_state) portability_ = Portability::kNotPortable;
+  finish_request(request.end_offset);
+  return true;
+}
+
+void ClientSession::detach() {
+  phase_ = Phase::kDetached;
+  term_check_ = nullptr;
+  primary_ = nullptr;
+  can_write_ = is_closed_by_compute_ = is_interrupted_ = false;
+  setup_step_ = SetupStep::kDone;
+  held_chunks_.clear();
+  next_state_changes_.clear();
+  held_bytes_.clear();
+  held_start_ = released_bytes_ = uncredited_reply_bytes_ = 0;
+  partial_reply_bytes_ = partial_reply_checksum_ = 0;
+  confirmed_ticket_ = 0;
+}
+
+/// No outstanding request has had an effect, and an open transaction is rolled back.
+void ClientSession::continue_without_effects(bool was_interrupted) {
+  if (remaining_message_bytes_ > 0) return close();
+  if (was_interrupted) ++repetition_count_;
+  const bool can_repeat = requests_.can_rewind() && repetition_count_ <= kMaxRepetitionCount;
+  if (can_repeat && view_.is_repeatable()) {
+    state_.discard_pending_changes();
+    view_.start_repetition();
+    return requests_.rewind();
+  }
+  // The state that the start of the transaction created is not yet restored.
+  if (view_.is_repeating() || !is_established_)
+    return terminate("the compute was replaced again while this session was moving to it");
+  view_.forbid_repetition();
+  state_.apply_pending_changes();
+  requests_.remove_answered_requests();
+  if (requests_.has_sent_request() && (!view_.is_in_transaction() || view_.get_partial_reply().has_message ||
+                                       !requests_.can_rewind() || repetition_count_ > kMaxRepetitionCount)) {
+    return fail_current_request();
+  }
+  // The next compute answers from a failed transaction, so that only a rollback succeeds.
+  has_unreported_rollback_ = true;
+  requests_.rewind();
+}
+
+void ClientSession::fail_current_request() {
+  const ClientView::PartialReply& reply = view_.get_partial_reply();
+  if (reply.has_state_change ||
+      (reply.has_parse_complete && requests_.find_current_request()->has_named_parse)) {
+    return terminate("the compute was replaced before it reported a change of this session's state");
+  }
+  // If the request contains a BEGIN, the later ones must not run outside its transaction.
+  if (!view_.is_in_transaction() && !reply.has_begin && requests_.get_unanswered_count() > 1)
+    return terminate("the compute was replaced during a pipeline whose first request cannot be repeated");
+  if (!reply.has_error) send_lost_transaction_error();
+  is_discarding_request_ = true;
+  discard_failed_request();
+}
+
+void ClientSession::discard_failed_request() {
+  if (!requests_.discard_first_request()) return;
+  is_discarding_request_ = is_cancel_pending_ = false;
+  repetition_count_ = 0;
+  const bool is_in_transaction = view_.is_in_transaction() || view_.get_partial_reply().has_begin;
+  const char status = is_in_transaction ? transaction_status::kFailed : transaction_status::kIdle;
+  const std::string message = encode_message(backend::kReadyForQuery, {&status, 1});
+  view_.add_message(message);
+  client_output_ += message;
+  if (!requests_.can_rewind()) return terminate(kLostInputCause);
+  requests_.rewind();
+}
+
+}  // namespace baton::proxy

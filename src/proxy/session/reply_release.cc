@@ -1,0 +1,217 @@
+// ClientSession: holding a compute's replies, and forwarding them to the client.
+
+#include "common/checksum.h"
+#include "common/lost_transaction.h"
+#include "proxy/session/client_session.h"
+
+namespace baton::proxy {
+
+void ClientSession::handle_state_change(StateChange change) {
+  if (phase_ == Phase::kAttached) next_state_changes_.push_back(std::move(change));
+}
+
+void ClientSession::handle_reply(const ReplyChunk& chunk) {
+  if (phase_ != Phase::kAttached || is_interrupted_) return;
+  uncredited_reply_bytes_ += chunk.bytes.size();
+  if (held_start_ * 2 >= held_bytes_.size()) held_bytes_.erase(0, std::exchange(held_start_, 0));
+  held_bytes_.append(chunk.bytes);
+  // The bytes may depend on any input sent so far, hence the latest ticket.
+  held_chunks_.push_back({.size_bytes = chunk.bytes.size(),
+                          .ticket = last_ticket_,
+                          .dependency_lsn = chunk.dependency_lsn,
+                          .portability = chunk.portability,
+                          .consumed_input_bytes = chunk.consumed_input_bytes,
+                          .state_changes = std::exchange(next_state_changes_, {})});
+  if (primary_ != nullptr) consensus::TermCheck::request_commit(*primary_, chunk.dependency_lsn);
+  release_replies();
+}
+
+void ClientSession::handle_session_closed() {
+  if (phase_ != Phase::kAttached) return;
+  is_closed_by_compute_ = true;
+  release_replies();
+}
+
+void ClientSession::release_replies() {
+  if (phase_ != Phase::kAttached && phase_ != Phase::kHandedOver) return;
+  while (has_held_replies() &&
+         (primary_ == nullptr || (primary_->is_confirmed(held_chunks_.front().ticket) &&
+                                  primary_->is_committed(held_chunks_.front().dependency_lsn)))) {
+    release_first_chunk();
+  }
+  if (phase_ != Phase::kClosed && !has_held_replies()) {
+    is_interrupted_ |= is_closed_by_compute_;
+    // A compute that refuses to open the session executes none of its requests.
+    if (phase_ == Phase::kHandedOver || refusal_) recover({}, /*is_handover=*/true);
+  }
+  return_credit();
+  close_if_client_is_done();
+}
+
+void ClientSession::release_first_chunk() {
+  HeldChunk chunk = std::move(held_chunks_.front());
+  held_chunks_.pop_front();
+  const std::string_view bytes(held_bytes_.data() + held_start_, released_bytes_ + chunk.size_bytes);
+  const size_t consumed_bytes = forward_messages(bytes);
+  if (!chunk.consumed_input_bytes && setup_step_ == SetupStep::kDone && requests_.has_sent_request()) {
+    partial_reply_bytes_ += consumed_bytes;
+    // A longer reply is never logged.
+    if (partial_reply_bytes_ <= kMaxWholeMessageBytes)
+      partial_reply_checksum_ = compute_crc32c(bytes.substr(0, consumed_bytes), partial_reply_checksum_);
+  }
+  if (phase_ == Phase::kClosed || is_interrupted_) return held_chunks_.clear();
+  held_start_ += consumed_bytes;
+  released_bytes_ = bytes.size() - consumed_bytes;
+  portability_ = chunk.portability;
+  if (!chunk.state_changes.empty()) view_.mark_state_reported();
+  for (StateChange& change : chunk.state_changes) state_.add_change(std::move(change));
+
+  if (setup_step_ != SetupStep::kDone) {
+    if (chunk.consumed_input_bytes) finish_setup_step();
+  } else if (chunk.consumed_input_bytes) {
+    finish_request(input_base_offset_ + *chunk.consumed_input_bytes);
+  } else if (!view_.is_repeatable() || (!requests_.has_sent_request() && !view_.is_in_transaction())) {
+    state_.apply_pending_changes();
+  }
+}
+
+void ClientSession::discard_first_chunk() {
+  held_start_ += std::exchange(released_bytes_, 0) + held_chunks_.front().size_bytes;
+  held_chunks_.pop_front();
+}
+
+size_t ClientSession::forward_messages(std::string_view bytes) {
+  std::string_view rest = bytes;
+  while (phase_ != Phase::kClosed && !is_interrupted_) {
+    if (remaining_message_bytes_ > 0) {
+      const std::string_view piece = rest.substr(0, remaining_message_bytes_);
+      client_output_.append(piece);
+      remaining_message_bytes_ -= piece.size();
+      rest.remove_prefix(piece.size());
+    }
+    if (rest.size() < kMessageHeaderBytes) break;
+    const size_t message_bytes = size_t{1} + load_uint32(&rest[1]);
+    if (message_bytes < kMessageHeaderBytes) {
+      terminate(fmt::format("the compute sent a message with the invalid length {}", message_bytes - 1));
+    } else if (message_bytes > kMaxWholeMessageBytes) {
+      if (setup_step_ != SetupStep::kDone || accept_match(view_.add_large_message(rest[0])))
+        remaining_message_bytes_ = message_bytes;
+    } else if (rest.size() >= message_bytes) {
+      forward_message(rest.substr(0, message_bytes));
+      if (!is_interrupted_) rest.remove_prefix(message_bytes);
+    } else {
+      break;
+    }
+  }
+  return bytes.size() - rest.size();
+}
+
+void ClientSession::forward_message(std::string_view message) {
+  const std::string_view body = message.substr(kMessageHeaderBytes);
+  switch (message[0]) {
+    case backend::kParameterStatus:
+      return forward_parameter_status(message);
+    case backend::kNotification:
+      client_output_.append(message);
+      return;
+    case backend::kNotice:
+      // PostgreSQL's crash warning claims a rollback, which only the log can establish.
+      is_interrupted_ = find_error_field(body, error_field::kRoutine) == "quickdie";
+      if (is_interrupted_) return;
+      break;
+    case backend::kError:
+      if (const auto severity = find_error_field(body, error_field::kSeverity); severity != "ERROR")
+        return handle_fatal_error(message);
+      if (has_unreported_rollback_ && setup_step_ == SetupStep::kDone) return send_lost_transaction_error();
+      break;
+    case backend::kCommandComplete:
+      // In a failed transaction, only its rollback completes.
+      has_unreported_rollback_ &= setup_step_ != SetupStep::kDone;
+      break;
+    default:
+      break;
+  }
+  if (setup_step_ != SetupStep::kDone) return forward_setup_message(message);
+  if (requests_.get_unanswered_count() == 0 || accept_match(view_.add_message(message)))
+    client_output_.append(message);
+}
+
+bool ClientSession::accept_match(ClientView::Match match) {
+  if (match == ClientView::Match::kDifferent)
+    terminate(
+        "the compute was replaced, and its successor answered the start of the transaction differently");
+  return match == ClientView::Match::kNew;
+}
+
+void ClientSession::forward_parameter_status(std::string_view message) {
+  std::string_view value = message.substr(kMessageHeaderBytes);
+  std::string& reported_value = reported_parameters_[std::string(consume_string(value).value_or(""))];
+  if (reported_value == value) return;
+  reported_value = value;
+  client_output_.append(message);
+}
+
+void ClientSession::forward_setup_message(std::string_view message) {
+  if (is_established_ || message[0] == backend::kAuthentication) return;
+  if (message[0] == backend::kBackendKeyData) {
+    if (message.size() >= kMessageHeaderBytes + sizeof(process_id_))
+      process_id_ = load_uint32(&message[kMessageHeaderBytes]);
+    return;
+  }
+  if (message[0] == backend::kReadyForQuery) {
+    client_output_ += encode_message(backend::kBackendKeyData,
+                                     encode_uint32(process_id_) + encode_uint32(parameters_.cancel_secret));
+  }
+  client_output_.append(message);
+}
+
+void ClientSession::handle_fatal_error(std::string_view message) {
+  const std::string_view body = message.substr(kMessageHeaderBytes);
+  const std::string_view code = find_error_field(body, error_field::kSqlState);
+  if (code == sqlstate::kCannotConnectNow && setup_step_ == SetupStep::kOpen) {
+    is_interrupted_ = true;
+    refusal_ = find_error_field(body, error_field::kMessage);
+  } else if (find_error_field(body, error_field::kSeverity) == "PANIC" || code == sqlstate::kAdminShutdown ||
+             code == sqlstate::kCrashShutdown || code == sqlstate::kInternalError ||
+             code == sqlstate::kOutcomeUnknown) {
+    // These can interrupt a backend at any point, also between a commit and its acknowledgement.
+    is_interrupted_ = true;
+    interruption_error_ = message;
+  } else {
+    client_output_.append(message);
+    close();
+  }
+}
+
+void ClientSession::send_lost_transaction_error() {
+  has_unreported_rollback_ = false;
+  const std::string error = encode_error("ERROR", sqlstate::kSerializationFailure, kLostTransactionMessage);
+  view_.add_message(error);
+  client_output_ += error;
+  output_.report_error(sqlstate::kSerializationFailure);
+}
+
+void ClientSession::finish_setup_step() {
+  const bool is_open_step = setup_step_ == SetupStep::kOpen;
+  if (!is_open_step) ++request_number_;
+  setup_step_ =
+      is_open_step && has_failed_transaction_request_ ? SetupStep::kFailTransaction : SetupStep::kDone;
+  is_established_ = true;
+  state_.apply_pending_changes();
+}
+
+void ClientSession::finish_request(uint64_t consumed_offset) {
+  ++request_number_;
+  partial_reply_bytes_ = partial_reply_checksum_ = 0;
+  requests_.mark_answered(consumed_offset);
+  if (consumed_offset > answered_offset_) {
+    answered_offset_ = consumed_offset;
+    repetition_count_ = 0;
+    is_cancel_pending_ = false;
+  }
+  if (view_.is_in_transaction() && view_.is_repeatable()) return;
+  requests_.remove_answered_requests();
+  state_.apply_pending_changes();
+}
+
+}  // namespace baton::proxy

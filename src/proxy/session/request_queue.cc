@@ -1,0 +1,121 @@
+#include "proxy/session/request_queue.h"
+
+#include <algorithm>
+
+#include "proxy/pg_protocol.h"
+
+namespace baton::proxy {
+namespace {
+
+constexpr size_t kIdleBufferBytes = 16 * kKiB;
+
+}  // namespace
+
+void RequestQueue::append_bytes(std::string_view bytes) {
+  if (has_terminate_message_ || has_invalid_message_) return;
+  buffer_.append(bytes);
+  while (scan_message()) {
+  }
+  if (sent_offset_ >= get_end_offset()) trim_buffer();
+}
+
+bool RequestQueue::scan_message() {
+  if (scan_offset_ + kMessageHeaderBytes > get_end_offset()) return false;
+  const std::string_view message = std::string_view(buffer_).substr(scan_offset_ - buffer_offset_);
+  const uint32_t length = load_uint32(&message[1]);
+  has_terminate_message_ = message[0] == frontend::kTerminate;
+  has_invalid_message_ = length < kLengthBytes;
+  const bool has_name = message[0] == frontend::kParse && length > kLengthBytes;
+  if (has_terminate_message_ || has_invalid_message_ || (has_name && message.size() == kMessageHeaderBytes))
+    return false;
+  const uint64_t start_offset = std::exchange(scan_offset_, scan_offset_ + 1 + length);
+  add_message(message[0], start_offset, has_name && message[kMessageHeaderBytes] != '\0');
+  return true;
+}
+
+void RequestQueue::add_message(char type, uint64_t start_offset, bool is_named_parse) {
+  if (type == frontend::kFlush) return;
+  if (type == frontend::kCopyData || type == frontend::kCopyDone || type == frontend::kCopyFail) {
+    has_copy_end_ = type != frontend::kCopyData;
+    // PostgreSQL ignores a Sync between the Execute of a COPY FROM and the end of its data.
+    if (get_unanswered_count() > 0 && requests_.back().terminator == frontend::kSync)
+      requests_.back().terminator = 0;
+    return;
+  }
+  if (get_unanswered_count() == 0 || requests_.back().terminator != 0)
+    requests_.push_back({.start_offset = start_offset});
+  Request& request = requests_.back();
+  request.end_offset = scan_offset_;
+  request.has_named_parse |= is_named_parse;
+  const bool is_simple_statement = type == frontend::kQuery || type == frontend::kFunctionCall;
+  if (is_simple_statement || type == frontend::kSync) request.terminator = type;
+  if (is_simple_statement || type == frontend::kExecute) {
+    ++request.statement_count;
+    has_copy_end_ = false;
+  }
+}
+
+std::string_view RequestQueue::get_unsent_bytes() const {
+  const uint64_t end_offset = std::min(get_end_offset(), scan_offset_);
+  if (sent_offset_ >= end_offset) return {};
+  return {buffer_.data() + (sent_offset_ - buffer_offset_), end_offset - sent_offset_};
+}
+
+void RequestQueue::mark_sent(size_t size_bytes, Lsn start_lsn) {
+  sent_offset_ += size_bytes;
+  for (; sent_count_ < requests_.size() && requests_[sent_count_].start_offset < sent_offset_;
+       ++sent_count_) {
+    Request& request = requests_[sent_count_];
+    request.start_lsn = start_lsn;
+    request.was_complete_when_sent = request.terminator != 0;
+  }
+  trim_buffer();
+}
+
+void RequestQueue::mark_answered(uint64_t consumed_offset) {
+  while (answered_count_ < sent_count_ && requests_[answered_count_].end_offset <= consumed_offset)
+    ++answered_count_;
+  // A COPY that fails before it reads its data answers the Sync that add_message took as ignored.
+  if (answered_count_ < sent_count_ && requests_[answered_count_].start_offset < consumed_offset) {
+    requests_[answered_count_].start_offset = std::min(consumed_offset, sent_offset_);
+  }
+}
+
+void RequestQueue::remove_answered_requests() {
+  sent_count_ -= answered_count_;
+  for (; answered_count_ > 0; --answered_count_) requests_.pop_front();
+  trim_buffer();
+  if (requests_.empty() && buffer_.empty() && buffer_.capacity() > kIdleBufferBytes) buffer_.shrink_to_fit();
+}
+
+void RequestQueue::rewind() {
+  BATON_CHECK(can_rewind());
+  sent_offset_ = requests_.empty() ? scan_offset_ : requests_.front().start_offset;
+  answered_count_ = sent_count_ = 0;
+}
+
+bool RequestQueue::discard_first_request() {
+  answered_count_ = sent_count_ = 0;
+  if (requests_.front().terminator != 0) {
+    requests_.pop_front();
+    return true;
+  }
+  sent_offset_ = retained_offset_ = scan_offset_;
+  trim_buffer();
+  return false;
+}
+
+void RequestQueue::trim_buffer() {
+  const uint64_t min_offset =
+      std::max(retained_offset_, sent_offset_ - std::min<uint64_t>(sent_offset_, kMaxRetainedBytes));
+  const auto request = std::ranges::lower_bound(requests_, min_offset, {}, &Request::start_offset);
+  retained_offset_ =
+      request == requests_.end() ? sent_offset_ : std::min(sent_offset_, request->start_offset);
+  const size_t unused_bytes = std::min<uint64_t>(retained_offset_ - buffer_offset_, buffer_.size());
+  // Waiting for half of the buffer keeps the cost linear in the input.
+  if (unused_bytes * 2 < buffer_.size()) return;
+  buffer_.erase(0, unused_bytes);
+  buffer_offset_ += unused_bytes;
+}
+
+}  // namespace baton::proxy

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <deque>
+#include <string>
+#include <string_view>
+
+#include "common/ids.h"
+#include "common/units.h"
+
+namespace baton::proxy {
+
+/// A client's input after authentication, divided into requests. It retains the bytes of the requests that
+/// may have to be repeated on another compute. Offsets count bytes from the start of that input.
+class RequestQueue {
+ public:
+  /// A request is no longer retained once this much has been sent since its first byte.
+  static constexpr size_t kMaxRetainedBytes = 1 * kMiB;
+
+  /// The messages through a Sync, Query or FunctionCall. A Flush or COPY message does not start a request.
+  struct Request {
+    uint64_t start_offset = 0;
+    uint64_t end_offset = 0;
+    /// The request has no WAL record below this position. Valid once it is sent.
+    Lsn start_lsn;
+    uint32_t statement_count = 0;
+    /// The type of the last message; 0 while the request is incomplete.
+    char terminator = 0;
+    bool has_named_parse = false;
+    bool was_complete_when_sent = false;
+  };
+
+  void append_bytes(std::string_view bytes);
+  /// After either of these, further input is ignored.
+  [[nodiscard]] bool has_terminate_message() const { return has_terminate_message_; }
+  [[nodiscard]] bool has_invalid_message() const { return has_invalid_message_; }
+
+  [[nodiscard]] std::string_view get_unsent_bytes() const;
+  /// `start_lsn` applies to the requests whose first byte is among the `size_bytes`.
+  void mark_sent(size_t size_bytes, Lsn start_lsn);
+  [[nodiscard]] uint64_t get_sent_offset() const { return sent_offset_; }
+
+  /// Returns the oldest unanswered request, or null.
+  [[nodiscard]] const Request* find_current_request() const {
+    return answered_count_ < requests_.size() ? &requests_[answered_count_] : nullptr;
+  }
+  [[nodiscard]] size_t get_unanswered_count() const { return requests_.size() - answered_count_; }
+  /// Whether at least one byte of an unanswered request is sent.
+  [[nodiscard]] bool has_sent_request() const { return sent_count_ > answered_count_; }
+  /// Whether a CopyDone or CopyFail follows the last statement.
+  [[nodiscard]] bool has_copy_end() const { return has_copy_end_; }
+
+  /// Records a ReadyForQuery of a backend that had consumed the input below `consumed_offset`. The answered
+  /// requests stay in the queue until remove_answered_requests.
+  void mark_answered(uint64_t consumed_offset);
+  void remove_answered_requests();
+
+  /// Whether every request in the queue is retained.
+  [[nodiscard]] bool can_rewind() const {
+    return requests_.empty() || requests_.front().start_offset >= retained_offset_;
+  }
+  /// Makes every request in the queue unsent and unanswered. Requires can_rewind.
+  void rewind();
+  /// Discards what has arrived of the first request, and removes it if it is complete, which it returns.
+  /// After that, call rewind.
+  bool discard_first_request();
+
+ private:
+  [[nodiscard]] uint64_t get_end_offset() const { return buffer_offset_ + buffer_.size(); }
+  /// Returns false if the message at scan_offset_ has no complete header, or ends the input.
+  bool scan_message();
+  void add_message(char type, uint64_t start_offset, bool is_named_parse);
+  void trim_buffer();
+
+  std::string buffer_;
+  uint64_t buffer_offset_ = 0;
+  uint64_t retained_offset_ = 0;
+  /// These two exceed the end of the buffer while the rest of a message is still to arrive.
+  uint64_t sent_offset_ = 0;
+  uint64_t scan_offset_ = 0;
+
+  std::deque<Request> requests_;
+  size_t answered_count_ = 0;
+  size_t sent_count_ = 0;
+  bool has_copy_end_ = false;
+  bool has_terminate_message_ = false;
+  bool has_invalid_message_ = false;
+};
+
+}  // namespace baton::proxy
