@@ -10,6 +10,7 @@
 #include "compute/replica/replay_progress.h"
 #include "compute/replica/wal_receiver.h"
 #include "compute/sandbox.h"
+#include "compute/session/session_state.h"
 #include "compute/spec.h"
 #include "compute/sql/commit_visibility.h"
 #include "compute/sql/lost_transaction.h"
@@ -49,6 +50,7 @@ void init_compute() {
   init_full_disk_handling();
   init_storage();
   init_statistics();
+  session::init_session_state();
   if (get_spec().is_replica()) {
     init_replay_progress();
     init_wal_receiver();

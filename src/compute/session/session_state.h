@@ -9,7 +9,7 @@
 
 // Makes a pooled backend indistinguishable from the dedicated backend of the session that it serves.
 //
-// A session's state lives in dynamic shared memory, so the gateway stores only a handle. At most one
+// A session's state lives in shared memory, so the gateway stores only a handle. At most one
 // backend at a time may have a session attached, and that backend must have been started for the
 // session's database and login role, with no other start-up parameter.
 //
@@ -31,7 +31,7 @@ using ChangeVisitor = absl::FunctionRef<void(std::string_view key, std::optional
 /// Why a session must keep its backend between transactions, in order of increasing severity.
 enum class Pin : uint8_t {
   kNone,
-  /// The session continues correctly on another compute if this one is lost (pg_backend_pid()).
+  /// The session continues correctly on another compute if this one is lost (idle_session_timeout).
   kMovable,
   /// The session moves at a planned handover, and must be disconnected after a crash (LISTEN).
   kMovableAtHandover,
@@ -42,13 +42,18 @@ enum class Pin : uint8_t {
 /// Call it from _PG_init.
 void init_session_state();
 
+/// Sets the function through which any backend cancels the running request of another session (SIGINT)
+/// or ends that session with 57P01 (SIGTERM). Call it from _PG_init.
+using SignalSender = void (*)(uint64_t session_key, int signal_number);
+void set_signal_sender(SignalSender send_signal);
+
 /// Call it in a pooled backend before InitPostgres. The backend then applies neither the settings of
 /// its role and database nor login triggers: open_session() does both for each session.
 void init_pooled_backend();
 
 /// These two work in every process that has a PGPROC, including the gateway. allocate_session()
 /// returns kInvalid if memory is exhausted. No live backend may have a freed session attached.
-SessionHandle allocate_session();
+SessionHandle allocate_session(uint64_t session_key);
 void free_session(SessionHandle session);
 
 /// Initializes and attaches `session`, outside a transaction and after the login checks.
@@ -61,9 +66,12 @@ void free_session(SessionHandle session);
 void open_session(SessionHandle session, std::span<const Entry> startup_parameters,
                   std::span<const Entry> moved_entries);
 
-/// Attaches an open session, outside a transaction. Sends no message. Can raise an error, which must
-/// end the session but not the backend.
+/// Attaches an open session, outside a transaction. Sends ParameterStatus messages only if the server's
+/// configuration has changed. Can raise an error, which must end the session but not the backend.
 void attach_session(SessionHandle session);
+
+/// Returns the attached session's process id, for BackendKeyData. It is no process id of the kernel.
+int get_session_pid();
 
 /// Saves what has changed since the last call and passes it to `visit_change`. Call it before every
 /// ReadyForQuery and after every Flush message, inside a transaction too, because prepared statements
@@ -82,7 +90,8 @@ void collect_state_changes(ChangeVisitor visit_change);
 Pin get_pin();
 
 /// Ends the attachment, after collect_state_changes(), outside a transaction and with Pin::kNone.
-/// Also call it after open_session() or attach_session() raised an error.
+/// Also call it after open_session() or attach_session() raised an error. A login trigger may have left
+/// a pin by then, in which case the backend must exit.
 void detach_session();
 
 }  // namespace baton::compute::session

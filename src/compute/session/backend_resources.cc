@@ -1,0 +1,75 @@
+#include "compute/session/backend_resources.h"
+
+#include "compute/session/stored_session.h"
+
+extern "C" {
+#include "access/genam.h"
+#include "access/table.h"
+#include "catalog/pg_depend.h"
+#include "catalog/pg_namespace_d.h"
+#include "replication/origin.h"
+#include "storage/proc.h"
+#include "utils/fmgroids.h"
+}
+
+namespace baton::compute::session {
+namespace {
+
+bool has_temporary_schema = false;
+/// Only a transaction with an id can have dropped a temporary object.
+bool may_temporary_schema_be_empty = false;
+bool has_advisory_locks = false;
+
+void handle_transaction_event(XactEvent event, void* /*argument*/) {
+  if (event != XACT_EVENT_COMMIT || !OidIsValid(MyProc->tempNamespaceId)) return;
+  has_temporary_schema = true;
+  may_temporary_schema_be_empty |= TransactionIdIsValid(GetTopTransactionIdIfAny());
+}
+
+bool is_schema_empty(Oid schema) {
+  ScanKeyData keys[2];
+  ScanKeyInit(&keys[0], Anum_pg_depend_refclassid, BTEqualStrategyNumber, F_OIDEQ,
+              ObjectIdGetDatum(NamespaceRelationId));
+  ScanKeyInit(&keys[1], Anum_pg_depend_refobjid, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(schema));
+  Relation dependencies = table_open(DependRelationId, AccessShareLock);
+  SysScanDesc scan = systable_beginscan(dependencies, DependReferenceIndexId, true, nullptr, 2, keys);
+  const bool is_empty = systable_getnext(scan) == nullptr;
+  systable_endscan(scan);
+  table_close(dependencies, AccessShareLock);
+  return is_empty;
+}
+
+bool check_advisory_locks() {
+  // A transaction can hold very many locks, so an unlock inside one is noticed only at its end.
+  if (has_advisory_locks ? !IsTransactionOrTransactionBlock() : SessionLockRequested) {
+    SessionLockRequested = false;
+    has_advisory_locks = HasSessionAdvisoryLocks();
+  }
+  return has_advisory_locks;
+}
+
+}  // namespace
+
+void install_resource_hooks() { RegisterXactCallback(handle_transaction_event, nullptr); }
+
+void release_empty_temporary_schema() {
+  if (!std::exchange(may_temporary_schema_be_empty, false)) return;
+  run_atomically([] {
+    run_in_transaction([] { has_temporary_schema = !is_schema_empty(MyProc->tempNamespaceId); });
+    if (has_temporary_schema) return;
+    ForgetTempNamespace();
+    // The next session may set another temp_buffers.
+    FreeLocalBuffers();
+  });
+}
+
+bool has_backend_resources() {
+  return has_temporary_schema || check_advisory_locks() || HasHeldPortals() ||
+         replorigin_session_origin != InvalidRepOriginId;
+}
+
+bool has_backend_resources_after_commit() {
+  return OidIsValid(MyProc->tempNamespaceId) || has_backend_resources();
+}
+
+}  // namespace baton::compute::session

@@ -1,0 +1,19 @@
+#pragma once
+
+// Resources that exist only in one backend: temporary objects, session advisory locks, held cursors
+// and replication origins.
+
+namespace baton::compute::session {
+
+void install_resource_hooks();
+
+/// Gives up the temporary schema if it has become empty. Call it outside a transaction.
+void release_empty_temporary_schema();
+
+/// Counts only resources that would survive a rollback.
+bool has_backend_resources();
+
+/// Also counts the resources that the committing transaction creates.
+bool has_backend_resources_after_commit();
+
+}  // namespace baton::compute::session

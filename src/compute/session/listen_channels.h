@@ -1,0 +1,18 @@
+#pragma once
+
+#include "compute/session/session_state.h"
+
+// A listening session stays on its backend. At a planned swap it listens again on the successor, and
+// receives every notification that has been sent there before it arrived.
+
+namespace baton::compute::session {
+
+/// Call it from _PG_init.
+void init_listen_channels();
+
+/// Raises an error if the session may have missed a notification.
+void restore_listen_channels(std::string_view entry);
+
+void collect_listen_channels(ChangeVisitor visit_change);
+
+}  // namespace baton::compute::session

@@ -1,0 +1,222 @@
+#include <absl/container/flat_hash_set.h>
+
+#include <atomic>
+#include <csignal>
+
+#include "common/crypto.h"
+#include "compute/session/session_registry.h"
+#include "compute/shared_memory.h"
+
+extern "C" {
+#include "access/twophase.h"
+#include "libpq/libpq-be.h"
+#include "storage/proc.h"
+#include "utils/backend_status.h"
+#include "utils/memutils.h"
+#include "utils/timestamp.h"
+}
+
+namespace baton::compute::session {
+namespace {
+
+constexpr char kRegistryName[] = "BatonSessionRegistry";
+
+struct Registry {
+  std::atomic<uint64_t> last_session_id;
+  /// Protects the other fields.
+  LWLock lock;
+  int last_pid;
+  SharedMap<int, StoredSession*> sessions_by_pid;
+};
+
+struct [[gnu::packed]] IdentityEntry {
+  uint8_t version;
+  int32_t pid;
+  TimestampTz start_time;
+};
+
+Registry* registry = nullptr;
+SignalSender signal_sender = nullptr;
+bool has_identity_changed = false;
+
+void create_registry(std::span<char> memory) {
+  registry = new (memory.data()) Registry();
+  const int tranche_id = LWLockNewTrancheId();
+  LWLockRegisterTranche(tranche_id, kRegistryName);
+  LWLockInitialize(&registry->lock, tranche_id);
+  // With a random start, the sessions that arrive from earlier computes almost never find their ids taken.
+  registry->last_pid = MIN_SESSION_PID + generate_random_id() % (INT_MAX - MIN_SESSION_PID);
+}
+
+std::optional<SessionIdentity> find_identity(int pid) {
+  std::optional<SessionIdentity> identity;
+  LWLockAcquire(&registry->lock, LW_SHARED);
+  const auto found = registry->sessions_by_pid.find(pid);
+  if (found != registry->sessions_by_pid.end()) identity = found->second->identity;
+  LWLockRelease(&registry->lock);
+  return identity;
+}
+
+PGPROC* find_session(int pid) {
+  const std::optional<SessionIdentity> identity = find_identity(pid);
+  if (!identity) return nullptr;
+  auto* process = palloc0_object(PGPROC);
+  process->roleId = identity->login_role;
+  return process;
+}
+
+/// Only the gateway knows whether a signal would still reach this session rather than its backend's next one.
+int signal_session(int pid, int signal_number) {
+  const std::optional<SessionIdentity> identity = find_identity(pid);
+  if (!identity) {
+    errno = ESRCH;
+    return -1;
+  }
+  if (pid == MyProc->sessionPid) return kill(MyProcPid, signal_number);
+  if (signal_number != 0) signal_sender(identity->session_key, signal_number);
+  return 0;
+}
+
+void copy_client_address(const SessionIdentity& identity, SockAddr& target) {
+  std::memcpy(&target.addr, &identity.client_address, sizeof(identity.client_address));
+  target.salen = identity.client_address_bytes;
+}
+
+PgBackendStatus make_idle_status(StoredSession& session, MemoryContext context) {
+  SpinLockAcquire(&session.activity.lock);
+  const IdleActivity activity = session.activity;
+  SpinLockRelease(&session.activity.lock);
+  PgBackendStatus status = {.st_procpid = session.identity.pid,
+                            .st_backendType = B_BACKEND,
+                            .st_proc_start_timestamp = session.identity.start_time,
+                            .st_activity_start_timestamp = activity.query_start_time,
+                            .st_state_start_timestamp = activity.state_change_time,
+                            .st_databaseid = session.identity.database,
+                            .st_userid = session.identity.login_role,
+                            .st_state = STATE_IDLE,
+                            .st_appname = MemoryContextStrdup(context, activity.application_name),
+                            .st_activity_raw = MemoryContextStrdup(context, activity.query),
+                            .st_query_id = activity.query_id};
+  copy_client_address(session.identity, status.st_clientaddr);
+  return status;
+}
+
+LocalPgBackendStatus* add_idle_sessions(LocalPgBackendStatus* table, int* count) {
+  static absl::flat_hash_set<int> attached_pids;
+  attached_pids.clear();
+  for (int index = 0; index < *count; ++index) attached_pids.insert(table[index].backendStatus.st_procpid);
+
+  LWLockAcquire(&registry->lock, LW_SHARED);
+  table = repalloc_array(table, LocalPgBackendStatus, *count + registry->sessions_by_pid.size());
+  // The table is sorted by process number.
+  auto process_number = static_cast<ProcNumber>(ProcGlobal->allProcCount + max_prepared_xacts);
+  for (const auto& [pid, session] : registry->sessions_by_pid) {
+    if (attached_pids.contains(pid)) continue;
+    table[*count] = {.backendStatus = make_idle_status(*session, GetMemoryChunkContext(table)),
+                     .proc_number = process_number++};
+    ++*count;
+  }
+  LWLockRelease(&registry->lock);
+  return table;
+}
+
+/// Copies as much of `source` as fits, with a terminating zero byte.
+void copy_text(char* target, size_t capacity_bytes, const char* source) {
+  const size_t size_bytes = strnlen(source, capacity_bytes - 1);
+  std::memcpy(target, source, size_bytes);
+  target[size_bytes] = '\0';
+}
+
+}  // namespace
+
+void init_session_registry() {
+  register_shared_memory(kRegistryName, [] { return sizeof(Registry); }, create_registry);
+  session_hooks.find_session = find_session;
+  session_hooks.signal_session = signal_session;
+  session_hooks.add_idle_sessions = add_idle_sessions;
+}
+
+void set_signal_sender(SignalSender send_signal) { signal_sender = send_signal; }
+
+uint64_t allocate_session_id() { return ++registry->last_session_id; }
+
+void register_session(std::string_view moved_entry) {
+  IdentityEntry entry = {.start_time = GetCurrentTimestamp()};
+  if (!moved_entry.empty()) {
+    if (moved_entry[0] != kEntryFormatVersion) {
+      ereport(
+          ERROR, errcode(ERRCODE_ADMIN_SHUTDOWN),
+          errmsg("cannot restore the session: its state has version %d, and this compute reads version %d",
+                 moved_entry[0], kEntryFormatVersion));
+    }
+    entry = EntryReader(moved_entry).read_value<IdentityEntry>();
+  }
+  SessionIdentity& identity = attached_session->identity;
+  identity = {.database = MyDatabaseId,
+              .login_role = GetAuthenticatedUserId(),
+              .client_address_bytes = MyProcPort->raddr.salen,
+              .start_time = entry.start_time,
+              .session_key = identity.session_key};
+  std::memcpy(&identity.client_address, &MyProcPort->raddr.addr, sizeof(identity.client_address));
+
+  LWLockAcquire(&registry->lock, LW_EXCLUSIVE);
+  int pid = entry.pid;
+  while (pid < MIN_SESSION_PID || !registry->sessions_by_pid.emplace(pid, attached_session).second) {
+    pid = registry->last_pid = registry->last_pid < INT_MAX ? registry->last_pid + 1 : MIN_SESSION_PID;
+  }
+  identity.pid = pid;
+  LWLockRelease(&registry->lock);
+  has_identity_changed = pid != entry.pid;
+}
+
+void unregister_session(const StoredSession& session) {
+  LWLockAcquire(&registry->lock, LW_EXCLUSIVE);
+  registry->sessions_by_pid.erase(session.identity.pid);
+  LWLockRelease(&registry->lock);
+}
+
+void report_identity(ChangeVisitor visit_change, ReportMode mode) {
+  if (!has_identity_changed) return;
+  if (mode == ReportMode::kCollect) has_identity_changed = false;
+  const IdentityEntry entry = {kEntryFormatVersion, attached_session->identity.pid,
+                               attached_session->identity.start_time};
+  visit_change(make_key(EntryKind::kIdentity), view_bytes(entry));
+}
+
+void show_session_activity() {
+  const SessionIdentity& identity = attached_session->identity;
+  const IdleActivity& activity = attached_session->activity;
+  MyProc->sessionPid = identity.pid;
+  copy_client_address(identity, MyProcPort->raddr);
+
+  PgBackendStatus* status = MyBEEntry;
+  PGSTAT_BEGIN_WRITE_ACTIVITY(status);
+  status->st_procpid = identity.pid;
+  status->st_proc_start_timestamp = identity.start_time;
+  status->st_activity_start_timestamp = activity.query_start_time;
+  status->st_query_id = activity.query_id;
+  copy_client_address(identity, status->st_clientaddr);
+  copy_text(status->st_activity_raw, pgstat_track_activity_query_size, activity.query);
+  PGSTAT_END_WRITE_ACTIVITY(status);
+}
+
+void hide_backend_activity() {
+  PgBackendStatus* status = MyBEEntry;
+  if (MyProc->sessionPid != 0) {
+    IdleActivity& activity = attached_session->activity;
+    SpinLockAcquire(&activity.lock);
+    activity.query_start_time = status->st_activity_start_timestamp;
+    activity.state_change_time = status->st_state_start_timestamp;
+    activity.query_id = status->st_query_id;
+    copy_text(activity.application_name, sizeof(activity.application_name), status->st_appname);
+    copy_text(activity.query, sizeof(activity.query), status->st_activity_raw);
+    SpinLockRelease(&activity.lock);
+  }
+  MyProc->sessionPid = 0;
+  has_identity_changed = false;
+  PGSTAT_BEGIN_WRITE_ACTIVITY(status);
+  status->st_procpid = 0;
+  PGSTAT_END_WRITE_ACTIVITY(status);
+}
+
+}  // namespace baton::compute::session

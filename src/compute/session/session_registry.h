@@ -1,0 +1,27 @@
+#pragma once
+
+#include "compute/session/stored_session.h"
+
+// Gives each session a process id of its own, under which pg_stat_activity, pg_locks and
+// pg_terminate_backend() know it, whichever backend serves it and also while none does.
+
+namespace baton::compute::session {
+
+/// Call it from _PG_init.
+void init_session_registry();
+
+uint64_t allocate_session_id();
+
+/// Registers the attached session. It keeps the process id and the start time in `moved_entry`, unless
+/// that is empty. Raises an error if the entry has an unknown version.
+void register_session(std::string_view moved_entry);
+void unregister_session(const StoredSession& session);
+
+void report_identity(ChangeVisitor visit_change, ReportMode mode);
+
+/// Shows this backend as the attached session.
+void show_session_activity();
+/// Saves the activity of the attached session, if there is one, and hides this backend.
+void hide_backend_activity();
+
+}  // namespace baton::compute::session

@@ -1,0 +1,207 @@
+#include "compute/session/session_state.h"
+
+#include <algorithm>
+
+#include "compute/session/backend_resources.h"
+#include "compute/session/libraries.h"
+#include "compute/session/listen_channels.h"
+#include "compute/session/login.h"
+#include "compute/session/named_statements.h"
+#include "compute/session/plan_sharing.h"
+#include "compute/session/sequence_values.h"
+#include "compute/session/session_registry.h"
+#include "compute/session/settings.h"
+#include "compute/session/unnamed_statement.h"
+
+extern "C" {
+#include "pgstat.h"
+#include "storage/proc.h"
+}
+
+namespace baton::compute::session {
+namespace {
+
+StoredSession* get_stored_session(SessionHandle session) { return reinterpret_cast<StoredSession*>(session); }
+
+void install_hooks() {
+  install_setting_hooks();
+  install_plan_hooks();
+  install_named_statement_hooks();
+  install_unnamed_statement_hook();
+  install_sequence_hooks();
+  install_library_hooks();
+  install_resource_hooks();
+  on_shmem_exit([](int /*code*/, Datum /*argument*/) { MyProc->sessionPid = 0; }, 0);
+}
+
+void begin_attachment(SessionHandle session) {
+  if (PooledSessionId == 0) install_hooks();
+  attached_session = get_stored_session(session);
+  // Another core has written these cache lines last. This overlaps the misses.
+  for (size_t offset = 0; offset < sizeof(StoredSession) - sizeof(IdleActivity::query) * 3 / 4;
+       offset += 64) {
+    __builtin_prefetch(reinterpret_cast<char*>(attached_session) + offset);
+  }
+  PooledSessionId = attached_session->id;
+  attach_unnamed_statement();
+}
+
+void attach_random_state() {
+  const auto& state = attached_session->random_state;
+  // Without a seed of its own, the session must not continue a stream that another one has observed.
+  SetRandomState(state ? state->data() : nullptr);
+}
+
+void report_random_state(ChangeVisitor visit_change, ReportMode mode) {
+  if (!RandomSeedIsExplicit) return;
+  std::array<uint64_t, 2> state = {};
+  GetRandomState(state.data());
+  if (state == attached_session->random_state) return;
+  if (mode == ReportMode::kCollect) attached_session->random_state = state;
+  visit_change(make_key(EntryKind::kRandomState), view_bytes(state));
+}
+
+void install_stored_state() {
+  attach_libraries();
+  attach_settings();
+  attach_named_statements();
+  attach_random_state();
+  show_session_activity();
+}
+
+void restore_entry(const Entry& entry) {
+  EntryReader key(entry.key);
+  EntryReader value(entry.value);
+  const auto kind = key.read_value<EntryKind>();
+  switch (kind) {
+    case EntryKind::kSettings:
+      attached_session->settings = entry.value;
+      return;
+    case EntryKind::kLibraries:
+      attached_session->libraries = entry.value;
+      return;
+    case EntryKind::kNamedStatement:
+      return restore_named_statement(key.get_remaining(), entry.value);
+    case EntryKind::kUnnamedStatement:
+      attached_session->unnamed_statement = entry.value;
+      return;
+    case EntryKind::kSequenceValue:
+      return restore_sequence_value(key.read_value<Oid>(), value.read_value<int64_t>());
+    case EntryKind::kLastSequence:
+      attached_session->last_sequence = value.read_value<Oid>();
+      return;
+    case EntryKind::kRandomState:
+      attached_session->random_state = value.read_value<std::array<uint64_t, 2>>();
+      return;
+    case EntryKind::kIdentity:
+    case EntryKind::kListenChannels:
+      return;
+  }
+  ereport(ERROR, errcode(ERRCODE_ADMIN_SHUTDOWN),
+          errmsg("cannot restore the session: its state has an entry of the unknown kind %d",
+                 static_cast<int>(kind)));
+}
+
+std::string_view find_entry(std::span<const Entry> entries, EntryKind kind) {
+  const auto entry = std::ranges::find(entries, make_key(kind), &Entry::key);
+  return entry != entries.end() ? entry->value : std::string_view();
+}
+
+/// A session that continues on another backend expects its counters to have been published, as does
+/// a program that has closed its connection. A busy backend publishes them at PostgreSQL's own interval.
+void flush_statistics_within_budget() {
+  constexpr TimestampTz kIntervalUs = 5000;
+  constexpr int64_t kBurstCount = 20'000;
+  static TimestampTz budget_start_time = 0;
+  const TimestampTz now = GetCurrentStatementStartTimestamp();
+  budget_start_time = std::max(budget_start_time, now - kBurstCount * kIntervalUs);
+  if (budget_start_time + kIntervalUs > now || IsTransactionOrTransactionBlock()) return;
+  budget_start_time += kIntervalUs;
+  pgstat_report_stat(/*force=*/true);
+}
+
+void report_changes(ChangeVisitor visit_change, ReportMode mode) {
+  report_identity(visit_change, mode);
+  report_libraries(visit_change, mode);
+  report_settings(visit_change, mode);
+  report_named_statements(visit_change, mode);
+  report_unnamed_statement(visit_change, mode);
+  report_sequence_values(visit_change, mode);
+  report_random_state(visit_change, mode);
+}
+
+}  // namespace
+
+void init_session_state() {
+  init_shared_heap();
+  init_session_registry();
+  init_plan_sharing();
+  init_libraries();
+  init_listen_channels();
+}
+
+void init_pooled_backend() { IsPooledBackend = true; }
+
+SessionHandle allocate_session(uint64_t session_key) {
+  void* memory = try_allocate_shared(sizeof(StoredSession));
+  if (memory != nullptr)
+    new (memory) StoredSession{.id = allocate_session_id(), .identity = {.session_key = session_key}};
+  return static_cast<SessionHandle>(reinterpret_cast<uintptr_t>(memory));
+}
+
+void free_session(SessionHandle session) {
+  StoredSession* stored = get_stored_session(session);
+  unregister_session(*stored);
+  stored->~StoredSession();
+  free_shared(stored);
+}
+
+void open_session(SessionHandle session, std::span<const Entry> startup_parameters,
+                  std::span<const Entry> moved_entries) {
+  begin_attachment(session);
+  register_session(find_entry(moved_entries, EntryKind::kIdentity));
+  std::ranges::for_each(moved_entries, restore_entry);
+  install_stored_state();
+  if (moved_entries.empty()) run_login(startup_parameters);
+  const std::string_view channels = find_entry(moved_entries, EntryKind::kListenChannels);
+  if (!channels.empty()) restore_listen_channels(channels);
+  forget_reported_settings();
+}
+
+void attach_session(SessionHandle session) {
+  begin_attachment(session);
+  install_stored_state();
+}
+
+int get_session_pid() { return attached_session->identity.pid; }
+
+void collect_state_changes(ChangeVisitor visit_change) {
+  if (!IsTransactionOrTransactionBlock()) release_empty_temporary_schema();
+  report_changes(visit_change, ReportMode::kCollect);
+  collect_listen_channels(visit_change);
+}
+
+bool peek_state_changes(ChangeVisitor visit_change) {
+  if (attached_session == nullptr) return true;
+  if (get_pin() > Pin::kMovable || HasPendingListen() || has_backend_resources_after_commit()) return false;
+  report_changes(visit_change, ReportMode::kPeek);
+  return true;
+}
+
+Pin get_pin() {
+  if (has_backend_resources()) return Pin::kImmovable;
+  if (GetListenChannels() != NIL) return std::max(get_library_pin(), Pin::kMovableAtHandover);
+  // The timer runs in the backend.
+  return std::max(get_library_pin(), IdleSessionTimeout > 0 ? Pin::kMovable : Pin::kNone);
+}
+
+void detach_session() {
+  if (attached_session == nullptr) return;
+  hide_backend_activity();
+  detach_named_statements();
+  detach_sequence_values();
+  attached_session = nullptr;
+  flush_statistics_within_budget();
+}
+
+}  // namespace baton::compute::session

@@ -1,0 +1,124 @@
+#pragma once
+
+#include <netinet/in.h>
+
+#include <array>
+#include <optional>
+
+#include "compute/session/entry_format.h"
+#include "compute/session/session_state.h"
+#include "compute/session/shared_heap.h"
+
+#include "compute/postgres_api.h"
+
+extern "C" {
+#include "access/xact.h"
+#include "storage/spin.h"
+#include "utils/session_hooks.h"
+}
+
+// This header includes PostgreSQL's, so include it after every other C++ header.
+
+namespace baton::compute::session {
+
+/// The inputs of PostgreSQL's choice between custom and generic plans.
+struct PlanCounters {
+  double generic_cost = -1;
+  double total_custom_cost = 0;
+  int64_t custom_plan_count = 0;
+  int64_t generic_plan_count = 0;
+};
+
+using StatementDigest = std::array<uint64_t, 2>;
+
+struct StoredStatement {
+  StatementDigest digest = {};
+  PlanCounters counters;
+  /// The prepare time, then the definition.
+  SharedString entry;
+};
+
+struct StoredSequence {
+  int64_t last_value = 0;
+  // The cached range stays on this compute: its WAL record may be lost, and a lost reply may have used it.
+  int64_t last_cached_value = 0;
+  int64_t increment = 0;
+  RelFileNumber file_number = InvalidRelFileNumber;
+  /// The WAL up to here covers the cached range.
+  XLogRecPtr range_lsn = InvalidXLogRecPtr;
+};
+
+/// What pg_stat_activity shows while no backend has the session attached.
+struct IdleActivity {
+  slock_t lock = {};
+  TimestampTz query_start_time = 0;
+  TimestampTz state_change_time = 0;
+  uint64_t query_id = 0;
+  char application_name[NAMEDATALEN] = {};
+  char query[1024] = {};
+};
+
+/// Constant while the session is in the registry.
+struct SessionIdentity {
+  int pid = 0;
+  Oid database = InvalidOid;
+  Oid login_role = InvalidOid;
+  socklen_t client_address_bytes = 0;
+  TimestampTz start_time = 0;
+  /// Large enough for IPv4 too.
+  sockaddr_in6 client_address = {};
+  uint64_t session_key = 0;
+};
+
+/// A session's state, in the shared heap. Only the backend that has it attached may use it, except for
+/// `identity` and `activity`.
+struct StoredSession {
+  /// Unique on this compute, and never 0.
+  uint64_t id = 0;
+  /// Of the server's defaults for the settings that the client was last told in ParameterStatus messages.
+  uint64_t reported_defaults_hash = 0;
+  SharedString settings;
+  SharedString libraries;
+  std::optional<std::array<uint64_t, 2>> random_state;
+
+  SharedMap<SharedString, StoredStatement, StringHash> statements;
+  SharedString unnamed_statement;
+  /// Increases whenever the client replaces or closes the unnamed statement.
+  uint64_t unnamed_statement_version = 0;
+
+  SharedMap<Oid, StoredSequence> sequences;
+  Oid last_sequence = InvalidOid;
+
+  SessionIdentity identity;
+  IdleActivity activity;
+};
+
+/// Null between attachments.
+inline StoredSession* attached_session = nullptr;
+
+/// Whether a component reports its changes for collect_state_changes() or for peek_state_changes().
+enum class ReportMode { kCollect, kPeek };
+
+/// Runs `body` in a transaction of its own.
+template <class Body>
+void run_in_transaction(Body body) {
+  const MemoryContext caller_context = CurrentMemoryContext;
+  StartTransactionCommand();
+  // The session's default may be one that waits for a safe snapshot, or that a replica refuses.
+  XactIsoLevel = XACT_READ_COMMITTED;
+  body();
+  CommitTransactionCommand();
+  MemoryContextSwitchTo(caller_context);
+}
+
+/// Runs `body`, which must not be left half done: no cancel interrupts it, and an error ends the backend.
+template <class Body>
+void run_atomically(Body body) {
+  const bool previous_exit_on_error = std::exchange(ExitOnAnyError, true);
+  HOLD_INTERRUPTS();
+  body();
+  RESUME_INTERRUPTS();
+  ExitOnAnyError = previous_exit_on_error;
+}
+
+}  // namespace baton::compute::session

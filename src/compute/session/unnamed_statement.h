@@ -1,0 +1,13 @@
+#pragma once
+
+#include "compute/session/stored_session.h"
+
+// The unnamed statement outlives its request: some drivers send Parse and Bind in separate ones.
+
+namespace baton::compute::session {
+
+void install_unnamed_statement_hook();
+void attach_unnamed_statement();
+void report_unnamed_statement(ChangeVisitor visit_change, ReportMode mode);
+
+}  // namespace baton::compute::session
