@@ -46,6 +46,10 @@ p99 was 26 to 43 ms without it and 27 to 34 ms with it. An acknowledged commit h
 which P1 allows. Simulating it exposed an older bug: a keeper that left the configuration and returned on one connection never
 counted again.
 
+**Removed after 0.1.0.** With two copies, one damaged journal tail leaves a single copy of an acknowledged commit, and the tenant
+must wait for that particular keeper. The policy made this lagging third keeper the normal case, to save a quarter of a slow
+tenant's messages. It also conflicts with keepers that report to proxies: the fastest quorum is a different one in each zone.
+
 ## Not built
 
 | Option | Reason |

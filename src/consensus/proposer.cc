@@ -33,7 +33,6 @@ void Proposer::handle_connect(size_t index) {
 
 void Proposer::handle_disconnect(size_t index) {
   keepers_[index].stream = Stream();
-  end_deferrals();
   if (keepers_[index].is_in_configuration) view_.clear_state(keepers_[index].node.id());
 }
 
@@ -92,9 +91,7 @@ void Proposer::handle_ack(size_t index, const proto::AppendAck& ack, TimePoint n
     stream.flush_lsn = flush_lsn;
     stream.sent_lsn = std::max(stream.sent_lsn, flush_lsn);
     stream.progress_time = now;
-    const Lsn previous_commit_lsn = commit_lsn_;
     if (flush_lsn > commit_lsn_) advance_commit_lsn();
-    if (commit_lsn_ > previous_commit_lsn) record_commit(now);
   }
   const bool is_new_gap = ack.has_gap() && stream.gap_lsn != stream.flush_lsn;
   if (stream.sent_lsn > stream.flush_lsn &&
@@ -140,16 +137,10 @@ const proto::AttachRequest* Proposer::take_attach_request(size_t index, TimePoin
 std::optional<Proposer::Append> Proposer::take_append(size_t index, TimePoint now) {
   Stream& stream = keepers_[index].stream;
   if (!stream.is_attached || is_fenced_) return std::nullopt;
-  if (!is_commit_awaited_) deferral_.record_log(commit_lsn_, end_lsn_, now);
   const Append append{.message = &append_, .start_lsn = stream.sent_lsn, .end_lsn = find_frame_end(stream)};
   if (append.start_lsn == append.end_lsn) {
     if (now < get_next_deadline(index)) return std::nullopt;
     update_isolation(now);
-  } else if (has_deferrable_wal(stream) && now < get_next_deadline(index)) {
-    // Sending a little early, along with uncommitted WAL, lets a keeper that has become faster rejoin the
-    // quorum.
-    if (commit_lsn_ == end_lsn_ || now < stream.send_time + options_.heartbeat_interval * 3 / 4)
-      return std::nullopt;
   }
 
   if (stream.sent_lsn == stream.flush_lsn) stream.progress_time = now;
@@ -170,8 +161,6 @@ TimePoint Proposer::get_next_deadline(size_t index) const {
   }
   if (!stream.is_attached) return stream.attach_time;
   if (is_isolated_) return stream.send_time + options_.isolation_timeout;
-  if (has_deferrable_wal(stream))
-    return std::min(stream.send_time + options_.heartbeat_interval, deferral_.get_hedge_time());
   const bool is_commit_due = is_commit_awaited_ && stream.sent_commit_lsn < commit_lsn_;
   return stream.send_time +
          (is_commit_due ? options_.commit_notification_delay : options_.heartbeat_interval);
@@ -257,28 +246,12 @@ Lsn Proposer::find_frame_end(const Stream& stream) const {
   return split_lsn == split_lsns_.end() ? end_lsn_ : *split_lsn;
 }
 
-/// A backlog of several frames is never deferred: one frame per heartbeat would hardly shorten it.
-bool Proposer::has_deferrable_wal(const Stream& stream) const {
-  return stream.is_outside_quorum && stream.pressure.is_crowded() && !is_commit_awaited_ && !is_isolated_ &&
-         deferral_.allows_deferral() && stream.sent_lsn < end_lsn_ && find_frame_end(stream) == end_lsn_;
-}
-
-void Proposer::record_commit(TimePoint now) {
-  deferral_.record_commit(now);
-  for (Keeper& keeper : keepers_) keeper.stream.is_outside_quorum = keeper.stream.flush_lsn < commit_lsn_;
-}
-
-void Proposer::end_deferrals() {
-  for (Keeper& keeper : keepers_) keeper.stream.is_outside_quorum = false;
-}
-
 void Proposer::update_isolation(TimePoint now) {
   if (!unanswered_time_ || is_attached_to_quorum(*unanswered_time_)) unanswered_time_ = now;
   is_isolated_ = now - *unanswered_time_ >= options_.isolation_timeout;
 }
 
 void Proposer::record_state(size_t index, const proto::LogState& state) {
-  end_deferrals();
   if (state.term() > get_term().value) {
     keepers_[index].has_higher_term = true;
     keepers_[index].stream.is_attached = false;

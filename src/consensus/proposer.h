@@ -6,7 +6,6 @@
 
 #include "common/ids.h"
 #include "common/units.h"
-#include "consensus/deferral_policy.h"
 #include "consensus/quorum.h"
 
 namespace baton::consensus {
@@ -79,8 +78,7 @@ class Proposer {
   void update_configuration(const proto::Configuration& configuration);
   /// Attaches to every keeper again with a new description of this term's writer.
   void set_writer(const proto::Writer& writer);
-  /// While false, a new commit position waits for the next append or regular heartbeat, and a crowded
-  /// keeper that the last commit did not need gets its WAL with the heartbeats. Initially true.
+  /// While false, a new commit position waits for the next append or regular heartbeat. Initially true.
   void set_commit_awaited(bool is_awaited) { is_commit_awaited_ = is_awaited; }
 
   /// Returns the request to send to the keeper now, or null.
@@ -118,8 +116,6 @@ class Proposer {
     bool has_state_notification = false;
     /// The cached result of QuorumView::find_counting_state.
     bool is_counting = false;
-    /// The last commit was reached without this keeper, and no keeper's state has changed since.
-    bool is_outside_quorum = false;
     TimePoint attach_time = TimePoint::min();
     TimePoint send_time = TimePoint::min();
     TimePoint receive_time = TimePoint::min();
@@ -141,9 +137,6 @@ class Proposer {
 
   [[nodiscard]] const Keeper& find_keeper(const std::string& keeper_id) const;
   [[nodiscard]] Lsn find_frame_end(const Stream& stream) const;
-  [[nodiscard]] bool has_deferrable_wal(const Stream& stream) const;
-  void record_commit(TimePoint now);
-  void end_deferrals();
   void update_isolation(TimePoint now);
   void record_state(size_t index, const proto::LogState& state);
   void apply_configuration();
@@ -164,7 +157,6 @@ class Proposer {
   std::vector<Lsn> split_lsns_;
   /// When the first message left that no quorum has answered yet.
   std::optional<TimePoint> unanswered_time_;
-  DeferralPolicy deferral_;
   bool is_commit_awaited_ = true;
   bool is_isolated_ = false;
   bool is_fenced_ = false;

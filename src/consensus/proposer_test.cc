@@ -158,63 +158,15 @@ TEST_F(ProposerTest, LeavesACommitPositionToTheHeartbeatUntilItIsAwaited) {
   EXPECT_EQ(proposer_.take_append(0, now_ + 1ms).value().message->commit_lsn(), 1050);
 }
 
-class DeferralTest : public ProposerTest {
- protected:
-  /// Keepers 0 and 1 commit up to 1010 after 2 ms, and then the log grows to 1020.
-  void SetUp() override {
-    proposer_.set_commit_awaited(false);
-    attach_all_keepers();
-    now_ += 100ms;
-    proposer_.extend_log(Lsn(1010));
-    for (const size_t index : {0, 1, 2}) take_frames(index);
-    now_ += 2ms;
-    proto::AppendAck ack = make_ack(kTerm, 1010);
-    ack.mutable_pressure()->set_is_crowded(true);
-    for (const size_t index : {0, 1, 2}) proposer_.handle_ack(index, ack, now_);
-    proposer_.extend_log(Lsn(1020));
-    for (const size_t index : {0, 1}) ASSERT_THAT(take_frames(index), ElementsAre(Pair(1010, 1020)));
-    ASSERT_THAT(take_frames(2), IsEmpty());
-  }
-};
-
-TEST_F(DeferralTest, KeeperOutsideTheQuorumGetsWalWithItsHeartbeat) {
-  for (const size_t index : {0, 1}) acknowledge(index, 1020);
-  EXPECT_EQ(proposer_.get_next_deadline(2), now_ + 98ms);
-  now_ += 98ms;
-  EXPECT_THAT(take_frames(2), ElementsAre(Pair(1010, 1020)));
-}
-
-TEST_F(DeferralTest, LateCommitChangesTheQuorum) {
-  acknowledge(0, 1020);
-  EXPECT_EQ(proposer_.get_next_deadline(2), now_ + 4ms);
-  now_ += 4ms;
-  EXPECT_THAT(take_frames(2), ElementsAre(Pair(1010, 1020)));
-  acknowledge(2, 1020);
-  proposer_.extend_log(Lsn(1030));
-  EXPECT_THAT(take_frames(1), IsEmpty());
-  EXPECT_THAT(take_frames(2), ElementsAre(Pair(1020, 1030)));
-}
-
-TEST_F(DeferralTest, BacklogIsSentAtOnceUpToItsLastFrame) {
-  for (const uint64_t lsn : {1100, 1200, 1250}) proposer_.extend_log(Lsn(lsn));
-  EXPECT_THAT(take_frames(2), ElementsAre(Pair(1010, 1100), Pair(1100, 1200)));
-}
-
-TEST_F(DeferralTest, EndsWhenAKeeperDisconnects) {
-  proposer_.handle_disconnect(1);
-  EXPECT_THAT(take_frames(2), ElementsAre(Pair(1010, 1020)));
-}
-
-TEST_F(DeferralTest, EndsWhenAReaderAwaitsCommits) {
-  proposer_.set_commit_awaited(true);
-  EXPECT_THAT(take_frames(2), ElementsAre(Pair(1010, 1020)));
-}
-
-TEST_F(DeferralTest, EndsWhenTheKeeperIsNoLongerCrowded) {
-  proto::AppendAck ack = make_ack(kTerm, 1010);
-  ack.mutable_pressure();
-  proposer_.handle_ack(2, ack, now_);
-  EXPECT_THAT(take_frames(2), ElementsAre(Pair(1010, 1020)));
+TEST_F(ProposerTest, SendsWalAtOnceToAKeeperThatTheLastCommitDidNotNeed) {
+  proposer_.set_commit_awaited(false);
+  attach_all_keepers();
+  now_ += 100ms;
+  proposer_.extend_log(Lsn(1010));
+  for (const size_t index : {0, 1, 2}) take_frames(index);
+  for (const size_t index : {0, 1}) acknowledge(index, 1010);
+  proposer_.extend_log(Lsn(1020));
+  for (const size_t index : {0, 1, 2}) EXPECT_THAT(take_frames(index), ElementsAre(Pair(1010, 1020)));
 }
 
 TEST_F(ProposerTest, IgnoresASupersededIncarnation) {

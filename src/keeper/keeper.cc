@@ -389,7 +389,6 @@ void Keeper::handle_silence_change(Log& log) {
 proto::LogPressure Keeper::get_pressure(Log& log) {
   proto::LogPressure pressure = readers_.get_pressure(log, environment_.get_time());
   pressure.set_quota_usage(space_manager_.get_quota_usage(log));
-  pressure.set_is_crowded(scheduler_.is_crowded());
   return pressure;
 }
 

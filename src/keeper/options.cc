@@ -10,7 +10,6 @@ Options read_options(Settings& settings) {
   options.reader_retention_bytes = settings.get_size("reader_retention", options.reader_retention_bytes);
   options.cache_bytes = settings.get_size("cache_size", options.cache_bytes);
   options.max_batch_share_bytes = settings.get_size("max_batch_share", options.max_batch_share_bytes);
-  options.crowded_log_count = settings.get_integer("crowded_logs", options.crowded_log_count, 0, 1'000'000);
   options.upload_bytes = settings.get_size("upload_size", options.upload_bytes);
   options.upload_age = settings.get_duration("upload_age", options.upload_age);
   options.upload_rate_bytes = settings.get_size("upload_rate", options.upload_rate_bytes);

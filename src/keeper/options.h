@@ -27,9 +27,6 @@ struct Options {
   uint64_t cache_bytes = 128 * kMiB;
   /// The unsynced WAL of one log at which its next append waits, while other logs write; 0 is no limit.
   uint64_t max_batch_share_bytes = 256 * kKiB;
-  /// While this many logs write, slow writers batch the WAL that their commits do not wait for; 0 never asks
-  /// them to.
-  uint64_t crowded_log_count = 16;
 
   uint64_t upload_bytes = 16 * kMiB;
   Duration upload_age = 5s;

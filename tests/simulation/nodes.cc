@@ -12,7 +12,6 @@ Nodes::Nodes(World& world) : world_(world) {
     host.options.segment_bytes = 64 * kKiB;
     host.options.spare_segment_count = 3;
     host.options.cache_bytes = world.pick_index(2) * 512 * kKiB;
-    host.options.crowded_log_count = 1;
     host.options.upload_bytes = upload_bytes;
     host.options.max_blocking_lag_bytes = kKiB << world.pick_index(8);
     host.sync_latency = world.pick_duration(100us, 5ms);

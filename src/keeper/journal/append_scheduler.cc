@@ -6,7 +6,6 @@ namespace baton::keeper {
 namespace {
 
 constexpr Duration kContentionDuration = 10s;
-constexpr Duration kCountInterval = 200ms;
 /// Twice a writer's window, so that only retransmissions are dropped.
 constexpr uint64_t kMaxQueueBytes = 32 * kMiB;
 constexpr uint64_t kMaxTotalQueueBytes = 512 * kMiB;
@@ -18,7 +17,6 @@ bool AppendScheduler::submit(ConnectionId connection, Log& log, const proto::App
   const TimelineId previous_timeline = std::exchange(last_timeline_, log.timeline);
   if (previous_timeline != log.timeline && previous_timeline != TimelineId())
     contention_end_ = environment_.get_time() + kContentionDuration;
-  count_writing_log(log.timeline, environment_.get_time());
   if (!has_deferred_appends(log) && !should_defer(log, wal.size())) {
     handle_append_(connection, log, append, wal);
     return true;
@@ -66,16 +64,6 @@ bool AppendScheduler::should_defer(const Log& log, uint64_t size_bytes) const {
   // A dropped append is resent only after a heartbeat. On a full disk no segment is being prepared.
   const Journal& journal = store_.get_journal();
   return has_used_share(log) || (!journal.has_space(size_bytes) && !journal.get_segments().is_full());
-}
-
-void AppendScheduler::count_writing_log(TimelineId timeline, TimePoint now) {
-  if (now >= count_end_) {
-    count_end_ = now + kCountInterval;
-    writing_timelines_.clear();
-  }
-  if (writing_timelines_.size() == options_.crowded_log_count) return;
-  writing_timelines_.insert(timeline);
-  if (writing_timelines_.size() == options_.crowded_log_count) crowding_end_ = count_end_ + kCountInterval;
 }
 
 bool AppendScheduler::has_used_share(const Log& log) const {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include <deque>
 #include <functional>
@@ -29,8 +28,6 @@ class AppendScheduler {
   /// Runs the handler now or later. Returns false if the append was dropped because the queue is full.
   bool submit(ConnectionId connection, Log& log, const proto::Append& append, std::string_view wal);
   [[nodiscard]] bool has_deferred_appends(const Log& log) const { return queues_.contains(log.timeline); }
-  /// Whether `crowded_log_count` logs have written recently.
-  [[nodiscard]] bool is_crowded() const { return environment_.get_time() < crowding_end_; }
 
   /// Call it when WAL of `log` has been synced.
   void handle_flush(const Log& log);
@@ -51,7 +48,6 @@ class AppendScheduler {
   };
 
   [[nodiscard]] bool should_defer(const Log& log, uint64_t size_bytes) const;
-  void count_writing_log(TimelineId timeline, TimePoint now);
   [[nodiscard]] bool has_used_share(const Log& log) const;
   void schedule_release();
 
@@ -64,10 +60,6 @@ class AppendScheduler {
   TimelineId last_timeline_;
   /// Shares apply until this time; a log that writes alone has no limit.
   TimePoint contention_end_ = TimePoint::min();
-  /// The logs that have written in the interval that ends at count_end_, up to `crowded_log_count`.
-  absl::btree_set<TimelineId> writing_timelines_;
-  TimePoint count_end_ = TimePoint::min();
-  TimePoint crowding_end_ = TimePoint::min();
   bool is_release_scheduled_ = false;
 };
 

@@ -94,8 +94,8 @@ def test_tenants_form_cells_and_urls_begin_with_the_primarys_machine(machines):
     assert sorted(map(len, cells)) == [3, 3]
 
 
-def test_slow_tenant_on_crowded_keepers_skips_one_and_survives_the_freeze_of_each(new_cluster):
-    new_cluster.start(node_options={"keeper.crowded_logs": "1"})
+def test_slow_tenant_sends_each_commit_to_all_keepers_and_survives_the_freeze_of_each(new_cluster):
+    new_cluster.start()
     term = new_cluster.wait_for_primary()["term"]
 
     def count_syncs():
@@ -108,7 +108,7 @@ def test_slow_tenant_on_crowded_keepers_skips_one_and_survives_the_freeze_of_eac
             load.wait_for_progress(row_count=1000)
             return (count_syncs() - sync_count) / (len(load.acknowledged) - commit_count)
 
-        wait_until(lambda: measure_syncs_per_commit() < 2.4, "commits to skip a keeper")
+        wait_until(lambda: measure_syncs_per_commit() > 2.4, "commits to reach every keeper")
         for node in new_cluster.list_nodes("keeper"):
             frozen_processes = freeze_tree(node["pid"])
             load.wait_for_progress()
