@@ -136,6 +136,9 @@ inline truncate_log(keeper, new_length) {
 #ifdef TERM_CHECK
 #include "term_check.pml"
 #endif
+#ifdef COMMIT_REPORTS
+#include "commit_reports.pml"
+#endif
 
 /* With PARTITIONED, odd and even writers reach different majorities: a subset of the behaviors, in which
    counterexamples are found quickly. */
@@ -177,6 +180,11 @@ init {
 #ifdef TERM_CHECK
     run run_reader();
     for (keeper : 0 .. KEEPERS - 1) { run deliver_ping(keeper) }
+#endif
+#ifdef COMMIT_REPORTS
+    run count_reports();
+    for (keeper : 0 .. KEEPERS - 1) { run deliver_report(keeper) }
+    for (writer : REPLY_WRITER + 1 .. WRITERS) { run resolve_from_history(writer) }
 #endif
   }
 }

@@ -1,31 +1,13 @@
 """Checks spec/log.pml exhaustively with Spin, and that removing any safety rule breaks it."""
 
-import re
-import subprocess
-from pathlib import Path
-
 import pytest
 
-MODEL_PATH = Path(__file__).resolve().parents[2] / "spec/log.pml"
-
-
-def check_model(definitions, output_directory):
-    """Returns the verifier's output for the model with the given preprocessor definitions."""
-    commands = [
-        ["spin", *(f"-D{definition}" for definition in definitions.split()), "-a", MODEL_PATH],
-        ["gcc", "-O2", "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c"],
-        ["./pan", "-E", "-n", "-w25"],  # Processes wait forever for further requests, which -E allows.
-    ]
-    for command in commands:
-        output = subprocess.run(command, cwd=output_directory, check=True, stdout=subprocess.PIPE, text=True).stdout
-    return output
+from support.spin import check_model, is_exhaustive_without_errors
 
 
 @pytest.mark.parametrize("definitions", ["MEMBERSHIP TERM_CHECK LOG_SIZE=1", "WRITERS=3", "RECOVERY TERM_CHECK"])
 def test_promises_hold_in_every_state(definitions, tmp_path):
-    output = check_model(definitions, tmp_path)
-    assert "errors: 0" in output
-    assert not re.search("Search not completed|depth too small|out of memory", output)
+    assert is_exhaustive_without_errors(check_model(definitions, tmp_path))
 
 
 @pytest.mark.parametrize(
