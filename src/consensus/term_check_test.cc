@@ -31,7 +31,10 @@ class TermCheckTest : public testing::Test, public TermCheck::Output {
   }
 
   void send_watch(const std::string&, const proto::WatchLogsRequest&) override {}
-  void send_ping(const std::string& keeper_id, uint64_t ping_id) override { pings_[keeper_id] = ping_id; }
+  void send_ping(const std::string& keeper_id, const proto::Ping& ping) override {
+    pings_[keeper_id] = ping.id();
+    last_ping_ = ping;
+  }
   void report_progress(const TermCheck::Primary&) override { ++progress_count_; }
 
   [[nodiscard]] proto::LogState make_state(const std::string& keeper_id, Term term = kTerm) const {
@@ -56,6 +59,16 @@ class TermCheckTest : public testing::Test, public TermCheck::Output {
     for (const std::string& id : keeper_ids) check_.handle_pong(id, pings_.at(id), now_);
   }
 
+  void report_position(const std::string& keeper_id, uint64_t flush_lsn, Term term = kTerm,
+                       uint64_t generation = 1) {
+    proto::AppendAck position;
+    position.set_timeline(kTimeline.value);
+    position.set_term(term.value);
+    position.set_generation(generation);
+    position.set_flush_lsn(flush_lsn);
+    check_.handle_position(keeper_id, position);
+  }
+
   std::vector<std::string> poll_pinged_keepers() {
     pings_.clear();
     next_poll_time_ = check_.poll(now_);
@@ -66,6 +79,7 @@ class TermCheckTest : public testing::Test, public TermCheck::Output {
   }
 
   std::map<std::string, uint64_t> pings_;
+  proto::Ping last_ping_;
   int progress_count_ = 0;
   TimePoint now_ = TimePoint() + 1h;
   TimePoint next_poll_time_;
@@ -184,19 +198,87 @@ TEST_F(TermCheckTest, PingsQuorumFirstAndAllVotersWhenLate) {
   EXPECT_THAT(poll_pinged_keepers(), testing::UnorderedElementsAre("a", "c"));
 }
 
-TEST_F(TermCheckTest, RequestsWithinRoundIntervalShareOneRound) {
-  check_.set_round_interval(100us);
+TEST_F(TermCheckTest, RequestsDuringAnUnansweredRoundShareTheNextRound) {
   check_.request_ticket(primary_);
-  answer_pings(poll_pinged_keepers());
+  poll_pinged_keepers();
   const uint64_t ticket = check_.request_ticket(primary_);
   EXPECT_THAT(poll_pinged_keepers(), IsEmpty());
   EXPECT_EQ(check_.request_ticket(primary_), ticket);
-  ASSERT_EQ(next_poll_time_, now_ + 100us);
+  ASSERT_EQ(next_poll_time_, now_ + 250us);
 
   now_ = next_poll_time_;
-  answer_pings(poll_pinged_keepers());
+  const std::vector<std::string> keeper_ids = poll_pinged_keepers();
+  answer_pings(keeper_ids);
   EXPECT_TRUE(primary_.is_confirmed(ticket));
   EXPECT_EQ(check_.poll(now_), TimePoint::max());
+}
+
+TEST_F(TermCheckTest, SingleClientNeverWaitsForARound) {
+  for (int index = 0; index < 20; ++index) {
+    const uint64_t ticket = check_.request_ticket(primary_);
+    answer_pings(poll_pinged_keepers());
+    ASSERT_TRUE(primary_.is_confirmed(ticket));
+  }
+  EXPECT_THAT(last_ping_.timelines(), ElementsAre(kTimeline.value));
+}
+
+TEST_F(TermCheckTest, CommitsThePositionOfAQuorum) {
+  check_.request_commit(primary_, Lsn(200));
+  report_position("a", 300);
+  EXPECT_FALSE(primary_.is_committed(Lsn(1)));
+  report_position("b", 200);
+  EXPECT_EQ(primary_.get_commit_lsn(), Lsn(200));
+  EXPECT_EQ(progress_count_, 1);
+}
+
+TEST_F(TermCheckTest, IgnoresAPositionOfAnotherTermOrGeneration) {
+  report_position("a", 300);
+  report_position("b", 300, Term(6));
+  report_position("b", 300, Term(8));
+  report_position("c", 300, kTerm, 2);
+  EXPECT_EQ(primary_.get_commit_lsn(), Lsn());
+}
+
+TEST_F(TermCheckTest, IgnoresThePositionOfASupersededIncarnation) {
+  report_position("a", 300);
+  proto::LogState state = make_state("b");
+  (*state.mutable_incarnations())["a"] = 2;
+  check_.handle_state("b", state);
+  report_position("b", 300);
+  EXPECT_EQ(primary_.get_commit_lsn(), Lsn());
+
+  // The new incarnation counts, but not with its predecessor's position.
+  state.set_keeper_id("a");
+  check_.handle_state("a", state);
+  report_position("b", 310);
+  EXPECT_EQ(primary_.get_commit_lsn(), Lsn());
+}
+
+TEST_F(TermCheckTest, AsksEveryVoterForALateCommit) {
+  check_.request_ticket(primary_);
+  answer_pings(poll_pinged_keepers());
+  check_.request_commit(primary_, Lsn(200));
+  EXPECT_THAT(poll_pinged_keepers(), IsEmpty());
+  ASSERT_LT(next_poll_time_, now_ + kReportDuration);
+  now_ = next_poll_time_;
+  EXPECT_THAT(poll_pinged_keepers(), ElementsAre("a", "b", "c"));
+
+  check_.handle_commit_lsn(primary_, Lsn(200));
+  EXPECT_TRUE(primary_.is_committed(Lsn(200)));
+  EXPECT_EQ(check_.poll(now_), TimePoint::max());
+}
+
+TEST_F(TermCheckTest, AsksEveryVoterForALateCommitDuringContinuousReads) {
+  check_.request_ticket(primary_);
+  answer_pings(poll_pinged_keepers());
+  check_.request_commit(primary_, Lsn(200));
+  size_t max_pinged_count = 0;
+  for (const TimePoint end_time = now_ + kReportDuration; now_ <= end_time; now_ += 1ms) {
+    check_.request_ticket(primary_);
+    answer_pings(poll_pinged_keepers());
+    max_pinged_count = std::max(max_pinged_count, pings_.size());
+  }
+  EXPECT_EQ(max_pinged_count, 3);
 }
 
 TEST_F(TermCheckTest, RemovingLastPrimaryStopsWatching) {

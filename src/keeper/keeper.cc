@@ -188,6 +188,7 @@ void Keeper::handle_watch_logs(ConnectionId connection, const proto::WatchLogsRe
 }
 
 void Keeper::handle_ping(ConnectionId connection, const proto::Ping& ping) {
+  streams_.report_positions(connection, ping);
   proto::Pong pong;
   pong.set_id(ping.id());
   environment_.send_notification(connection, pong);

@@ -65,9 +65,6 @@ void NodeEnvironment::send_notification(ConnectionId connection, const google::p
   if (position == connections_.end()) return;
   const uint32_t type = compute_crc32c(message.GetDescriptor()->full_name());
   position->second->queue_frame(rpc::FrameKind::kNotification, type, 0, message, {});
-  // A proxy on this machine takes an empty socket as proof that no later term has been exposed.
-  if (position->second->is_local() && message.GetDescriptor() == proto::LogState::descriptor())
-    position->second->flush();
 }
 
 void NodeEnvironment::poll_peer(const proto::NodeAddress& peer, proto::PollPeerRequest request,

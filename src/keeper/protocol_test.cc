@@ -257,6 +257,34 @@ TEST_F(ProtocolTest, ExposesTermAndAnswersPingsWhileDiskIsStalled) {
   EXPECT_TRUE(cluster.run_until([&] { return states_.back().is_writer_silent(); }, 1500ms));
 }
 
+TEST_F(ProtocolTest, ReportsSyncsToAWatcherOnlyShortlyAfterItsPing) {
+  SimulatedWriter& writer = elect_writer();
+  const ConnectionId connection = watch_log();
+  proto::Ping ping;
+  ping.add_timelines(kTimeline.value);
+  hosts[0].get_keeper().handle_ping(connection, ping);
+  ASSERT_TRUE(commit_frames(writer, 1));
+  cluster.run_for(100ms);
+  ASSERT_EQ(acks_.size(), 2);
+  EXPECT_EQ(acks_.back().flush_lsn(), get_state(0).flush_lsn());
+
+  ASSERT_TRUE(commit_frames(writer, 1));
+  cluster.run_for(100ms);
+  EXPECT_EQ(acks_.size(), 2);
+}
+
+TEST_F(ProtocolTest, ReportsNoPositionOfATailThatPrecedesThePromisedTerm) {
+  SimulatedWriter& writer = elect_writer();
+  ASSERT_TRUE(commit_frames(writer, 3));
+  const ConnectionId connection = watch_log();
+  ASSERT_TRUE(is_granted(make_vote(5, 11)));
+  proto::Ping ping;
+  ping.set_requests_all_positions(true);
+  hosts[0].get_keeper().handle_ping(connection, ping);
+  cluster.run_for(10ms);
+  EXPECT_TRUE(acks_.empty());
+}
+
 TEST_F(ProtocolTest, NotifiesWatcherOfLogThatIsCreatedLater) {
   watch_log(TimelineId(77));
   EXPECT_EQ(states_.back().status(), proto::LogState::UNKNOWN);

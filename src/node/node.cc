@@ -12,7 +12,6 @@
 #include <thread>
 
 #include "common/file.h"
-#include "common/local_socket.h"
 #include "node/catalog_peers.h"
 #include "node/http_endpoint.h"
 #include "node/node_options.h"
@@ -173,8 +172,6 @@ Status run_node(const std::string& role, ServiceFactory make_service, Settings s
 
   configure_process(options);
   ASSIGN_OR_RETURN(auto listener, rpc::open_listener(node->executor, to_string(options.listen_address)));
-  ASSIGN_OR_RETURN(auto local_listener,
-                   listen_on_local_socket({node->listen_host, listener.local_endpoint().port()}));
   node->record.set_role(role);
   node->record.mutable_node()->set_id(options.id);
   node->record.mutable_node()->set_zone(options.zone);
@@ -197,7 +194,7 @@ Status run_node(const std::string& role, ServiceFactory make_service, Settings s
   if (options.http_address) RETURN_IF_ERROR(start_http_endpoint(*node, *service, options));
   spawn(node->executor,
         rpc::serve(std::make_shared<asio::ip::tcp::acceptor>(std::move(listener)), node->connection_executors,
-                   node->secret, node->router, options.max_rpc_connection_count, std::move(local_listener)));
+                   node->secret, node->router, options.max_rpc_connection_count));
   spawn(node->executor, register_in_catalog(node));
   spawn(node->executor, load_catalog_from_peers(node, options.catalog_peers));
   spawn(node->executor, stop_on_signal(signals, node, service));

@@ -12,11 +12,10 @@ constexpr int kMaxUnusedProbeCount = 100;
 }  // namespace
 
 KeeperStreams::KeeperStreams(Poller& poller, const TimePoint& now, rpc::Credential credential,
-                             const Options& options, ProgressHandler handle_progress)
+                             ProgressHandler handle_progress)
     : poller_(poller),
       now_(now),
       credential_(std::move(credential)),
-      options_(options),
       handle_progress_(std::move(handle_progress)) {}
 
 void KeeperStreams::send_watch(const std::string& keeper_id, const proto::WatchLogsRequest& request) {
@@ -32,38 +31,8 @@ void KeeperStreams::send_watch(const std::string& keeper_id, const proto::WatchL
   }
 }
 
-void KeeperStreams::send_ping(const std::string& keeper_id, uint64_t ping_id) {
+void KeeperStreams::send_ping(const std::string& keeper_id, const proto::Ping& ping) {
   Stream& stream = streams_.at(keeper_id);
-  const bool is_elided =
-      is_busy_ && (options_.has_read_lease || stream.channel->is_local()) && stream.elision.can_elide(now_);
-  if (!is_elided || stream.elision.needs_renewal(now_)) queue_ping(stream, ping_id);
-  has_unelided_ping_ |= !is_elided;
-  if (!is_elided) return;
-  if (std::exchange(stream.elided_ping_id, ping_id) == 0) elided_streams_.push_back(&stream);
-  stream.has_event = false;
-}
-
-void KeeperStreams::answer_elided_pings() {
-  std::erase_if(elided_streams_, [this](Stream* stream) {
-    if (stream->elision.can_elide(now_)) {
-      // Only a wait without an event proves that the socket was empty and open.
-      if (!options_.has_read_lease && (std::exchange(stream->has_event, false) || !poller_.has_all_events()))
-        return false;
-      term_check_.handle_pong(stream->keeper_id, stream->elided_ping_id, now_);
-      ++unreported_elision_count_;
-    } else if (stream->channel && stream->elided_ping_id > stream->sent_ping_id) {
-      queue_ping(*stream, stream->elided_ping_id);
-    }
-    stream->elided_ping_id = 0;
-    return true;
-  });
-}
-
-void KeeperStreams::queue_ping(Stream& stream, uint64_t ping_id) {
-  stream.sent_ping_id = ping_id;
-  stream.elision.record_ping(ping_id, now_);
-  proto::Ping ping;
-  ping.set_id(ping_id);
   stream.channel->queue_notification(ping);
   unflushed_streams_.push_back(&stream);
   ++unreported_ping_count_;
@@ -71,11 +40,7 @@ void KeeperStreams::queue_ping(Stream& stream, uint64_t ping_id) {
 
 TimePoint KeeperStreams::flush() {
   for (Stream* stream : std::exchange(new_streams_, {})) open_stream(*stream);
-  has_unelided_ping_ = false;
-  const size_t previous_elided_count = elided_streams_.size();
   TimePoint next_time = term_check_.poll(now_);
-  if (elided_streams_.size() > previous_elided_count && !has_unelided_ping_) term_check_.allow_next_round();
-  if (!elided_streams_.empty()) next_time = now_;
   while (!unflushed_streams_.empty()) {
     Stream& stream = *unflushed_streams_.back();
     unflushed_streams_.pop_back();
@@ -104,7 +69,6 @@ void KeeperStreams::probe_keepers() {
     stream.unused_probe_count = is_used ? 0 : stream.unused_probe_count + 1;
     if (stream.unused_probe_count > kMaxUnusedProbeCount) {
       close_stream(stream, absl::CancelledError("no session needs the keeper"));
-      std::erase(elided_streams_, &stream);
       entry = streams_.erase(entry);
       continue;
     }
@@ -114,20 +78,15 @@ void KeeperStreams::probe_keepers() {
     if (!stream.channel) open_stream(stream);
     ++entry;
   }
-  // These pings are real, because they measure round-trip times and find dead streams.
-  const bool was_busy = std::exchange(is_busy_, false);
   term_check_.ping_all_keepers(now_);
-  is_busy_ = was_busy;
-  elision_counter_.Increment(static_cast<double>(std::exchange(unreported_elision_count_, 0)));
+  position_counter_.Increment(static_cast<double>(std::exchange(unreported_position_count_, 0)));
   ping_counter_.Increment(static_cast<double>(std::exchange(unreported_ping_count_, 0)));
 }
 
 void KeeperStreams::open_stream(Stream& stream) {
   const auto* keeper = term_check_.get_watch_table().find_keeper(stream.keeper_id);
   if (keeper == nullptr) return;
-  auto channel = options_.has_local_sockets
-                     ? rpc::Channel::connect_preferring_local(keeper->address, credential_)
-                     : rpc::Channel::connect(keeper->address, credential_);
+  auto channel = rpc::Channel::connect(keeper->address, credential_);
   const Status status =
       channel.ok() ? poller_.add_descriptor(channel->get_descriptor(), EPOLLIN, stream) : channel.status();
   if (!status.ok()) {
@@ -144,13 +103,11 @@ void KeeperStreams::close_stream(Stream& stream, const Status& reason) {
   if (!stream.channel) return;
   spdlog::debug("the term check stream to {} closed: {}", stream.keeper_id, reason);
   stream.channel.reset();
-  stream.elision.reset();
   term_check_.handle_disconnect(stream.keeper_id);
 }
 
 void KeeperStreams::handle_stream_events(Stream& stream, uint32_t events) {
   if (!stream.channel) return;
-  stream.has_event = true;
   if (const Status status = events == EPOLLOUT ? OkStatus() : receive_frames(stream); !status.ok()) {
     close_stream(stream, status);
   } else if ((events & EPOLLOUT) != 0 || stream.channel->has_pending_output()) {
@@ -167,12 +124,15 @@ Status KeeperStreams::receive_frames(Stream& stream) {
     if (frame->holds<proto::Pong>()) {
       proto::Pong pong;
       RETURN_IF_ERROR(frame->parse(pong));
-      stream.elision.record_pong(pong.id());
       term_check_.handle_pong(stream.keeper_id, pong.id(), now_);
+    } else if (frame->holds<proto::AppendAck>()) {
+      proto::AppendAck position;
+      RETURN_IF_ERROR(frame->parse(position));
+      term_check_.handle_position(stream.keeper_id, position);
+      ++unreported_position_count_;
     } else {
       proto::LogState state;
       RETURN_IF_ERROR(frame->parse(state));
-      stream.elision.reset();
       term_check_.handle_state(stream.keeper_id, state);
     }
   }

@@ -7,8 +7,6 @@
 #include <vector>
 
 #include "consensus/term_check.h"
-#include "proxy/options.h"
-#include "proxy/ping_elision.h"
 #include "proxy/poller.h"
 #include "rpc/channel.h"
 #include "runtime/metrics.h"
@@ -22,18 +20,13 @@ class KeeperStreams final : private consensus::TermCheck::Output {
   using ProgressHandler = std::function<void(const consensus::TermCheck::Primary&)>;
 
   /// `now` is the loop's clock reading for the current iteration.
-  KeeperStreams(Poller& poller, const TimePoint& now, rpc::Credential credential, const Options& options,
+  KeeperStreams(Poller& poller, const TimePoint& now, rpc::Credential credential,
                 ProgressHandler handle_progress);
 
   [[nodiscard]] consensus::TermCheck& get_term_check() { return term_check_; }
 
   /// Opens new streams and sends the pings that are due. Returns when to call it again.
   TimePoint flush();
-  /// Answers the pings that flush elided. Call it after each wait of the poller, once its events have been
-  /// dispatched.
-  void answer_elided_pings();
-  /// Only a busy loop elides pings. Otherwise they overlap the execution and cost little.
-  void set_busy(bool is_busy) { is_busy_ = is_busy; }
   /// Pings every keeper, reconnects failed streams and closes unused ones. Call it periodically, and not
   /// from a Poller::Listener.
   void probe_keepers();
@@ -50,19 +43,12 @@ class KeeperStreams final : private consensus::TermCheck::Output {
     int unused_probe_count = 0;
     /// Level-triggered, because Channel does not tell whether a read drained the socket.
     uint32_t events = 0;
-    PingElision elision;
-    uint64_t sent_ping_id = 0;
-    /// The latest elided ping that is unanswered, or 0.
-    uint64_t elided_ping_id = 0;
-    /// Whether the socket had an event in the wait after elided_ping_id was set.
-    bool has_event = false;
   };
 
   void send_watch(const std::string& keeper_id, const proto::WatchLogsRequest& request) override;
-  void send_ping(const std::string& keeper_id, uint64_t ping_id) override;
+  void send_ping(const std::string& keeper_id, const proto::Ping& ping) override;
   void report_progress(const consensus::TermCheck::Primary& primary) override { handle_progress_(primary); }
 
-  void queue_ping(Stream& stream, uint64_t ping_id);
   void open_stream(Stream& stream);
   void close_stream(Stream& stream, const Status& reason);
   void handle_stream_events(Stream& stream, uint32_t events);
@@ -72,21 +58,17 @@ class KeeperStreams final : private consensus::TermCheck::Output {
   Poller& poller_;
   const TimePoint& now_;
   rpc::Credential credential_;
-  const Options& options_;
-  bool is_busy_ = false;
-  bool has_unelided_ping_ = false;
   ProgressHandler handle_progress_;
   consensus::TermCheck term_check_{*this};
   std::map<std::string, Stream> streams_;
   std::vector<Stream*> new_streams_;
   std::vector<Stream*> unflushed_streams_;
-  std::vector<Stream*> elided_streams_;
   uint64_t unreported_ping_count_ = 0;
-  uint64_t unreported_elision_count_ = 0;
+  uint64_t unreported_position_count_ = 0;
   prometheus::Counter& ping_counter_ =
       metrics::get_counter("baton_proxy_pings_total", "Pings sent to keepers.");
-  prometheus::Counter& elision_counter_ =
-      metrics::get_counter("baton_proxy_elided_pings_total", "Pings that were answered without a message.");
+  prometheus::Counter& position_counter_ = metrics::get_counter(
+      "baton_proxy_keeper_positions_total", "Synced WAL positions that keepers reported.");
 };
 
 }  // namespace baton::proxy

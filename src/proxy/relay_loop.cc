@@ -15,8 +15,6 @@ constexpr Duration kFlushTimeout = 60s;
 constexpr Duration kCloseTimeout = 1s;
 /// Packets to a compute that go unanswered for this long make the proxy probe it.
 constexpr Duration kSuspicionTime = 700ms;
-/// Each further active session lengthens the interval between rounds of pings by this much.
-constexpr Duration kPingIntervalPerSession = 10us;
 /// A loop is busy after a tick with this many turns of its sessions; a request takes two or three.
 constexpr size_t kBusyRelayCount = 400;
 constexpr uint32_t kSocketEvents = EPOLLIN | EPOLLRDHUP | EPOLLET;
@@ -82,7 +80,7 @@ RelayLoop::RelayLoop(Options options, rpc::Credential credential, SessionRegistr
     : options_(std::move(options)),
       registry_(registry),
       suspect_primary_(std::move(suspect_primary)),
-      keepers_(poller_, now_, std::move(credential), options_,
+      keepers_(poller_, now_, std::move(credential),
                [this](const auto& primary) { handle_progress(primary); }),
       scratch_(kScratchBytes) {}
 
@@ -116,7 +114,6 @@ void RelayLoop::run() {
     const TimePoint wake_up_time = std::min(keepers_.flush(), last_tick_time_ + kTickInterval);
     wait_for_events(scheduled_entries_.empty() ? wake_up_time : now_);
     poller_.dispatch_events();
-    keepers_.answer_elided_pings();
     if (has_new_sessions_) adopt_new_sessions();
     relay_scheduled_entries();
   }
@@ -203,7 +200,6 @@ void RelayLoop::relay_entry(Entry& entry) {
   if (has_more_work) schedule_entry(entry);
   if (session.has_held_replies() && !std::exchange(entry.is_waiting, true)) {
     entry.group->waiting_entries.push_back(&entry);
-    ping_pacer_.record_held_reply();
   }
 }
 
@@ -242,14 +238,11 @@ void RelayLoop::run_tick() {
   }
   const size_t relay_count = std::exchange(relay_count_, 0);
   is_busy_ = relay_count >= kBusyRelayCount;
-  keepers_.set_busy(is_busy_);
   keepers_.probe_keepers();
 
-  int64_t active_count = 0;
   for (const auto& [entry, owner] : entries_) {
     const uint64_t ticket = entry->session.get_last_ticket();
     if (std::exchange(entry->ticket_at_last_tick, ticket) != ticket) {
-      ++active_count;
       entry->unresponsive_time = Duration::zero();
     } else {
       entry->session.shrink_buffers();
@@ -258,10 +251,6 @@ void RelayLoop::run_tick() {
     enforce_timeouts(*entry, elapsed);
     if (drain_phase_ != DrainPhase::kNone) schedule_entry(*entry);
   }
-  // A single session has nobody to share a round with, so its pings are never delayed.
-  const Duration min_interval =
-      std::min(std::max<int64_t>(active_count - 1, 0) * kPingIntervalPerSession, options_.max_ping_interval);
-  keepers_.get_term_check().set_round_interval(ping_pacer_.update_interval(min_interval, relay_count));
 }
 
 /// A commit can wait for a quorum long after its own term check passed, so outages need their own probes.

@@ -12,7 +12,6 @@
 
 #include "proxy/keeper_streams.h"
 #include "proxy/options.h"
-#include "proxy/ping_pacer.h"
 #include "proxy/session.h"
 
 namespace baton::proxy {
@@ -80,7 +79,6 @@ class RelayLoop {
   TimePoint now_;
   TimePoint last_tick_time_;
   KeeperStreams keepers_;
-  PingPacer ping_pacer_;
   std::vector<char> scratch_;
 
   absl::flat_hash_map<Entry*, std::unique_ptr<Entry>> entries_;

@@ -38,7 +38,7 @@ class SessionTest : public testing::Test, public consensus::TermCheck::Output {
   }
 
   void send_watch(const std::string&, const proto::WatchLogsRequest&) override {}
-  void send_ping(const std::string&, uint64_t ping_id) override { last_ping_id_ = ping_id; }
+  void send_ping(const std::string&, const proto::Ping& ping) override { last_ping_id_ = ping.id(); }
   void report_progress(const consensus::TermCheck::Primary&) override {}
 
   static std::unique_ptr<Transport> open_pair(FileDescriptor& peer) {

@@ -8,7 +8,7 @@
 #include <cerrno>
 #include <cstring>
 
-#include "common/local_socket.h"
+#include "common/address.h"
 
 namespace baton::rpc {
 namespace {
@@ -58,17 +58,6 @@ StatusOr<Channel> Channel::connect(std::string_view address, const Credential& c
     channel.tls_ = std::make_unique<TlsSession>(credential);
     RETURN_IF_ERROR(channel.tls_->encrypt(channel.plaintext_, channel.output_));
   }
-  append_handshake(channel.get_frame_output(), credential);
-  return channel;
-}
-
-StatusOr<Channel> Channel::connect_preferring_local(std::string_view address, const Credential& credential) {
-  ASSIGN_OR_RETURN(const HostPort peer, parse_address(address));
-  std::optional<FileDescriptor> local_socket = connect_local_socket(peer);
-  if (!local_socket) return connect(address, credential);
-  Channel channel;
-  channel.socket_ = *std::move(local_socket);
-  channel.is_local_ = true;
   append_handshake(channel.get_frame_output(), credential);
   return channel;
 }

@@ -18,11 +18,7 @@ class Channel {
   /// Starts connecting and queues the handshake; frames may be queued at once. Blocks only to
   /// resolve a host name.
   static StatusOr<Channel> connect(std::string_view address, const Credential& credential);
-  /// The same, but through the peer's Unix socket if it has one (common/local_socket.h).
-  static StatusOr<Channel> connect_preferring_local(std::string_view address, const Credential& credential);
 
-  /// Whether this is a Unix socket, whose bytes are readable as soon as the peer's write returns.
-  [[nodiscard]] bool is_local() const { return is_local_; }
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
   [[nodiscard]] size_t get_pending_output_bytes() const {
     return plaintext_.size() + output_.size() - sent_bytes_;
@@ -54,7 +50,6 @@ class Channel {
   Status write_output();
 
   FileDescriptor socket_;
-  bool is_local_ = false;
   /// Null on loopback.
   std::unique_ptr<TlsSession> tls_;
   /// Frames that await encryption.

@@ -70,14 +70,10 @@ struct Connection::PendingCall {
   std::optional<Status> result;
 };
 
-Connection::Connection(StreamSocket socket, std::shared_ptr<const Router> router, size_t max_frame_bytes)
+Connection::Connection(tcp::socket socket, std::shared_ptr<const Router> router, size_t max_frame_bytes)
     : socket_(std::move(socket)), router_(std::move(router)), reader_(max_frame_bytes) {
   error_code error;
-  const auto peer = socket_.remote_endpoint(error);
-  is_local_ = peer.protocol().family() == AF_UNIX;
-  if (is_local_) return;
-  tcp::endpoint endpoint;
-  std::memcpy(endpoint.data(), peer.data(), std::min(peer.size(), endpoint.capacity()));
+  const tcp::endpoint endpoint = socket_.remote_endpoint(error);
   peer_address_ = to_string(HostPort{endpoint.address().to_string(), endpoint.port()});
 }
 
@@ -92,7 +88,7 @@ Task<StatusOr<ConnectionPtr>> Connection::connect(std::string address, Credentia
   co_return connection;
 }
 
-ConnectionPtr Connection::accept(StreamSocket socket, const ClusterSecret& secret,
+ConnectionPtr Connection::accept(tcp::socket socket, const ClusterSecret& secret,
                                  std::shared_ptr<const Router> router) {
   configure_socket(socket.native_handle());
   auto connection = std::make_shared<Connection>(std::move(socket), std::move(router), kMaxHandshakeBytes);

@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <boost/asio/generic/stream_protocol.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <functional>
 #include <memory>
@@ -17,9 +16,6 @@
 namespace baton::rpc {
 
 class Router;
-
-/// A TCP or Unix socket.
-using StreamSocket = asio::generic::stream_protocol::socket;
 
 /// Resolves "host:port" without blocking the caller's event loop.
 Task<StatusOr<asio::ip::tcp::endpoint>> resolve_address(std::string address);
@@ -43,7 +39,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
                                                              Duration timeout,
                                                              std::shared_ptr<const Router> router = {});
   /// Serves an accepted socket until it closes.
-  static std::shared_ptr<Connection> accept(StreamSocket socket, const ClusterSecret& secret,
+  static std::shared_ptr<Connection> accept(asio::ip::tcp::socket socket, const ClusterSecret& secret,
                                             std::shared_ptr<const Router> router);
 
   /// Queues a notification; does nothing once the connection is closed.
@@ -78,8 +74,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void close(const Status& reason);
   void add_close_handler(std::function<void(const Status&)> handler);
 
-  /// Whether this is a Unix socket.
-  [[nodiscard]] bool is_local() const { return is_local_; }
   [[nodiscard]] bool is_open() const { return close_reason_.ok(); }
   [[nodiscard]] size_t get_pending_output_bytes() const {
     return plaintext_.size() + output_.size() + output_in_flight_.size();
@@ -90,7 +84,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   [[nodiscard]] TimelineId get_peer_timeline() const { return peer_timeline_; }
   [[nodiscard]] Executor get_executor() { return socket_.get_executor(); }
 
-  Connection(StreamSocket socket, std::shared_ptr<const Router> router, size_t max_frame_bytes);
+  Connection(asio::ip::tcp::socket socket, std::shared_ptr<const Router> router, size_t max_frame_bytes);
 
  private:
   struct PendingCall;
@@ -106,10 +100,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void complete_call(const Frame& frame);
   void schedule_flush();
 
-  StreamSocket socket_;
+  asio::ip::tcp::socket socket_;
   std::shared_ptr<const Router> router_;
-  std::string peer_address_ = "a local process";
-  bool is_local_ = false;
+  std::string peer_address_;
   /// Set until the peer's handshake has been verified.
   std::optional<ClusterSecret> handshake_secret_;
   TimelineId peer_timeline_;

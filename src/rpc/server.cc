@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <atomic>
-#include <boost/asio/local/stream_protocol.hpp>
 #include <boost/asio/redirect_error.hpp>
 
 #include "common/address.h"
@@ -25,14 +24,11 @@ StatusOr<tcp::acceptor> open_listener(const Executor& executor, std::string_view
   }
 }
 
-namespace {
-
-template <class Acceptor, class Handler>
-Task<> run_accept_loop(std::shared_ptr<Acceptor> listener, std::vector<Executor> executors,
-                       Handler handle_socket) {
+Task<> accept_sockets(std::shared_ptr<tcp::acceptor> listener, std::vector<Executor> executors,
+                      std::function<void(tcp::socket)> handle_socket) {
   for (size_t index = 0; listener->is_open(); ++index) {
     const Executor& executor = executors[index % executors.size()];
-    typename Acceptor::protocol_type::socket socket(executor);
+    tcp::socket socket(executor);
     boost::system::error_code error;
     co_await listener->async_accept(socket, asio::redirect_error(asio::use_awaitable, error));
     if (!error) {
@@ -45,19 +41,11 @@ Task<> run_accept_loop(std::shared_ptr<Acceptor> listener, std::vector<Executor>
   }
 }
 
-}  // namespace
-
-Task<> accept_sockets(std::shared_ptr<tcp::acceptor> listener, std::vector<Executor> executors,
-                      std::function<void(tcp::socket)> handle_socket) {
-  return run_accept_loop(std::move(listener), std::move(executors), std::move(handle_socket));
-}
-
 Task<> serve(std::shared_ptr<tcp::acceptor> listener, std::vector<Executor> executors, ClusterSecret secret,
-             std::shared_ptr<const Router> router, size_t max_connection_count,
-             FileDescriptor local_listener) {
+             std::shared_ptr<const Router> router, size_t max_connection_count) {
   const auto count = std::make_shared<std::atomic<size_t>>();
   const auto handle_socket = [secret = std::move(secret), router = std::move(router), count,
-                              max_connection_count](StreamSocket socket) {
+                              max_connection_count](tcp::socket socket) {
     const ConnectionPtr connection = Connection::accept(std::move(socket), secret, router);
     connection->add_close_handler([count](const Status&) { --*count; });
     if (++*count <= max_connection_count) return;
@@ -69,13 +57,7 @@ Task<> serve(std::shared_ptr<tcp::acceptor> listener, std::vector<Executor> exec
     connection->flush();
     connection->close(refusal);
   };
-  if (local_listener.is_open()) {
-    using Protocol = asio::local::stream_protocol;
-    auto acceptor =
-        std::make_shared<Protocol::acceptor>(listener->get_executor(), Protocol(), local_listener.release());
-    spawn(listener->get_executor(), run_accept_loop(std::move(acceptor), executors, handle_socket));
-  }
-  return run_accept_loop(std::move(listener), std::move(executors), handle_socket);
+  return accept_sockets(std::move(listener), std::move(executors), handle_socket);
 }
 
 }  // namespace baton::rpc

@@ -6,7 +6,6 @@
 #include <string_view>
 #include <vector>
 
-#include "common/file.h"
 #include "rpc/router.h"
 
 namespace baton::rpc {
@@ -23,6 +22,6 @@ Task<> accept_sockets(std::shared_ptr<asio::ip::tcp::acceptor> listener, std::ve
 /// A connection beyond `max_connection_count` is closed at once.
 Task<> serve(std::shared_ptr<asio::ip::tcp::acceptor> listener, std::vector<Executor> executors,
              ClusterSecret secret, std::shared_ptr<const Router> router,
-             size_t max_connection_count = SIZE_MAX, FileDescriptor local_listener = {});
+             size_t max_connection_count = SIZE_MAX);
 
 }  // namespace baton::rpc

@@ -48,12 +48,8 @@ void Stream::send_watch(const proto::WatchLogsRequest& request) {
   send_request([request](Keeper& keeper, keeper::ConnectionId id) { keeper.handle_watch_logs(id, request); });
 }
 
-void Stream::send_ping(uint64_t ping_id) {
-  send_request([ping_id](Keeper& keeper, keeper::ConnectionId id) {
-    proto::Ping ping;
-    ping.set_id(ping_id);
-    keeper.handle_ping(id, ping);
-  });
+void Stream::send_ping(const proto::Ping& ping) {
+  send_request([ping](Keeper& keeper, keeper::ConnectionId id) { keeper.handle_ping(id, ping); });
 }
 
 void Stream::send_response(std::function<void()> action) {
@@ -105,7 +101,7 @@ Stream* KeeperStreams::request_stream(const std::string& keeper_id) {
 void KeeperStreams::probe_streams() {
   for (const auto& [keeper_id, stream] : streams_) {
     if (stream == nullptr) continue;
-    is_keeper_needed(keeper_id) ? stream->send_ping(0) : reconnect_keeper(keeper_id);
+    is_keeper_needed(keeper_id) ? stream->send_ping({}) : reconnect_keeper(keeper_id);
   }
 }
 

@@ -21,7 +21,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
   void close();
   void send_request(Request request);
   void send_watch(const proto::WatchLogsRequest& request);
-  void send_ping(uint64_t ping_id);
+  void send_ping(const proto::Ping& ping);
   /// Called in the keeper's process; runs `action` in the client's.
   void send_response(std::function<void()> action);
 

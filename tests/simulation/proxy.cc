@@ -30,6 +30,8 @@ void Proxy::handle_connect(const std::string& keeper_id) { term_check_.handle_co
 void Proxy::handle_message(const std::string& keeper_id, const Message& message) {
   if (const auto* pong = dynamic_cast<const proto::Pong*>(&message)) {
     term_check_.handle_pong(keeper_id, pong->id(), world_.get_time());
+  } else if (const auto* position = dynamic_cast<const proto::AppendAck*>(&message)) {
+    term_check_.handle_position(keeper_id, *position);
   } else {
     term_check_.handle_state(keeper_id, dynamic_cast<const proto::LogState&>(message));
   }
@@ -45,8 +47,8 @@ void Proxy::send_watch(const std::string& keeper_id, const proto::WatchLogsReque
   if (Stream* stream = request_stream(keeper_id)) stream->send_watch(request);
 }
 
-void Proxy::send_ping(const std::string& keeper_id, uint64_t ping_id) {
-  request_stream(keeper_id)->send_ping(ping_id);
+void Proxy::send_ping(const std::string& keeper_id, const proto::Ping& ping) {
+  request_stream(keeper_id)->send_ping(ping);
 }
 
 void Proxy::report_progress(const consensus::TermCheck::Primary& primary) {

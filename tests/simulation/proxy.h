@@ -34,7 +34,7 @@ class Proxy : public Process, private KeeperStreams, private consensus::TermChec
   void handle_message(const std::string& keeper_id, const Message& message) override;
   void handle_disconnect(const std::string& keeper_id) override;
   void send_watch(const std::string& keeper_id, const proto::WatchLogsRequest& request) override;
-  void send_ping(const std::string& keeper_id, uint64_t ping_id) override;
+  void send_ping(const std::string& keeper_id, const proto::Ping& ping) override;
   void report_progress(const consensus::TermCheck::Primary& primary) override;
 
   void run_reads();

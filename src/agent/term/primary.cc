@@ -80,11 +80,9 @@ Task<Status> Primary::start_term() {
   }
   start_election();
   CO_RETURN_IF_ERROR(co_await driver_->wait_for_phase(Phase::kCommittingTail));
-  const TimePoint lease_expiry_time = Clock::now() + consensus::kReadLeaseWait;
   compute_->prestart();
   CO_RETURN_IF_ERROR(co_await start_compute());
   CO_RETURN_IF_ERROR(co_await provision_compute());
-  if (Clock::now() < lease_expiry_time) co_await sleep_for(lease_expiry_time - Clock::now());
   proto::Writer writer = describe_writer();
   writer.set_address(compute_->get_info().address());
   writer.set_pid(compute_->get_pid());

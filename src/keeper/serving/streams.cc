@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "consensus/quorum.h"
+#include "consensus/term_check.h"
 
 namespace baton::keeper {
 namespace {
@@ -82,8 +83,7 @@ void Streams::remove_connection(ConnectionId connection) {
 }
 
 void Streams::bind_writer(ConnectionId connection, TimelineId timeline, Term term) {
-  std::ranges::find(subscriptions_[timeline].subscribers, connection, &Subscriber::connection)->writer_term =
-      term;
+  find_subscriber(connection, timeline)->writer_term = term;
 }
 
 bool Streams::is_writer(ConnectionId connection, TimelineId timeline, Term term) const {
@@ -107,7 +107,7 @@ void Streams::publish(const Log& log) {
 }
 
 void Streams::publish_incarnation(const std::string& keeper_id) {
-  for (const auto& [timeline, subscription] : subscriptions_) {
+  for (auto& [timeline, subscription] : subscriptions_) {
     const Log* log = store_.find_log(timeline);
     if (log != nullptr && consensus::is_listed(log->acceptor.get_configuration(), keeper_id)) {
       notify_subscribers(timeline, subscription);
@@ -120,6 +120,7 @@ void Streams::send_acks(Log& log) {
   if (subscription == subscriptions_.end() || !can_acknowledge(log)) return;
   const TimePoint now = environment_.get_time();
   for (Subscriber& subscriber : subscription->second.subscribers) {
+    if (now < subscriber.report_end_time) report_position(subscriber, log);
     if (subscriber.writer_term != log.acceptor.get_term() || subscriber.writer_term == Term()) continue;
     const bool has_pressure = now >= subscriber.next_pressure_time;
     if (has_pressure) subscriber.next_pressure_time = now + kPressureInterval;
@@ -132,9 +133,40 @@ void Streams::send_ack_with_pressure(ConnectionId connection, Log& log, bool has
   if (can_acknowledge(log)) send_ack(connection, log, has_gap, true);
 }
 
-void Streams::notify_subscribers(TimelineId timeline, const Subscription& subscription) {
+void Streams::report_positions(ConnectionId connection, const proto::Ping& ping) {
+  const auto report_log = [&](TimelineId timeline, TimePoint end_time) {
+    Subscriber* subscriber = find_subscriber(connection, timeline);
+    Log* log = store_.find_log(timeline);
+    if (subscriber == nullptr || log == nullptr) return;
+    subscriber->report_end_time = std::max(subscriber->report_end_time, end_time);
+    if (can_acknowledge(*log)) report_position(*subscriber, *log);
+  };
+  for (const uint64_t timeline : ping.timelines())
+    report_log(TimelineId(timeline), environment_.get_time() + consensus::kReportDuration);
+  if (!ping.requests_all_positions()) return;
+  for (const TimelineId timeline : timelines_by_connection_[connection])
+    report_log(timeline, TimePoint::min());
+}
+
+void Streams::report_position(Subscriber& subscriber, Log& log) {
+  if (log.flush_lsn == subscriber.reported_lsn || log.get_position().last_log_term != log.acceptor.get_term())
+    return;
+  subscriber.reported_lsn = log.flush_lsn;
+  send_ack(subscriber.connection, log, false, false);
+}
+
+Streams::Subscriber* Streams::find_subscriber(ConnectionId connection, TimelineId timeline) {
+  const auto subscription = subscriptions_.find(timeline);
+  if (subscription == subscriptions_.end()) return nullptr;
+  std::vector<Subscriber>& subscribers = subscription->second.subscribers;
+  const auto subscriber = std::ranges::find(subscribers, connection, &Subscriber::connection);
+  return subscriber == subscribers.end() ? nullptr : &*subscriber;
+}
+
+void Streams::notify_subscribers(TimelineId timeline, Subscription& subscription) {
   const proto::LogState state = make_state(timeline, false);
-  for (const Subscriber& subscriber : subscription.subscribers) {
+  for (Subscriber& subscriber : subscription.subscribers) {
+    subscriber.reported_lsn = Lsn();
     environment_.send_notification(subscriber.connection, state);
   }
 }

@@ -42,9 +42,12 @@ class Streams {
   /// Notifies the subscribers of the logs that `keeper_id` belongs to.
   void publish_incarnation(const std::string& keeper_id);
 
-  /// Acknowledges flush_lsn to the log's writers, provided that their term's history is durable.
+  /// Acknowledges flush_lsn to the log's writers and to the watchers that asked for it, provided that the
+  /// history of the promised term is durable.
   void send_acks(Log& log);
   void send_ack_with_pressure(ConnectionId connection, Log& log, bool has_gap);
+  /// Sends the positions that `ping` asks for.
+  void report_positions(ConnectionId connection, const proto::Ping& ping);
 
  private:
   /// The fields of a LogState whose change is notified, apart from the incarnations.
@@ -54,13 +57,19 @@ class Streams {
     /// 0 unless the connection has attached.
     Term writer_term;
     TimePoint next_pressure_time;
+    /// Each sync is reported until this time.
+    TimePoint report_end_time = TimePoint::min();
+    /// The last position reported since the last LogState.
+    Lsn reported_lsn;
   };
   struct Subscription {
     std::vector<Subscriber> subscribers;
     Summary summary;
   };
 
-  void notify_subscribers(TimelineId timeline, const Subscription& subscription);
+  void notify_subscribers(TimelineId timeline, Subscription& subscription);
+  void report_position(Subscriber& subscriber, Log& log);
+  Subscriber* find_subscriber(ConnectionId connection, TimelineId timeline);
   void send_ack(ConnectionId connection, Log& log, bool has_gap, bool has_pressure);
 
   const Options& options_;

@@ -17,6 +17,9 @@ struct OutcomeQuery {
   /// The least value that TermCheck::Primary::get_commit_lsn had when one of the requests was first sent to
   /// that compute. 0 stands for the start of the term.
   Lsn start_lsn;
+  /// Set if the term continues: a position on a quorum, above every record of the sessions. The resolver then
+  /// waits for no later term, and returns this position as the end.
+  std::optional<Lsn> end_lsn;
   absl::flat_hash_set<uint64_t> session_keys;
   /// Keepers in this zone are read first.
   std::string zone;

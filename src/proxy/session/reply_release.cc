@@ -22,7 +22,7 @@ void ClientSession::handle_reply(const ReplyChunk& chunk) {
                           .portability = chunk.portability,
                           .consumed_input_bytes = chunk.consumed_input_bytes,
                           .state_changes = std::exchange(next_state_changes_, {})});
-  if (primary_ != nullptr) consensus::TermCheck::request_commit(*primary_, chunk.dependency_lsn);
+  if (primary_ != nullptr) term_check_->request_commit(*primary_, chunk.dependency_lsn);
   release_replies();
 }
 
