@@ -4,9 +4,13 @@
 #include "compute/full_disk.h"
 #include "compute/huge_pages.h"
 #include "compute/log/backpressure.h"
+#include "compute/log/bulk_window.h"
 #include "compute/log/id_durability.h"
+#include "compute/log/outside_effects.h"
 #include "compute/log/proposer_worker.h"
 #include "compute/log/quorum_flush.h"
+#include "compute/log/reply_dependency.h"
+#include "compute/log/request_log.h"
 #include "compute/replica/replay_progress.h"
 #include "compute/replica/wal_receiver.h"
 #include "compute/sandbox.h"
@@ -58,7 +62,11 @@ void init_compute() {
   }
   init_quorum_flush();
   init_backpressure();
+  init_bulk_window();
   init_id_durability();
+  init_reply_dependency();
+  init_request_log();
+  init_outside_effects();
   init_commit_visibility();
   register_proposer_worker();
   // Only a primary defines every parameter. The controller relies on this to refuse a misspelled name.

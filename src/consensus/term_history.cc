@@ -67,4 +67,15 @@ Lsn find_divergence_lsn(const TermHistory& left, const TermHistory& right) {
   return {};
 }
 
+StatusOr<std::optional<TermExtent>> find_final_extent(const TermHistory& history, Lsn commit_lsn, Term term) {
+  const auto successor = std::find_if(history.begin(), history.end(), [&](const proto::TermStart& entry) {
+    return Term(entry.term()) > term;
+  });
+  // Until a byte of a later term is committed, another election can adopt a longer tail of `term`.
+  if (successor == history.end() || commit_lsn <= Lsn(successor->start_lsn())) return std::nullopt;
+  if (successor == history.begin() || Term(std::prev(successor)->term()) != term)
+    return make_error(StatusCode::kOutOfRange, "the term history does not list term {}", term);
+  return TermExtent{Lsn(std::prev(successor)->start_lsn()), Lsn(successor->start_lsn())};
+}
+
 }  // namespace baton::consensus

@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <optional>
 
 #include "common/ids.h"
 #include "protocol/keeper.pb.h"
@@ -44,5 +45,17 @@ LogPosition get_log_position(const TermHistory& history, Lsn flush_lsn);
 /// Returns the position up to which logs that follow the two histories have the same bytes: kMaxLsn for
 /// equal histories, and 0 without a common term.
 Lsn find_divergence_lsn(const TermHistory& left, const TermHistory& right);
+
+struct TermExtent {
+  Lsn start_lsn;
+  Lsn end_lsn;
+
+  bool operator==(const TermExtent&) const = default;
+};
+
+/// Returns the WAL of `term` that every future log contains, or nullopt while an election can still change
+/// it. `commit_lsn` is committed in `history`. Returns OutOfRange if the committed history does not list the
+/// term.
+StatusOr<std::optional<TermExtent>> find_final_extent(const TermHistory& history, Lsn commit_lsn, Term term);
 
 }  // namespace baton::consensus

@@ -25,6 +25,7 @@ extern const Target kLayerBlockTarget;
 extern const Target kManifestTarget;
 extern const Target kWalStreamTarget;
 extern const Target kWalRecordTarget;
+extern const Target kRequestRecordTarget;
 
 inline const std::map<std::string, const Target*> kTargets = {{"rpc_frame", &kRpcFrameTarget},
                                                               {"startup_packet", &kStartupPacketTarget},
@@ -34,7 +35,8 @@ inline const std::map<std::string, const Target*> kTargets = {{"rpc_frame", &kRp
                                                               {"layer_block", &kLayerBlockTarget},
                                                               {"manifest", &kManifestTarget},
                                                               {"wal_stream", &kWalStreamTarget},
-                                                              {"wal_record", &kWalRecordTarget}};
+                                                              {"wal_record", &kWalRecordTarget},
+                                                              {"request_record", &kRequestRecordTarget}};
 
 /// Aborts unless `part` lies within `whole`.
 void check_bounds(std::string_view part, std::string_view whole);

@@ -1,5 +1,6 @@
 #include "compute/log/keeper_connections.h"
 
+#include <absl/time/time.h>
 #include <sys/epoll.h>
 
 #include <algorithm>
@@ -68,10 +69,9 @@ void KeeperConnections::flush_all() {
 }
 
 void KeeperConnections::poll(Duration timeout) {
-  const auto timeout_ms =
-      std::chrono::ceil<std::chrono::milliseconds>(std::clamp(timeout, {}, kMaxPollTimeout));
+  const timespec wait_time = absl::ToTimespec(absl::FromChrono(std::clamp(timeout, {}, kMaxPollTimeout)));
   std::array<epoll_event, 32> events;
-  const int event_count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms.count());
+  const int event_count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &wait_time, nullptr);
   if (event_count < 0) return;
   const TimePoint now = Clock::now();
   for (const epoll_event& event : std::span(events).first(event_count)) {

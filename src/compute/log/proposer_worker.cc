@@ -5,8 +5,11 @@
 #include <algorithm>
 #include <csignal>
 
+#include "common/scheduling.h"
 #include "compute/cpu_affinity.h"
 #include "compute/log/backpressure.h"
+#include "compute/log/batch_pacer.h"
+#include "compute/log/bulk_window.h"
 #include "compute/log/keeper_connections.h"
 #include "compute/log/quorum_flush.h"
 #include "compute/log/replica_feedback.h"
@@ -54,22 +57,20 @@ class ProposerWorker final : KeeperConnections::Listener {
     connections_.add_wake_source(get_proposer_wake_descriptor());
     connections_.add_wake_source(postmaster_alive_fds[POSTMASTER_FD_WATCH]);
     proposer_.update_configuration(spec.keepers());
+    pacer_.record_commit(start_lsn_, Clock::now());
   }
 
   [[noreturn]] void run() {
     while (true) {
       handle_signals();
       exit_if_fenced();
-      publish_commits();
-      copy_inserted_wal();
       const TimePoint now = Clock::now();
+      publish_commits(now);
+      if (now >= pacer_.get_next_batch_time()) copy_inserted_wal(now);
       update_commit_demand(now);
       const TimePoint deadline = send_messages(now);
       if (now >= pressure_time_) apply_pressure(now);
-
-      set_proposer_sleeping(true);
-      connections_.poll(get_copy_limit() > ring_.get_end_lsn() || deadline <= now ? 0ms : deadline - now);
-      set_proposer_sleeping(false);
+      wait_for_events(deadline);
     }
   }
 
@@ -95,6 +96,18 @@ class ProposerWorker final : KeeperConnections::Listener {
     return OkStatus();
   }
 
+  void wait_for_events(TimePoint deadline) {
+    set_proposer_sleeping(true);
+    if (get_copy_limit() > ring_.get_end_lsn()) {
+      // Backends that commit before the next batch is due need no system call.
+      set_proposer_sleeping(false);
+      deadline = std::min(deadline, pacer_.get_next_batch_time());
+    }
+    const TimePoint now = Clock::now();
+    connections_.poll(std::max(deadline, now) - now);
+    set_proposer_sleeping(false);
+  }
+
   void handle_signals() {
     if (!PostmasterIsAlive()) terminate_compute();
     if (ShutdownRequestPending) {
@@ -116,13 +129,16 @@ class ProposerWorker final : KeeperConnections::Listener {
     terminate_compute();
   }
 
-  void publish_commits() {
+  void publish_commits(TimePoint now) {
     const Lsn commit_lsn = proposer_.get_commit_lsn();
     if (commit_lsn == published_commit_lsn_) return;
     BATON_CHECK(commit_lsn <= ring_.get_end_lsn(), "commit_lsn={} end_lsn={}", commit_lsn,
                 ring_.get_end_lsn());
     published_commit_lsn_ = commit_lsn;
     publish_commit_lsn(commit_lsn);
+    if (take_small_transaction_flag()) pacer_.record_small_transaction(now);
+    pacer_.record_commit(commit_lsn, now);
+    set_bulk_window(pacer_.get_bulk_window_bytes());
   }
 
   /// Returns a record end or a page boundary.
@@ -131,7 +147,7 @@ class ProposerWorker final : KeeperConnections::Listener {
     return std::min(Lsn(XLogGetInsertResult()), window_end_lsn);
   }
 
-  void copy_inserted_wal() {
+  void copy_inserted_wal(TimePoint now) {
     const Lsn limit = get_copy_limit();
     if (limit <= ring_.get_end_lsn()) return;
     if (ring_.get_end_lsn() == start_lsn_) {
@@ -141,6 +157,7 @@ class ProposerWorker final : KeeperConnections::Listener {
     }
     if (proposer_.is_flushed_on_all_keepers()) ring_.clear();
     publish_batch(limit);
+    pacer_.record_batch(limit, now);
     for (Lsn lsn = ring_.get_end_lsn(); lsn < limit; lsn = ring_.get_end_lsn()) {
       const size_t size_bytes = std::min<size_t>(limit - lsn, XLOG_BLCKSZ - lsn.value % XLOG_BLCKSZ);
       ring_.append({XLogGetUnflushedBytes(lsn.value), size_bytes});
@@ -209,6 +226,7 @@ class ProposerWorker final : KeeperConnections::Listener {
   bool had_page_request_ = false;
   bool has_replica_ = false;
   WalRing ring_;
+  BatchPacer pacer_;
   consensus::Proposer proposer_;
   KeeperConnections connections_;
   proto::AppendAck ack_;
@@ -227,6 +245,7 @@ extern "C" PGDLLEXPORT void baton_run_proposer(Datum /*argument*/) {
   pqsignal(SIGTERM, handle_signal);
   BackgroundWorkerUnblockSignals();
   move_to_reserved_cpus();
+  request_short_time_slice();
   (new ProposerWorker(get_spec()))->run();
 }
 

@@ -31,19 +31,8 @@ struct FlushState {
 FlushState* state = nullptr;
 int wake_descriptor = -1;
 
-/// Runs in a critical section, so neither a cancel nor SIGTERM ends the wait.
-void wait_for_quorum(XLogRecPtr lsn) {
-  const bool is_unsent = lsn > state->batch_end_lsn;
-  // The waiters of one batch are acknowledged together, so they share a group.
-  const uint32_t group = state->batch_count + (is_unsent ? 1 : 0);
-  if (is_unsent && state->is_proposer_sleeping && state->is_proposer_sleeping.exchange(false))
-    wake_proposer();
-
-  pgstat_report_wait_start(WAIT_EVENT_WAL_SYNC);
-  while (!state->commits.wait(Lsn(lsn), group, kPostmasterCheckInterval)) {
-    if (!PostmasterIsAlive()) _exit(2);
-  }
-  pgstat_report_wait_end();
+void wake_sleeping_proposer() {
+  if (state->is_proposer_sleeping && state->is_proposer_sleeping.exchange(false)) wake_proposer();
 }
 
 }  // namespace
@@ -52,7 +41,29 @@ void init_quorum_flush() {
   wake_descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
   if (wake_descriptor < 0) ereport(FATAL, errmsg("cannot create an eventfd: %m"));
   register_shared_state("baton quorum flush", &state);
-  xlog_flush_hook = wait_for_quorum;
+  // The hook runs in a critical section, so neither a cancel nor SIGTERM ends its wait.
+  xlog_flush_hook = [](XLogRecPtr lsn) { wait_for_flush(Lsn(lsn)); };
+}
+
+Lsn get_published_commit_lsn() { return state->commits.get_lsn(); }
+
+void request_flush(Lsn lsn) {
+  XLogWaitForInsertions(lsn.value);
+  if (lsn.value > state->batch_end_lsn) wake_sleeping_proposer();
+}
+
+void wait_for_flush(Lsn lsn) {
+  const bool is_unsent = lsn.value > state->batch_end_lsn;
+  // The waiters of one batch are acknowledged together, so they share a group.
+  const uint32_t group = state->batch_count + (is_unsent ? 1 : 0);
+  if (is_unsent) wake_sleeping_proposer();
+
+  pgstat_report_wait_start(WAIT_EVENT_WAL_SYNC);
+  while (!state->commits.wait(lsn, group, kPostmasterCheckInterval)) {
+    if (!PostmasterIsAlive()) _exit(2);
+    CHECK_FOR_INTERRUPTS();
+  }
+  pgstat_report_wait_end();
 }
 
 int get_proposer_wake_descriptor() { return wake_descriptor; }

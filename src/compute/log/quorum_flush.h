@@ -10,6 +10,13 @@ namespace baton::compute {
 /// Makes every WAL flush wait for the proposer. Call it from _PG_init.
 void init_quorum_flush();
 
+/// Returns the position below which a quorum has the WAL.
+Lsn get_published_commit_lsn();
+/// Makes the proposer flush the WAL below `lsn`, the end of a record. Waits only for earlier insertions.
+void request_flush(Lsn lsn);
+/// Waits for a position that was passed to request_flush. Unlike XLogFlush, it can be canceled.
+void wait_for_flush(Lsn lsn);
+
 /// Returns the descriptor that is signaled by wake_proposer.
 int get_proposer_wake_descriptor();
 /// Safe in a signal handler.

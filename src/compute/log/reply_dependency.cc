@@ -1,19 +1,181 @@
 #include "compute/log/reply_dependency.h"
 
-#include "compute/spec.h"
+#include <algorithm>
+#include <array>
+#include <atomic>
+
+#include "compute/log/quorum_flush.h"
+#include "compute/log/request_log.h"
+#include "compute/shared_memory.h"
 
 #include "compute/postgres_api.h"
 
-namespace baton::compute {
-
-Lsn get_reply_dependency_lsn() { return {}; }
-
-Lsn get_own_commit_lsn() { return {}; }
-
-Lsn get_latest_commit_lsn() { return get_quorum_flush_lsn(); }
-
-Lsn get_quorum_flush_lsn() {
-  return get_spec().is_replica() || RecoveryInProgress() ? Lsn() : Lsn(GetFlushRecPtr(nullptr));
+extern "C" {
+#include "access/commit_ts.h"
+#include "access/xact.h"
+#include "access/xloginsert.h"
+#include "libpq/libpq.h"
+#include "storage/buf_internals.h"
+#include "storage/pmsignal.h"
+#include "storage/proc.h"
+#include "utils/resowner.h"
 }
+
+namespace baton::compute {
+namespace {
+
+/// A collision only delays a reply.
+constexpr size_t kPageSlotCount = 8192;
+
+struct DependencyState {
+  alignas(PG_CACHE_LINE_SIZE) std::atomic<uint64_t> latest_commit_lsn;
+  /// The latest commit because of which index entries were removed. Every reply depends on it.
+  alignas(PG_CACHE_LINE_SIZE) std::atomic<uint64_t> index_cleanup_lsn;
+  /// By a hash of the page: the latest commit because of which a heap page was pruned.
+  alignas(PG_CACHE_LINE_SIZE) std::array<std::atomic<uint64_t>, kPageSlotCount> page_cleanup_lsns;
+};
+
+enum class WaitMode {
+  /// A commit waits before it is visible, and output waits in this process.
+  kBeforeSend,
+  /// Only the proxy waits.
+  kInProxy,
+  /// Any observation can leave the compute at once, so this process waits whenever it makes one.
+  kAtObservation,
+};
+
+/// Null on a replica.
+DependencyState* state = nullptr;
+WaitMode wait_mode = WaitMode::kBeforeSend;
+/// The latest commit that the current request has observed, or ALL_VISIBLE_COMMITS.
+XLogRecPtr observed_lsn = InvalidXLogRecPtr;
+XLogRecPtr own_commit_lsn = InvalidXLogRecPtr;
+bool is_flush_request_due = false;
+void (*previous_send_hook)() = nullptr;
+
+void raise_lsn(std::atomic<uint64_t>& target, XLogRecPtr lsn) {
+  uint64_t current_lsn = target;
+  while (current_lsn < lsn && !target.compare_exchange_weak(current_lsn, lsn)) {
+  }
+}
+
+std::atomic<uint64_t>& get_page_cleanup_lsn(Buffer buffer) {
+  const BufferTag& tag = GetBufferDescriptor(buffer - 1)->tag;
+  return state->page_cleanup_lsns[(tag.relNumber * 0x9E3779B1U + tag.blockNum) % kPageSlotCount];
+}
+
+/// Returns the end of the unflushed commits at or below `lsn`, or 0 if there are none.
+Lsn find_unflushed_end(XLogRecPtr lsn) {
+  const Lsn flush_lsn = get_published_commit_lsn();
+  if (Lsn(lsn) <= flush_lsn) return {};
+  const Lsn end_lsn(std::min<uint64_t>(lsn, state->latest_commit_lsn));
+  return end_lsn > flush_lsn ? end_lsn : Lsn();
+}
+
+void flush_to(Lsn lsn) {
+  if (lsn != Lsn()) XLogFlush(lsn.value);
+}
+
+void observe_commits(XLogRecPtr lsn) {
+  observed_lsn = std::max(observed_lsn, lsn);
+  if (wait_mode == WaitMode::kAtObservation) [[unlikely]]
+    flush_to(find_unflushed_end(std::max<uint64_t>(lsn, state->index_cleanup_lsn)));
+}
+
+void observe_buffer(Buffer buffer) {
+  // The buffer's lock orders this load after the cleanup.
+  observe_commits(get_page_cleanup_lsn(buffer).load(std::memory_order_relaxed));
+}
+
+bool has_unflushed_cleanup(Buffer buffer) {
+  return !BufferIsLocal(buffer) && Lsn(get_page_cleanup_lsn(buffer)) > get_published_commit_lsn();
+}
+
+void publish_observations(Buffer buffer) {
+  // Only this session reads a local buffer, and its replies are released in order.
+  if (BufferIsLocal(buffer)) return;
+  raise_lsn(buffer == InvalidBuffer ? state->index_cleanup_lsn : get_page_cleanup_lsn(buffer),
+            find_unflushed_end(observed_lsn).value);
+}
+
+XLogRecPtr insert_commit_record(uint8 info) {
+  if ((info & XLOG_XACT_OPMASK) == XLOG_XACT_COMMIT) register_request_record();
+  own_commit_lsn = XLogInsert(RM_XACT_ID, info);
+  observed_lsn = std::max(observed_lsn, own_commit_lsn);
+  raise_lsn(state->latest_commit_lsn, own_commit_lsn);
+  return own_commit_lsn;
+}
+
+bool can_skip_flush() { return is_flush_request_due = wait_mode == WaitMode::kInProxy; }
+
+/// The request follows the release of the locks, because waking the proposer can preempt this process.
+void request_commit_flush(ResourceReleasePhase phase, bool /*is_commit*/, bool /*is_top_level*/,
+                          void* /*argument*/) {
+  if (phase == RESOURCE_RELEASE_AFTER_LOCKS && std::exchange(is_flush_request_due, false))
+    request_flush(Lsn(own_commit_lsn));
+}
+
+void wait_before_send() {
+  if (previous_send_hook != nullptr) previous_send_hook();
+  // Only a PANIC or a warning is sent in a critical section, which may hold a WAL insertion lock.
+  if (wait_mode == WaitMode::kInProxy || CritSectionCount > 0 || MyProc == nullptr) return;
+  // The agent reads no tenant's rows, and its health probes must be answered without a quorum.
+  if (MyProcPort->user_name != nullptr && MyProcPort->user_name == kAgentRole) return;
+  const Lsn dependency_lsn = get_reply_dependency_lsn();
+  // The proposer has exited, so the wait would never end.
+  if (dependency_lsn != Lsn() && GetQuitSignalReason() != PMQUIT_NOT_SENT) _exit(2);
+  flush_to(dependency_lsn);
+  if (!IsTransactionOrTransactionBlock()) observed_lsn = InvalidXLogRecPtr;
+}
+
+constexpr EarlyReleaseHooks kHooks = {.insert_commit_record = insert_commit_record,
+                                      .can_skip_flush = can_skip_flush,
+                                      .observe_commits = observe_commits,
+                                      .observe_buffer = observe_buffer,
+                                      .has_unflushed_cleanup = has_unflushed_cleanup,
+                                      .publish_observations = publish_observations};
+
+}  // namespace
+
+void init_reply_dependency() {
+  register_shared_state("baton reply dependencies", &state);
+  early_release_hooks = &kHooks;
+  previous_send_hook = std::exchange(pq_send_hook, wait_before_send);
+  RegisterResourceReleaseCallback(request_commit_flush, nullptr);
+}
+
+void reset_reply_dependency() {
+  wait_mode = WaitMode::kInProxy;
+  observed_lsn = own_commit_lsn = InvalidXLogRecPtr;
+}
+
+void add_reply_dependency(Lsn lsn) {
+  if (state == nullptr || lsn <= get_published_commit_lsn()) return;
+  if (wait_mode != WaitMode::kInProxy) return flush_to(lsn);
+  raise_lsn(state->latest_commit_lsn, lsn.value);
+  observe_commits(lsn.value);
+  request_flush(lsn);
+}
+
+void require_durable_observations() {
+  if (state == nullptr) return;
+  wait_mode = WaitMode::kAtObservation;
+  flush_to(get_reply_dependency_lsn());
+}
+
+Lsn get_reply_dependency_lsn() {
+  if (state == nullptr) return {};
+  // Commit timestamps show a commit without a lookup in pg_xact.
+  if (track_commit_timestamp) return find_unflushed_end(ALL_VISIBLE_COMMITS);
+  return find_unflushed_end(std::max<uint64_t>(observed_lsn, state->index_cleanup_lsn));
+}
+
+Lsn get_own_commit_lsn() { return Lsn(own_commit_lsn); }
+
+Lsn get_latest_commit_lsn() {
+  return state == nullptr ? Lsn() : std::max(Lsn(state->latest_commit_lsn), get_published_commit_lsn());
+}
+
+Lsn get_quorum_flush_lsn() { return state == nullptr ? Lsn() : get_published_commit_lsn(); }
 
 }  // namespace baton::compute

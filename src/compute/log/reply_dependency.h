@@ -6,15 +6,27 @@
 // carries the WAL position that must be committed before a client may see it. See README.md in this
 // directory.
 //
-// No function here blocks or takes a lock. On a replica, each one returns 0.
+// The getters neither block nor take a lock, and return 0 on a replica.
 
 namespace baton::compute {
+
+/// Call it from _PG_init of a primary, after init_quorum_flush.
+void init_reply_dependency();
+
+/// Starts a request of a pooled backend. It need not inherit a dependency from the session's earlier
+/// requests, because the proxy releases a session's replies in order.
+void reset_reply_dependency();
+/// Keeps later output from a client until the WAL below `lsn`, the end of a record, is committed. A backend
+/// whose output no proxy holds back waits for that here.
+void add_reply_dependency(Lsn lsn);
+/// Waits for the current dependency, and makes the rest of the request wait for each further one at once.
+void require_durable_observations();
 
 /// Returns the position that the output of this backend depends on, or 0 if that position is already on a
 /// quorum. Call it for each outgoing chunk, after the chunk's last byte has been produced.
 Lsn get_reply_dependency_lsn();
 
-/// Returns the end of the last commit or PREPARE record of the current request, or 0 without one.
+/// Returns the end of the last commit record of the current request, or 0 without one.
 Lsn get_own_commit_lsn();
 
 /// Returns a position at or above the end of every commit record whose transaction is visible. The proposer

@@ -1,6 +1,7 @@
 // baton.get_term, baton.get_session_lsn and baton.wait_for_lsn.
 
 #include "compute/client_admission.h"
+#include "compute/log/reply_dependency.h"
 #include "compute/replica/replay_progress.h"
 #include "compute/spec.h"
 #include "compute/sql/commit_visibility.h"
@@ -28,8 +29,12 @@ extern "C" Datum baton_get_term(PG_FUNCTION_ARGS [[maybe_unused]]) {
 
 extern "C" Datum baton_get_session_lsn(PG_FUNCTION_ARGS [[maybe_unused]]) {
   require_compute();
-  // A primary shows a commit only once it is flushed. A replica shows it while still replaying its record.
-  PG_RETURN_LSN(get_spec().is_replica() ? GetCurrentReplayRecPtr(nullptr) : GetFlushRecPtr(nullptr));
+  // A replica shows a commit while it is still replaying the record.
+  if (get_spec().is_replica()) PG_RETURN_LSN(GetCurrentReplayRecPtr(nullptr));
+  // A proxy can acknowledge a commit before the flush position reaches it.
+  const Lsn lsn = get_latest_commit_lsn();
+  add_reply_dependency(lsn);
+  PG_RETURN_LSN(lsn.value);
 }
 
 extern "C" Datum baton_wait_for_lsn(PG_FUNCTION_ARGS) {

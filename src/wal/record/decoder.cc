@@ -20,6 +20,10 @@ StatusOr<const Record*> Decoder::read_record(std::string_view& wal) {
     std::string().swap(partial_record_);
   }
   while (!wal.empty()) {
+    if (skip_size_bytes_ > 0) [[unlikely]] {
+      skip_size_bytes_ -= consume_bytes(wal, skip_size_bytes_).size();
+      continue;
+    }
     const uint64_t page_offset = received_lsn_.value % kWalPageSize;
     if (is_in_switch_padding_) [[unlikely]] {
       consume_bytes(wal, kWalSegmentSize - received_lsn_.value % kWalSegmentSize);
@@ -68,6 +72,13 @@ Status Decoder::check_page_header() {
   const auto long_header = load_value<XLogLongPageHeaderData>(page_header_.data());
   const XLogPageHeaderData& header = long_header.std;
   const bool is_long = page_start == get_segment_start(page_start);
+  const bool is_before_first_record = is_seeking_first_record() && partial_size_bytes_ == 0;
+  if (is_before_first_record && header.xlp_magic == 0 && !is_long) {
+    // The padding of an XLOG_SWITCH record.
+    skip_size_bytes_ = kWalSegmentSize - received_lsn_.value % kWalSegmentSize;
+    return OkStatus();
+  }
+  if (has_unknown_origin_ && is_long) position_.system_identifier = long_header.xlp_sysid;
   if (header.xlp_magic != XLOG_PAGE_MAGIC || (header.xlp_info & ~XLP_ALL_FLAGS) != 0 ||
       ((header.xlp_info & XLP_LONG_HEADER) != 0) != is_long || header.xlp_tli != kPostgresTimeline ||
       header.xlp_pageaddr != page_start.value) {
@@ -83,6 +94,11 @@ Status Decoder::check_page_header() {
         StatusCode::kDataLoss,
         "WAL segment at {} is from another system: xlp_sysid={} xlp_seg_size={} xlp_xlog_blcksz={}",
         page_start, long_header.xlp_sysid, long_header.xlp_seg_size, long_header.xlp_xlog_blcksz);
+  }
+  if (is_before_first_record) {
+    skip_size_bytes_ =
+        std::min(align_size(header.xlp_rem_len), kWalPageSize - received_lsn_.value % kWalPageSize);
+    return OkStatus();
   }
   if ((header.xlp_info & XLP_FIRST_IS_OVERWRITE_CONTRECORD) != 0) partial_size_bytes_ = 0;
   const uint64_t expected_size =
@@ -130,7 +146,7 @@ bool Decoder::is_payload_discarded() const {
 Status Decoder::check_record_header(std::string_view header_bytes) const {
   const auto header = load_value<XLogRecord>(header_bytes.data());
   if (header.xl_tot_len < kRecordHeaderSize || header.xl_tot_len > uint32_t{XLogRecordMaxSize} ||
-      header.xl_prev != position_.record_start_lsn.value) [[unlikely]] {
+      (header.xl_prev != position_.record_start_lsn.value && !is_seeking_first_record())) [[unlikely]] {
     return make_error(
         StatusCode::kDataLoss,
         "invalid WAL record header at {}: xl_tot_len={} xl_prev={}, the previous record is at {}",

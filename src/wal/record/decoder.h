@@ -23,6 +23,9 @@ class Decoder {
  public:
   explicit Decoder(const LogPosition& position)
       : position_(position), received_lsn_(position.record_end_lsn) {}
+  /// Starts at a record end or a page boundary about which nothing else is known. It skips the rest of a
+  /// record that began earlier, and checks neither the first record's xl_prev nor the system identifier.
+  explicit Decoder(Lsn start_lsn) : received_lsn_(start_lsn), has_unknown_origin_(true) {}
 
   /// Consumes `wal` up to the end of the next record and returns that record, which is valid until the next
   /// call and as long as the bytes of `wal`. Returns nullptr once `wal` is empty. An XLOG_SWITCH record ends
@@ -44,6 +47,9 @@ class Decoder {
   StatusOr<bool> consume_fragment(std::string_view& wal);
   Status check_record_header(std::string_view header) const;
   Status check_and_parse(std::string_view bytes, uint32_t body_crc);
+  [[nodiscard]] bool is_seeking_first_record() const {
+    return has_unknown_origin_ && position_.record_start_lsn == Lsn();
+  }
   [[nodiscard]] bool is_payload_discarded() const;
   const Record* finish_record();
 
@@ -55,6 +61,9 @@ class Decoder {
   uint64_t partial_size_bytes_ = 0;
   uint32_t partial_body_crc_ = 0;
   bool is_in_switch_padding_ = false;
+  bool has_unknown_origin_ = false;
+  /// With an unknown origin: the bytes that follow and belong to a record that began earlier.
+  uint64_t skip_size_bytes_ = 0;
   Record record_;
 };
 

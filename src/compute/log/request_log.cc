@@ -1,0 +1,105 @@
+#include "compute/log/request_log.h"
+
+#include <arpa/inet.h>
+
+#include <array>
+#include <string>
+
+#include "common/bytes.h"
+#include "compute/log/outside_effects.h"
+#include "compute/log/reply_dependency.h"
+#include "compute/session/session_state.h"
+#include "wal/request_record.h"
+
+#include "compute/postgres_api.h"
+
+extern "C" {
+#include "access/xact.h"
+#include "access/xloginsert.h"
+#include "catalog/pg_control.h"
+#include "libpq/protocol.h"
+#include "tcop/dest.h"
+}
+
+namespace baton::compute {
+namespace {
+
+/// Absent unless this is a pooled backend.
+std::optional<RequestContext> request;
+
+// These buffers are reused, and no error unwinds them.
+std::string reply;
+std::string state_changes;
+std::string commit_trailer;
+std::string no_repeat_record;
+
+void append_command_complete(const QueryCompletion& completion) {
+  std::array<char, COMPLETION_TAG_BUFSIZE> tag;
+  const size_t size_bytes = BuildQueryCompletionString(tag.data(), &completion, /*nameonly=*/false) + 1;
+  reply.push_back(PqMsg_CommandComplete);
+  append_value(reply, htonl(sizeof(uint32_t) + size_bytes));
+  reply.append(tag.data(), size_bytes);
+}
+
+/// Returns the request's reply if nothing but its delivery remains after the current commit.
+std::optional<std::string_view> predict_reply() {
+  if (CommittingMessageType == 0 || IsTransactionChained() ||
+      (CommittingMessageType == PqMsg_Execute && !request->is_next_message_sync())) {
+    return std::nullopt;
+  }
+  const std::optional<std::string_view> prefix = request->get_reply();
+  if (!prefix) return std::nullopt;
+  reply = *prefix;
+  if (CommittingCompletion != nullptr) append_command_complete(*CommittingCompletion);
+  if (reply.size() > wal::RequestRecord::kMaxFieldBytes) return std::nullopt;
+  return reply;
+}
+
+std::optional<std::string_view> encode_state_changes() {
+  state_changes.clear();
+  bool is_within_limit = true;
+  const bool is_complete =
+      session::peek_state_changes([&](std::string_view key, std::optional<std::string_view> value) {
+        is_within_limit &= wal::append_state_change(key, value, state_changes);
+      });
+  if (!is_complete || !is_within_limit) return std::nullopt;
+  return state_changes;
+}
+
+wal::RequestRecord make_record() {
+  return {.session_key = request->session_key, .request_number = request->request_number};
+}
+
+void build_commit_trailer() {
+  commit_trailer.clear();
+  if (!request) return;
+  wal::RequestRecord record = make_record();
+  record.state_changes = encode_state_changes();
+  record.reply = predict_reply();
+  wal::append_request_record(record, commit_trailer);
+}
+
+}  // namespace
+
+void init_request_log() { pre_commit_record_hook = build_commit_trailer; }
+
+void begin_request(const RequestContext& context) {
+  request = context;
+  no_repeat_record.clear();
+  reset_reply_dependency();
+  continue_outside_effects();
+}
+
+void register_request_record() {
+  if (!commit_trailer.empty()) XLogRegisterData(commit_trailer.data(), commit_trailer.size());
+}
+
+void log_no_repeat_record() {
+  if (!request || !no_repeat_record.empty()) return;
+  wal::append_request_record(make_record(), no_repeat_record);
+  XLogBeginInsert();
+  XLogRegisterData(no_repeat_record.data(), no_repeat_record.size());
+  add_reply_dependency(Lsn(XLogInsert(RM_XLOG_ID, XLOG_NOOP)));
+}
+
+}  // namespace baton::compute
