@@ -1,5 +1,6 @@
 #include "rpc/channel.h"
 
+#include <fcntl.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -37,7 +38,8 @@ void configure_socket(int descriptor) {
   set_option(IPPROTO_TCP, kMaxRetransmissionTimeoutOption, 1'000);
 }
 
-StatusOr<Channel> Channel::connect(std::string_view address, const Credential& credential) {
+StatusOr<Channel> Channel::connect(std::string_view address, const Credential& credential,
+                                   std::string_view preamble) {
   ASSIGN_OR_RETURN(const HostPort peer, parse_address(address));
   const addrinfo hints = {.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* first_result = nullptr;
@@ -54,11 +56,29 @@ StatusOr<Channel> Channel::connect(std::string_view address, const Credential& c
   if (::connect(channel.socket_.get(), result->ai_addr, result->ai_addrlen) != 0 && errno != EINPROGRESS) {
     return make_socket_error(fmt::format("connect to {}", address));
   }
+  channel.output_ = preamble;
   if (requires_encryption(result->ai_addr)) {
     channel.tls_ = std::make_unique<TlsSession>(credential);
     RETURN_IF_ERROR(channel.tls_->encrypt(channel.plaintext_, channel.output_));
   }
-  append_handshake(channel.get_frame_output(), credential);
+  if (preamble.empty()) append_handshake(channel.get_frame_output(), credential);
+  return channel;
+}
+
+StatusOr<Channel> Channel::accept(FileDescriptor socket, std::vector<Credential> credentials) {
+  sockaddr_storage peer{};
+  socklen_t peer_bytes = sizeof(peer);
+  if (getpeername(socket.get(), reinterpret_cast<sockaddr*>(&peer), &peer_bytes) != 0 ||
+      fcntl(socket.get(), F_SETFL, O_NONBLOCK) != 0) {
+    return make_socket_error("accept a connection");
+  }
+  configure_socket(socket.get());
+  Channel channel;
+  channel.socket_ = std::move(socket);
+  channel.reader_.set_max_frame_bytes(kMaxRequestBytes);
+  if (requires_encryption(reinterpret_cast<sockaddr*>(&peer))) {
+    channel.tls_ = std::make_unique<TlsSession>(std::move(credentials));
+  }
   return channel;
 }
 

@@ -10,14 +10,18 @@
 
 namespace baton::rpc {
 
-/// A non-blocking client connection for processes that have their own wait loop, such as PostgreSQL's.
+/// A non-blocking connection for processes that have their own wait loop, such as PostgreSQL's.
 /// The caller waits for get_descriptor() to be readable, and writable while has_pending_output().
 /// After any error the channel is unusable.
 class Channel {
  public:
   /// Starts connecting and queues the handshake; frames may be queued at once. Blocks only to
-  /// resolve a host name.
-  static StatusOr<Channel> connect(std::string_view address, const Credential& credential);
+  /// resolve a host name. A protocol with a handshake of its own passes a `preamble`, which is sent
+  /// unencrypted and replaces the handshake frame.
+  static StatusOr<Channel> connect(std::string_view address, const Credential& credential,
+                                   std::string_view preamble = {});
+  /// Returns the server's end of a connection. An encrypted one needs one of `credentials`.
+  static StatusOr<Channel> accept(FileDescriptor socket, std::vector<Credential> credentials);
 
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
   [[nodiscard]] size_t get_pending_output_bytes() const {

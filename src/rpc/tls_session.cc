@@ -70,8 +70,12 @@ SSL_CTX* TlsSession::get_context() {
         });
     SSL_CTX_set_psk_server_callback(
         created, [](SSL* ssl, const char* identity, unsigned char* key, unsigned max_key_bytes) {
-          const ClusterSecret& secret = *static_cast<TlsSession*>(SSL_get_app_data(ssl))->server_secret_;
-          const std::optional<Credential> credential = find_credential(secret, identity);
+          const TlsSession& session = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
+          for (const Credential& credential : session.accepted_credentials_) {
+            if (make_key_identity(credential) == identity) return copy_key(credential, key, max_key_bytes);
+          }
+          if (!session.server_secret_) return 0U;
+          const std::optional<Credential> credential = find_credential(*session.server_secret_, identity);
           return credential ? copy_key(*credential, key, max_key_bytes) : 0;
         });
     return created;
@@ -95,6 +99,10 @@ TlsSession::TlsSession(Credential client_credential) : TlsSession(/*is_server=*/
 
 TlsSession::TlsSession(ClusterSecret server_secret) : TlsSession(/*is_server=*/true) {
   server_secret_ = std::move(server_secret);
+}
+
+TlsSession::TlsSession(std::vector<Credential> accepted_credentials) : TlsSession(/*is_server=*/true) {
+  accepted_credentials_ = std::move(accepted_credentials);
 }
 
 TlsSession::~TlsSession() { SSL_free(ssl_); }

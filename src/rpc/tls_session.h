@@ -22,6 +22,7 @@ class TlsSession {
  public:
   explicit TlsSession(Credential client_credential);
   explicit TlsSession(ClusterSecret server_secret);
+  explicit TlsSession(std::vector<Credential> accepted_credentials);
   TlsSession(const TlsSession&) = delete;
   ~TlsSession();
 
@@ -43,6 +44,7 @@ class TlsSession {
   SSL* ssl_;
   Credential client_credential_;
   std::optional<ClusterSecret> server_secret_;
+  std::vector<Credential> accepted_credentials_;
   std::string input_;
 };
 

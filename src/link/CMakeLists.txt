@@ -1,0 +1,1 @@
+baton_add_library(link DEPENDS baton_framing)
