@@ -1,4 +1,4 @@
-baton_add_library(simulation DEPENDS baton_keeper_testing)
+baton_add_library(simulation DEPENDS baton_keeper_testing baton_proxy)
 target_include_directories(baton_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
 add_executable(simulate main.cc)

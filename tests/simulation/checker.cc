@@ -80,6 +80,10 @@ bool Checker::contains_commits(const consensus::TermHistory& history, Lsn end_ls
                                        list_authors(terms_.at(commit_term_).history, commit_lsn_);
 }
 
+bool Checker::is_in_log(Term log_term, Term term, Lsn lsn) const {
+  return list_authors(terms_.at(log_term).history, lsn).rbegin()->second == term.value;
+}
+
 consensus::TermHistory Checker::expand_history(const consensus::TermHistory& history) const {
   if (!consensus::is_compacted(history)) return history;
   consensus::TermHistory expanded = terms_.at(Term(history[1].term())).history;

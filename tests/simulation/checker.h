@@ -32,6 +32,12 @@ class Checker {
   [[nodiscard]] Term get_latest_term() const { return terms_.empty() ? Term() : terms_.rbegin()->first; }
   /// Returns whether the log that follows `history` and ends at `end_lsn` has every committed byte.
   [[nodiscard]] bool contains_commits(const consensus::TermHistory& history, Lsn end_lsn) const;
+  /// These tell whether the WAL that `term` wrote below `lsn` is in the log of `log_term`, and is committed.
+  [[nodiscard]] bool is_in_log(Term log_term, Term term, Lsn lsn) const;
+  [[nodiscard]] bool is_committed(Term term, Lsn lsn) const {
+    return lsn <= commit_lsn_ && is_in_log(commit_term_, term, lsn);
+  }
+  [[nodiscard]] Term get_commit_term() const { return commit_term_; }
   [[nodiscard]] Lsn get_commit_lsn() const { return commit_lsn_; }
   /// Empty while every invariant holds.
   [[nodiscard]] const std::string& get_violation() const { return violation_; }

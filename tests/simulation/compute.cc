@@ -97,12 +97,14 @@ Compute::Compute(World& world, size_t machine_index, const proto::AttachRequest&
 
 void Compute::write_frame() {
   if (!is_running()) return;
-  schedule({}, [this] {
-    frame_ends_.push_back(proposer_.get_end_lsn() + 1 +
-                          world_.pick_index(world_.pick_event(24) ? 24 * kKiB : 400));
-    proposer_.extend_log(frame_ends_.back());
-    poll_proposer();
-  });
+  schedule({}, [this] { append_wal(1 + world_.pick_index(world_.pick_event(24) ? 24 * kKiB : 400)); });
+}
+
+Lsn Compute::append_wal(uint64_t size_bytes) {
+  frame_ends_.push_back(proposer_.get_end_lsn() + size_bytes);
+  proposer_.extend_log(frame_ends_.back());
+  timer_.set_deadline(world_.get_time());
+  return proposer_.get_end_lsn();
 }
 
 void Compute::update_configuration(const proto::Configuration& configuration) {

@@ -39,6 +39,8 @@ class Compute : public Process {
           std::function<void()> handle_exit);
 
   void write_frame();
+  /// Appends a frame and returns its end. Call it in this process.
+  Lsn append_wal(uint64_t size_bytes);
   void update_configuration(const proto::Configuration& configuration);
   /// Ends the process and tells its agent.
   void crash();

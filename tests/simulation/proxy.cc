@@ -4,6 +4,7 @@ namespace baton::simulation {
 namespace {
 
 constexpr Duration kDiscoveryInterval = 500ms;
+constexpr int kSessionCount = 3;
 
 }  // namespace
 
@@ -15,6 +16,8 @@ Proxy::Proxy(World& world, size_t machine_index, const std::vector<Agent*>& agen
       configuration_(std::move(configuration)),
       term_check_(static_cast<Output&>(*this)),
       timer_(*this, [this] { poll_term_check(); }) {
+  for (int index = 0; index < kSessionCount; ++index)
+    sessions_.emplace_back(*this, term_check_, [this] { poll_term_check(); });
   schedule({}, [this] {
     run_reads();
     run_discovery();
@@ -52,7 +55,7 @@ void Proxy::send_ping(const std::string& keeper_id, const proto::Ping& ping) {
 }
 
 void Proxy::report_progress(const consensus::TermCheck::Primary& primary) {
-  std::deque<Read>& reads = sessions_.at(primary.get_term()).held_reads;
+  std::deque<Read>& reads = links_.at(primary.get_term()).held_reads;
   for (; !reads.empty() && primary.is_confirmed(reads.front().ticket); reads.pop_front()) {
     world_.record_event("released_read", primary.get_term().value, get_machine_index());
     world_.checker.check_read(primary.get_term(), reads.front().start_term);
@@ -60,13 +63,33 @@ void Proxy::report_progress(const consensus::TermCheck::Primary& primary) {
   }
 }
 
+void Proxy::poll_term_check() {
+  std::vector<Link*> open_links;
+  for (auto& [term, link] : links_) {
+    world_.checker.record_commit(term, link.primary->get_commit_lsn());
+    // The end of a compute is noticed after a random delay.
+    link.is_lost |= link.primary->is_fenced() || (!link.compute->is_running() && world_.pick_event(8));
+    if (!link.is_lost) {
+      open_links.push_back(&link);
+      continue;
+    }
+    for (SessionDriver& session : sessions_) session.handle_compute_loss(*link.primary);
+  }
+  for (SessionDriver& session : sessions_) {
+    session.advance();
+    if (!session.needs_compute() || open_links.empty()) continue;
+    const Link& link = *open_links[world_.pick_index(open_links.size())];
+    session.attach(*link.compute, *link.primary);
+  }
+  timer_.set_deadline(term_check_.poll(world_.get_time()));
+}
+
 void Proxy::run_reads() {
-  update_sessions();
+  update_links();
   const Term latest_term = world_.checker.get_latest_term();
-  for (auto& [term, session] : sessions_) {
+  for (auto& [term, link] : links_) {
     if (term < latest_term) world_.record_event("stale_read_attempt", term.value, get_machine_index());
-    session.held_reads.push_back(
-        {term_check_.request_ticket(*session.primary), latest_term, world_.get_time()});
+    link.held_reads.push_back({term_check_.request_ticket(*link.primary), latest_term, world_.get_time()});
   }
   poll_term_check();
   schedule(world_.pick_duration(2ms, 400ms), [this] { run_reads(); });
@@ -81,17 +104,18 @@ void Proxy::run_discovery() {
   schedule(kDiscoveryInterval, [this] { run_discovery(); });
 }
 
-void Proxy::update_sessions() {
-  std::erase_if(sessions_, [&](const auto& entry) {
-    if (!entry.second.primary->is_fenced()) return false;
+void Proxy::update_links() {
+  std::erase_if(links_, [&](const auto& entry) {
+    if (!entry.second.is_lost || !entry.second.primary->is_fenced()) return false;
     term_check_.remove_primary(*entry.second.primary);
     return true;
   });
   for (Agent* agent : agents_) {
-    const Compute* compute = agent->find_primary();
+    Compute* compute = agent->find_primary();
     if (compute == nullptr) continue;
     const Term term = compute->get_proposer().get_term();
-    sessions_[term].primary = &term_check_.add_primary(kTimeline, term, configuration_);
+    links_[term].compute = compute;
+    links_[term].primary = &term_check_.add_primary(kTimeline, term, configuration_);
   }
 }
 

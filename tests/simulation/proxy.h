@@ -2,11 +2,13 @@
 
 #include "consensus/term_check.h"
 #include "simulation/agent.h"
+#include "simulation/session_driver.h"
 
 namespace baton::simulation {
 
 /// Sends reads through a production TermCheck to every primary that it has seen, until that is fenced,
-/// and asks an agent for a primary while it knows no live one.
+/// and asks an agent for a primary while it knows no live one. Its client sessions use any of those
+/// primaries.
 class Proxy : public Process, private KeeperStreams, private consensus::TermCheck::Output {
  public:
   /// `agents` has the current agent of each machine. The proxy never learns a later catalog version
@@ -24,7 +26,9 @@ class Proxy : public Process, private KeeperStreams, private consensus::TermChec
     Term start_term;
     TimePoint start_time;
   };
-  struct Session {
+  struct Link {
+    Compute* compute = nullptr;
+    bool is_lost = false;
     consensus::TermCheck::Primary* primary = nullptr;
     std::deque<Read> held_reads;
   };
@@ -39,14 +43,15 @@ class Proxy : public Process, private KeeperStreams, private consensus::TermChec
 
   void run_reads();
   void run_discovery();
-  void update_sessions();
-  void poll_term_check() { timer_.set_deadline(term_check_.poll(world_.get_time())); }
+  void update_links();
+  void poll_term_check();
 
   const std::vector<Agent*>& agents_;
   proto::Configuration configuration_;
   consensus::TermCheck term_check_;
   Timer timer_;
-  std::map<Term, Session> sessions_;
+  std::map<Term, Link> links_;
+  std::deque<SessionDriver> sessions_;
   TimePoint released_read_time_;
 };
 

@@ -23,7 +23,8 @@ Counters run_seeds(uint64_t seed_count, std::chrono::seconds fault_duration) {
 
 TEST(SimulationTest, ShortSchedulesKeepEveryInvariantUnderEveryFault) {
   Counters counters = run_seeds(1000, 3s);
-  for (const std::string_view name : {"fault_block_rollback",
+  for (const std::string_view name : {"client_rollback",
+                                      "fault_block_rollback",
                                       "fault_blocked_link",
                                       "fault_blocked_writers",
                                       "fault_clean_stop",
@@ -48,6 +49,10 @@ TEST(SimulationTest, ShortSchedulesKeepEveryInvariantUnderEveryFault) {
                                       "lost_majority",
                                       "membership_abort",
                                       "membership_change",
+                                      "resolution_after_two_swaps",
+                                      "resolution_with_records",
+                                      "resolution_without_records",
+                                      "session_moved",
                                       "single_keeper_schedule",
                                       "stale_read_attempt",
                                       "suspended",

@@ -4,6 +4,7 @@
 
 #include "keeper/testing/simulated_cluster.h"
 #include "simulation/checker.h"
+#include "simulation/database.h"
 
 namespace baton::simulation {
 
@@ -33,6 +34,7 @@ class World : public keeper::SimulatedCluster {
   [[nodiscard]] proto::TenantRecord& get_tenant() { return catalog[kTimeline]; }
 
   Checker checker;
+  Database database{checker};
   Counters counters;
   uint64_t trace_hash = 0;
   /// The greatest position that a reader has reached. A term starts only after its inherited log is read.
