@@ -89,9 +89,8 @@ Status AgentService::start(node::Node& node) {
       .resources = ResourcePool(node.listen_host, options_.compute_ports, options_.compute_memory_bytes,
                                 options_.max_compute_count),
       .start_queue = StartQueue(node.executor, options_.max_concurrent_start_count, kStartPermitDuration),
-      .watcher = log_client::LogWatcher(
-          node.executor, node.secret.get_cluster_credential(),
-          {.handle_change = handle_view_change, .handle_pong = [](const auto&, auto) {}})});
+      .watcher =
+          log_client::LogWatcher(node.executor, node.secret.get_cluster_credential(), handle_view_change)});
   update_disk_status(check_disk(node.data_directory, options_.min_free_disk_bytes));
   node.record.set_capacity_bytes(options_.compute_memory_bytes);
   refresh_pool_.emplace(2);

@@ -4,13 +4,12 @@
 #include <spdlog/spdlog.h>
 
 #include "consensus/watch_table.h"
+#include "rpc/reconnection.h"
 #include "rpc/router.h"
 
 namespace baton::log_client {
 namespace {
 
-constexpr Duration kConnectTimeout = 1s;
-constexpr Duration kReconnectDelay = 100ms;
 constexpr Duration kProbeInterval = 500ms;
 /// Counted in probes and not in time, so that a pause of this process closes no stream.
 constexpr int kMaxUnansweredProbeCount = 6;
@@ -18,10 +17,10 @@ constexpr int kMaxUnansweredProbeCount = 6;
 }  // namespace
 
 struct LogWatcher::Implementation : std::enable_shared_from_this<Implementation> {
-  Implementation(Executor loop, rpc::Credential keeper_credential, Handlers event_handlers)
+  Implementation(Executor loop, rpc::Credential keeper_credential, ChangeHandler change_handler)
       : executor(std::move(loop)),
         credential(std::move(keeper_credential)),
-        handlers(std::move(event_handlers)) {}
+        handle_change(std::move(change_handler)) {}
 
   void send_request(const std::string& keeper_id, const proto::WatchLogsRequest& request) {
     const auto [stream, is_new] = streams.try_emplace(keeper_id);
@@ -46,30 +45,24 @@ struct LogWatcher::Implementation : std::enable_shared_from_this<Implementation>
         [self, keeper_id](const rpc::Responder&, proto::LogState&& state, std::string_view) {
           if (self->table.update_state(keeper_id, state)) self->report_change(TimelineId(state.timeline()));
         });
-    router->add_handler<proto::Pong>(
-        [self, keeper_id](const rpc::Responder&, proto::Pong&& pong, std::string_view) {
-          if (pong.id() != 0 && !self->is_stopped && self->handlers.handle_pong) {
-            self->handlers.handle_pong(keeper_id, pong.id());
-          }
-        });
+    router->add_handler<proto::Pong>([](const rpc::Responder&, proto::Pong&&, std::string_view) {});
     return router;
   }
 
   void report_change(TimelineId timeline) const {
-    if (!is_stopped && handlers.handle_change && table.find_view(timeline) != nullptr) {
-      handlers.handle_change(timeline);
+    if (!is_stopped && table.find_view(timeline) != nullptr) {
+      handle_change(timeline);
     }
   }
 
   /// Reconnects for as long as a watched log includes the keeper.
   static Task<> maintain_stream(std::shared_ptr<Implementation> self, std::string keeper_id) {
-    const auto router = make_router(self, keeper_id);
-    while (self->is_needed(keeper_id)) {
-      auto connection = co_await rpc::Connection::connect(self->table.find_keeper(keeper_id)->address,
-                                                          self->credential, kConnectTimeout, router);
-      if (connection.ok()) co_await self->run_stream(keeper_id, *std::move(connection));
-      if (self->is_needed(keeper_id)) co_await sleep_for(kReconnectDelay);
-    }
+    const auto find_address = [&] {
+      return self->is_needed(keeper_id) ? std::optional(self->table.find_keeper(keeper_id)->address)
+                                        : std::nullopt;
+    };
+    co_await rpc::maintain_connection(find_address, self->credential, make_router(self, keeper_id),
+                                      std::bind_front(&Implementation::run_stream, self, keeper_id));
     self->streams.erase(keeper_id);
   }
 
@@ -80,7 +73,7 @@ struct LogWatcher::Implementation : std::enable_shared_from_this<Implementation>
       closed->notify_all();
     });
     streams[keeper_id] = connection;
-    if (is_needed(keeper_id)) connection->send(table.find_keeper(keeper_id)->make_initial_request());
+    connection->send(table.find_keeper(keeper_id)->make_initial_request());
 
     int unanswered_probe_count = 0;
     while (connection->is_open() && is_needed(keeper_id)) {
@@ -100,7 +93,7 @@ struct LogWatcher::Implementation : std::enable_shared_from_this<Implementation>
 
   Executor executor;
   rpc::Credential credential;
-  Handlers handlers;
+  ChangeHandler handle_change;
   consensus::WatchTable table{
       [this](const auto& keeper_id, const auto& request) { send_request(keeper_id, request); }};
   /// Has an entry while maintain_stream runs for the keeper; the entry is null between connections.
@@ -108,9 +101,9 @@ struct LogWatcher::Implementation : std::enable_shared_from_this<Implementation>
   bool is_stopped = false;
 };
 
-LogWatcher::LogWatcher(Executor executor, rpc::Credential credential, Handlers handlers)
+LogWatcher::LogWatcher(Executor executor, rpc::Credential credential, ChangeHandler handle_change)
     : implementation_(std::make_shared<Implementation>(std::move(executor), std::move(credential),
-                                                       std::move(handlers))) {}
+                                                       std::move(handle_change))) {}
 
 LogWatcher::~LogWatcher() {
   implementation_->is_stopped = true;
@@ -128,14 +121,6 @@ void LogWatcher::unwatch(TimelineId timeline) { implementation_->table.unwatch(t
 
 const consensus::QuorumView* LogWatcher::find_view(TimelineId timeline) const {
   return implementation_->table.find_view(timeline);
-}
-
-void LogWatcher::send_ping(const std::string& keeper_id, uint64_t ping_id) {
-  const auto stream = implementation_->streams.find(keeper_id);
-  if (stream == implementation_->streams.end() || stream->second == nullptr) return;
-  proto::Ping ping;
-  ping.set_id(ping_id);
-  stream->second->send(ping);
 }
 
 }  // namespace baton::log_client

@@ -15,15 +15,10 @@ namespace baton::log_client {
 /// stops answering. It belongs to one event loop and lives until the process exits.
 class LogWatcher {
  public:
-  struct Handlers {
-    /// The view of `timeline` changed. Runs in stream order with handle_pong, never inside a call to the
-    /// watcher, and may call the watcher. Either handler may be empty.
-    std::function<void(TimelineId timeline)> handle_change;
-    /// `keeper_id` answered ping `ping_id`, which reaffirms its current state in every view.
-    std::function<void(const std::string& keeper_id, uint64_t ping_id)> handle_pong;
-  };
+  /// The view of `timeline` changed. It never runs inside a call to the watcher, and may call the watcher.
+  using ChangeHandler = std::function<void(TimelineId timeline)>;
 
-  LogWatcher(Executor executor, rpc::Credential credential, Handlers handlers);
+  LogWatcher(Executor executor, rpc::Credential credential, ChangeHandler handle_change);
   ~LogWatcher();
 
   /// Starts watching, or updates the configuration if it is newer.
@@ -32,9 +27,6 @@ class LogWatcher {
 
   /// Returns null unless the log is watched. Valid until unwatch.
   [[nodiscard]] const consensus::QuorumView* find_view(TimelineId timeline) const;
-
-  /// Queues a ping if the keeper's stream is open. `ping_id` is never 0, which the watcher itself uses.
-  void send_ping(const std::string& keeper_id, uint64_t ping_id);
 
  private:
   struct Implementation;

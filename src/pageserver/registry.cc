@@ -57,7 +57,7 @@ Registry::Registry(Context& context, node::Node& node)
     : context_(context),
       node_(node),
       watcher_(node.executor, node.secret.get_cluster_credential(),
-               {.handle_change = [this](TimelineId timeline) { reconcile(timeline); }}) {
+               [this](TimelineId timeline) { reconcile(timeline); }) {
   for (const Executor& executor : node::start_event_loops("ps-ingest", context.options.ingest_thread_count)) {
     clients_.push_back(std::make_unique<rpc::Client>(executor, node.secret.get_cluster_credential()));
   }

@@ -1,21 +1,22 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
-#include <optional>
 #include <string>
-#include <vector>
 
 #include "consensus/term_check.h"
 #include "proxy/poller.h"
-#include "rpc/channel.h"
+#include "rpc/channel_set.h"
 #include "runtime/metrics.h"
 
 namespace baton::proxy {
 
 /// Drives one relay loop's TermCheck over that loop's own connections to the keepers, so that no reply
 /// waits for another thread.
-class KeeperStreams final : private consensus::TermCheck::Output {
+class KeeperStreams final : private consensus::TermCheck::Output,
+                            private rpc::ChannelSet::Listener,
+                            private Poller::Listener {
  public:
   using ProgressHandler = std::function<void(const consensus::TermCheck::Primary&)>;
 
@@ -32,37 +33,32 @@ class KeeperStreams final : private consensus::TermCheck::Output {
   void probe_keepers();
 
  private:
-  struct Stream final : Poller::Listener {
-    void handle_events(uint32_t ready_events) override { owner->handle_stream_events(*this, ready_events); }
-
-    KeeperStreams* owner = nullptr;
+  struct Stream {
     std::string keeper_id;
-    std::optional<rpc::Channel> channel;
-    /// Counted in probes and not in time, so that a pause of this process closes no stream.
-    int unanswered_probe_count = 0;
-    int unused_probe_count = 0;
-    /// Level-triggered, because Channel does not tell whether a read drained the socket.
-    uint32_t events = 0;
+    /// When a watched log last included the keeper.
+    TimePoint use_time;
   };
 
   void send_watch(const std::string& keeper_id, const proto::WatchLogsRequest& request) override;
   void send_ping(const std::string& keeper_id, const proto::Ping& ping) override;
   void report_progress(const consensus::TermCheck::Primary& primary) override { handle_progress_(primary); }
 
-  void open_stream(Stream& stream);
-  void close_stream(Stream& stream, const Status& reason);
-  void handle_stream_events(Stream& stream, uint32_t events);
-  Status flush_stream(Stream& stream);
-  Status receive_frames(Stream& stream);
+  void handle_connect(size_t index) override { term_check_.handle_connect(streams_[index].keeper_id); }
+  void handle_disconnect(size_t index) override { term_check_.handle_disconnect(streams_[index].keeper_id); }
+  Status handle_frame(size_t index, const rpc::Frame& frame, TimePoint now) override;
+  void report_reachability(const proto::NodeAddress& keeper, const Status& status) override;
+  void handle_events(uint32_t /*events*/) override { channels_.poll(Duration::zero()); }
 
-  Poller& poller_;
+  void update_keepers();
+
   const TimePoint& now_;
-  rpc::Credential credential_;
   ProgressHandler handle_progress_;
   consensus::TermCheck term_check_{*this};
-  std::map<std::string, Stream> streams_;
-  std::vector<Stream*> new_streams_;
-  std::vector<Stream*> unflushed_streams_;
+  rpc::ChannelSet channels_;
+  /// By the index in channels_.
+  std::deque<Stream> streams_;
+  std::map<std::string, size_t> indexes_;
+  bool has_new_keeper_ = false;
   uint64_t unreported_ping_count_ = 0;
   uint64_t unreported_position_count_ = 0;
   prometheus::Counter& ping_counter_ =

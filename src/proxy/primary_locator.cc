@@ -19,10 +19,9 @@ constexpr Duration kMinSwapInterval = 30s;
 }  // namespace
 
 PrimaryLocator::PrimaryLocator(node::Node& node)
-    : node_(node),
-      watcher_(
-          node.executor, node.secret.get_cluster_credential(),
-          {.handle_change = [this](TimelineId timeline) { get_state(timeline)->changed.notify_all(); }}) {}
+    : node_(node), watcher_(node.executor, node.secret.get_cluster_credential(), [this](TimelineId timeline) {
+        get_state(timeline)->changed.notify_all();
+      }) {}
 
 std::shared_ptr<PrimaryLocator::TenantState> PrimaryLocator::get_state(TimelineId timeline) {
   auto& state = states_[timeline];

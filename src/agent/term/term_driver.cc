@@ -1,10 +1,10 @@
 #include "agent/term/term_driver.h"
 
+#include "rpc/reconnection.h"
+
 namespace baton::agent {
 namespace {
 
-constexpr Duration kConnectTimeout = 1s;
-constexpr Duration kReconnectDelay = 50ms;
 /// The state machines retransmit sooner; a late reply is still useful to them.
 constexpr Duration kVoteTimeout = 3s;
 constexpr Duration kAttachTimeout = 10s;
@@ -114,7 +114,12 @@ void TermDriver::send_to_keeper(size_t index, TimePoint now) {
   if (!proposer.is_in_configuration(index)) return;
   if (!link.connection) {
     if (!std::exchange(link.is_in_use, true)) {
-      spawn(node_.executor, maintain_link(shared_from_this(), index, links_[index]));
+      auto find_address = [link = links_[index], address = proposer.get_keeper(index).address()] {
+        return link->is_in_use ? std::optional(address) : std::nullopt;
+      };
+      spawn(node_.executor,
+            rpc::maintain_connection(std::move(find_address), node_.client->get_credential(), router_,
+                                     std::bind_front(use_link, shared_from_this(), index, links_[index])));
     }
     return;
   }
@@ -153,25 +158,16 @@ Task<> TermDriver::request_vote(std::shared_ptr<TermDriver> self, consensus::Ele
   self->poll_sequence();
 }
 
-Task<> TermDriver::maintain_link(std::shared_ptr<TermDriver> self, size_t index, LinkPtr link) {
-  const std::string address = self->sequence_.get_proposer().get_keeper(index).address();
-  while (link->is_in_use) {
-    auto connection = co_await rpc::Connection::connect(address, self->node_.client->get_credential(),
-                                                        kConnectTimeout, self->router_);
-    if (connection.ok() && link->is_in_use) {
-      link->connection = *connection;
-      self->sequence_.get_proposer().handle_connect(index);
-      self->poll_sequence();
-      const auto closed = std::make_shared<AsyncCondition>(self->node_.executor);
-      (*connection)->add_close_handler([closed](const Status&) { closed->notify_all(); });
-      co_await closed->wait_until([&] { return !(*connection)->is_open(); });
-      link->connection.reset();
-      if (link->is_in_use) self->sequence_.get_proposer().handle_disconnect(index);
-    } else if (connection.ok()) {
-      (*connection)->close(absl::CancelledError("the agent has finished replicating"));
-    }
-    co_await sleep_for(kReconnectDelay);
-  }
+Task<> TermDriver::use_link(std::shared_ptr<TermDriver> self, size_t index, LinkPtr link,
+                            rpc::ConnectionPtr connection) {
+  link->connection = connection;
+  self->sequence_.get_proposer().handle_connect(index);
+  self->poll_sequence();
+  const auto closed = std::make_shared<AsyncCondition>(self->node_.executor);
+  connection->add_close_handler([closed](const Status&) { closed->notify_all(); });
+  co_await closed->wait_until([&] { return !connection->is_open(); });
+  link->connection.reset();
+  if (link->is_in_use) self->sequence_.get_proposer().handle_disconnect(index);
 }
 
 Task<> TermDriver::request_attach(std::shared_ptr<TermDriver> self, rpc::ConnectionPtr connection,

@@ -10,7 +10,7 @@
 #include "compute/log/backpressure.h"
 #include "compute/log/batch_pacer.h"
 #include "compute/log/bulk_window.h"
-#include "compute/log/keeper_connections.h"
+#include "compute/log/keeper_listener.h"
 #include "compute/log/quorum_flush.h"
 #include "compute/log/replica_feedback.h"
 #include "compute/log/wal_ring.h"
@@ -46,14 +46,14 @@ constexpr uint64_t kAttachRequestId = 1;
 
 /// Drives consensus::Proposer. It never inserts WAL and never waits for a lock, because any lock holder
 /// may be waiting for it.
-class ProposerWorker final : KeeperConnections::Listener {
+class ProposerWorker final : KeeperListener {
  public:
   explicit ProposerWorker(const proto::ComputeSpec& spec)
       : start_lsn_(spec.start_lsn()),
         published_commit_lsn_(start_lsn_),
         ring_(start_lsn_, kRingCapacityBytes),
         proposer_(spec.attach(), start_lsn_, start_lsn_),
-        connections_(this, kKeeperTimeout) {
+        connections_(this, get_credential, kKeeperTimeout) {
     connections_.add_wake_source(get_proposer_wake_descriptor());
     connections_.add_wake_source(postmaster_alive_fds[POSTMASTER_FD_WATCH]);
     proposer_.update_configuration(spec.keepers());
@@ -179,14 +179,14 @@ class ProposerWorker final : KeeperConnections::Listener {
   TimePoint send_messages(TimePoint now) {
     const size_t keeper_count = proposer_.get_keeper_count();
     for (size_t index = 0; index < keeper_count; ++index) {
-      connections_.set_keeper(index,
-                              proposer_.is_in_configuration(index) ? &proposer_.get_keeper(index) : nullptr);
+      connections_.set_node(index,
+                            proposer_.is_in_configuration(index) ? &proposer_.get_keeper(index) : nullptr);
     }
-    connections_.connect_keepers(now);
+    connections_.connect_nodes(now);
     for (size_t index = 0; index < keeper_count; ++index) queue_messages(index, now);
     connections_.flush_all();
 
-    TimePoint deadline = connections_.connect_keepers(now);
+    TimePoint deadline = connections_.connect_nodes(now);
     for (size_t index = 0; index < keeper_count; ++index) {
       if (connections_.find_writable_channel(index) == nullptr) continue;
       deadline = std::min(deadline, proposer_.get_next_deadline(index));
@@ -228,7 +228,7 @@ class ProposerWorker final : KeeperConnections::Listener {
   WalRing ring_;
   BatchPacer pacer_;
   consensus::Proposer proposer_;
-  KeeperConnections connections_;
+  rpc::ChannelSet connections_;
   proto::AppendAck ack_;
 };
 

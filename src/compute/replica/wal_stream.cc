@@ -46,7 +46,7 @@ uint64_t get_feedback_xmin() {
 }  // namespace
 
 WalStream::WalStream(Lsn start_lsn)
-    : connections_(this, Duration::max()),
+    : connections_(this, get_credential, Duration::max()),
       timer_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)),
       end_lsn_(start_lsn) {
   connections_.add_wake_source(timer_.get());
@@ -61,7 +61,7 @@ Lsn WalStream::read(std::string& output) {
 
   const TimePoint now = Clock::now();
   const TimePoint deadline =
-      std::min({connections_.connect_keepers(now), request_wal(now), report_progress(now)});
+      std::min({connections_.connect_nodes(now), request_wal(now), report_progress(now)});
   connections_.flush_all();
   if (timer_deadline_ <= now || deadline < timer_deadline_) {
     timer_deadline_ = deadline;
@@ -118,7 +118,7 @@ void WalStream::apply_spec() {
   const std::vector<proto::NodeAddress> keepers = consensus::list_keepers(get_spec().keepers());
   requested_lsns_.resize(std::max(requested_lsns_.size(), keepers.size()));
   for (size_t index = 0; index < requested_lsns_.size(); ++index) {
-    connections_.set_keeper(index, index < keepers.size() ? &keepers[index] : nullptr);
+    connections_.set_node(index, index < keepers.size() ? &keepers[index] : nullptr);
   }
 }
 
@@ -159,7 +159,7 @@ TimePoint WalStream::report_progress(TimePoint now) {
   reported_progress_.set_applied_lsn(applied_lsn);
   reported_progress_.set_restart_lsn(applied_lsn);
   reported_progress_.set_replica_xmin(xmin);
-  for (size_t index = 0; index < connections_.get_keeper_count(); ++index) {
+  for (size_t index = 0; index < connections_.get_node_count(); ++index) {
     if (rpc::Channel* channel = connections_.find_writable_channel(index)) {
       channel->queue_notification(reported_progress_);
     }

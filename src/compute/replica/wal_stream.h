@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "compute/log/keeper_connections.h"
+#include "compute/log/keeper_listener.h"
 #include "protocol/keeper.pb.h"
 
 namespace baton::compute {
@@ -14,7 +14,7 @@ namespace baton::compute {
 /// It never blocks. A keeper that fails, has nothing new or is slow to answer is followed by the next
 /// one, but its late answer is still accepted. If retention has deleted the next WAL, the process exits,
 /// so that the agent starts a new replica from the latest checkpoint.
-class WalStream final : KeeperConnections::Listener {
+class WalStream final : KeeperListener {
  public:
   explicit WalStream(Lsn start_lsn);
 
@@ -36,7 +36,7 @@ class WalStream final : KeeperConnections::Listener {
   void switch_keeper(TimePoint request_time);
   void set_timer(Duration delay);
 
-  KeeperConnections connections_;
+  rpc::ChannelSet connections_;
   FileDescriptor timer_;
   TimePoint timer_deadline_;
   uint64_t spec_version_ = 0;
