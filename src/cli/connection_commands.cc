@@ -1,4 +1,5 @@
 #include <cstdlib>
+#include <map>
 
 #include "cli/commands.h"
 #include "cli/tenant_access.h"
@@ -6,14 +7,21 @@
 namespace baton::cli {
 namespace {
 
+const std::map<std::string, UrlFormat> kUrlFormats = {{"plain", UrlFormat::kPlain},
+                                                      {"libpq", UrlFormat::kLibpq},
+                                                      {"jdbc", UrlFormat::kJdbc},
+                                                      {"list", UrlFormat::kList}};
+
 struct Options {
   std::string name;
   UrlOptions url;
+  std::string format = "plain";
 };
 
 Status print_url(ClusterClient& cluster, const Options& options) {
   ASSIGN_OR_RETURN(const auto tenant, cluster.find_tenant(options.name));
-  ASSIGN_OR_RETURN(const std::string url, make_tenant_url(cluster, tenant, options.url));
+  ASSIGN_OR_RETURN(const std::string url,
+                   format_tenant_url(cluster, tenant, options.url, kUrlFormats.at(options.format)));
   fmt::print("{}\n", url);
   return OkStatus();
 }
@@ -41,10 +49,13 @@ void add_url_options(CLI::App* command, Options& options) {
 
 void add_connection_commands(CLI::App& app, CLI::App& tenant, CommandLine& command_line) {
   const auto options = std::make_shared<Options>();
-  add_url_options(command_line.add_cluster_command(
-                      tenant, "url", "Print a tenant's connection URL",
-                      [options](ClusterClient& cluster) { return print_url(cluster, *options); }),
-                  *options);
+  CLI::App* url = command_line.add_cluster_command(
+      tenant, "url", "Print a tenant's connection URL",
+      [options](ClusterClient& cluster) { return print_url(cluster, *options); });
+  add_url_options(url, *options);
+  url->add_option("--format", options->format,
+                  "libpq and jdbc add timeouts that skip a dead proxy; list prints one URL per proxy")
+      ->check(CLI::IsMember(kUrlFormats));
   CLI::App* psql = command_line.add_cluster_command(
       app, "psql", "Open psql on a tenant; further arguments go to psql",
       [options, &app](ClusterClient& cluster) {

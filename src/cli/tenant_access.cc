@@ -6,8 +6,6 @@
 #include <array>
 #include <thread>
 
-#include "common/address.h"
-
 namespace baton::cli {
 namespace {
 
@@ -22,47 +20,7 @@ Status repeat_query(const std::string& url, const std::string& statement) {
   }
 }
 
-/// Clients use the first proxy that answers. Those on the hosts of the candidate agents come first, in their
-/// order, then those in the zone of the best candidate.
-StatusOr<std::vector<proto::NodeRecord>> list_nearest_proxies(ClusterClient& cluster,
-                                                              const proto::TenantRecord& tenant) {
-  ASSIGN_OR_RETURN(auto nodes, cluster.list_nodes());
-  const auto get_host = [](const proto::NodeRecord& record) {
-    return parse_address(record.node().address()).value_or(HostPort()).host;
-  };
-  std::vector<std::string> agent_hosts;
-  std::string zone;
-  for (const std::string& agent_id : tenant.agents()) {
-    const auto agent =
-        std::ranges::find(nodes, agent_id, [](const auto& record) { return record.node().id(); });
-    if (agent == nodes.end()) continue;
-    if (agent_hosts.empty()) zone = agent->node().zone();
-    agent_hosts.push_back(get_host(*agent));
-  }
-  std::erase_if(nodes, [](const auto& record) { return record.role() != "proxy"; });
-  std::ranges::stable_sort(nodes, {}, [&](const proto::NodeRecord& proxy) {
-    const auto host = std::ranges::find(agent_hosts, get_host(proxy));
-    return std::pair(host, host == agent_hosts.end() && proxy.node().zone() != zone);
-  });
-  return nodes;
-}
-
 }  // namespace
-
-StatusOr<std::string> make_tenant_url(ClusterClient& cluster, const proto::TenantRecord& tenant,
-                                      UrlOptions options, bool has_password) {
-  ASSIGN_OR_RETURN(const auto proxies, list_nearest_proxies(cluster, tenant));
-  std::vector<std::string> hosts;
-  for (const auto& proxy : proxies) {
-    if (!proxy.is_draining())
-      hosts.push_back(options.is_replica ? proxy.replica_address() : proxy.primary_address());
-  }
-  if (hosts.empty()) return absl::FailedPreconditionError("no proxy is registered in the catalog");
-  // Generated passwords and tenant names need no percent-encoding.
-  const std::string password = options.is_admin ? tenant.admin_password() : tenant.owner_password();
-  return fmt::format("postgresql://{}{}@{}/{}", options.is_admin ? kAdminRole : kOwnerRole,
-                     has_password ? ":" + password : "", fmt::join(hosts, ","), tenant.name());
-}
 
 StatusOr<std::string> run_query(const std::string& url, const std::string& statement,
                                 const std::vector<std::string>& parameters) {
