@@ -6,26 +6,13 @@
 
 #include <algorithm>
 #include <atomic>
-#include <boost/asio/as_tuple.hpp>
-#include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <thread>
-
-#include "common/local_socket.h"
-#include "rpc/connection.h"
-#include "rpc/tls_session.h"
 
 namespace baton::proxy {
 namespace {
 
 constexpr size_t kMaxMessageBytes = 64 * kKiB;
-/// Detects a vanished compute machine within 5 s.
-constexpr int kComputeKeepaliveIdleSeconds = 2;
-constexpr auto kAsTuple = asio::as_tuple(asio::use_awaitable);
-
-void cancel_wait(const std::shared_ptr<asio::posix::stream_descriptor>& descriptor) {
-  if (descriptor != nullptr && descriptor->is_open()) descriptor->cancel();
-}
 
 /// The key exchange and the signatures are most of a connection's set-up. The threads run until the process
 /// exits.
@@ -39,64 +26,17 @@ Status make_closed_error() { return absl::UnavailableError("the connection was r
 
 }  // namespace
 
-void AbandonSignal::abandon() {
-  is_abandoned_ = true;
-  cancel_wait(waiting_descriptor_.lock());
-}
-
 AsyncSocket::AsyncSocket(const Executor& executor, FileDescriptor socket, int keepalive_idle_seconds)
     : transport_(std::make_unique<Transport>(std::move(socket), keepalive_idle_seconds)),
-      descriptor_(std::make_shared<Descriptor>(executor, transport_->get_descriptor())) {}
-
-AsyncSocket::~AsyncSocket() {
-  if (transport_ != nullptr) release_transport();
-}
+      waiter_(std::in_place, executor, transport_->get_descriptor()) {}
 
 std::unique_ptr<Transport> AsyncSocket::release_transport() {
-  descriptor_->release();
+  waiter_.reset();
   return std::move(transport_);
 }
 
-std::optional<AsyncSocket> AsyncSocket::connect_locally(const Executor& executor, std::string_view address) {
-  const StatusOr<HostPort> parsed = parse_address(address);
-  std::optional<FileDescriptor> socket = parsed.ok() ? connect_local_socket(*parsed) : std::nullopt;
-  if (!socket) return std::nullopt;
-  return AsyncSocket(executor, *std::move(socket), kComputeKeepaliveIdleSeconds);
-}
-
-Task<StatusOr<AsyncSocket>> AsyncSocket::connect(std::string address, TimelineId timeline,
-                                                 const rpc::ClusterSecret* secret, Deadline deadline) {
-  CO_ASSIGN_OR_RETURN(const auto endpoint, co_await rpc::resolve_address(address));
-  FileDescriptor descriptor(
-      socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (!descriptor.is_open() ||
-      (::connect(descriptor.get(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS)) {
-    const bool is_local_limit = !descriptor.is_open() || errno == EADDRNOTAVAIL;
-    co_return make_error(is_local_limit ? StatusCode::kResourceExhausted : StatusCode::kUnavailable,
-                         "cannot connect to {}: {}", address, strerrordesc_np(errno));
-  }
-  AsyncSocket compute(co_await asio::this_coro::executor, std::move(descriptor),
-                      kComputeKeepaliveIdleSeconds);
-  if (!rpc::requires_encryption(endpoint.data())) co_return compute;
-  compute.transport_->start_tls(get_compute_tls_context(), /*is_server=*/false);
-  CO_RETURN_IF_ERROR(co_await compute.complete_handshake(deadline));
-  if (!secret->is_compute_public_key(timeline, compute.transport_->get_peer_public_key())) {
-    co_return make_error(StatusCode::kUnavailable, "the server at {} is not a compute of timeline {}",
-                         address, timeline);
-  }
-  co_return compute;
-}
-
-Task<Status> AsyncSocket::wait_for_socket(Descriptor::wait_type wait_type, Deadline deadline) {
-  if (Clock::now() >= deadline.time || (deadline.signal != nullptr && deadline.signal->is_abandoned())) {
-    co_return absl::DeadlineExceededError("the peer did not respond in time");
-  }
-  if (deadline.signal != nullptr) deadline.signal->waiting_descriptor_ = descriptor_;
-  asio::steady_timer timer(descriptor_->get_executor(), deadline.time);
-  timer.async_wait([descriptor = descriptor_](boost::system::error_code error) {
-    if (!error) cancel_wait(descriptor);
-  });
-  co_await descriptor_->async_wait(wait_type, kAsTuple);
+Task<Status> AsyncSocket::wait_for_socket(bool is_writing, Deadline deadline) {
+  CO_RETURN_IF_ERROR(co_await waiter_->wait(is_writing, deadline));
   transport_->handle_events(EPOLLIN | EPOLLOUT);
   co_return OkStatus();
 }
@@ -107,7 +47,7 @@ Task<StatusOr<char>> AsyncSocket::peek_byte(Deadline deadline) {
     const ssize_t result = recv(transport_->get_descriptor(), &byte, 1, MSG_PEEK | MSG_DONTWAIT);
     if (result == 1) co_return byte;
     if (result == 0 || errno != EAGAIN) co_return make_closed_error();
-    CO_RETURN_IF_ERROR(co_await wait_for_socket(Descriptor::wait_read, deadline));
+    CO_RETURN_IF_ERROR(co_await wait_for_socket(/*is_writing=*/false, deadline));
   }
 }
 
@@ -115,8 +55,7 @@ Task<StatusOr<std::string>> AsyncSocket::read_bytes(size_t size_bytes, Deadline 
   std::string bytes(size_bytes, '\0');
   for (std::span<char> remaining(bytes); !remaining.empty();) {
     if (transport_->has_input_ended()) co_return make_closed_error();
-    if (!transport_->can_read())
-      CO_RETURN_IF_ERROR(co_await wait_for_socket(Descriptor::wait_read, deadline));
+    if (!transport_->can_read()) CO_RETURN_IF_ERROR(co_await wait_for_socket(/*is_writing=*/false, deadline));
     remaining = remaining.subspan(transport_->read(remaining));
   }
   co_return bytes;
@@ -137,13 +76,13 @@ Task<Status> AsyncSocket::write_bytes(std::string data, Deadline deadline) {
   for (std::string_view remaining(data); !remaining.empty();) {
     remaining.remove_prefix(transport_->write(remaining));
     if (transport_->has_failed()) co_return make_closed_error();
-    if (!remaining.empty()) CO_RETURN_IF_ERROR(co_await wait_for_socket(Descriptor::wait_write, deadline));
+    if (!remaining.empty()) CO_RETURN_IF_ERROR(co_await wait_for_socket(/*is_writing=*/true, deadline));
   }
   co_return OkStatus();
 }
 
 Task<Status> AsyncSocket::accept_tls(TlsContext context, Deadline deadline) {
-  transport_->start_tls(context, /*is_server=*/true);
+  transport_->start_tls(context);
   co_return co_await complete_handshake(deadline);
 }
 
@@ -164,8 +103,7 @@ Task<Status> AsyncSocket::complete_handshake(Deadline deadline) {
     if (progress == Transport::TlsProgress::kFailed)
       co_return absl::UnavailableError("the TLS handshake failed");
     const bool needs_input = progress == Transport::TlsProgress::kNeedsInput;
-    CO_RETURN_IF_ERROR(
-        co_await wait_for_socket(needs_input ? Descriptor::wait_read : Descriptor::wait_write, deadline));
+    CO_RETURN_IF_ERROR(co_await wait_for_socket(!needs_input, deadline));
   }
 }
 

@@ -40,8 +40,6 @@ Options read_options(Settings& settings) {
       .drain_timeout = read_duration(settings, "drain_timeout", 10s, 0s, 12s),
       .max_ping_interval = read_duration(settings, "max_ping_interval", 200us, 0s, 10ms),
       .busy_poll_time = read_duration(settings, "busy_poll", default_busy_poll_time, 0s, 10ms),
-      .has_local_sockets = settings.get_boolean("local_sockets", true),
-      .has_read_lease = settings.get_boolean("read_lease", false),
   };
   if (options.tls_certificate_file.empty() != options.tls_key_file.empty()) {
     settings.reject(options.tls_key_file.empty() ? "tls_certificate_file" : "tls_key_file",

@@ -22,7 +22,6 @@ struct Options {
   Duration drain_timeout{};
   Duration max_ping_interval{};
   Duration busy_poll_time{};
-  bool has_local_sockets = false;
   /// Off by default, because reads are then linearizable only while the clocks of proxies and agents run at
   /// rates within 25% of each other, which a paused virtual machine can break. It saves a read the round trip
   /// to a keeper on another machine. Turn it on if that matters more (journal/term-check-cost.md).

@@ -29,6 +29,9 @@ class Poller {
   Status modify_descriptor(int descriptor, uint32_t events, Listener& listener) {
     return control_descriptor(EPOLL_CTL_MOD, descriptor, events, &listener);
   }
+  void remove_descriptor(int descriptor) {
+    control_descriptor(EPOLL_CTL_DEL, descriptor, 0, nullptr).IgnoreError();
+  }
   /// Makes wait_for_events return. Thread-safe.
   void wake_up();
 

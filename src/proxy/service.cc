@@ -8,10 +8,10 @@
 
 #include "common/address.h"
 #include "protocol/proxy.pb.h"
-#include "proxy/cancel_forwarder.h"
-#include "proxy/client_handshake.h"
-#include "proxy/compute_connector.h"
-#include "proxy/relay_loop.h"
+#include "proxy/login/cancel_forwarder.h"
+#include "proxy/login/client_handshake.h"
+#include "proxy/login/client_login.h"
+#include "proxy/relay/relay_loop.h"
 #include "rpc/server.h"
 
 namespace baton::proxy {
@@ -22,6 +22,8 @@ using asio::ip::tcp;
 constexpr int kClientKeepaliveIdleSeconds = 60;
 constexpr Duration kRefusalTimeout = 1s;
 constexpr Duration kDrainPollInterval = 10ms;
+constexpr Duration kDrainRequestPollInterval = 100ms;
+constexpr char kDrainingMessage[] = "this proxy is draining: connect to another one";
 
 /// Accepts clients and sets their connections up on the main event loop, then hands them to relay loops.
 class ProxyService final : public node::Service {
@@ -34,46 +36,58 @@ class ProxyService final : public node::Service {
     }
     ASSIGN_OR_RETURN(*node.record.mutable_primary_address(), listen_for_clients(node, /*is_replica=*/false));
     ASSIGN_OR_RETURN(*node.record.mutable_replica_address(), listen_for_clients(node, /*is_replica=*/true));
-    connector_.emplace(node, options_);
-    cancel_forwarder_.emplace(node, registry_);
     node_ = &node;
-    node.router->add_async_handler<proto::CountSessionsRequest>(
-        [this](const auto&) { return count_sessions(); });
-    node.catalog->add_tenant_listener(
-        [this, executor = node.executor](catalog::TenantPtr previous, catalog::TenantPtr current) {
-          if (previous == nullptr || (current != nullptr && current->timeline() == previous->timeline()))
-            return;
-          asio::post(executor,
-                     [this, previous] { connector_->forget_timeline(TimelineId(previous->timeline())); });
-        });
-    const auto suspect_primary = [this, executor = node.executor](const std::string& tenant_name) {
-      spawn(executor, connector_->probe_primary(tenant_name));
-    };
+    primaries_.emplace(node);
+    links_.emplace(node);
+    partition_monitor_.emplace(node);
+    spawn(node.executor, partition_monitor_->run());
+    connector_.emplace(node, *primaries_, *links_, *partition_monitor_, options_.wait_limit);
     for (size_t index = 0; index < options_.relay_thread_count; ++index) {
-      relay_loops_.push_back(std::make_unique<RelayLoop>(options_, node.secret.get_cluster_credential(),
-                                                         registry_, suspect_primary));
+      relay_loops_.push_back(
+          std::make_unique<RelayLoop>(options_, node.secret.get_cluster_credential(), *connector_));
       std::thread([loop = relay_loops_.back().get()] {
         pthread_setname_np(pthread_self(), "relay");
         loop->run();
       }).detach();
     }
-    node.catalog->add_tenant_listener([this](const catalog::TenantPtr&, const catalog::TenantPtr& current) {
-      if (current == nullptr) return;
-      for (const uint64_t timeline : current->former_timelines()) {
-        for (const auto& loop : relay_loops_) loop->abandon_timeline(TimelineId(timeline));
-      }
+    balancer_.emplace(node.executor, relay_loops_, *links_);
+    spawn(node.executor, balancer_->run());
+    login_.emplace(node, options_, *primaries_, *connector_, *balancer_, *partition_monitor_);
+    cancel_forwarder_.emplace(node, registry_);
+    node.router->add_async_handler<proto::CountSessionsRequest>(
+        [this](const auto&) { return count_sessions(); });
+    node.catalog->add_tenant_listener([this](catalog::TenantPtr previous, catalog::TenantPtr current) {
+      handle_tenant_change(previous, current);
     });
+    spawn(node.executor, follow_drain_requests());
     return OkStatus();
   }
 
+  [[nodiscard]] Status check_health() const override { return partition_monitor_->check_connectivity(); }
+
   /// Clients that have several hosts in their URL move to another proxy between transactions.
   Task<> stop() override {
+    is_stopping_ = true;
     for (const auto& listener : listeners_) listener->close();
     co_await drain_sessions(RelayLoop::DrainPhase::kIdleSessions, options_.drain_timeout);
     co_await drain_sessions(RelayLoop::DrainPhase::kAllSessions, kRefusalTimeout);
   }
 
  private:
+  /// Runs on the catalog's thread.
+  void handle_tenant_change(const catalog::TenantPtr& previous, const catalog::TenantPtr& current) {
+    const auto abandon_timeline = [this](uint64_t timeline, const char* cause) {
+      for (const auto& loop : relay_loops_) loop->abandon_timeline(TimelineId(timeline), cause);
+    };
+    if (current != nullptr) {
+      for (const uint64_t timeline : current->former_timelines())
+        abandon_timeline(timeline, "the tenant was recovered onto a new timeline");
+    }
+    if (previous == nullptr || (current != nullptr && current->timeline() == previous->timeline())) return;
+    asio::post(node_->executor,
+               [this, previous] { connector_->forget_timeline(TimelineId(previous->timeline())); });
+  }
+
   /// Returns the address that clients use.
   StatusOr<std::string> listen_for_clients(node::Node& node, bool is_replica) {
     const HostPort& bound = is_replica ? options_.replica_listen : options_.primary_listen;
@@ -100,24 +114,24 @@ class ProxyService final : public node::Service {
 
   Task<> serve_client(tcp::socket socket, bool is_replica) {
     boost::system::error_code ignored_error;
-    const bool is_tls_required =
-        options_.require_tls && !socket.remote_endpoint(ignored_error).address().is_loopback();
+    const tcp::endpoint peer = socket.remote_endpoint(ignored_error);
     AsyncSocket client(socket.get_executor(), FileDescriptor(socket.release()), kClientKeepaliveIdleSeconds);
     const bool is_admitted = ++starting_count_ <= options_.max_starting_connections;
     const absl::Cleanup finish = [this] { --starting_count_; };
     const Status status =
-        is_admitted ? co_await start_session(&client, is_replica, is_tls_required)
+        is_admitted ? co_await start_session(&client, is_replica, peer)
                     : make_limit_error("max_starting_connections", options_.max_starting_connections);
     const std::optional<std::string> code = get_sqlstate(status);
     if (!code) co_return;
     spdlog::debug("refused a client with {}: {}", *code, status);
+    SessionRegistry::count_error(*code);
     const Deadline deadline{Clock::now() + (is_admitted ? kRefusalTimeout : 0s)};
     (co_await client.write_bytes(encode_error("FATAL", *code, std::string(status.message())), deadline))
         .IgnoreError();
     co_await client.close_gracefully(deadline);
   }
 
-  Task<Status> start_session(AsyncSocket* client, bool is_replica, bool is_tls_required) {
+  Task<Status> start_session(AsyncSocket* client, bool is_replica, tcp::endpoint peer) {
     const TimePoint start_time = Clock::now();
     CO_ASSIGN_OR_RETURN(
         StartupPacket packet,
@@ -126,14 +140,13 @@ class ProxyService final : public node::Service {
       co_await cancel_forwarder_->cancel_query(packet.cancel_key);
       co_return OkStatus();
     }
-    if (is_tls_required && !client->is_encrypted()) {
+    if (options_.require_tls && !peer.address().is_loopback() && !client->is_encrypted()) {
       co_return make_client_error(sqlstate::kInvalidAuthorization,
                                   "this proxy requires TLS: connect with sslmode=require");
     }
     // On this SQLSTATE, libpq tries the next host of its URL.
-    if (const auto record = node_->catalog->find_node(node_->get_id()); record && record->is_draining()) {
-      co_return make_client_error(sqlstate::kCannotConnectNow,
-                                  "this proxy is draining: connect to another one");
+    if (is_draining()) {
+      co_return make_client_error(sqlstate::kCannotConnectNow, kDrainingMessage);
     }
     if (registry_.get_session_count() + held_count_ >= options_.max_connections) {
       co_return make_limit_error("max_connections", options_.max_connections);
@@ -150,11 +163,12 @@ class ProxyService final : public node::Service {
     if (const size_t limit = options_.max_starting_connections / 2; tenant_held_count > limit) {
       co_return make_limit_error("waiting connections per tenant", limit);
     }
-    CO_ASSIGN_OR_RETURN(SessionSetup setup,
-                        co_await connector_->connect_to_compute(client, std::move(packet), is_replica));
-    setup.client = client->release_transport();
-    (*std::ranges::min_element(relay_loops_, {}, &RelayLoop::get_session_count))
-        ->add_session(std::move(setup));
+    CO_ASSIGN_OR_RETURN(ClientLogin::Result login,
+                        co_await login_->log_in(client, std::move(packet), is_replica));
+    login.identity.client_address = {peer.address().to_string(), peer.port()};
+    login.destination.link->loop->add_connection(
+        std::make_unique<ClientConnection>(client->release_transport(), std::move(login.identity), registry_),
+        login.destination);
     setup_histogram_.Observe(to_seconds(Clock::now() - start_time));
     co_return OkStatus();
   }
@@ -172,8 +186,23 @@ class ProxyService final : public node::Service {
                              fmt::format("the proxy has reached its limit: {}={}", name, limit));
   }
 
+  [[nodiscard]] bool is_draining() const {
+    const catalog::NodePtr record = node_->catalog->find_node(node_->get_id());
+    return record != nullptr && record->is_draining();
+  }
+
+  /// A pool never closes its idle connections, so a drain would not finish without this.
+  Task<> follow_drain_requests() {
+    for (bool was_draining = false; !is_stopping_; co_await sleep_for(kDrainRequestPollInterval)) {
+      if (was_draining == is_draining()) continue;
+      was_draining = !was_draining;
+      const auto phase = was_draining ? RelayLoop::DrainPhase::kIdleSessions : RelayLoop::DrainPhase::kNone;
+      for (const auto& loop : relay_loops_) loop->set_drain_phase(phase, kDrainingMessage);
+    }
+  }
+
   Task<> drain_sessions(RelayLoop::DrainPhase phase, Duration timeout) {
-    for (const auto& loop : relay_loops_) loop->set_drain_phase(phase);
+    for (const auto& loop : relay_loops_) loop->set_drain_phase(phase, "the proxy is shutting down");
     const TimePoint deadline = Clock::now() + timeout;
     while (registry_.get_session_count() > 0 && Clock::now() < deadline)
       co_await sleep_for(kDrainPollInterval);
@@ -183,17 +212,22 @@ class ProxyService final : public node::Service {
   node::Node* node_ = nullptr;
   TlsContext tls_context_;
   SessionRegistry registry_;
+  std::optional<PrimaryLocator> primaries_;
+  std::optional<LinkPool> links_;
+  std::optional<PartitionMonitor> partition_monitor_;
   std::optional<ComputeConnector> connector_;
+  std::optional<LoopBalancer> balancer_;
+  std::optional<ClientLogin> login_;
   std::optional<CancelForwarder> cancel_forwarder_;
   std::vector<std::unique_ptr<RelayLoop>> relay_loops_;
   std::vector<std::shared_ptr<tcp::acceptor>> listeners_;
+  bool is_stopping_ = false;
   /// Accepted connections that no relay loop has yet, and those among them that wait for a compute.
   size_t starting_count_ = 0;
   size_t held_count_ = 0;
   std::map<std::string, size_t> held_counts_;
-  prometheus::Histogram& setup_histogram_ =
-      metrics::get_latency_histogram("baton_proxy_connection_setup_seconds",
-                                     "Time from accepting a client until a compute has answered it.");
+  prometheus::Histogram& setup_histogram_ = metrics::get_latency_histogram(
+      "baton_proxy_connection_setup_seconds", "Time from accepting a client until it is authenticated.");
 };
 
 }  // namespace

@@ -70,26 +70,17 @@ StatusOr<TlsContext> load_tls_context(const std::filesystem::path& certificate_f
   return context;
 }
 
-const TlsContext& get_compute_tls_context() {
-  static const TlsContext context = [] {
-    TlsContext created = make_tls_context();
-    // A key share of another group than PostgreSQL's ssl_ecdh_curve would cost a round trip.
-    BATON_CHECK(SSL_CTX_set_min_proto_version(created.get(), TLS1_3_VERSION) == 1 &&
-                SSL_CTX_set_ciphersuites(created.get(), "TLS_AES_128_GCM_SHA256") == 1 &&
-                SSL_CTX_set1_groups_list(created.get(), "P-256") == 1 &&
-                SSL_CTX_set_alpn_protos(created.get(), kProtocols, sizeof(kProtocols) - 1) == 0);
-    return created;
-  }();
-  return context;
+// TCP_USER_TIMEOUT is not set: it would also end a healthy peer that does not read for a while.
+void enable_keepalive(int socket, int idle_seconds) {
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, idle_seconds);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, idle_seconds / 2);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
 }
 
-// TCP_USER_TIMEOUT is not set: it would also end a healthy peer that does not read for a while.
 Transport::Transport(FileDescriptor socket, int keepalive_idle_seconds) : socket_(std::move(socket)) {
   set_option(socket_.get(), IPPROTO_TCP, TCP_NODELAY, 1);
-  set_option(socket_.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(socket_.get(), IPPROTO_TCP, TCP_KEEPIDLE, keepalive_idle_seconds);
-  set_option(socket_.get(), IPPROTO_TCP, TCP_KEEPINTVL, keepalive_idle_seconds / 2);
-  set_option(socket_.get(), IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
+  enable_keepalive(socket_.get(), keepalive_idle_seconds);
 }
 
 void Transport::handle_events(uint32_t events) {
@@ -167,13 +158,6 @@ bool Transport::check_tls_retry(int result) {
   return false;
 }
 
-bool Transport::is_peer_unresponsive() const {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info.tcpi_retransmits > 0 || info.tcpi_probes > 0;
-}
-
 void Transport::shutdown_output() {
   if (tls_ != nullptr && !has_failed_ && SSL_shutdown(tls_.get()) < 0) ERR_clear_error();
   shutdown(socket_.get(), SHUT_WR);
@@ -203,14 +187,14 @@ const BIO_METHOD* Transport::get_bio_method() {
   return method;
 }
 
-void Transport::start_tls(const TlsContext& context, bool is_server) {
+void Transport::start_tls(const TlsContext& context) {
   tls_.reset(SSL_new(context.get()));
   BIO* bio = BIO_new(get_bio_method());
   BATON_CHECK(tls_ != nullptr && bio != nullptr);
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(tls_.get(), bio, bio);
-  is_server ? SSL_set_accept_state(tls_.get()) : SSL_set_connect_state(tls_.get());
+  SSL_set_accept_state(tls_.get());
 }
 
 Transport::TlsProgress Transport::advance_handshake() {
@@ -221,14 +205,6 @@ Transport::TlsProgress Transport::advance_handshake() {
   }
   if (!check_tls_retry(result)) return TlsProgress::kFailed;
   return SSL_want_read(tls_.get()) ? TlsProgress::kNeedsInput : TlsProgress::kNeedsOutput;
-}
-
-std::string Transport::get_peer_public_key() const {
-  const X509* certificate = SSL_get0_peer_certificate(tls_.get());
-  const ASN1_BIT_STRING* key = certificate == nullptr ? nullptr : X509_get0_pubkey_bitstr(certificate);
-  if (key == nullptr || EVP_PKEY_get_id(X509_get0_pubkey(certificate)) != EVP_PKEY_ED25519) return {};
-  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(key)),
-          static_cast<size_t>(ASN1_STRING_length(key))};
 }
 
 std::string Transport::get_channel_binding() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <openssl/ssl.h>
+#include <sys/epoll.h>
 
 #include <filesystem>
 #include <memory>
@@ -17,10 +18,13 @@ using TlsContext = std::shared_ptr<SSL_CTX>;
 StatusOr<TlsContext> load_tls_context(const std::filesystem::path& certificate_file,
                                       const std::filesystem::path& key_file);
 
-/// Returns the client context for computes. It accepts any certificate: the caller checks the public key.
-const TlsContext& get_compute_tls_context();
+/// Sends keepalive probes after `idle_seconds`, and fails the socket after 2.5 times that.
+void enable_keepalive(int socket, int idle_seconds);
 
-/// A non-blocking TCP socket, with or without TLS, for edge-triggered readiness events. A short transfer
+/// The events that a Transport needs, besides EPOLLOUT while it is not writable.
+inline constexpr uint32_t kTransportEvents = EPOLLIN | EPOLLRDHUP | EPOLLET;
+
+/// A client's non-blocking socket, with or without TLS, for edge-triggered readiness events. A short transfer
 /// proves that the socket is drained or full, so no system call follows until the next event.
 class Transport {
  public:
@@ -43,16 +47,12 @@ class Transport {
   /// Whether a write failed or the connection was reset. Input that arrived earlier can still be read.
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   void shutdown_output();
-  /// Whether the peer's kernel has left a retransmission or a probe unanswered. Costs a system call.
-  [[nodiscard]] bool is_peer_unresponsive() const;
 
   /// Starts a TLS connection, whose handshake advance_handshake then performs.
-  void start_tls(const TlsContext& context, bool is_server);
+  void start_tls(const TlsContext& context);
   enum class TlsProgress { kComplete, kNeedsInput, kNeedsOutput, kFailed };
   TlsProgress advance_handshake();
   [[nodiscard]] bool is_encrypted() const { return tls_ != nullptr; }
-  /// Returns the raw key that the peer has proved to own, or an empty string.
-  [[nodiscard]] std::string get_peer_public_key() const;
   /// Returns the hash of this end's certificate to which SCRAM binds (tls-server-end-point of RFC 5929). It
   /// is empty without TLS, and for a signature algorithm that defines no hash.
   [[nodiscard]] std::string get_channel_binding() const;

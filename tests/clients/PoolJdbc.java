@@ -1,6 +1,5 @@
 import com.zaxxer.hikari.HikariDataSource;
 import java.net.URI;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -19,8 +18,6 @@ public class PoolJdbc {
         var result = statement.executeQuery();
         result.next();
         System.out.println(rowId + " " + result.getLong(1));
-      } catch (SQLException error) {
-        if (error.getSQLState() == null || !error.getSQLState().matches("(08|57P).*")) throw error;
       }
     }
     return null;

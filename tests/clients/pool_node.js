@@ -10,22 +10,13 @@ const pool = new Pool({ user, password, host, port, database: pathname.slice(1),
 let nextRowId = 0;
 let shouldStop = false;
 
-function checkConnectionError(error) {
-  if (!/^(08|57P|ECONNRESET|EPIPE)/.test(error.code) && !/Connection terminated/.test(error.message)) throw error;
-}
-
 async function insertRows() {
   for (; !shouldStop; await sleep(2)) {
     const rowId = nextRowId++;
-    try {
-      const { rows } = await pool.query(`INSERT INTO ${table} VALUES ($1, baton.get_term()) RETURNING term`, [rowId]);
-      console.log(`${rowId} ${rows[0].term}`);
-    } catch (error) {
-      checkConnectionError(error);
-    }
+    const { rows } = await pool.query(`INSERT INTO ${table} VALUES ($1, baton.get_term()) RETURNING term`, [rowId]);
+    console.log(`${rowId} ${rows[0].term}`);
   }
 }
 
-pool.on("error", checkConnectionError);
 process.stdin.on("end", () => (shouldStop = true)).resume();
 Promise.all([1, 2, 3, 4].map(insertRows)).then(() => pool.end());

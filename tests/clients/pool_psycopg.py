@@ -3,7 +3,6 @@ import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-import psycopg
 from psycopg_pool import ConnectionPool
 
 url, certificate_file, table = sys.argv[1:]
@@ -14,17 +13,15 @@ should_stop = threading.Event()
 def insert_rows(pool):
     while not should_stop.wait(0.002):
         row_id = next(row_ids)
-        try:
-            with pool.connection() as connection:
-                statement = f"INSERT INTO {table} VALUES (%s, baton.get_term()) RETURNING term"
-                (term,) = connection.execute(statement, (row_id,)).fetchone()
-        except psycopg.OperationalError:
-            continue
+        with pool.connection() as connection:
+            statement = f"INSERT INTO {table} VALUES (%s, baton.get_term()) RETURNING term"
+            (term,) = connection.execute(statement, (row_id,)).fetchone()
         sys.stdout.write(f"{row_id} {term}\n")
         sys.stdout.flush()
 
 
-with ConnectionPool(url, kwargs={"sslmode": "verify-full", "sslrootcert": certificate_file}) as connection_pool:
+options = {"sslmode": "verify-full", "sslrootcert": certificate_file, "autocommit": True}
+with ConnectionPool(url, kwargs=options) as connection_pool:
     with ThreadPoolExecutor(4) as executor:
         results = executor.map(insert_rows, [connection_pool] * 4)
         sys.stdin.read()

@@ -4,8 +4,8 @@
 
 #include "common/bytes.h"
 #include "protocol/keeper.pb.h"
-#include "proxy/protocol_tracker.h"
-#include "proxy/startup_packet.h"
+#include "proxy/login/startup_packet.h"
+#include "proxy/session/client_session.h"
 #include "rpc/credential.h"
 #include "rpc/frame.h"
 #include "targets.h"
@@ -80,8 +80,6 @@ bool parse_packet(std::string_view input) {
                 name != proxy::kChannelBindingParameter && name != proxy::kMinReplayLsnParameter);
   }
   BATON_CHECK(forwarded_user == packet->user && forwarded_user != kAgentRole);
-  BATON_CHECK(proxy::encode_startup_packet(packet->parameters, {}).size() <=
-              input.size() + proxy::kLengthBytes);
   return true;
 }
 
@@ -93,30 +91,46 @@ std::vector<std::string> make_packets() {
       {"_pq_.extension", "1"},
       {"baton.channel_binding", "00"},
       {"options", "-c baton.tenant=other --baton.proxy-token=a\\ b -cjit=on"}};
-  return {proxy::encode_startup_packet(parameters, {}).substr(proxy::kLengthBytes),
-          proxy::encode_cancel_request(1).substr(proxy::kLengthBytes)};
+  std::string packet = proxy::encode_uint32(3 << 16);
+  for (const auto& [name, value] : parameters) {
+    proxy::append_string(packet, name);
+    proxy::append_string(packet, value);
+  }
+  return {packet + '\0', proxy::encode_uint32(80877102) + "12345678"};
 }
 
-/// The input is pieces, each after a byte with its direction in the lowest bit and its size in the others.
+struct DiscardingOutput final : proxy::ClientSession::Output {
+  void send_open(uint64_t, const proxy::PortableState::Entries&) override { sent_bytes = 0; }
+  void send_data(std::string_view bytes) override { sent_bytes += bytes.size(); }
+  void send_cancel(uint64_t) override {}
+  void send_credit(size_t) override {}
+  void send_close() override {}
+  void report_error(std::string_view) override {}
+
+  uint64_t sent_bytes = 0;
+};
+
+/// The input is pieces, each after a byte with its direction in the lowest bit and its size in the others. An
+/// empty reply stands for the loss of the compute.
 bool track_session(std::string_view input) {
-  proxy::ProtocolTracker tracker(/*can_write=*/true);
-  std::vector<char> replies;
+  DiscardingOutput output;
+  proxy::ClientSession session(output, {.window_bytes = kMiB});
   while (!input.empty()) {
+    if (session.needs_compute()) session.attach(1, nullptr, nullptr);
     const auto header = static_cast<uint8_t>(input[0]);
     const std::string_view piece = input.substr(1, header / 2);
     input.remove_prefix(1 + piece.size());
     if (header % 2 == 0) {
-      tracker.scan_requests(piece);
-      continue;
+      session.handle_client_bytes(piece);
+    } else if (piece.empty()) {
+      session.handle_compute_loss();
+    } else {
+      proxy::ReplyChunk chunk{.bytes = piece};
+      if (piece.starts_with('Z')) chunk.consumed_input_bytes = output.sent_bytes;
+      session.handle_reply(chunk);
     }
-    replies.insert(replies.end(), piece.begin(), piece.end());
-    replies.shrink_to_fit();
-    const auto result = tracker.scan_replies(replies);
-    BATON_CHECK(result.forwarded_bytes <= replies.size());
-    if (result.is_final) break;
-    replies.erase(replies.begin(), replies.begin() + static_cast<ptrdiff_t>(result.forwarded_bytes));
   }
-  return tracker.is_established();
+  return session.is_established();
 }
 
 std::vector<std::string> make_sessions() {

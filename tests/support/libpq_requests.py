@@ -44,6 +44,13 @@ def read_error(connection, timeout=60):
     return tuple((result.error_field(field) or b"").decode() for field in fields)
 
 
+def read_idle_error(connection):
+    """Returns the error that the next request of an idle connection gets once the proxy has ended it."""
+    wait_until(lambda: select.select([connection.pgconn.socket], [], [], 0)[0], "the proxy to end the connection")
+    send_query(connection, "SELECT 1")
+    return read_error(connection)
+
+
 def start_sleeping_query(cluster, connection, **options):
     """Sends a query that runs for ten minutes, and waits until the backend executes it."""
     send_query(connection, "SELECT pg_sleep(600)")

@@ -59,7 +59,9 @@ void ClientSession::handle_cancel_request() {
 }
 
 void ClientSession::consume_client_output(size_t size_bytes) {
-  client_output_.erase(0, size_bytes);
+  client_output_start_ += size_bytes;
+  if (client_output_start_ * 2 >= client_output_.size())
+    client_output_.erase(0, std::exchange(client_output_start_, 0));
   if (client_output_.empty() && !has_outstanding_request()) {
     for (std::string* buffer : {&client_output_, &held_bytes_}) {
       if (buffer->capacity() > kIdleBufferBytes) buffer->shrink_to_fit();
@@ -69,8 +71,8 @@ void ClientSession::consume_client_output(size_t size_bytes) {
 }
 
 void ClientSession::return_credit() {
-  const size_t buffered_bytes = client_output_.size() + held_bytes_.size() - held_start_;
-  if (phase_ != Phase::kAttached || uncredited_reply_bytes_ < buffered_bytes + parameters_.window_bytes / 4)
+  const size_t buffered_bytes = get_client_output().size() + held_bytes_.size() - held_start_;
+  if (phase_ != Phase::kAttached || uncredited_reply_bytes_ < buffered_bytes + parameters_.window_bytes / 8)
     return;
   output_.send_credit(std::exchange(uncredited_reply_bytes_, buffered_bytes) - buffered_bytes);
 }

@@ -87,7 +87,9 @@ class ClientSession {
   void handle_client_bytes(std::string_view bytes);
   void handle_client_end();
   void handle_cancel_request();
-  [[nodiscard]] std::string_view get_client_output() const { return client_output_; }
+  [[nodiscard]] std::string_view get_client_output() const {
+    return std::string_view(client_output_).substr(client_output_start_);
+  }
   void consume_client_output(size_t size_bytes);
 
   // The compute's side.
@@ -127,6 +129,10 @@ class ClientSession {
   [[nodiscard]] uint64_t get_session_key() const { return session_key_; }
   /// Whether the client has been sent its first ReadyForQuery.
   [[nodiscard]] bool is_established() const { return is_established_; }
+  /// Whether the attached compute has yet to confirm that it has opened the session.
+  [[nodiscard]] bool is_opening() const {
+    return phase_ == Phase::kAttached && setup_step_ == SetupStep::kOpen;
+  }
   /// Valid once the session is established.
   [[nodiscard]] uint64_t get_cancel_key() const {
     return uint64_t{process_id_} << 32 | parameters_.cancel_secret;
@@ -139,6 +145,12 @@ class ClientSession {
   [[nodiscard]] bool is_idle() const {
     return !has_outstanding_request() && !view_.is_in_transaction() && !has_held_replies() &&
            setup_step_ == SetupStep::kDone;
+  }
+  /// Whether the compute is known to have nothing to do for the session, so that the driver may call
+  /// handle_handover and attach it through another link.
+  [[nodiscard]] bool can_change_link() const {
+    return phase_ == Phase::kAttached && is_idle() && !is_interrupted_ &&
+           portability_ == Portability::kPortable && answered_offset_ == requests_.get_sent_offset();
   }
   [[nodiscard]] Portability get_portability() const { return portability_; }
 
@@ -199,6 +211,7 @@ class ClientSession {
   PortableState state_;
   Portability portability_ = Portability::kPortable;
   std::string client_output_;
+  size_t client_output_start_ = 0;
   absl::btree_map<std::string, std::string> reported_parameters_;
   /// The number of the oldest request whose reply is not yet released.
   uint64_t request_number_ = 1;

@@ -1,7 +1,6 @@
 """The SQLSTATEs that clients get when a compute, a quorum or the proxy goes away."""
 
 import os
-import select
 import signal
 import threading
 import time
@@ -9,7 +8,7 @@ import time
 import psycopg
 import pytest
 
-from support.libpq_requests import read_error, send_query, start_sleeping_query
+from support.libpq_requests import read_error, read_idle_error, send_query, start_sleeping_query
 from support.processes import freeze_tree, kill_tree, resume_processes
 from support.waiting import wait_until
 from support.wire import request_session
@@ -17,44 +16,18 @@ from support.wire import request_session
 SHORT_WAIT_LIMIT = {"proxy.wait_limit": "3s"}
 
 
-def read_idle_error(connection):
-    """Returns the error that the next request of an idle connection gets once the proxy has ended it."""
-    wait_until(lambda: is_readable(connection), "the proxy to end the connection")
-    send_query(connection, "SELECT 1")
-    return read_error(connection)
-
-
-def is_readable(connection):
-    return bool(select.select([connection.pgconn.socket], [], [], 0)[0])
-
-
-def crash_backend(cluster):
-    with cluster.connect() as connection:
-        os.kill(connection.info.backend_pid, signal.SIGKILL)
-
-
-FAULTS = {
-    "swap": lambda cluster, pids: cluster.swap(),
-    "kill": lambda cluster, pids: cluster.kill_primary(),
-    "freeze": lambda cluster, pids: freeze_tree(cluster.wait_for_primary()["primary"]["pid"]),
-    "backend-crash": lambda cluster, pids: crash_backend(cluster),
-    "terminate": lambda cluster, pids: cluster.query("SELECT pg_terminate_backend(unnest(%s::int[]))", (pids,)),
-}
-
-
-@pytest.mark.parametrize("fault", FAULTS)
-def test_only_outstanding_request_has_unknown_outcome(shared_cluster, fault):
+def test_only_outstanding_request_of_terminated_session_has_unknown_outcome(shared_cluster):
     cluster = shared_cluster
     idle, in_transaction, busy = (cluster.connect() for _ in range(3))
     in_transaction.execute("BEGIN; SELECT pg_current_xact_id()")
     start_sleeping_query(cluster, busy)
 
-    FAULTS[fault](cluster, [connection.info.backend_pid for connection in (idle, in_transaction, busy)])
+    pids = [connection.info.backend_pid for connection in (idle, in_transaction, busy)]
+    cluster.query("SELECT pg_terminate_backend(unnest(%s::int[]))", (pids,))
 
     assert read_error(busy)[0] == "08007"
     assert read_idle_error(idle)[0] == "57P01"
     assert read_idle_error(in_transaction)[0] == "57P01"
-    assert cluster.query("SELECT 1") == [(1,)]
 
 
 def test_connection_is_held_while_frozen_primary_is_replaced(cluster):

@@ -1,11 +1,11 @@
 """The replica port: a new connection never sees less than an earlier one."""
 
+import psutil
 import psycopg
 import pytest
 
 from support import wire
-from support.libpq_requests import read_error, start_sleeping_query
-from support.processes import kill_tree
+from support.libpq_requests import has_result, read_result, send_query
 from support.waiting import wait_until
 
 
@@ -52,12 +52,30 @@ def test_lagging_replica_refuses_connections(new_cluster):
     )
 
 
-def test_lost_replica_has_no_unknown_outcome_and_is_replaced(new_cluster):
-    cluster = new_cluster
-    cluster.start()
-    cluster.create_tenant("depot", "--replicas", 1)
-    connection = cluster.connect("depot", replica=True)
-    start_sleeping_query(cluster, connection, name="depot", replica=True)
-    kill_tree(cluster.get_tenant("depot")["replicas"][0]["pid"])
-    assert read_error(connection)[0] == "57P01"
-    assert cluster.query("SELECT pg_is_in_recovery()", name="depot", replica=True) == [(True,)]
+def test_session_of_lost_replica_waits_for_a_lagging_one_instead_of_going_backward(replicated_cluster):
+    cluster, statement = replicated_cluster, "SELECT inet_server_port()"
+    lagging = cluster.connect("depot", admin=True, replica=True)
+    lagging_port = lagging.execute(statement).fetchone()
+
+    def connect_to_other_replica():
+        connection = cluster.connect("depot", replica=True)
+        return connection.execute(statement).fetchone() != lagging_port and connection
+
+    reader = wait_until(connect_to_other_replica, "a connection to the other replica")
+    reader.execute("SET work_mem = '7MB'")
+    lagging.execute("SELECT pg_wal_replay_pause()")
+    cluster.query("UPDATE register SET value = 1", name="depot")
+    wait_until(lambda: reader.execute("SELECT value FROM register").fetchone() == (1,), "the update to be replayed")
+    (port,) = reader.execute(statement).fetchone()
+    [agent_id] = [
+        replica["agent"]
+        for replica in cluster.get_tenant("depot")["replicas"]
+        if any(socket.laddr.port == port for socket in psutil.Process(replica["pid"]).connections())
+    ]
+
+    send_query(reader, "SELECT value, current_setting('work_mem') FROM register, pg_sleep(1)")
+    cluster.kill_node(agent_id)
+    assert not has_result(reader, timeout=2)
+    lagging.execute("SELECT pg_wal_replay_resume()")
+    result = read_result(reader)
+    assert (result.get_value(0, 0), result.get_value(0, 1)) == (b"1", b"7MB")

@@ -50,7 +50,7 @@ def open_readers(url):
     for connection, _ in readers.values():
         # Fills the backend's caches, so that the old compute can answer without any other node.
         assert connection.execute(READ).fetchall() == [(1,)]
-    readers["read in a transaction"][0].execute("BEGIN")
+    readers["read in a transaction"][0].execute(f"BEGIN; {READ}")
     return readers
 
 
@@ -62,7 +62,7 @@ def register_cluster(new_cluster):
 
 
 @pytest.mark.parametrize("is_machine_frozen", [False, True], ids=["compute", "compute-agent-proxy"])
-def test_connections_to_frozen_and_replaced_primary_get_errors(register_cluster, is_machine_frozen):
+def test_connections_to_frozen_and_replaced_primary_get_answers_of_its_successor(register_cluster, is_machine_frozen):
     cluster = register_cluster
     readers = open_readers(get_proxy_url(cluster, 0))
     other_url = get_proxy_url(cluster, 1)
@@ -79,10 +79,12 @@ def test_connections_to_frozen_and_replaced_primary_get_errors(register_cluster,
         send_request(connection)
     resume_processes(frozen_compute + frozen_nodes)
 
-    for kind, (connection, _) in readers.items():
-        assert read_error(connection)[0] in ("57P01", "08007"), kind
-    with psycopg.connect(get_proxy_url(cluster, 0)) as connection:
-        assert connection.execute(READ).fetchall() == [(2,)]
+    for kind in ("read", "pipeline"):
+        assert read_result(readers[kind][0]).get_value(0, 0) == b"2", kind
+    assert read_result(readers["error"][0]).get_value(0, 0) == b"1"
+    assert read_result(readers["copy"][0]).status == psycopg.pq.ExecStatus.COPY_OUT
+    assert bytes(readers["copy"][0].pgconn.get_copy_data(0)[1]) == b"2\n"
+    assert read_error(readers["read in a transaction"][0])[0] == "40001"
 
 
 def test_every_kind_of_reply_is_held_until_a_quorum_answers(register_cluster):
@@ -113,33 +115,27 @@ def test_reads_continue_whichever_keeper_is_frozen(register_cluster):
 
 
 class BusyReader:
-    """Reads in a loop, which makes its relay thread busy enough to elide pings."""
-
     def __init__(self, url):
         self.url = url
         self.read_count = 0
         self.is_value_replaced = threading.Event()
 
-    def read_until_error(self):
-        with psycopg.connect(self.url, autocommit=True) as connection, pytest.raises(psycopg.OperationalError):
-            while True:
-                was_value_replaced = self.is_value_replaced.is_set()
-                assert connection.execute(READ).fetchall() == [(1,)]
-                assert not was_value_replaced, "the replaced primary answered a read"
+    def read_until_value_is_replaced(self):
+        with psycopg.connect(self.url, autocommit=True) as connection:
+            while not self.is_value_replaced.is_set():
+                connection.execute(READ)
                 self.read_count += 1
+            assert connection.execute(READ).fetchall() == [(2,)], "the replaced primary answered a read"
 
 
-@pytest.mark.parametrize("proxy_setting", ["local_sockets=true", "local_sockets=false", "read_lease=true"])
-def test_busy_readers_get_no_answer_from_a_running_replaced_primary(new_cluster, proxy_setting):
-    cluster = new_cluster
-    cluster.start("--node-option", f"proxy.{proxy_setting}", "--node-option", "proxy.relay_threads=1")
+def test_busy_readers_get_no_answer_from_a_running_replaced_primary(cluster):
     cluster.query("CREATE TABLE register AS SELECT 1 AS value")
     tenant = cluster.wait_for_primary()
     children = psutil.Process(tenant["primary"]["pid"]).children()
     proposers = [child for child in children if "baton proposer" in " ".join(child.cmdline())]
     readers = [BusyReader(cluster.get_url()) for _ in range(4)]
     with ThreadPoolExecutor(len(readers)) as pool:
-        futures = [pool.submit(reader.read_until_error) for reader in readers]
+        futures = [pool.submit(reader.read_until_value_is_replaced) for reader in readers]
         wait_until(lambda: all(reader.read_count > 500 for reader in readers), "the readers are busy")
         # Without its proposer and its agent, the compute answers reads and never learns of its replacement.
         frozen_processes = freeze_node(cluster, tenant["primary"]["agent"]) + proposers

@@ -1,0 +1,99 @@
+#include "proxy/login/client_login.h"
+
+namespace baton::proxy {
+namespace {
+
+constexpr Duration kRetryDelay = 20ms;
+constexpr Duration kMinAttemptTime = 100ms;
+
+}  // namespace
+
+Task<StatusOr<ClientLogin::Result>> ClientLogin::log_in(AsyncSocket* client, StartupPacket packet,
+                                                        bool is_replica) {
+  const TimePoint now = Clock::now();
+  Request request{.client = client, .start_time = now, .deadline = now + options_.wait_limit};
+  request.identity.route = {.tenant_name = packet.tenant, .is_replica = is_replica};
+  request.identity.wait_limit = options_.wait_limit;
+  request.identity.packet = std::move(packet);
+  Status error;
+  // An attempt that the deadline cuts short would hide the cause of the earlier failures.
+  while (error.ok() || Clock::now() + kMinAttemptTime < request.deadline) {
+    // On this SQLSTATE, libpq tries the next host of its URL.
+    if (partition_monitor_.should_refuse_clients()) {
+      co_return make_client_error(sqlstate::kCannotConnectNow,
+                                  std::string(partition_monitor_.check_connectivity().message()));
+    }
+    const StatusOr<Destination> destination = co_await try_login(&request);
+    if (destination.ok()) co_return Result{std::move(request.identity), *destination};
+    error = destination.status();
+    if (get_sqlstate(error)) co_return error;
+  }
+  co_return make_client_error(
+      sqlstate::kCannotConnectNow,
+      describe_missing_compute(request.identity.route, options_.wait_limit, std::string(error.message())));
+}
+
+Task<StatusOr<Destination>> ClientLogin::try_login(Request* request) {
+  SessionIdentity& identity = request->identity;
+  const auto found_tenant = co_await tenants_.resolve_tenant(identity.route.tenant_name, request->deadline);
+  if (!found_tenant.ok() && !get_sqlstate(found_tenant.status())) co_await sleep_for(kRetryDelay);
+  CO_ASSIGN_OR_RETURN(const catalog::TenantPtr tenant, found_tenant);
+  const TimelineId timeline(tenant->timeline());
+  if (std::exchange(identity.route.timeline, timeline) != timeline) request->min_replay_lsn.reset();
+
+  if (!identity.route.is_replica) CO_RETURN_IF_ERROR(co_await check_password_before_resume(request, tenant));
+  RelayLoop* loop = balancer_.select_loop(timeline);
+  CO_ASSIGN_OR_RETURN(
+      const Destination destination,
+      co_await (identity.route.is_replica
+                    ? connector_.try_replica(loop, tenant, request->start_time, request->deadline,
+                                             &request->min_replay_lsn)
+                    : connector_.try_primary(loop, tenant, request->start_time, request->deadline)));
+  CO_ASSIGN_OR_RETURN(const RoleLogin login,
+                      co_await connector_.fetch_login(destination, identity.packet, request->deadline));
+  CO_RETURN_IF_ERROR(co_await check_password(request, login.verifier));
+  identity.role_oid = login.role_oid;
+  co_return destination;
+}
+
+Task<Status> ClientLogin::check_password_before_resume(Request* request, catalog::TenantPtr tenant) {
+  const PrimaryLocator::Location location = primaries_.locate_primary(*tenant);
+  const proto::LoginVerifiers& logins = location.writer.logins();
+  // Verifiers from before a password change would refuse the new password.
+  if (!location.is_stopped || logins.roles().empty() ||
+      logins.credentials_version() != tenant->credentials_version()) {
+    co_return OkStatus();
+  }
+  const auto role = logins.roles().find(request->identity.packet.user);
+  co_return co_await check_password(request, role == logins.roles().end() ? "" : role->second);
+}
+
+Task<Status> ClientLogin::check_password(Request* request, std::string verifier_text) {
+  const StartupPacket& packet = request->identity.packet;
+  const ScramVerifier verifier = parse_scram_verifier(verifier_text)
+                                     .value_or(make_mock_verifier(node_.secret.derive_secret(
+                                         fmt::format("mock/{}/{}", packet.tenant, packet.user))));
+  if (request->proved_key)
+    co_return request->proved_key == verifier.stored_key ? OkStatus() : make_password_error(packet.user);
+
+  const TimePoint start_time = Clock::now();
+  const Status status = co_await authenticate_client(request->client, packet.user, verifier,
+                                                     {start_time + options_.startup_timeout});
+  if (absl::IsDeadlineExceeded(status)) {
+    co_return make_client_error(
+        sqlstate::kCannotConnectNow,
+        fmt::format("the connection was not established within {} s", to_seconds(options_.startup_timeout)));
+  }
+  if (!status.ok() && !get_sqlstate(status)) {
+    co_return make_client_error(sqlstate::kProtocolViolation,
+                                fmt::format("authentication did not finish: {}", status));
+  }
+  if (get_sqlstate(status) == sqlstate::kInvalidPassword)
+    spdlog::info("password authentication failed for user {:?} of tenant {}", packet.user, packet.tenant);
+  CO_RETURN_IF_ERROR(status);
+  request->proved_key = verifier.stored_key;
+  request->deadline += Clock::now() - start_time;
+  co_return OkStatus();
+}
+
+}  // namespace baton::proxy

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+
+#include "proxy/login/scram.h"
+#include "proxy/options.h"
+#include "proxy/relay/client_connection.h"
+#include "proxy/routing/compute_connector.h"
+#include "proxy/routing/loop_balancer.h"
+#include "proxy/routing/tenant_resolver.h"
+
+namespace baton::proxy {
+
+/// Authenticates clients against their tenants' roles, and holds them up to the wait limit while the tenant
+/// has no compute. It belongs to the main event loop.
+class ClientLogin {
+ public:
+  struct Result {
+    SessionIdentity identity;
+    Destination destination;
+  };
+
+  ClientLogin(node::Node& node, const Options& options, PrimaryLocator& primaries,
+              ComputeConnector& connector, const LoopBalancer& balancer,
+              const PartitionMonitor& partition_monitor)
+      : node_(node),
+        options_(options),
+        primaries_(primaries),
+        connector_(connector),
+        balancer_(balancer),
+        partition_monitor_(partition_monitor),
+        tenants_(node) {}
+
+  /// Stops before AuthenticationOk. The compute makes the remaining login checks when it opens the session.
+  Task<StatusOr<Result>> log_in(AsyncSocket* client, StartupPacket packet, bool is_replica);
+
+ private:
+  struct Request {
+    AsyncSocket* client = nullptr;
+    SessionIdentity identity;
+    TimePoint start_time;
+    TimePoint deadline;
+    /// The stored key of the verifier whose password the client has proved.
+    std::optional<std::string> proved_key;
+    std::optional<Lsn> min_replay_lsn;
+  };
+
+  /// Returns an error with a SQLSTATE if it is final, and any other error to be called again.
+  Task<StatusOr<Destination>> try_login(Request* request);
+  Task<Status> check_password_before_resume(Request* request, catalog::TenantPtr tenant);
+  Task<Status> check_password(Request* request, std::string verifier_text);
+
+  node::Node& node_;
+  const Options& options_;
+  PrimaryLocator& primaries_;
+  ComputeConnector& connector_;
+  const LoopBalancer& balancer_;
+  const PartitionMonitor& partition_monitor_;
+  TenantResolver tenants_;
+};
+
+}  // namespace baton::proxy

@@ -1,0 +1,139 @@
+#include "proxy/relay/client_connection.h"
+
+#include "common/crypto.h"
+#include "proxy/relay/compute_link.h"
+
+namespace baton::proxy {
+namespace {
+
+/// How long a closed session waits for its client to read the last bytes, and then to close.
+constexpr Duration kFlushTimeout = 60s;
+constexpr Duration kCloseTimeout = 1s;
+/// A compute that ends its sessions because it is exiting closes its links within this time.
+constexpr Duration kInterruptionTimeout = 200ms;
+
+}  // namespace
+
+ClientConnection::ClientConnection(std::unique_ptr<Transport> transport, SessionIdentity identity,
+                                   SessionRegistry& registry)
+    : transport_(std::move(transport)),
+      identity_(std::move(identity)),
+      registry_(registry),
+      id_(registry.add_session()),
+      session_(*this, {.cancel_secret = static_cast<uint32_t>(generate_random_id()),
+                       .window_bytes = link::kWindowBytes}) {}
+
+ClientConnection::~ClientConnection() {
+  if (is_cancel_key_registered_) registry_.remove_location(session_.get_cancel_key());
+  registry_.remove_session();
+}
+
+void ClientConnection::join_loop(RelayLoop& loop, Poller& poller, RunQueue& run_queue) {
+  loop_ = &loop;
+  poller_ = &poller;
+  run_queue_ = &run_queue;
+  is_watching_output_ = false;
+  if (is_cancel_key_registered_) registry_.set_location(session_.get_cancel_key(), {loop_, id_});
+  const Status status = poller.add_descriptor(transport_->get_descriptor(), kTransportEvents, *this);
+  if (!status.ok()) session_.terminate(fmt::format("the proxy cannot relay the connection: {}", status));
+  schedule();
+}
+
+void ClientConnection::leave_loop() { poller_->remove_descriptor(transport_->get_descriptor()); }
+
+void ClientConnection::handle_events(uint32_t events) {
+  transport_->handle_events(events);
+  schedule();
+}
+
+std::string_view ClientConnection::read_input(std::span<char> scratch) {
+  // A closed session reads too: closing a socket with unread input resets it and can destroy the error.
+  return {scratch.data(), has_readable_input() ? transport_->read(scratch) : 0};
+}
+
+void ClientConnection::handle_input(std::string_view bytes) {
+  if (!bytes.empty()) session_.handle_client_bytes(bytes);
+  if (transport_->has_input_ended()) session_.handle_client_end();
+}
+
+void ClientConnection::write_output() {
+  is_scheduled_ = false;
+  if (session_.is_established() && !std::exchange(is_cancel_key_registered_, true))
+    registry_.set_location(session_.get_cancel_key(), {loop_, id_});
+  if (const std::string_view output = session_.get_client_output(); !output.empty()) {
+    const size_t written_bytes = transport_->write(output);
+    session_.consume_client_output(transport_->has_failed() ? output.size() : written_bytes);
+  }
+  if (transport_->has_failed() && !has_readable_input()) session_.handle_client_end();
+  if (session_.get_phase() == ClientSession::Phase::kClosed && session_.get_client_output().empty() &&
+      !std::exchange(is_output_closed_, true)) {
+    transport_->shutdown_output();
+  }
+  if (is_watching_output_ != transport_->is_writable()) return;
+  is_watching_output_ = !is_watching_output_;
+  const uint32_t events = kTransportEvents | (is_watching_output_ ? uint32_t{EPOLLOUT} : 0);
+  is_abandoned_ |= !poller_->modify_descriptor(transport_->get_descriptor(), events, *this).ok();
+}
+
+bool ClientConnection::is_finished() const {
+  return is_abandoned_ || (is_output_closed_ && (transport_->has_input_ended() || transport_->has_failed()));
+}
+
+void ClientConnection::handle_tick(Duration elapsed) {
+  if (session_.get_phase() == ClientSession::Phase::kClosed) {
+    closing_time_ += elapsed;
+    is_abandoned_ |= closing_time_ > (is_output_closed_ ? kCloseTimeout : kFlushTimeout);
+    if (is_abandoned_) schedule();
+    return;
+  }
+  interruption_time_ = session_.is_interrupted() ? interruption_time_ + elapsed : Duration::zero();
+  if (interruption_time_ >= kInterruptionTimeout)
+    terminate(fmt::format("the compute of tenant \"{}\" has ended the session", identity_.route.tenant_name));
+}
+
+void ClientConnection::terminate(std::string_view cause) {
+  session_.terminate(cause);
+  schedule();
+}
+
+void ClientConnection::send_open(uint64_t next_request_number, const PortableState::Entries& state) {
+  proto::link::OpenSession request;
+  const auto copy_entries = [](const auto& source, auto& target) {
+    for (const auto& [key, value] : source) {
+      proto::link::Entry& entry = *target.Add();
+      entry.set_key(key);
+      entry.set_value(value);
+    }
+  };
+  copy_entries(identity_.packet.parameters, *request.mutable_parameters());
+  copy_entries(state, *request.mutable_state_entries());
+  request.set_client_host(identity_.client_address.host);
+  request.set_client_port(identity_.client_address.port);
+  request.set_role_oid(identity_.role_oid);
+  request.set_next_request_number(next_request_number);
+  request.set_backend_timeout_ms(to_milliseconds(identity_.wait_limit));
+  const Destination& destination = link_->get_destination();
+  request.set_min_replay_lsn(destination.min_replay_lsn.value);
+  request.set_replay_timeout_ms(std::max<int64_t>(to_milliseconds(destination.replay_timeout), 1));
+  link::append_protobuf(link_->get_batch(), link::MessageType::kOpenSession, session_.get_session_key(),
+                        request);
+}
+
+void ClientConnection::send_data(std::string_view bytes) {
+  link::append_message(link_->get_batch(), link::MessageType::kData, session_.get_session_key(), bytes);
+}
+
+void ClientConnection::send_cancel(uint64_t request_number) {
+  link::append_number(link_->get_batch(), link::MessageType::kCancel, session_.get_session_key(),
+                      request_number);
+}
+
+void ClientConnection::send_credit(size_t size_bytes) {
+  link::append_number(link_->get_batch(), link::MessageType::kCredit, session_.get_session_key(), size_bytes);
+}
+
+void ClientConnection::send_close() {
+  link::append_message(link_->get_batch(), link::MessageType::kCloseSession, session_.get_session_key());
+}
+
+}  // namespace baton::proxy

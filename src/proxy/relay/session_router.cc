@@ -1,0 +1,211 @@
+#include "proxy/relay/session_router.h"
+
+#include <algorithm>
+
+#include "common/crypto.h"
+#include "proxy/relay/relay_loop.h"
+
+namespace baton::proxy {
+namespace {
+
+using Phase = ClientSession::Phase;
+
+/// Packets to a compute that go unanswered for this long make the proxy probe it.
+constexpr Duration kSuspicionTime = 700ms;
+/// A link without sessions stays open for a while, because short sessions would keep reopening it.
+constexpr Duration kUnusedLinkTimeout = 30s;
+
+}  // namespace
+
+void SessionRouter::add_link(LinkPtr handle, link::Connection connection) {
+  auto link = std::make_unique<ComputeLink>(handle, std::move(connection), poller_, term_check_, queues_);
+  if (!handle->compute.is_replica()) primary_links_[handle->compute.timeline].push_back(link.get());
+  links_[handle->id] = std::move(link);
+}
+
+ComputeLink* SessionRouter::find_open_link(const LinkHandle& handle) {
+  const auto link = links_.find(handle.id);
+  return link != links_.end() && handle.is_open ? link->second.get() : nullptr;
+}
+
+void SessionRouter::attach_connection(ClientConnection& connection, const Destination& destination,
+                                      uint64_t session_key) {
+  if (ComputeLink* link = find_open_link(*destination.link))
+    link->attach_connection(connection, destination, session_key);
+}
+
+void SessionRouter::update_connection(ClientConnection& connection) {
+  ClientSession& session = connection.get_session();
+  if (session.get_phase() == Phase::kAttached || session.get_phase() == Phase::kHandedOver) return;
+  if (ComputeLink* link = connection.get_link()) {
+    link->remove_connection(connection);
+    if (std::optional<std::string> refusal = session.take_refusal()) {
+      waits_[connection.get_id()].cause = *std::move(refusal);
+      finder_.suspect_compute(link->get_handle());
+    }
+  }
+  if (session.needs_compute()) request_compute(connection);
+}
+
+void SessionRouter::request_compute(ClientConnection& connection) {
+  const ComputeFinder::Route& route = connection.get_identity().route;
+  if (const auto links = primary_links_.find(route.timeline);
+      !route.is_replica && links != primary_links_.end() && !waits_.contains(connection.get_id())) {
+    attach_connection(connection, {links->second.back()->get_handle()}, generate_random_id());
+    if (!connection.get_session().needs_compute()) return;
+  }
+  if (std::exchange(waits_[connection.get_id()].is_listed, true)) return;
+  const auto [list, is_new] = wait_lists_.try_emplace(route);
+  list->second.connections.push_back({.id = connection.get_id()});
+  if (is_new) start_search(route);
+}
+
+void SessionRouter::start_search(const ComputeFinder::Route& route) {
+  WaitList& list = wait_lists_.at(route);
+  for (WaitingConnection& waiting : list.connections) waiting.is_in_search = true;
+  finder_.find_destination(&loop_, route, list.start_time, [this, route](StatusOr<Destination> destination) {
+    loop_.post([this, route, destination] { handle_destination(route, destination); });
+  });
+}
+
+void SessionRouter::handle_destination(const ComputeFinder::Route& route,
+                                       const StatusOr<Destination>& destination) {
+  std::vector<WaitingConnection>& connections = wait_lists_.at(route).connections;
+  const bool is_final_error = get_sqlstate(destination.status()).has_value();
+  std::erase_if(connections, [&](const WaitingConnection& waiting) {
+    ClientConnection* connection = loop_.find_connection(waiting.id);
+    if (connection == nullptr || !connection->get_session().needs_compute()) {
+      waits_.erase(waiting.id);
+      return true;
+    }
+    Wait& wait = waits_[waiting.id];
+    if (is_final_error) {
+      connection->terminate(std::string(destination.status().message()));
+    } else if (!destination.ok()) {
+      wait.cause = std::string(destination.status().message());
+    } else if ((waiting.is_in_search || !route.is_replica) && wait.elapsed < options_.wait_limit) {
+      attach_connection(*connection, *destination, generate_random_id());
+    }
+    wait.is_listed = connection->get_session().needs_compute();
+    return !wait.is_listed;
+  });
+  if (connections.empty()) {
+    wait_lists_.erase(route);
+  } else {
+    start_search(route);
+  }
+}
+
+void SessionRouter::enforce_wait_limit(Duration elapsed) {
+  absl::erase_if(waits_, [&](auto& entry) {
+    ClientConnection* connection = loop_.find_connection(entry.first);
+    if (connection == nullptr) return true;
+    ClientSession& session = connection->get_session();
+    Wait& wait = entry.second;
+    wait.elapsed += elapsed;
+    if (!session.needs_compute()) return !session.is_opening();
+    if (wait.elapsed < options_.wait_limit) return false;
+    const ComputeFinder::Route& route = connection->get_identity().route;
+    session.refuse_service(describe_missing_compute(route, options_.wait_limit, wait.cause));
+    connection->schedule();
+    return true;
+  });
+}
+
+void SessionRouter::schedule_links(const consensus::TermCheck::Primary& primary) {
+  const auto links = primary_links_.find(primary.get_timeline());
+  if (links == primary_links_.end()) return;
+  for (ComputeLink* link : links->second) link->schedule();
+}
+
+void SessionRouter::serve_links() {
+  // A link that has more input schedules itself again, for the next call.
+  const auto link_count = std::ssize(queues_.scheduled_links);
+  for (ptrdiff_t index = 0; index < link_count; ++index) {
+    ComputeLink& link = *queues_.scheduled_links[index];
+    link.serve();
+    if (!link.get_handle()->is_open) move_sessions(link);
+  }
+  queues_.scheduled_links.erase(queues_.scheduled_links.begin(),
+                                queues_.scheduled_links.begin() + link_count);
+}
+
+void SessionRouter::flush_links() {
+  for (ComputeLink* link : queues_.unflushed_links) link->flush();
+  queues_.unflushed_links.clear();
+}
+
+void SessionRouter::move_sessions(ComputeLink& link) {
+  const LinkPtr& handle = link.get_handle();
+  OutcomeQuery query{.timeline = handle->compute.timeline,
+                     .term = handle->compute.term,
+                     .start_lsn = Lsn(UINT64_MAX),
+                     .deadline = Clock::now() + options_.wait_limit - link.get_unresponsive_time()};
+  std::vector<uint64_t> connection_ids;
+  for (ClientConnection* connection : link.take_lost_connections()) {
+    ClientSession& session = connection->get_session();
+    if (session.get_phase() != Phase::kUnresolved) continue;
+    query.start_lsn = std::min(query.start_lsn, session.get_unresolved_start_lsn());
+    query.session_keys.insert(session.get_session_key());
+    connection_ids.push_back(connection->get_id());
+  }
+  if (connection_ids.empty()) return;
+  query.configuration = link.get_primary()->get_view().get_configuration();
+  finder_.find_outcome(handle, std::move(query), [this, connection_ids](StatusOr<TermOutcome> outcome) {
+    loop_.post([=, this] { handle_outcome(connection_ids, outcome); });
+  });
+}
+
+void SessionRouter::handle_outcome(const std::vector<uint64_t>& connection_ids,
+                                   const StatusOr<TermOutcome>& outcome) {
+  for (const uint64_t connection_id : connection_ids) {
+    ClientConnection* connection = loop_.find_connection(connection_id);
+    if (connection == nullptr) continue;
+    if (outcome.ok()) {
+      connection->get_session().handle_outcome(*outcome);
+      connection->schedule();
+    } else {
+      connection->terminate(fmt::format("the connection to the primary of tenant \"{}\" was lost: {}",
+                                        connection->get_identity().route.tenant_name, outcome.status()));
+    }
+  }
+}
+
+void SessionRouter::handle_tick(Duration elapsed) {
+  enforce_wait_limit(elapsed);
+  absl::erase_if(links_, [&](auto& entry) {
+    ComputeLink& link = *entry.second;
+    check_link(link, elapsed);
+    if (!link.is_unused() || (link.get_handle()->is_open && link.get_unused_time() < kUnusedLinkTimeout))
+      return false;
+    remove_link(link);
+    return true;
+  });
+}
+
+void SessionRouter::check_link(ComputeLink& link, Duration elapsed) {
+  link.handle_tick(elapsed);
+  // The keepers cannot report a compute that only this proxy fails to reach, and TCP retries for minutes.
+  if (link.get_handle()->is_open && link.get_unresponsive_time() >= kSuspicionTime) {
+    finder_.suspect_compute(link.get_handle());
+    if (link.get_unresponsive_time() >= options_.wait_limit / 2)
+      link.close(absl::DeadlineExceededError("the proxy cannot reach the compute"));
+  }
+  // Keepers report a silent writer only after their own timeout, which the remaining 15% allow for.
+  if (link.get_outage_time() >= options_.wait_limit * 85 / 100) link.fail_outstanding_requests();
+}
+
+void SessionRouter::remove_link(ComputeLink& link) {
+  link.get_handle()->is_open = false;
+  std::erase(queues_.scheduled_links, &link);
+  std::erase(queues_.unflushed_links, &link);
+  const consensus::TermCheck::Primary* primary = link.get_primary();
+  if (primary == nullptr) return;
+  const auto siblings = primary_links_.find(primary->get_timeline());
+  std::erase(siblings->second, &link);
+  if (std::ranges::count(siblings->second, primary, &ComputeLink::get_primary) == 0)
+    term_check_.remove_primary(*primary);
+  if (siblings->second.empty()) primary_links_.erase(siblings);
+}
+
+}  // namespace baton::proxy

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "proxy/options.h"
+#include "proxy/relay/compute_link.h"
+
+namespace baton::proxy {
+
+/// Owns one relay loop's links, attaches the loop's sessions to them, and moves the sessions of a link that
+/// has ended.
+class SessionRouter {
+ public:
+  SessionRouter(RelayLoop& loop, Poller& poller, consensus::TermCheck& term_check, ComputeFinder& finder,
+                const Options& options)
+      : loop_(loop), poller_(poller), term_check_(term_check), finder_(finder), options_(options) {}
+
+  void add_link(LinkPtr handle, link::Connection connection);
+  /// Returns null if the link has ended.
+  ComputeLink* find_open_link(const LinkHandle& handle);
+
+  /// Does nothing if the link has ended; update_connection then finds another one.
+  void attach_connection(ClientConnection& connection, const Destination& destination, uint64_t session_key);
+  /// Acts on the session's phase, after each turn of the connection.
+  void update_connection(ClientConnection& connection);
+
+  void schedule_links(const consensus::TermCheck::Primary& primary);
+  [[nodiscard]] bool has_scheduled_links() const { return !queues_.scheduled_links.empty(); }
+  /// Passes the scheduled links' input and term check progress to their sessions.
+  void serve_links();
+  void flush_links();
+  void handle_tick(Duration elapsed);
+
+ private:
+  struct WaitingConnection {
+    uint64_t id = 0;
+    /// A replica's position is only valid for the sessions that were waiting when the search began.
+    bool is_in_search = false;
+  };
+  /// The sessions that need a compute. A search runs as long as this exists.
+  struct WaitList {
+    TimePoint start_time = Clock::now();
+    std::vector<WaitingConnection> connections;
+  };
+  /// From a session's first need of a compute until one has opened it.
+  struct Wait {
+    Duration elapsed{};
+    std::string cause = "the attempt to connect has not finished";
+    bool is_listed = false;
+  };
+
+  void request_compute(ClientConnection& connection);
+  void start_search(const ComputeFinder::Route& route);
+  void handle_destination(const ComputeFinder::Route& route, const StatusOr<Destination>& destination);
+  void enforce_wait_limit(Duration elapsed);
+
+  void check_link(ComputeLink& link, Duration elapsed);
+  void move_sessions(ComputeLink& link);
+  void handle_outcome(const std::vector<uint64_t>& connection_ids, const StatusOr<TermOutcome>& outcome);
+  void remove_link(ComputeLink& link);
+
+  RelayLoop& loop_;
+  Poller& poller_;
+  consensus::TermCheck& term_check_;
+  ComputeFinder& finder_;
+  const Options& options_;
+
+  ComputeLink::Queues queues_;
+  absl::flat_hash_map<uint64_t, std::unique_ptr<ComputeLink>> links_;
+  absl::flat_hash_map<TimelineId, std::vector<ComputeLink*>> primary_links_;
+  std::map<ComputeFinder::Route, WaitList> wait_lists_;
+  absl::flat_hash_map<uint64_t, Wait> waits_;
+};
+
+}  // namespace baton::proxy

@@ -1,0 +1,154 @@
+#include "proxy/routing/primary_locator.h"
+
+#include <algorithm>
+
+#include "consensus/term_check.h"
+
+namespace baton::proxy {
+namespace {
+
+/// A frozen agent delays a resume by this much. A slow one continues, and the next agent then yields to it.
+constexpr Duration kStartRequestTimeout = 2s;
+constexpr Duration kStartRetryDelay = 100ms;
+constexpr Duration kProbeTimeout = 500ms;
+/// Longer than the keepers' silence timeout, so that the agents handle crashes and freezes themselves.
+constexpr Duration kUnreachableTimeout = 4s;
+/// Keeps proxies that reach different agents from swapping a tenant back and forth.
+constexpr Duration kMinSwapInterval = 30s;
+
+}  // namespace
+
+PrimaryLocator::PrimaryLocator(node::Node& node)
+    : node_(node), watcher_(node.executor, node.secret.get_cluster_credential(), [this](TimelineId timeline) {
+        get_state(timeline)->changed.notify_all();
+      }) {}
+
+std::shared_ptr<PrimaryLocator::TenantState> PrimaryLocator::get_state(TimelineId timeline) {
+  auto& state = states_[timeline];
+  if (state == nullptr) state = std::make_shared<TenantState>(node_.executor);
+  return state;
+}
+
+PrimaryLocator::Location PrimaryLocator::locate_primary(const proto::TenantRecord& tenant) {
+  const TimelineId timeline(tenant.timeline());
+  watcher_.watch(timeline, tenant.keepers());
+  const consensus::QuorumView& view = *watcher_.find_view(timeline);
+  if (!view.has_quorum([](const proto::LogState&) { return true; }))
+    return {.unavailable_reason = describe_missing_quorum(view)};
+
+  Location location{.writer = *consensus::find_latest_writer(view)};
+  const proto::Writer& writer = location.writer;
+  if (consensus::is_term_fenced(view, Term(writer.term()))) {
+    location.unavailable_reason =
+        fmt::format("the election of a successor to term {} has not finished", writer.term());
+  } else if (writer.phase() == proto::Writer::STARTING) {
+    location.unavailable_reason =
+        fmt::format("the compute of term {} is still starting on {}", writer.term(), writer.agent_id());
+  } else if (writer.phase() != proto::Writer::READY) {
+    location.is_stopped = true;
+    location.unavailable_reason = "no agent has started a compute";
+  } else if (view.has_quorum([](const proto::LogState& state) { return state.is_writer_silent(); })) {
+    location.unavailable_reason =
+        fmt::format("the compute of term {} on {} is silent, and no agent has replaced it", writer.term(),
+                    writer.agent_id());
+  }
+  Status& request_error = get_state(timeline)->request_error;
+  if (location.unavailable_reason.empty()) request_error = OkStatus();
+  if (!request_error.ok()) location.unavailable_reason += fmt::format(" ({})", request_error);
+  return location;
+}
+
+Task<> PrimaryLocator::wait_for_change(TimelineId timeline, TimePoint deadline) {
+  const auto state = get_state(timeline);
+  co_await state->changed.wait(deadline);
+}
+
+bool PrimaryLocator::is_replaced(TimelineId timeline, Term term) const {
+  const consensus::QuorumView* view = watcher_.find_view(timeline);
+  return view == nullptr || consensus::is_term_fenced(*view, term);
+}
+
+void PrimaryLocator::forget_timeline(TimelineId timeline) {
+  watcher_.unwatch(timeline);
+  states_.erase(timeline);
+}
+
+void PrimaryLocator::request_start(const catalog::TenantPtr& tenant) {
+  const auto state = get_state(TimelineId(tenant->timeline()));
+  if (std::exchange(state->is_request_running, true)) return;
+  proto::StartPrimaryRequest request;
+  request.set_timeline(tenant->timeline());
+  request.set_reason(fmt::format("a client connected to {}", node_.get_id()));
+  spawn(node_.executor,
+        send_start_request(state, {tenant->agents().begin(), tenant->agents().end()}, request));
+}
+
+void PrimaryLocator::report_response(TimelineId timeline) {
+  get_state(timeline)->last_response_time = Clock::now();
+}
+
+void PrimaryLocator::report_failure(const catalog::TenantPtr& tenant, const proto::Writer& writer,
+                                    TimePoint start_time) {
+  const auto state = get_state(TimelineId(tenant->timeline()));
+  const TimePoint now = Clock::now();
+  if (state->failing_term != writer.term() || start_time > state->last_failure_time + kUnreachableTimeout) {
+    state->failing_term = writer.term();
+    // Not start_time: one attempt can span a pause of this process.
+    state->first_failure_time = now;
+  }
+  state->last_failure_time = now;
+  if (now < std::max(state->first_failure_time, state->last_response_time) + kUnreachableTimeout ||
+      now < state->next_swap_time || std::exchange(state->is_request_running, true)) {
+    return;
+  }
+  state->next_swap_time = now + kMinSwapInterval;
+  proto::StartPrimaryRequest request;
+  request.set_timeline(tenant->timeline());
+  request.set_replaces_term(writer.term());
+  request.set_reason(fmt::format("{} cannot reach the compute at {}", node_.get_id(), writer.address()));
+  spdlog::warn("requesting a swap of tenant {} in term {}: {}", tenant->name(), writer.term(),
+               request.reason());
+  std::vector<std::string> agent_ids(tenant->agents().begin(), tenant->agents().end());
+  std::ranges::stable_partition(agent_ids, [&](const std::string& id) { return id != writer.agent_id(); });
+  spawn(node_.executor, send_start_request(state, std::move(agent_ids), request));
+}
+
+Task<> PrimaryLocator::probe_primary(std::string tenant_name) {
+  const catalog::TenantPtr tenant = node_.catalog->find_tenant(tenant_name);
+  if (tenant == nullptr) co_return;
+  const TimelineId timeline(tenant->timeline());
+  const auto state = get_state(timeline);
+  const Location location = locate_primary(*tenant);
+  if (!location.unavailable_reason.empty() || std::exchange(state->is_probe_running, true)) co_return;
+  while (!is_replaced(timeline, Term(location.writer.term())) && !locate_primary(*tenant).is_stopped) {
+    const TimePoint start_time = Clock::now();
+    if ((co_await rpc::connect_socket(location.writer.address(), kProbeTimeout)).ok()) {
+      report_response(timeline);
+      break;
+    }
+    report_failure(tenant, location.writer, start_time);
+    co_await sleep_for(kStartRetryDelay);
+  }
+  state->is_probe_running = false;
+}
+
+Task<> PrimaryLocator::send_start_request(std::shared_ptr<TenantState> state,
+                                          std::vector<std::string> agent_ids,
+                                          proto::StartPrimaryRequest request) {
+  if (agent_ids.empty()) state->request_error = absl::UnavailableError("the tenant has no candidate agent");
+  for (const std::string& agent_id : agent_ids) {
+    const catalog::NodePtr agent = node_.catalog->find_node(agent_id);
+    if (agent == nullptr) continue;
+    const auto writer =
+        co_await node_.client->call<proto::Writer>(agent->node().address(), request, kStartRequestTimeout);
+    // A timeout says less than an earlier refusal.
+    if (!absl::IsDeadlineExceeded(writer.status()) || state->request_error.ok()) {
+      state->request_error = add_context(writer.status(), agent_id);
+    }
+    if (writer.ok()) break;
+  }
+  co_await sleep_for(kStartRetryDelay);
+  state->is_request_running = false;
+}
+
+}  // namespace baton::proxy

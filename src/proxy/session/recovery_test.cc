@@ -1,0 +1,319 @@
+#include <gmock/gmock.h>
+
+#include "common/lost_transaction.h"
+#include "proxy/session/session_testing.h"
+
+namespace baton::proxy {
+namespace {
+
+using namespace std::string_literals;
+using testing::ElementsAre;
+using testing::Pair;
+
+const std::string kFailTransaction = "Q:" + std::string(kLostTransactionQuery);
+
+RequestOutcome make_commit(const std::string& reply) {
+  return {.has_commit = true, .reply = encode_words(reply)};
+}
+
+class RecoveryTest : public SessionFixture {
+ protected:
+  void show_result_in_transaction() {
+    run_request("Q:begin", "C:BEGIN Z:T");
+    run_request("Q:update", "C:UPDATE Z:T");
+  }
+  void answer_fail_transaction_query() { EXPECT_EQ(deliver_reply("C:BEGIN E:40001 Z:E"), ""); }
+};
+
+TEST_F(RecoveryTest, IdleSessionMovesWithItsStateAtItsNextRequest) {
+  session_.handle_state_change({"work_mem", "7MB"});
+  run_request("Q:set", "C:SET Z:I");
+  crash_compute();
+  EXPECT_FALSE(session_.needs_compute());
+  send_request("Q:read");
+  EXPECT_EQ(move_session(), "Q:read");
+  EXPECT_THAT(opened_state_, ElementsAre(Pair("role", "app"), Pair("work_mem", "7MB")));
+  EXPECT_EQ(deliver_reply("D Z:I"), "D Z:I");
+}
+
+TEST_F(RecoveryTest, ReplyWhoseCommitDidNotSurviveIsDiscardedWithItsState) {
+  send_request("Q:write");
+  session_.handle_state_change({"currval", "5"});
+  send_reply("C:first Z:I", kEndLsn + 1);
+  confirm_tickets();
+  crash_compute();
+  EXPECT_EQ(move_session(), "Q:write");
+  EXPECT_FALSE(opened_state_.contains("currval"));
+  EXPECT_EQ(deliver_reply("C:second Z:I"), "C:second Z:I");
+}
+
+TEST_F(RecoveryTest, HeldReplyWhoseOwnCommitSurvivedNeedsNoTicket) {
+  send_request("Q:write");
+  send_reply("D C Z:I", kEndLsn);
+  crash_compute({{0, {.has_commit = true}}});
+  EXPECT_EQ(read_client(), "D C Z:I");
+  EXPECT_TRUE(session_.is_idle());
+}
+
+TEST_F(RecoveryTest, StaleReadIsRepeatedAlthoughItsDependencySurvived) {
+  send_request("Q:read");
+  send_reply("D:stale Z:I", Lsn(1));
+  crash_compute();
+  EXPECT_EQ(read_client(), "");
+  EXPECT_EQ(move_session(), "Q:read");
+}
+
+TEST_F(RecoveryTest, CommitDoesNotConfirmStatementThatArrivedAfterIt) {
+  send_request("B:commit E");
+  send_request("B:read E S");
+  send_reply("2 C:COMMIT 2 D:stale C Z:I", kEndLsn);
+  crash_compute({{0, {.has_commit = true}}});
+  EXPECT_EQ(read_client(), "F:08007");
+}
+
+TEST_F(RecoveryTest, LostReplyOfSurvivingCommitComesFromTheLog) {
+  send_request("B E S Q:read");
+  RequestOutcome record = make_commit("2 C:INSERT Z:I");
+  record.state_changes = {{"currval", "5"}};
+  crash_compute({{0, record}});
+  EXPECT_EQ(read_client(), "2 C:INSERT Z:I");
+  EXPECT_EQ(move_session(), "Q:read");
+  EXPECT_EQ(opened_state_["currval"], "5");
+}
+
+TEST_F(RecoveryTest, LoggedReplyOmitsWhatTheClientHas) {
+  run_request("P H", "1");
+  send_request("B E S");
+  crash_compute({{0, make_commit("1 2 C Z:I")}});
+  EXPECT_EQ(read_client(), "2 C Z:I");
+}
+
+TEST_F(RecoveryTest, CrashWarningIsWithheldAndTheLogDecides) {
+  send_request("B E S");
+  session_.handle_reply({.bytes = encode_words("2") + encode_message('N', "VWARNING\0Rquickdie\0\0"s)});
+  confirm_tickets();
+  crash_compute({{0, make_commit("2 C Z:I")}});
+  EXPECT_EQ(read_client(), "2 C Z:I");
+}
+
+TEST_F(RecoveryTest, PartlyCommittedRequestHasUnknownOutcome) {
+  send_request("Q:call");
+  crash_compute({{0, {.has_commit = true}}});
+  EXPECT_EQ(read_client(), "F:08007");
+}
+
+TEST_F(RecoveryTest, RequestWithOutsideEffectIsNotRepeated) {
+  send_request("Q:dblink");
+  crash_compute({{0, {}}});
+  EXPECT_EQ(read_client(), "F:08007");
+}
+
+TEST_F(RecoveryTest, ReadIsNotRepeatedAfterLaterRequestOfPipelineCommitted) {
+  send_request("Q:read Q:write");
+  crash_compute({{1, make_commit("C Z:I")}});
+  EXPECT_EQ(read_client(), "F:08007");
+}
+
+TEST_F(RecoveryTest, CommitWithUndescribedStateIsAcknowledgedBeforeDisconnect) {
+  send_request("Q:create");
+  RequestOutcome record = make_commit("C Z:I");
+  record.has_lost_state = true;
+  crash_compute({{0, record}});
+  EXPECT_EQ(read_client(), "C Z:I F:57P01");
+}
+
+TEST_F(RecoveryTest, SecondCrashFindsCommitOfTheRepetition) {
+  send_request("Q:write");
+  crash_compute();
+  attach();
+  crash_compute({{0, make_commit("C Z:I")}});
+  EXPECT_EQ(read_client(), "C Z:I");
+  EXPECT_TRUE(session_.is_idle());
+}
+
+TEST_F(RecoveryTest, RequestThatCrashesEveryComputeFails) {
+  send_request("Q:crash");
+  for (int count = 0; count < ClientSession::kMaxRepetitionCount; ++count) {
+    crash_compute();
+    EXPECT_EQ(move_session(), "Q:crash");
+  }
+  crash_compute();
+  EXPECT_EQ(read_client(), "E:40001 Z:I");
+  EXPECT_TRUE(session_.is_idle());
+}
+
+TEST_F(RecoveryTest, UnresolvedRequestHasUnknownOutcome) {
+  send_request("Q:write");
+  session_.handle_compute_loss();
+  session_.terminate("timeout");
+  EXPECT_EQ(read_client(), "F:08007");
+}
+
+TEST_F(RecoveryTest, FirstStatementIsRepeatedWithStartOfItsTransactionThroughTwoCrashes) {
+  session_.handle_state_change({"statement", "begin"});
+  run_request("P:begin B E S", "1 2 C:BEGIN Z:T");
+  run_request("Q:set", "C:SET Z:T");
+  send_request("Q:update");
+  for (int crash_count = 0; crash_count < 2; ++crash_count) {
+    crash_compute();
+    EXPECT_EQ(move_session(), "P:begin B E S Q:set Q:update");
+    EXPECT_FALSE(opened_state_.contains("statement"));
+    session_.handle_state_change({"statement", "begin"});
+    EXPECT_EQ(deliver_reply("1 2 C:BEGIN Z:T"), "");
+  }
+  EXPECT_EQ(deliver_reply("C:SET Z:T"), "");
+  EXPECT_EQ(deliver_reply("C:UPDATE Z:T"), "C:UPDATE Z:T");
+}
+
+TEST_F(RecoveryTest, DifferentDescriptionFromSuccessorEndsSession) {
+  run_request("P D H", "1 T:integer");
+  crash_compute();
+  move_session();
+  EXPECT_EQ(deliver_reply("1 T:text"), "F:08007");
+}
+
+TEST_F(RecoveryTest, TransactionWithResultsFailsOnceAndStaysFailed) {
+  show_result_in_transaction();
+  send_request("Q:second Q:third");
+  crash_compute();
+  EXPECT_EQ(move_session(), kFailTransaction + " Q:second Q:third");
+  answer_fail_transaction_query();
+  EXPECT_EQ(deliver_reply("E:25P02 Z:E"), "E:40001 Z:E");
+  EXPECT_EQ(deliver_reply("E:25P02 Z:E"), "E:25P02 Z:E");
+  run_request("Q:rollback", "C:ROLLBACK Z:I");
+  EXPECT_TRUE(session_.is_idle());
+}
+
+TEST_F(RecoveryTest, RollbackOfLostTransactionReportsNoError) {
+  show_result_in_transaction();
+  crash_compute();
+  send_request("Q:rollback");
+  move_session();
+  answer_fail_transaction_query();
+  EXPECT_EQ(deliver_reply("C:ROLLBACK Z:I"), "C:ROLLBACK Z:I");
+  run_request("Q:invalid", "E:42601 Z:I");
+}
+
+TEST_F(RecoveryTest, SurvivingCommitOfTransactionSucceeds) {
+  show_result_in_transaction();
+  send_request("Q:commit");
+  crash_compute({{2, make_commit("C:COMMIT Z:I")}});
+  EXPECT_EQ(read_client(), "C:COMMIT Z:I");
+  EXPECT_TRUE(session_.is_idle());
+}
+
+TEST_F(RecoveryTest, WriteAfterRollbackOfLostTransactionIsResolvedAfterSecondCrash) {
+  show_result_in_transaction();
+  crash_compute();
+  send_request("Q:rollback;write");
+  attach();
+  crash_compute({{1, make_commit("C:ROLLBACK C:INSERT Z:I")}});
+  EXPECT_EQ(read_client(), "C:ROLLBACK C:INSERT Z:I");
+}
+
+TEST_F(RecoveryTest, PartlyAnsweredRequestIsDiscardedUntilItsSync) {
+  run_request("B:begin E B:update E H", "2 C:BEGIN 2 C:UPDATE");
+  crash_compute();
+  EXPECT_EQ(read_client(), "E:40001");
+  send_request("B:insert E");
+  EXPECT_FALSE(session_.needs_compute());
+  send_request("S Q:commit");
+  EXPECT_EQ(read_client(), "Z:E");
+  EXPECT_EQ(move_session(), kFailTransaction + " Q:commit");
+}
+
+TEST_F(RecoveryTest, RestOfInterruptedCopyMessageIsDiscarded) {
+  run_request("Q:copy", "G");
+  const std::string data = encode_words("d:row");
+  session_.handle_client_bytes(data.substr(0, 6));
+  crash_compute();
+  EXPECT_EQ(read_client(), "E:40001 Z:I");
+  session_.handle_client_bytes(data.substr(6));
+  send_request("c Q:read");
+  EXPECT_EQ(move_session(), "c Q:read");
+  EXPECT_EQ(deliver_reply("D Z:I"), "D Z:I");
+  EXPECT_TRUE(session_.is_idle());
+}
+
+TEST_F(RecoveryTest, RequestThatIsNotRetainedFails) {
+  session_.handle_credit(RequestQueue::kMaxRetainedBytes);
+  send_request("Q:" + std::string(RequestQueue::kMaxRetainedBytes, 'x'));
+  crash_compute();
+  EXPECT_EQ(read_client(), "E:40001 Z:I");
+  send_request("Q:read");
+  EXPECT_EQ(move_session(), "Q:read");
+}
+
+TEST_F(RecoveryTest, AcknowledgedStatementThatWasNotReportedEndsSession) {
+  run_request("P:name B E S", "1 2 D");
+  crash_compute();
+  EXPECT_EQ(read_client(), "F:57P01");
+}
+
+TEST_F(RecoveryTest, SessionWithStateThatCannotMoveIsDisconnected) {
+  portability_ = Portability::kNotPortable;
+  run_request("Q:lock", "D Z:I");
+  session_.handle_handover();
+  EXPECT_EQ(read_client(), "F:57P01");
+}
+
+TEST_F(RecoveryTest, ListenerMovesAtHandoverButNotAfterCrash) {
+  portability_ = Portability::kPortableAtHandover;
+  run_request("Q:listen", "C Z:I");
+  session_.handle_handover();
+  move_session();
+  EXPECT_EQ(deliver_reply("A:parcel"), "A:parcel");
+  crash_compute();
+  EXPECT_EQ(read_client(), "F:57P01");
+}
+
+TEST_F(RecoveryTest, HandoverWaitsForTermCheckAndResendsRequestsThatNeverStarted) {
+  send_request("Q:first Q:second");
+  send_reply("D Z:I");
+  session_.handle_handover();
+  EXPECT_EQ(read_client(), "");
+  confirm_tickets();
+  EXPECT_EQ(read_client(), "D Z:I");
+  EXPECT_EQ(move_session(), "Q:second");
+}
+
+TEST_F(RecoveryTest, ElectionBeforeTermCheckOfHandoverDoesNotRepeatWrite) {
+  send_request("Q:write");
+  send_reply("C Z:I");
+  session_.handle_handover();
+  crash_compute({{0, {.has_commit = true}}});
+  EXPECT_EQ(read_client(), "C Z:I");
+  EXPECT_TRUE(session_.is_idle());
+}
+
+TEST_F(RecoveryTest, BarredRoleGetsErrorOfSuccessor) {
+  crash_compute();
+  send_request("Q:read");
+  attach();
+  EXPECT_EQ(deliver_reply("F:28000"), "F:28000");
+  EXPECT_EQ(session_.get_phase(), Phase::kClosed);
+}
+
+TEST_F(RecoveryTest, CancellationIsRepeatedForTheSameRequest) {
+  run_request("Q:begin", "C:BEGIN Z:T");
+  send_request("Q:sleep");
+  session_.handle_cancel_request();
+  crash_compute();
+  move_session();
+  EXPECT_THAT(cancelled_indexes_, ElementsAre(1));
+}
+
+TEST_F(RecoveryTest, ReplicaSessionNeedsNoOutcomeAndOutlastsRefusal) {
+  crash_compute();
+  send_request("Q:read");
+  session_.attach(7, nullptr, nullptr);
+  session_.handle_compute_loss();
+  ASSERT_TRUE(session_.needs_compute());
+  session_.attach(8, nullptr, nullptr);
+  EXPECT_EQ(deliver_reply("F:57P03"), "");
+  EXPECT_EQ(session_.take_refusal(), "text");
+  EXPECT_EQ(move_session(), "Q:read");
+}
+
+}  // namespace
+}  // namespace baton::proxy
