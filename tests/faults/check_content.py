@@ -101,6 +101,8 @@ def check_uniqueness(history, transactions):
         yield Violation("P2.two_computes", f"two postmasters answered in term={term}")
     for xid in find_duplicates(request.xid for request in requests if request.xid):
         yield Violation("P5.reused_xid", " and ".join(request.describe() for request in requests if request.xid == xid))
+    for key, token in find_duplicates((entry[0], entry[2]) for entry in history.final["entries"]):
+        yield Violation("P5.applied_twice", f"token={token} wrote two versions of key={key}")
     fetched_values = [request.value for request in requests if request.kind == "nextval" and request.value]
     for value in find_duplicates(fetched_values + [entry[4] for entry in history.final["entries"]]):
         yield Violation("sequence.reused_value", f"value={value} was returned or committed twice")

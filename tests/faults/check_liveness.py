@@ -32,6 +32,14 @@ def may_lack_pages(request, fault):
     return fault.has_no_pageserver or (fault.has_no_quorum and request.is_replica and request.kind != "connect")
 
 
+def may_have_lost_transaction(request, history):
+    """A write outside a transaction block is repeated instead. A read may already have shown part of its result."""
+    if not request.is_in_transaction and request.kind != "read":
+        return False
+    has_later_term = any((other.term or 0) > request.session_term for other in history.requests)
+    return has_later_term or get_overlap(request, history.faults) > 0
+
+
 def is_expected_error(request, history, transactions):
     if request.error == "53100":
         quota_faults = [fault for fault in history.faults if history.tenant in fault.over_quota_tenants]
@@ -40,8 +48,8 @@ def is_expected_error(request, history, transactions):
         return True
     if request.error == "58030":
         return get_overlap(request, [f for f in history.faults if may_lack_pages(request, f) or f.stalls_replicas]) > 0
-    if request.error == "40001":  # A recovery conflict.
-        return request.is_replica
+    if request.error == "40001":  # On a replica, this is also a recovery conflict.
+        return request.is_replica or may_have_lost_transaction(request, history)
     if (
         request.error == "40P01"
     ):  # The recovery conflict of a reader whose lock blocks replay while it waits for replay.

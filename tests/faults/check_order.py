@@ -48,14 +48,16 @@ def check_terms(history, transactions):
     """P2: once a term has been reported, no earlier one answers or commits a request that starts later."""
     terms = index_terms(history)
     for request in history.requests:
-        term = request.term or request.session_term
+        term = request.term or (request.session_term if request.kind in ("commit", "prepare") else None)
         latest_term, witness = terms.get_before(request.start)
         if term and term < latest_term and (request.rows or not request.error):
             yield Violation("P2.stale_term", f"{request.describe()} follows {witness.describe()}")
+        if request.term and request.transaction_term not in (None, request.term):
+            yield Violation("P5.transaction_in_two_terms", request.describe())
     for transaction in transactions.values():
         if transaction.is_committed and (commit := transaction.commit):
             latest_term, witness = terms.get_before(commit.start)
-            if commit.session_term < latest_term:
+            if (transaction.final_term or transaction.write.term) < latest_term:
                 yield Violation("P2.fenced_write", f"{transaction.describe()} follows {witness.describe()}")
 
 

@@ -46,7 +46,7 @@ class Client:
                 continue
             self.session = Session(f"{self.name}-{next(self.counter)}", self.shared.writer, self.proxy, self.is_replica)
             synchronous_commit = self.random.choice(["on", "off"])
-            options = f"-c search_path=history_check -c synchronous_commit={synchronous_commit} {self.settings}"
+            options = f"-c synchronous_commit={synchronous_commit} {self.settings}"
             application_name = "history_check_" + type(self).__name__.removesuffix("Client").lower()
             try:
                 self.session.connect(f"{self.conninfo} application_name={application_name} options='{options}'")

@@ -23,7 +23,9 @@ class Request:
     end: float = 0.0
     proxy: str = None
     is_replica: bool = False
-    session_term: int = None  # The term of the connection's first reply.
+    session_term: int = None  # The last term that the connection's earlier replies reported.
+    is_in_transaction: bool = False
+    transaction_term: int = None  # The term that an earlier reply of the open transaction reported.
     error: str = None  # A SQLSTATE, CONNECTION_LOST or CLIENT_TIMEOUT.
     message: str = None
     token: str = None  # Names the transaction that the request belongs to or asks about.

@@ -34,16 +34,20 @@ def store_payload(request, payload):
 class Session:
     def __init__(self, name, writer, proxy, is_replica):
         self.name, self.writer, self.proxy, self.is_replica = name, writer, proxy, is_replica
-        self.term = None
+        self.term = self.transaction_term = None
         self.pgconn = None
 
     def make_request(self, kind, **fields):
         fields.update(proxy=self.proxy, is_replica=self.is_replica, session_term=self.term)
+        if self.pgconn and self.is_in_transaction():
+            fields.update(is_in_transaction=True, transaction_term=self.transaction_term)
         return Request(kind, self.name, time.monotonic(), **fields)
 
     def record(self, request):
         request.end = time.monotonic()
         self.writer.append(request)
+        self.term = request.term or self.term
+        self.transaction_term = (request.term or self.transaction_term) if self.is_in_transaction() else None
 
     def connect(self, conninfo):
         request = self.make_request("connect")
@@ -56,10 +60,11 @@ class Session:
         if request.error:
             raise SessionClosed()
         self.pgconn.nonblocking = 1
-        if not self.is_replica:
-            self.term = self.execute("identify", schema.IDENTIFY).term
-            if self.term is None:
-                raise SessionClosed()
+        # Every later statement fails with an undocumented error if the session loses this setting.
+        if self.execute("configure", "SET search_path = history_check").error:
+            raise SessionClosed()
+        if not self.is_replica and self.execute("identify", schema.IDENTIFY).error:
+            raise SessionClosed()
 
     def close(self):
         self.pgconn.finish()

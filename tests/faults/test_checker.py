@@ -224,6 +224,17 @@ def test_reports_unacknowledged_write_of_fenced_compute(history):
     assert history.get_rules() == {"P2.fenced_write"}
 
 
+def test_reports_transaction_that_continues_in_a_later_term(history):
+    history.read(4, {0: (2, "b")}, term=2, is_in_transaction=True, transaction_term=1)
+    assert history.get_rules() == {"P5.transaction_in_two_terms"}
+
+
+def test_reports_write_that_a_repetition_applied_twice(history):
+    history.entries.append([0, 3, "c", 1, 50])
+    history.write(3, "c", {0: 4}, term=2)
+    assert history.get_rules() == {"P5.applied_twice"}
+
+
 def test_reports_two_computes_in_one_term(history):
     history.add("identify", 3, postmaster="first")
     history.add("identify", 4, postmaster="second")

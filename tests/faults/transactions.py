@@ -10,6 +10,7 @@ class Transaction:
     write: Request
     commit: Request = None  # The request that could commit or prepare it, if one was sent.
     final_versions: dict = field(default_factory=dict)
+    final_term: int = None
     is_committed: bool = None  # None for a transaction without rows whose id no client saw.
 
     def is_acknowledged(self):
@@ -31,9 +32,10 @@ def index_transactions(history):
             transactions[request.token] = Transaction(request, request if request.is_autocommit else None)
         elif request.kind in ("commit", "prepare"):
             transactions[request.token].commit = request
-    for key, version, token, _, _ in history.final["entries"]:
+    for key, version, token, term, _ in history.final["entries"]:
         if token in transactions:
             transactions[token].final_versions[key] = version
+            transactions[token].final_term = term
     xact_statuses = dict(history.final["xact_statuses"])
     for transaction in transactions.values():
         if transaction.write.keys:
