@@ -1,0 +1,27 @@
+#pragma once
+
+#include <string>
+
+#include "link/codec.h"
+#include "runtime/async.h"
+
+// The agent's commands to a compute's gateway. Each one uses a link of its own.
+
+namespace baton::agent {
+
+struct GatewayAddress {
+  /// host:port of the compute's PostgreSQL listener.
+  std::string address;
+  /// ClusterSecret::get_proxy_token of the compute's timeline and term.
+  std::string token;
+};
+
+/// Returns once the compute has handed its sessions over to their proxies and executes no further request.
+/// Transactions that are still open after `timeout` are interrupted if `is_forced`; otherwise the drain is
+/// abandoned with Aborted. After any other error the compute may have handed over.
+Task<Status> drain_sessions(GatewayAddress gateway, Duration timeout, bool is_forced);
+/// Makes the compute accept sessions again, when no successor follows a drain.
+Task<Status> resume_sessions(GatewayAddress gateway);
+Task<StatusOr<proto::link::GatewayStatus>> get_gateway_status(GatewayAddress gateway);
+
+}  // namespace baton::agent
