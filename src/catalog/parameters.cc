@@ -115,7 +115,7 @@ const Parameters& get_default_parameters() {
       {"max_connections", "300"},
       {"max_logical_replication_workers", "0"},
       {"max_prepared_transactions", "100"},
-      {"max_worker_processes", "12"},
+      {"max_worker_processes", "13"},
       {"shared_buffers", "1GB"},
       // A backend whose proxy's machine has vanished releases its locks after 10 s instead of 2 h.
       {"tcp_keepalives_count", "5"},

@@ -1,13 +1,11 @@
 #include "compute/client_admission.h"
 
-#include <arpa/inet.h>
-
 #include <algorithm>
 #include <cstring>
 #include <string_view>
 
 #include "common/crypto.h"
-#include "compute/cpu_affinity.h"
+#include "compute/gateway/pooled_backend.h"
 #include "compute/replica/replay_progress.h"
 #include "compute/spec.h"
 
@@ -58,9 +56,7 @@ std::string_view find_token_in_options(const Port* port) {
 void check_proxy_token(Port* port) {
   const char* parameter = take_parameter(port, kTokenParameter);
   const std::string_view token = parameter != nullptr ? parameter : find_token_in_options(port);
-  if (!token.empty() && (is_equal_in_constant_time(token, get_spec().proxy_token()) ||
-                         is_equal_in_constant_time(token, get_spec().second_proxy_token())))
-    return;
+  if (is_proxy_token(token)) return;
   ereport(FATAL, errcode(ERRCODE_INVALID_AUTHORIZATION_SPECIFICATION),
           errmsg("this compute accepts connections only from a Baton proxy"),
           errdetail("The start-up parameter %s is missing or belongs to another tenant or term.",
@@ -78,35 +74,9 @@ void adopt_channel_binding(Port* port) {
   scram_certificate_hash = hash;
 }
 
-void store_address(SockAddr& target, const char* host, int port_number) {
-  sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(port_number)};
-  if (inet_pton(AF_INET, host, &address.sin_addr) != 1 || address.sin_addr.s_addr == INADDR_ANY) {
-    address.sin_addr.s_addr = htonl(INADDR_LOOPBACK);
-  }
-  std::memcpy(&target.addr, &address, sizeof(address));
-  target.salen = sizeof(address);
-}
-
-/// A proxy's Unix socket replaces a loopback connection, and appears as one to pg_hba.conf,
-/// inet_server_port() and pg_stat_activity.
-void present_as_loopback(Port* port) {
-  store_address(port->laddr, ListenAddresses, PostPortNumber);
-  store_address(port->raddr, "127.0.0.1", 0);
-  // PostgreSQL would otherwise try to read and set these options on the socket.
-  port->default_keepalives_idle = port->default_keepalives_interval = port->default_keepalives_count = -1;
-  port->default_tcp_user_timeout = -1;
-  port->keepalives_idle = tcp_keepalives_idle;
-  port->keepalives_interval = tcp_keepalives_interval;
-  port->keepalives_count = tcp_keepalives_count;
-  port->tcp_user_timeout = tcp_user_timeout;
-}
-
 void admit_client(Port* port) {
+  if (gateway::is_pooled_backend()) return;
   check_proxy_token(port);
-  if (port->laddr.addr.ss_family == AF_UNIX) {
-    present_as_loopback(port);
-    start_adapting_cpu_affinity();
-  }
   adopt_channel_binding(port);
   const char* lsn_text = take_parameter(port, "baton.min_replay_lsn");
   const char* timeout_text = take_parameter(port, kTimeoutParameter);
@@ -134,6 +104,11 @@ void init_client_admission() {
                           PGC_USERSET, 0, nullptr, nullptr, nullptr);
   scram_is_relayed = true;
   client_admission_hook = admit_client;
+}
+
+bool is_proxy_token(std::string_view token) {
+  return !token.empty() && (is_equal_in_constant_time(token, get_spec().proxy_token()) ||
+                            is_equal_in_constant_time(token, get_spec().second_proxy_token()));
 }
 
 int get_wait_timeout_ms() { return wait_timeout_ms; }

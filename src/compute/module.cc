@@ -1,7 +1,6 @@
-#include "common/local_socket.h"
 #include "compute/client_admission.h"
-#include "compute/cpu_affinity.h"
 #include "compute/full_disk.h"
+#include "compute/gateway/gateway_worker.h"
 #include "compute/huge_pages.h"
 #include "compute/log/backpressure.h"
 #include "compute/log/bulk_window.h"
@@ -26,35 +25,38 @@
 #include "compute/postgres_api.h"
 
 extern "C" {
-#include "postmaster/postmaster.h"
+#include "replication/logicallauncher.h"
 }
 
 namespace baton::compute {
 namespace {
 
-/// The sandbox forbids Unix sockets, so this one is opened first.
-void open_local_listener() {
-  StatusOr<FileDescriptor> listener =
-      listen_on_local_socket({ListenAddresses, static_cast<uint16_t>(PostPortNumber)});
-  if (!listener.ok()) ereport(FATAL, errmsg("%s", std::string(listener.status().message()).c_str()));
-  ExtraListenSocket = listener->release();
+/// PostgreSQL only logs a worker that finds no slot. The logical replication launcher registers before the
+/// gateway and the proposer.
+void check_worker_limit() {
+  const int required_count = max_logical_replication_workers > 0 ? 3 : 2;
+  if (max_worker_processes < required_count) {
+    ereport(FATAL, errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+            errmsg("max_worker_processes=%d, but a compute requires at least %d", max_worker_processes,
+                   required_count));
+  }
 }
 
 void init_compute() {
   load_spec();
-  open_local_listener();
   enter_sandbox();
   init_start_gate();
   // One term has one set of processes: after a crash there is no local WAL to recover from.
   SetConfigOption("restart_after_crash", "off", PGC_POSTMASTER, PGC_S_OVERRIDE);
   init_client_admission();
-  init_cpu_affinity();
   init_unsupported_checks();
   init_lost_transactions();
   init_full_disk_handling();
   init_storage();
   init_statistics();
   session::init_session_state();
+  check_worker_limit();
+  gateway::init_gateway();
   if (get_spec().is_replica()) {
     init_replay_progress();
     init_wal_receiver();

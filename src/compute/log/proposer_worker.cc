@@ -6,7 +6,6 @@
 #include <csignal>
 
 #include "common/scheduling.h"
-#include "compute/cpu_affinity.h"
 #include "compute/log/backpressure.h"
 #include "compute/log/batch_pacer.h"
 #include "compute/log/bulk_window.h"
@@ -23,7 +22,6 @@ extern "C" {
 #include "postmaster/bgworker.h"
 #include "postmaster/interrupt.h"
 #include "postmaster/postmaster.h"
-#include "replication/logicallauncher.h"
 #include "storage/pmsignal.h"
 }
 
@@ -244,19 +242,11 @@ extern "C" PGDLLEXPORT void baton_run_proposer(Datum /*argument*/) {
   pqsignal(SIGHUP, handle_signal);
   pqsignal(SIGTERM, handle_signal);
   BackgroundWorkerUnblockSignals();
-  move_to_reserved_cpus();
   request_short_time_slice();
   (new ProposerWorker(get_spec()))->run();
 }
 
 void register_proposer_worker() {
-  // PostgreSQL only logs a worker that finds no slot. The logical replication launcher registers first.
-  const int required_count = max_logical_replication_workers > 0 ? 2 : 1;
-  if (max_worker_processes < required_count) {
-    ereport(FATAL, errcode(ERRCODE_INVALID_PARAMETER_VALUE),
-            errmsg("max_worker_processes=%d, but a compute requires at least %d", max_worker_processes,
-                   required_count));
-  }
   BackgroundWorker worker = {
       .bgw_name = "baton proposer",
       .bgw_type = "baton proposer",

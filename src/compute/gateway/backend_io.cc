@@ -1,0 +1,261 @@
+#include "compute/gateway/backend_io.h"
+
+#include <arpa/inet.h>
+
+#include <string>
+
+#include "common/bytes.h"
+#include "compute/log/reply_dependency.h"
+
+#include "compute/postgres_api.h"
+
+extern "C" {
+#include "libpq/libpq.h"
+#include "libpq/protocol.h"
+#include "tcop/tcopprot.h"
+}
+
+namespace baton::compute::gateway {
+namespace {
+
+constexpr size_t kReplyChunkBytes = 32 * kKiB;
+/// A PostgreSQL message starts with its type and a length that includes itself.
+constexpr size_t kMessageHeaderBytes = 5;
+
+std::string pending_events;
+std::string reply_bytes;
+bool is_reply_partly_sent = false;
+session::Pin reported_pin = session::Pin::kNone;
+/// Set while output is in an intermediate state. A FATAL error that interrupts it is not sent.
+bool is_writing = false;
+size_t unread_message_bytes = 0;
+
+void wait_until(absl::FunctionRef<bool()> is_ready, uint32_t wait_event, void (*process_interrupts)(bool)) {
+  while (!is_ready()) {
+    ResetLatch(MyLatch);
+    process_interrupts(/*blocked=*/true);
+    own_backend->is_sleeping = true;
+    if (!is_ready()) {
+      pgstat_report_wait_start(wait_event);
+      wait_for_wakeup();
+      pgstat_report_wait_end();
+    }
+    own_backend->is_sleeping.store(false, std::memory_order_relaxed);
+  }
+}
+
+void queue_event_with_body(EventKind kind, absl::FunctionRef<void()> append_body) {
+  const size_t offset = pending_events.size();
+  queue_event(kind);
+  append_body();
+  const EventHeader header{kind, 0, static_cast<uint32_t>(pending_events.size() - offset - sizeof(header))};
+  std::memcpy(pending_events.data() + offset, &header, sizeof(header));
+}
+
+/// Returns false if the client will never read more.
+bool wait_for_credit(SessionSlot& session) {
+  const auto has_credit = [&] { return session.sent_bytes < session.send_limit_bytes; };
+  if (has_credit()) return true;
+  publish_events(Urgency::kImmediate);
+  wait_until([&] { return has_credit() || session.is_closed || session.is_terminated; },
+             WAIT_EVENT_CLIENT_WRITE, ProcessClientWriteInterrupt);
+  return has_credit();
+}
+
+void queue_reply(bool is_ready_for_query) {
+  SessionSlot& session = *claimed_session;
+  is_reply_partly_sent = true;
+  if (pq_send_hook != nullptr) pq_send_hook();
+  if (ClientConnectionLost || !wait_for_credit(session)) {
+    ClientConnectionLost = InterruptPending = true;
+  } else {
+    const link::Reply reply{.dependency_lsn = get_reply_dependency_lsn(),
+                            .consumed_input_bytes = session.consumed_input_bytes,
+                            .is_ready_for_query = is_ready_for_query,
+                            .pin = static_cast<uint8_t>(reported_pin),
+                            .bytes = reply_bytes};
+    queue_event_with_body(EventKind::kOutput, [&] { link::append_reply(pending_events, session.key, reply); });
+    session.sent_bytes += reply_bytes.size();
+  }
+  reply_bytes.clear();
+}
+
+void send_partial_reply() {
+  queue_reply(/*is_ready_for_query=*/false);
+  publish_events(Urgency::kWithinPollInterval);
+}
+
+void append_message_header(std::string& output, char type, size_t body_bytes) {
+  output.push_back(type);
+  append_value(output, htonl(body_bytes + sizeof(uint32_t)));
+}
+
+void report_backend_error(std::string_view body) {
+  queue_event_with_body(EventKind::kFailed, [&] {
+    append_message_header(pending_events, PqMsg_ErrorResponse, body.size());
+    pending_events.append(body);
+  });
+  publish_events(Urgency::kWithinPollInterval);
+}
+
+void (*ready_for_query_handler)() = nullptr;
+
+int put_message(char type, const char* data, size_t size_bytes) {
+  if (is_writing) return 0;
+  std::string_view body(data, size_bytes);
+  if (claimed_session == nullptr) {
+    if (type == PqMsg_ErrorResponse) report_backend_error(body);
+    return 0;
+  }
+  if (type == PqMsg_ReadyForQuery) ready_for_query_handler();
+  is_writing = true;
+  append_message_header(reply_bytes, type, size_bytes);
+  for (; body.size() > kReplyChunkBytes; body.remove_prefix(kReplyChunkBytes)) {
+    reply_bytes.append(body.substr(0, kReplyChunkBytes));
+    send_partial_reply();
+  }
+  reply_bytes.append(body);
+  if (type == PqMsg_ReadyForQuery) {
+    // It is published together with the events that follow the request.
+    queue_reply(/*is_ready_for_query=*/true);
+  } else if (reply_bytes.size() >= kReplyChunkBytes) {
+    send_partial_reply();
+  }
+  is_writing = false;
+  return 0;
+}
+
+int flush_output() {
+  if (is_writing || reply_bytes.empty()) return 0;
+  is_writing = true;
+  send_partial_reply();
+  is_writing = false;
+  return 0;
+}
+
+constexpr PQcommMethods kOutputMethods = {
+    .comm_reset = [] { is_writing = false; },
+    .flush = flush_output,
+    .flush_if_writable = flush_output,
+    .is_send_pending = [] { return !reply_bytes.empty(); },
+    .putmessage = put_message,
+    .putmessage_noblock = [](char type, const char* data, size_t size) { put_message(type, data, size); },
+};
+
+/// Returns whether `size_bytes` of input are available, which is false only at the end of the input.
+bool wait_for_input(SessionSlot& session, size_t size_bytes) {
+  const auto has_input = [&] { return session.input.get_size() >= size_bytes; };
+  if (has_input()) return true;
+  publish_events(Urgency::kWithinPollInterval);
+  wait_for_client([&] {
+    return has_input() || (session.is_closed && !session.has_input_backlog) || session.is_terminated;
+  });
+  return has_input();
+}
+
+size_t read_input(SessionSlot& session, std::span<char> output) {
+  if (!wait_for_input(session, 1)) return 0;
+  output = output.first(std::min(output.size(), session.input.get_size()));
+  session.input.read_bytes(output);
+  if (session.has_input_backlog && session.input.is_half_empty()) wake_gateway(Urgency::kImmediate);
+  return output.size();
+}
+
+}  // namespace
+
+void redirect_output(void (*handle_ready_for_query)()) {
+  ready_for_query_handler = handle_ready_for_query;
+  PqCommMethods = &kOutputMethods;
+}
+
+void queue_event(EventKind kind, uint32_t argument) {
+  append_value(pending_events, EventHeader{kind, argument, 0});
+}
+
+void queue_state_update(std::string_view key, std::optional<std::string_view> value) {
+  queue_event_with_body(EventKind::kOutput,
+                        [&] { link::append_state_update(pending_events, claimed_session->key, {key, value}); });
+}
+
+void queue_login(const proto::link::Login& login) {
+  queue_event_with_body(EventKind::kOutput, [&] {
+    link::append_protobuf(pending_events, link::MessageType::kLogin, claimed_session->key, login);
+  });
+}
+
+void publish_events(Urgency urgency) {
+  if (pending_events.empty()) return;
+  auto& ring = own_backend->events;
+  std::string_view rest = pending_events;
+  while (rest.remove_prefix(ring.write_bytes(rest)), !rest.empty()) {
+    own_backend->is_event_ring_full = true;
+    wake_gateway(Urgency::kImmediate);
+    // The gateway always empties the ring, so this wait is short and needs no interrupts.
+    wait_until([&] { return ring.is_half_empty() || shared_state.gateway->has_exited; },
+               WAIT_EVENT_CLIENT_WRITE, [](bool /*blocked*/) {});
+    if (shared_state.gateway->has_exited) break;
+    own_backend->is_event_ring_full = false;
+    SetLatch(MyLatch);
+  }
+  pending_events.clear();
+  if (pending_events.capacity() > kMiB) pending_events.shrink_to_fit();
+  wake_gateway(urgency);
+}
+
+void set_reported_pin(session::Pin pin) { reported_pin = pin; }
+
+session::Pin get_reported_pin() { return reported_pin; }
+
+void begin_reply() { is_reply_partly_sent = false; }
+
+std::optional<std::string_view> get_retained_reply() {
+  return is_reply_partly_sent ? std::nullopt : std::optional<std::string_view>(reply_bytes);
+}
+
+void wait_for_client(absl::FunctionRef<bool()> is_ready) {
+  wait_until(is_ready, WAIT_EVENT_CLIENT_READ, ProcessClientReadInterrupt);
+}
+
+ssize_t read_client_bytes(void* buffer, size_t size_bytes) {
+  SessionSlot& session = *claimed_session;
+  if (unread_message_bytes == 0 && wait_for_input(session, kMessageHeaderBytes)) {
+    char header[kMessageHeaderBytes];
+    session.input.peek_bytes(header);
+    unread_message_bytes = std::max(kMessageHeaderBytes, size_t{1} + ntohl(load_value<uint32_t>(header + 1)));
+  }
+  const size_t read_bytes =
+      read_input(session, {static_cast<char*>(buffer), std::min(size_bytes, unread_message_bytes)});
+  // The gateway's signal may not have arrived yet.
+  if (session.is_terminated) {
+    die(SIGTERM);
+    ProcessClientReadInterrupt(/*blocked=*/true);
+  }
+  unread_message_bytes -= read_bytes;
+  session.consumed_input_bytes += read_bytes;
+  return static_cast<ssize_t>(read_bytes);
+}
+
+std::string_view read_task_body() {
+  const auto read_exactly = [](std::span<char> output) {
+    while (!output.empty()) {
+      const size_t read_bytes = read_input(*claimed_session, output);
+      if (read_bytes == 0) proc_exit(0);
+      output = output.subspan(read_bytes);
+    }
+  };
+  char size_field[sizeof(uint32_t)];
+  read_exactly(size_field);
+  const auto size_bytes = load_value<uint32_t>(size_field);
+  char* body = static_cast<char*>(palloc(size_bytes));
+  read_exactly({body, size_bytes});
+  return {body, size_bytes};
+}
+
+bool is_next_message_sync() {
+  if (claimed_session->input.get_size() < kMessageHeaderBytes || unread_message_bytes != 0) return false;
+  char type = 0;
+  claimed_session->input.peek_bytes({&type, 1});
+  return type == PqMsg_Sync;
+}
+
+}  // namespace baton::compute::gateway

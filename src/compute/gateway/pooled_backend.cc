@@ -1,0 +1,268 @@
+#include "compute/gateway/pooled_backend.h"
+
+#include <netdb.h>
+
+#include <vector>
+
+#include "compute/gateway/backend_io.h"
+#include "compute/log/reply_dependency.h"
+#include "compute/log/request_log.h"
+#include "compute/replica/replay_progress.h"
+#include "compute/session/login.h"
+#include "compute/spec.h"
+
+#include "compute/postgres_api.h"
+
+extern "C" {
+#include "access/xact.h"
+#include "libpq/libpq.h"
+#include "libpq/pqformat.h"
+#include "libpq/protocol.h"
+#include "storage/procnumber.h"
+#include "tcop/backend_startup.h"
+#include "tcop/tcopprot.h"
+#include "utils/memutils.h"
+}
+
+namespace baton::compute::gateway {
+namespace {
+
+using session::Pin;
+
+/// A session that pipelines its transactions returns to the end of the run queue after this many.
+constexpr int kMaxConsecutiveTransactionCount = 16;
+
+/// The number of transactions that the claimed session has started.
+int transaction_count = 0;
+
+RunQueue& get_run_queue() { return shared_state.pools[own_backend->pool_index].run_queue; }
+
+bool is_request_canceled(const SessionSlot& session) {
+  return session.task == SessionTask::kServe && session.canceled_request_number == session.request_number;
+}
+
+/// The gateway's signal may arrive after this backend has changed sessions, so the slot says what it means.
+void handle_session_signal(int /*signal_number*/) {
+  const SessionSlot* session = claimed_session;
+  if (session == nullptr) return;
+  if (session->is_terminated) {
+    die(SIGTERM);
+  } else if (is_request_canceled(*session)) {
+    StatementCancelHandler(SIGINT);
+  }
+}
+
+void start_request(uint64_t request_number) {
+  begin_reply();
+  begin_request({claimed_session->key, request_number, get_retained_reply, is_next_message_sync});
+}
+
+void report_state() {
+  session::collect_state_changes(queue_state_update);
+  set_reported_pin(session::get_pin());
+}
+
+void finish_request() {
+  report_state();
+  if (claimed_session->task == SessionTask::kServe) ++claimed_session->request_number;
+  claimed_session->task = SessionTask::kServe;
+  claimed_session->is_in_request.store(false, std::memory_order_relaxed);
+}
+
+template <class Task>
+const Task& read_task() {
+  static Task task;
+  const std::string_view body = read_task_body();
+  if (!task.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
+    ereport(FATAL, errcode(ERRCODE_PROTOCOL_VIOLATION), errmsg("the gateway passed an invalid message"));
+  }
+  start_request(0);
+  if (get_spec().is_replica()) {
+    wait_for_replay(Lsn(task.min_replay_lsn()), std::max(static_cast<int>(task.replay_timeout_ms()), 1), FATAL);
+  }
+  return task;
+}
+
+void answer_get_login() {
+  const char* role_name = read_task<proto::link::GetLogin>().role_name().c_str();
+  proto::link::Login login = session::read_login(role_name);
+  login.set_dependency_lsn(std::max(login.dependency_lsn(), get_reply_dependency_lsn().value));
+  queue_login(login);
+}
+
+void set_client_address(const proto::link::OpenSession& request) {
+  static std::string host;
+  static std::string port;
+  host = request.client_host().empty() ? "127.0.0.1" : request.client_host();
+  port = std::to_string(request.client_port());
+  MyProcPort->remote_host = host.data();
+  MyProcPort->remote_port = port.data();
+  const addrinfo hints = {.ai_flags = AI_NUMERICHOST | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* address = nullptr;
+  if (getaddrinfo(host.c_str(), port.c_str(), &hints, &address) != 0) return;
+  std::memcpy(&MyProcPort->raddr.addr, address->ai_addr, address->ai_addrlen);
+  MyProcPort->raddr.salen = address->ai_addrlen;
+  freeaddrinfo(address);
+}
+
+std::vector<session::Entry> view_entries(const google::protobuf::RepeatedPtrField<proto::link::Entry>& entries) {
+  std::vector<session::Entry> views;
+  for (const proto::link::Entry& entry : entries) views.push_back({entry.key(), entry.value()});
+  return views;
+}
+
+void open_claimed_session() {
+  const auto& request = read_task<proto::link::OpenSession>();
+  SetCurrentStatementStartTimestamp();
+  set_client_address(request);
+  session::check_login(request.role_oid());
+  MemoryContextSwitchTo(MessageContext);
+  session::open_session(claimed_session->handle, view_entries(request.parameters()),
+                        view_entries(request.state_entries()));
+  BeginReportingGUCOptions();
+  StringInfoData message;
+  pq_beginmessage(&message, PqMsg_BackendKeyData);
+  pq_sendint32(&message, session::get_session_pid());
+  pq_sendint32(&message, 0);
+  pq_endmessage(&message);
+}
+
+/// Handles the interrupts of an idle backend. This discards a cancel that came too late.
+void process_idle_interrupts() {
+  DoingCommandRead = true;
+  ProcessClientReadInterrupt(/*blocked=*/false);
+  DoingCommandRead = false;
+}
+
+void wait_for_run_command() {
+  DoingCommandRead = true;
+  wait_for_client([] { return own_backend->command == Command::kRun || own_backend->command == Command::kExit; });
+  if (own_backend->command.exchange(Command::kNone) == Command::kExit) proc_exit(0);
+  process_idle_interrupts();
+}
+
+void release_session(Pin pin) {
+  pq_flush();
+  if (pin == Pin::kNone) {
+    session::detach_session();
+    claimed_session = nullptr;
+  }
+  queue_event(EventKind::kReleased, static_cast<uint32_t>(pin));
+}
+
+void claim_session() {
+  process_idle_interrupts();
+  std::optional<uint32_t> index;
+  while (own_backend->command == Command::kYield || !(index = get_run_queue().pop_index())) {
+    queue_event(EventKind::kIdle);
+    publish_events(get_run_queue().is_empty() ? Urgency::kImmediate : Urgency::kWithinPollInterval);
+    wait_for_run_command();
+  }
+  claimed_session = &shared_state.sessions[*index];
+  queue_event(EventKind::kClaimed, *index);
+  publish_events(Urgency::kWithinPollInterval);
+  set_reported_pin(Pin::kNone);
+  transaction_count = 0;
+}
+
+/// Claims sessions until one is attached.
+void attach_next_session() {
+  while (claimed_session == nullptr) {
+    claim_session();
+    MemoryContextSwitchTo(MessageContext);
+    // As during PostgreSQL's own login, an error is FATAL. No frame is unwound.
+    ExitOnAnyError = true;
+    if (claimed_session->is_terminated) {
+      release_session(Pin::kNone);
+    } else if (claimed_session->task == SessionTask::kServe) {
+      session::attach_session(claimed_session->handle);
+    } else if (claimed_session->task == SessionTask::kOpen) {
+      open_claimed_session();
+    } else {
+      answer_get_login();
+      release_session(Pin::kNone);
+      // This backend never returns to PostgreSQL's main loop.
+      MemoryContextReset(MessageContext);
+    }
+    ExitOnAnyError = false;
+  }
+  MemoryContextSwitchTo(MessageContext);
+}
+
+bool should_continue_session() {
+  return claimed_session->input.get_size() > 0 && !shared_state.gateway->is_dispatch_paused &&
+         (transaction_count < kMaxConsecutiveTransactionCount || get_reported_pin() != Pin::kNone ||
+          get_run_queue().is_empty());
+}
+
+bool prepare_command() {
+  if (claimed_session != nullptr && claimed_session->is_in_request) return false;
+  if (claimed_session != nullptr && !IsTransactionOrTransactionBlock()) {
+    ++transaction_count;
+    while (claimed_session != nullptr && !should_continue_session()) {
+      release_session(get_reported_pin());
+      if (claimed_session == nullptr) break;
+      publish_events(Urgency::kWithinPollInterval);
+      wait_for_run_command();
+    }
+  }
+  attach_next_session();
+  if (claimed_session->task == SessionTask::kOpen) return true;
+  publish_events(Urgency::kWithinPollInterval);
+  start_request(claimed_session->request_number);
+  return false;
+}
+
+void start_command(int type) {
+  switch (type) {
+    case PqMsg_Flush:
+      return report_state();
+    case PqMsg_CopyData:
+    case PqMsg_CopyDone:
+    case PqMsg_CopyFail:
+      return;
+    case PqMsg_Query:
+    case PqMsg_Parse:
+    case PqMsg_Bind:
+    case PqMsg_Execute:
+    case PqMsg_FunctionCall:
+      // The cancel may have arrived while the request waited for a backend.
+      if (is_request_canceled(*claimed_session)) StatementCancelHandler(SIGINT);
+      [[fallthrough]];
+    default:
+      claimed_session->is_in_request.store(true, std::memory_order_relaxed);
+  }
+}
+
+}  // namespace
+
+void become_pooled_backend(BackendSlot& backend) {
+  own_backend = &backend;
+  const PoolSlot& pool = shared_state.pools[backend.pool_index];
+  MyProcPort->database_name = MemoryContextStrdup(TopMemoryContext, pool.database_name.data());
+  MyProcPort->user_name = MemoryContextStrdup(TopMemoryContext, pool.role_name.data());
+  MyProcPort->proto = FrontendProtocol = PG_PROTOCOL_LATEST;
+  MyBackendType = B_BACKEND;
+  session::init_pooled_backend(pool.role_oid);
+  redirect_output(finish_request);
+
+  static ClientTransport transport;
+  const auto finish_startup = [] {
+    pqsignal(SIGUSR2, handle_session_signal);
+    own_backend->pid = MyProcPid;
+    own_backend->process_number = MyProcNumber;
+    queue_event(EventKind::kStarted);
+    transport.before_command = prepare_command;
+    return prepare_command();
+  };
+  transport = {.role_id = pool.role_oid,
+               .read = read_client_bytes,
+               .is_connected = [] { return claimed_session == nullptr || !claimed_session->is_closed; },
+               .before_command = finish_startup,
+               .start_command = start_command};
+  MyClientTransport = &transport;
+}
+
+bool is_pooled_backend() { return own_backend != nullptr; }
+
+}  // namespace baton::compute::gateway

@@ -1,0 +1,259 @@
+#include "compute/gateway/scheduler.h"
+
+namespace baton::compute::gateway {
+namespace {
+
+/// Once a quarter of the cores are in use, a woken backend is expected to serve this many sessions.
+constexpr size_t kSessionsPerWakeup = 3;
+
+Name make_name(std::string_view text) {
+  Name name = {};
+  text.copy(name.data(), name.size() - 1);
+  return name;
+}
+
+}  // namespace
+
+Scheduler::Scheduler(Host& host, SharedState state, Limits limits)
+    : host_(host), state_(state), limits_(limits), backends_(limits.max_backend_count), is_withdrawn_(state.sessions.size()) {}
+
+uint32_t Scheduler::acquire_pool(const PoolKey& key) {
+  if (pools_.size() == state_.pools.size()) remove_unused_backends(TimePoint());
+  const auto [entry, is_new] = pools_.try_emplace(key);
+  Pool& pool = entry->second;
+  if (is_new) {
+    pool.index = pool_allocator_.allocate_index();
+    pools_by_index_.resize(std::max<size_t>(pools_by_index_.size(), pool.index + 1));
+    pools_by_index_[pool.index] = &pool;
+    PoolSlot& slot = state_.pools[pool.index];
+    slot.database_name = make_name(key.database_name);
+    slot.role_name = make_name(key.role_name);
+    slot.role_oid = key.role_oid;
+    pool.observed_pop_count = slot.run_queue.get_pop_count();
+  }
+  ++pool.session_count;
+  return pool.index;
+}
+
+void Scheduler::release_pool(uint32_t pool_index) {
+  if (--pools_by_index_[pool_index]->session_count == 0 && next_cleanup_time_ == TimePoint::max()) {
+    next_cleanup_time_ = TimePoint();
+  }
+}
+
+void Scheduler::enqueue_session(uint32_t pool_index, uint32_t session_index, TimePoint now, Duration timeout) {
+  Pool& pool = *pools_by_index_[pool_index];
+  pool.queue.push_back({session_index, now, timeout});
+  is_withdrawn_[session_index] = true;
+  if (!std::exchange(pool.is_active, true)) active_pools_.push_back(&pool);
+}
+
+void Scheduler::handle_progress(uint32_t backend_index, TimePoint now) {
+  backends_[backend_index].state = BackendState::kBusy;
+  backends_[backend_index].change_time = now;
+}
+
+void Scheduler::handle_idle(uint32_t backend_index, TimePoint now) {
+  Backend& backend = backends_[backend_index];
+  backend.state = BackendState::kIdle;
+  backend.change_time = now;
+  pools_by_index_[backend.pool_index]->idle_backend_indexes.push_back(backend_index);
+  if (shrinking_pool_index_ == backend.pool_index) {
+    shrinking_pool_index_.reset();
+    stop_idle_backend(*pools_by_index_[backend.pool_index]);
+  }
+  next_cleanup_time_ = std::min(next_cleanup_time_, now + kIdleTimeout);
+}
+
+void Scheduler::handle_exit(uint32_t backend_index, std::string_view start_error, TimePoint now) {
+  const Backend& backend = backends_[backend_index];
+  Pool& pool = *pools_by_index_[backend.pool_index];
+  std::erase(pool.backend_indexes, backend_index);
+  std::erase(pool.idle_backend_indexes, backend_index);
+  std::erase(backend_indexes_, backend_index);
+  backend_allocator_.free_index(backend_index);
+  next_cleanup_time_ = std::min(next_cleanup_time_, now + kIdleTimeout);
+  if (backend.state == BackendState::kExiting) --exiting_count_;
+  if (backend.state != BackendState::kStarting) {
+    next_start_time_ = now;
+  } else if (start_error.empty()) {
+    next_start_time_ = now + kStartRetryDelay;
+  } else {
+    withdraw_sessions(pool);
+    for (const QueuedSession& session : std::exchange(pool.queue, {})) {
+      host_.reject_session(session.index, start_error);
+    }
+  }
+}
+
+void Scheduler::set_paused(bool is_paused) {
+  is_paused_ = is_paused;
+  state_.gateway->is_dispatch_paused = is_paused;
+  if (!is_paused) return;
+  for (Pool* pool : active_pools_) withdraw_sessions(*pool);
+}
+
+void Scheduler::remove_claimed_sessions(Pool& pool) {
+  const uint64_t pop_count = state_.pools[pool.index].run_queue.get_pop_count();
+  for (; pool.observed_pop_count < pop_count; ++pool.observed_pop_count, --pool.published_count) {
+    pool.queue.pop_front();
+  }
+}
+
+void Scheduler::publish_sessions(Pool& pool) {
+  remove_claimed_sessions(pool);
+  while (pool.published_count < std::min(pool.queue.size(), RunQueue::kCapacity)) {
+    const uint32_t index = pool.queue[pool.published_count++].index;
+    is_withdrawn_[index] = false;
+    state_.pools[pool.index].run_queue.push_index(index);
+  }
+}
+
+void Scheduler::withdraw_sessions(Pool& pool) {
+  RunQueue& run_queue = state_.pools[pool.index].run_queue;
+  auto next_session = pool.queue.begin();
+  auto withdrawn_end = pool.queue.begin();
+  // Backends claim the sessions that this loop skips.
+  while (const std::optional<uint32_t> index = run_queue.pop_index()) {
+    while (next_session->index != *index) ++next_session;
+    is_withdrawn_[*index] = true;
+    *withdrawn_end++ = *next_session++;
+  }
+  pool.queue.erase(withdrawn_end, pool.queue.begin() + static_cast<ptrdiff_t>(pool.published_count));
+  pool.published_count = 0;
+  pool.observed_pop_count = run_queue.get_pop_count();
+}
+
+TimePoint Scheduler::dispatch_sessions(TimePoint now) {
+  TimePoint next_time = TimePoint::max();
+  is_saturated_ = false;
+  if (is_paused_) return next_time;
+  std::erase_if(active_pools_, [&](Pool* pool) {
+    remove_claimed_sessions(*pool);
+    const auto has_expired_session = [&] {
+      return !pool->queue.empty() && now - pool->queue.front().enqueue_time >= pool->queue.front().timeout;
+    };
+    if (has_expired_session()) withdraw_sessions(*pool);
+    for (; has_expired_session(); pool->queue.pop_front()) host_.reject_session(pool->queue.front().index, {});
+    publish_sessions(*pool);
+    pool->is_active = !pool->queue.empty();
+    if (pool->is_active) next_time = std::min(next_time, adjust_backends(*pool, now));
+    return !pool->is_active;
+  });
+  if (now >= next_cleanup_time_) remove_unused_backends(now);
+  return std::min(next_time, next_cleanup_time_);
+}
+
+Scheduler::Load Scheduler::measure_load(Pool& pool, TimePoint now) {
+  Load load;
+  for (const uint32_t index : pool.backend_indexes) {
+    Backend& backend = backends_[index];
+    load.starting_count += backend.state == BackendState::kStarting;
+    load.waking_count += backend.state == BackendState::kWaking;
+    if (backend.state != BackendState::kBusy || now - backend.change_time >= kLongRequestTime ||
+        host_.is_backend_blocked(index)) {
+      continue;
+    }
+    // Backends that were blocked run again. The margin keeps short waits from causing a wake-up each.
+    if (load.running_count < 2 * limits_.core_count) {
+      ++load.running_count;
+    } else {
+      backend.state = BackendState::kYielding;
+      host_.send_command(index, Command::kYield);
+    }
+  }
+  return load;
+}
+
+TimePoint Scheduler::adjust_backends(Pool& pool, TimePoint now) {
+  Load load = measure_load(pool, now);
+  const Duration wait_time = now - pool.queue.front().enqueue_time;
+  const auto needs_backend = [&](size_t pending_count) {
+    const size_t active_count = load.running_count + pending_count;
+    const bool should_batch = wait_time < kWakeDelay && 4 * active_count > limits_.core_count;
+    return active_count < limits_.core_count &&
+           pool.queue.size() >= (should_batch ? kSessionsPerWakeup : 1) * (pending_count + 1);
+  };
+  for (; !pool.idle_backend_indexes.empty() && needs_backend(load.waking_count); ++load.waking_count) {
+    const uint32_t index = pool.idle_backend_indexes.back();
+    pool.idle_backend_indexes.pop_back();
+    backends_[index].state = BackendState::kWaking;
+    host_.send_command(index, Command::kRun);
+  }
+  // A small pool grows at the first contention, so that a few sessions run in parallel.
+  if (wait_time >= kStartDelay || load.running_count + load.waking_count == 0 ||
+      (2 * pool.backend_indexes.size() < limits_.core_count && load.starting_count == 0)) {
+    while (needs_backend(load.waking_count + load.starting_count) && start_backend(pool, now)) {
+      ++load.starting_count;
+    }
+  }
+  is_saturated_ |= load.running_count > 0 && pool.queue.size() >= 2 * limits_.core_count;
+  // Backends do not report that they block, so the load is sampled. A stalled pool is sampled less often.
+  return now + (load.running_count > 0 ? kWakeDelay : std::clamp<Duration>(wait_time / 4, 1ms, 20ms));
+}
+
+bool Scheduler::start_backend(Pool& pool, TimePoint now) {
+  // Dedicated connections also count toward max_connections, so a failed start indicates the limit too.
+  if (backend_indexes_.size() == limits_.max_backend_count || now < next_start_time_) {
+    free_backend_slot(pool);
+    return false;
+  }
+  const uint32_t index = backend_allocator_.allocate_index();
+  state_.backends[index].pool_index = pool.index;
+  if (!host_.start_backend(index)) {
+    backend_allocator_.free_index(index);
+    next_start_time_ = now + kStartRetryDelay;
+    return false;
+  }
+  backends_[index] = {.pool_index = pool.index};
+  pool.backend_indexes.push_back(index);
+  backend_indexes_.push_back(index);
+  return true;
+}
+
+void Scheduler::free_backend_slot(const Pool& starved_pool) {
+  if (exiting_count_ >= std::min(active_pools_.size(), limits_.core_count)) return;
+  const Pool* largest_pool = &starved_pool;
+  for (auto& [key, pool] : pools_) {
+    const bool is_larger = pool.backend_indexes.size() > starved_pool.backend_indexes.size() + 1;
+    if (!pool.idle_backend_indexes.empty() && (pool.queue.empty() || is_larger)) return stop_idle_backend(pool);
+    if (is_larger && pool.backend_indexes.size() > largest_pool->backend_indexes.size()) largest_pool = &pool;
+  }
+  if (largest_pool == &starved_pool) return;
+  for (const uint32_t index : largest_pool->backend_indexes) {
+    if (backends_[index].state == BackendState::kBusy) host_.send_command(index, Command::kYield);
+  }
+  shrinking_pool_index_ = largest_pool->index;
+}
+
+void Scheduler::stop_idle_backend(Pool& pool) {
+  const uint32_t index = pool.idle_backend_indexes.front();
+  pool.idle_backend_indexes.erase(pool.idle_backend_indexes.begin());
+  backends_[index].state = BackendState::kExiting;
+  ++exiting_count_;
+  host_.send_command(index, Command::kExit);
+}
+
+void Scheduler::remove_unused_backends(TimePoint now) {
+  next_cleanup_time_ = TimePoint::max();
+  std::erase_if(pools_, [&](auto& entry) {
+    Pool& pool = *pools_by_index_[entry.second.index];
+    // The last backend keeps its caches for the pool's open sessions.
+    while (pool.idle_backend_indexes.size() > (pool.session_count > 0 ? 1 : 0)) {
+      const TimePoint expiry_time = backends_[pool.idle_backend_indexes.front()].change_time + kIdleTimeout;
+      if (now < expiry_time) {
+        next_cleanup_time_ = std::min(next_cleanup_time_, expiry_time);
+        break;
+      }
+      stop_idle_backend(pool);
+    }
+    const bool is_unused = pool.session_count == 0 && pool.backend_indexes.empty();
+    if (is_unused) {
+      pool_allocator_.free_index(pool.index);
+      std::erase(active_pools_, &pool);
+    }
+    return is_unused;
+  });
+}
+
+}  // namespace baton::compute::gateway

@@ -1,0 +1,145 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "compute/gateway/index_allocator.h"
+#include "compute/gateway/shared_state.h"
+
+namespace baton::compute::gateway {
+
+/// Sessions with equal keys can use each other's backends.
+struct PoolKey {
+  std::string database_name;
+  std::string role_name;
+  uint32_t role_oid = 0;
+
+  auto operator<=>(const PoolKey&) const = default;
+};
+
+/// Decides when pooled backends start, run, rest and exit. Performs no I/O and reads no clock.
+///
+/// A pool with waiting sessions aims at one running backend per core. A backend that is blocked, or whose
+/// request is long, does not count, so no session waits for another one unless the backend limit is reached.
+class Scheduler {
+ public:
+  class Host {
+   public:
+    virtual ~Host() = default;
+    /// Returns false if no process was started. Otherwise handle_exit() follows at some time.
+    virtual bool start_backend(uint32_t backend_index) = 0;
+    virtual void send_command(uint32_t backend_index, Command command) = 0;
+    /// Returns whether the backend waits for a lock, a page, a timer or its client.
+    virtual bool is_backend_blocked(uint32_t backend_index) = 0;
+    /// Ends a session that has left the queue. An empty `error_response` means that it timed out.
+    virtual void reject_session(uint32_t session_index, std::string_view error_response) = 0;
+  };
+
+  struct Limits {
+    size_t core_count = 0;
+    size_t max_backend_count = 0;
+  };
+
+  /// After this wait, each queued session gets an idle backend of its own.
+  static constexpr Duration kWakeDelay = 150us;
+  /// After this wait, a pool that has a running backend starts more.
+  static constexpr Duration kStartDelay = 500us;
+  static constexpr Duration kLongRequestTime = 20ms;
+  static constexpr Duration kStartRetryDelay = 50ms;
+  static constexpr Duration kIdleTimeout = 20s;
+
+  Scheduler(Host& host, SharedState state, Limits limits);
+
+  /// Returns the index of the pool of `key`, which is valid until the matching release_pool().
+  uint32_t acquire_pool(const PoolKey& key);
+  void release_pool(uint32_t pool_index);
+  /// Queues a session until a backend claims it or Host::reject_session is called.
+  void enqueue_session(uint32_t pool_index, uint32_t session_index, TimePoint now, Duration timeout);
+
+  /// Call it when a backend starts a request, or has started up.
+  void handle_progress(uint32_t backend_index, TimePoint now);
+  void handle_idle(uint32_t backend_index, TimePoint now);
+  /// `start_error` is the ErrorResponse of a start-up that must not be retried, or empty.
+  void handle_exit(uint32_t backend_index, std::string_view start_error, TimePoint now);
+
+  /// While paused, no backend claims a session.
+  void set_paused(bool is_paused);
+
+  /// Publishes queued sessions and adjusts the backends. Returns when to call it again at the latest.
+  TimePoint dispatch_sessions(TimePoint now);
+  /// Whether the last dispatch_sessions() left every running backend further sessions to claim.
+  [[nodiscard]] bool is_saturated() const { return is_saturated_; }
+  /// Whether a queued session is outside the shared run queue, and no backend has claimed it.
+  [[nodiscard]] bool is_withdrawn(uint32_t session_index) const { return is_withdrawn_[session_index]; }
+  [[nodiscard]] const std::vector<uint32_t>& get_backend_indexes() const { return backend_indexes_; }
+
+ private:
+  enum class BackendState : uint8_t { kStarting, kWaking, kBusy, kYielding, kIdle, kExiting };
+
+  struct Backend {
+    BackendState state = BackendState::kStarting;
+    uint32_t pool_index = 0;
+    /// When its current request or its idle period began.
+    TimePoint change_time;
+  };
+
+  struct QueuedSession {
+    uint32_t index = 0;
+    TimePoint enqueue_time;
+    Duration timeout;
+  };
+
+  struct Pool {
+    uint32_t index = 0;
+    size_t session_count = 0;
+    /// The first `published_count` of these are also in the shared run queue.
+    std::deque<QueuedSession> queue;
+    size_t published_count = 0;
+    uint64_t observed_pop_count = 0;
+    std::vector<uint32_t> backend_indexes;
+    /// The last one has the warmest caches.
+    std::vector<uint32_t> idle_backend_indexes;
+    bool is_active = false;
+  };
+
+  struct Load {
+    size_t starting_count = 0;
+    size_t waking_count = 0;
+    size_t running_count = 0;
+  };
+
+  void remove_claimed_sessions(Pool& pool);
+  void publish_sessions(Pool& pool);
+  void withdraw_sessions(Pool& pool);
+  Load measure_load(Pool& pool, TimePoint now);
+  /// Returns when the pool needs the next call.
+  TimePoint adjust_backends(Pool& pool, TimePoint now);
+  bool start_backend(Pool& pool, TimePoint now);
+  void free_backend_slot(const Pool& starved_pool);
+  void stop_idle_backend(Pool& pool);
+  void remove_unused_backends(TimePoint now);
+
+  Host& host_;
+  const SharedState state_;
+  const Limits limits_;
+  std::map<PoolKey, Pool> pools_;
+  std::vector<Pool*> pools_by_index_;
+  /// The pools that may have queued sessions.
+  std::vector<Pool*> active_pools_;
+  std::vector<Backend> backends_;
+  std::vector<uint32_t> backend_indexes_;
+  std::vector<bool> is_withdrawn_;
+  IndexAllocator pool_allocator_;
+  IndexAllocator backend_allocator_;
+  TimePoint next_start_time_;
+  TimePoint next_cleanup_time_ = TimePoint::max();
+  size_t exiting_count_ = 0;
+  /// At the backend limit, this pool gives its next idle backend up for a smaller pool.
+  std::optional<uint32_t> shrinking_pool_index_;
+  bool is_paused_ = false;
+  bool is_saturated_ = false;
+};
+
+}  // namespace baton::compute::gateway

@@ -1,0 +1,463 @@
+#include "compute/gateway/session_table.h"
+
+#include <arpa/inet.h>
+
+#include "common/bytes.h"
+#include "compute/gateway/connection_routing.h"
+
+#include "compute/postgres_api.h"
+
+extern "C" {
+#include "catalog/pg_authid_d.h"
+#include "storage/proc.h"
+}
+
+namespace baton::compute::gateway {
+namespace {
+
+using link::MessageType;
+using session::Pin;
+using namespace std::string_view_literals;
+
+constexpr Duration kDefaultBackendTimeout = 30s;
+constexpr std::string_view kIdleReadyForQuery = "Z\0\0\0\5I"sv;
+
+std::string make_fatal_error(std::string_view sqlstate, std::string_view message) {
+  const std::string fields = fmt::format("SFATAL{0}VFATAL{0}C{1}{0}M{2}{0}{0}", '\0', sqlstate, message);
+  std::string response = "E";
+  append_value(response, htonl(fields.size() + sizeof(uint32_t)));
+  return response + fields;
+}
+
+std::string make_termination_error() {
+  return make_fatal_error("57P01", "terminating connection due to administrator command");
+}
+
+void send_session_end(Origin origin, uint64_t session_key, bool is_login, std::string_view error_response) {
+  std::string& batch = origin.connection->get_batch();
+  if (is_login) {
+    proto::link::Login login;
+    login.set_error_response(error_response.empty() ? make_termination_error() : std::string(error_response));
+    return link::append_protobuf(batch, MessageType::kLogin, session_key, login);
+  }
+  if (!error_response.empty()) link::append_reply(batch, session_key, {.bytes = error_response});
+  link::append_message(batch, MessageType::kSessionClosed, session_key);
+}
+
+}  // namespace
+
+SessionTable::SessionTable(Poller& poller, Scheduler::Limits limits)
+    : poller_(poller), scheduler_(*this, shared_state, limits), backends_(limits.max_backend_count) {}
+
+Status SessionTable::handle_message(Origin origin, const link::Message& message) {
+  if (message.type == MessageType::kOpenSession) return open_session(origin, message);
+  if (message.type == MessageType::kGetLogin) {
+    const PoolKey login_pool_key = {.role_name = "login", .role_oid = BOOTSTRAP_SUPERUSERID};
+    if (Session* session = create_session(origin, message, login_pool_key)) schedule_session(*session);
+    return OkStatus();
+  }
+  const auto entry = sessions_by_key_.find(message.session_key);
+  if (entry == sessions_by_key_.end() || entry->second->origin.connection != origin.connection) return OkStatus();
+  Session& session = *entry->second;
+  SessionSlot& slot = shared_state.sessions[session.index];
+  switch (message.type) {
+    case MessageType::kData:
+      if (session.backlog.size() - session.backlog_offset > link::kWindowBytes + rpc::kMaxRequestBytes) {
+        return absl::InvalidArgumentError("a session's input exceeds its window");
+      }
+      append_input(session, message.body);
+      break;
+    case MessageType::kCancel: {
+      ASSIGN_OR_RETURN(slot.canceled_request_number, link::parse_number(message.body));
+      interrupt_backend(session);
+      break;
+    }
+    case MessageType::kCredit: {
+      ASSIGN_OR_RETURN(const uint64_t credit_bytes, link::parse_number(message.body));
+      slot.send_limit_bytes += credit_bytes;
+      // An idle listener may be waiting to send a notification.
+      if (session.backend_index) wake_backend(shared_state.backends[*session.backend_index]);
+      break;
+    }
+    case MessageType::kCloseSession:
+      slot.is_closed = true;
+      disconnect_session(session);
+      break;
+    default:
+      return make_error(StatusCode::kInvalidArgument, "unexpected message type {}", static_cast<int>(message.type));
+  }
+  schedule_session(session);
+  return OkStatus();
+}
+
+Status SessionTable::open_session(Origin origin, const link::Message& message) {
+  if (const auto entry = sessions_by_key_.find(message.session_key); entry != sessions_by_key_.end()) {
+    move_session(*entry->second, origin);
+    return OkStatus();
+  }
+  proto::link::OpenSession request;
+  RETURN_IF_ERROR(link::parse_protobuf(message.body, request));
+  PoolKey pool_key = {.role_oid = request.role_oid()};
+  for (const proto::link::Entry& parameter : request.parameters()) {
+    if (parameter.key() == "user") pool_key.role_name = parameter.value();
+    if (parameter.key() == "database") pool_key.database_name = parameter.value();
+  }
+  if (pool_key.database_name.empty()) pool_key.database_name = pool_key.role_name;
+  if (pool_key.role_oid == 0 || pool_key.database_name.c_str()[0] == '\0') {
+    return absl::InvalidArgumentError("OpenSession has no role_oid or no database");
+  }
+  Session* session = create_session(origin, message, pool_key);
+  if (session == nullptr) return OkStatus();
+  ++opened_session_count_;
+  sessions_by_key_[session->key] = session;
+  if (request.backend_timeout_ms() != 0) session->backend_timeout = request.backend_timeout_ms() * 1ms;
+  shared_state.sessions[session->index].request_number = request.next_request_number();
+  schedule_session(*session);
+  return OkStatus();
+}
+
+void SessionTable::move_session(Session& session, Origin origin) {
+  SessionSlot& slot = shared_state.sessions[session.index];
+  session.origin = origin;
+  session.owed_credit_bytes = 0;
+  slot.consumed_input_bytes = 0;
+  slot.send_limit_bytes = slot.sent_bytes + link::kWindowBytes;
+  link::append_reply(origin.connection->get_batch(), session.key,
+                     {.is_ready_for_query = true, .pin = static_cast<uint8_t>(session.pin), .bytes = kIdleReadyForQuery});
+}
+
+SessionTable::Session* SessionTable::create_session(Origin origin, const link::Message& message,
+                                                    const PoolKey& pool_key) {
+  const bool is_login = message.type == MessageType::kGetLogin;
+  const bool has_slot = session_allocator_.get_allocated_count() < shared_state.sessions.size();
+  const auto handle =
+      has_slot && !is_login ? session::allocate_session(message.session_key) : session::SessionHandle::kInvalid;
+  if (!has_slot || (!is_login && handle == session::SessionHandle::kInvalid)) {
+    const std::string text =
+        fmt::format("sorry, too many clients already: baton.max_sessions is {}", shared_state.sessions.size());
+    send_session_end(origin, message.session_key, is_login,
+                     has_slot ? make_fatal_error("53200", "out of shared memory for sessions")
+                              : make_fatal_error("53300", text));
+    return nullptr;
+  }
+  const uint32_t index = session_allocator_.allocate_index();
+  sessions_.resize(std::max<size_t>(sessions_.size(), index + 1));
+  sessions_[index] = std::make_unique<Session>(Session{.index = index,
+                                                       .key = message.session_key,
+                                                       .origin = origin,
+                                                       .pool_index = scheduler_.acquire_pool(pool_key),
+                                                       .is_login = is_login,
+                                                       .backend_timeout = kDefaultBackendTimeout});
+  SessionSlot& slot = shared_state.sessions[index];
+  slot.key = message.session_key;
+  slot.handle = handle;
+  slot.consumed_input_bytes = slot.sent_bytes = 0;
+  slot.task = is_login ? SessionTask::kReadLogin : SessionTask::kOpen;
+  slot.is_in_request = slot.has_input_backlog = slot.is_closed = slot.is_terminated = false;
+  slot.send_limit_bytes = link::kWindowBytes;
+  slot.canceled_request_number = kNoRequest;
+  slot.input.reset_positions();
+
+  Session& session = *sessions_[index];
+  const auto body_bytes = static_cast<uint32_t>(message.body.size());
+  session.owed_credit_bytes = -static_cast<int64_t>(sizeof(body_bytes) + body_bytes);
+  append_input(session, view_bytes(body_bytes));
+  append_input(session, message.body);
+  return &session;
+}
+
+void SessionTable::append_input(Session& session, std::string_view bytes) {
+  SessionSlot& slot = shared_state.sessions[session.index];
+  if (session.backlog.empty()) {
+    if (session.phase == Phase::kIdle && slot.input.get_size() == 0) slot.input.reset_positions();
+    const size_t written_bytes = slot.input.write_bytes(bytes);
+    return_credit(session, written_bytes);
+    bytes.remove_prefix(written_bytes);
+  }
+  if (bytes.empty()) return;
+  session.backlog.append(bytes);
+  slot.has_input_backlog = true;
+}
+
+void SessionTable::write_backlog(Session& session) {
+  SessionSlot& slot = shared_state.sessions[session.index];
+  const size_t written_bytes = slot.input.write_bytes(std::string_view(session.backlog).substr(session.backlog_offset));
+  return_credit(session, written_bytes);
+  session.backlog_offset += written_bytes;
+  if (session.backlog_offset >= session.backlog.size() / 2) {
+    session.backlog.erase(0, std::exchange(session.backlog_offset, 0));
+  }
+  if (session.backlog.empty()) slot.has_input_backlog = false;
+}
+
+void SessionTable::return_credit(Session& session, size_t size_bytes) {
+  session.owed_credit_bytes += static_cast<int64_t>(size_bytes);
+  if (session.owed_credit_bytes < link::kCreditThresholdBytes || session.origin.connection == nullptr) return;
+  link::append_number(session.origin.connection->get_batch(), MessageType::kCredit, session.key,
+                      std::exchange(session.owed_credit_bytes, 0));
+}
+
+void SessionTable::schedule_session(Session& session) {
+  if (!session.backlog.empty()) write_backlog(session);
+  if (session.phase != Phase::kIdle) {
+    if (session.backend_index) wake_backend(shared_state.backends[*session.backend_index]);
+    session.is_wakeup_pending = !session.backend_index;
+    return;
+  }
+  const SessionSlot& slot = shared_state.sessions[session.index];
+  const bool has_input = slot.input.get_size() > 0;
+  if (slot.is_terminated || (slot.is_closed && !has_input)) {
+    if (!session.backend_index) {
+      report_session_end(session, make_termination_error());
+      destroy_session(session);
+    } else if (session.origin.connection == nullptr) {
+      send_command(*session.backend_index, Command::kExit);
+    }
+  } else if (has_input && !session.backend_index) {
+    session.phase = Phase::kQueued;
+    scheduler_.enqueue_session(session.pool_index, session.index, now_, session.backend_timeout);
+  } else if (has_input && !is_paused_) {
+    resume_pinned_session(session);
+  }
+}
+
+void SessionTable::resume_pinned_session(Session& session) {
+  session.phase = Phase::kActive;
+  session.transaction_start_time = now_;
+  scheduler_.handle_progress(session.backend_index.value(), now_);
+  send_command(*session.backend_index, Command::kRun);
+}
+
+void SessionTable::interrupt_backend(Session& session) {
+  const pid_t pid = session.backend_index ? shared_state.backends[*session.backend_index].pid : 0;
+  if (pid != 0) kill(pid, SIGUSR2);
+  session.is_interrupt_pending = session.phase == Phase::kQueued;
+}
+
+void SessionTable::signal_session(uint64_t session_key, int signal_number) {
+  const auto entry = sessions_by_key_.find(session_key);
+  if (entry == sessions_by_key_.end()) return;
+  Session& session = *entry->second;
+  SessionSlot& slot = shared_state.sessions[session.index];
+  if (signal_number == SIGTERM) {
+    slot.is_terminated = true;
+  } else if (session.phase == Phase::kQueued || slot.is_in_request) {
+    slot.canceled_request_number = slot.request_number.load();
+  }
+  interrupt_backend(session);
+  schedule_session(session);
+}
+
+void SessionTable::report_session_end(Session& session, std::string_view error_response) {
+  if (session.origin.connection == nullptr) return;
+  send_session_end(session.origin, session.key, session.is_login, error_response);
+  disconnect_session(session);
+}
+
+void SessionTable::disconnect_session(Session& session) {
+  if (std::exchange(session.origin.connection, nullptr) != nullptr && !session.is_login) {
+    sessions_by_key_.erase(session.key);
+  }
+}
+
+void SessionTable::destroy_session(Session& session) {
+  if (!session.is_login) session::free_session(shared_state.sessions[session.index].handle);
+  scheduler_.release_pool(session.pool_index);
+  session_allocator_.free_index(session.index);
+  sessions_[session.index].reset();
+}
+
+void SessionTable::reject_session(uint32_t session_index, std::string_view error_response) {
+  Session& session = *sessions_[session_index];
+  const std::string timeout_error = make_fatal_error(
+      "53300", fmt::format("sorry, too many clients already: no backend became free within {} ms, and "
+                           "max_connections is {}",
+                           to_milliseconds(session.backend_timeout), MaxConnections));
+  report_session_end(session, error_response.empty() ? timeout_error : error_response);
+  destroy_session(session);
+}
+
+std::vector<uint64_t> SessionTable::abandon_sessions(uint64_t link_id) {
+  std::vector<uint64_t> interrupted_keys;
+  for (const std::unique_ptr<Session>& session : sessions_) {
+    if (session == nullptr || session->origin.link_id != link_id) continue;
+    // A queued session that has left the run queue is active, although its kClaimed has not been read.
+    const bool is_active = session->phase == Phase::kActive ||
+                           (session->phase == Phase::kQueued && !scheduler_.is_withdrawn(session->index));
+    if (is_active && !session->is_login) interrupted_keys.push_back(session->key);
+    shared_state.sessions[session->index].is_terminated = true;
+    disconnect_session(*session);
+    interrupt_backend(*session);
+    schedule_session(*session);
+  }
+  return interrupted_keys;
+}
+
+bool SessionTable::has_sessions(uint64_t link_id) const {
+  return std::ranges::any_of(sessions_, [&](const auto& session) { return session && session->origin.link_id == link_id; });
+}
+
+SessionTable::Activity SessionTable::get_activity() const {
+  Activity activity;
+  for (const std::unique_ptr<Session>& session : sessions_) {
+    if (session == nullptr) continue;
+    activity.has_immovable_session |= session->pin == Pin::kImmovable && session->origin.connection != nullptr;
+    std::optional<TimePoint>& oldest_time = activity.oldest_transaction_start_time;
+    if (session->phase == Phase::kActive) {
+      oldest_time = std::min(oldest_time.value_or(now_), session->transaction_start_time);
+    } else if (session->phase == Phase::kQueued && !scheduler_.is_withdrawn(session->index)) {
+      oldest_time = oldest_time.value_or(now_);
+    }
+  }
+  return activity;
+}
+
+proto::link::GatewayStatus SessionTable::get_status() const {
+  proto::link::GatewayStatus status;
+  status.set_session_count(session_allocator_.get_allocated_count());
+  status.set_backend_count(scheduler_.get_backend_indexes().size());
+  status.set_opened_session_count(opened_session_count_);
+  return status;
+}
+
+void SessionTable::set_paused(bool is_paused) {
+  if (std::exchange(is_paused_, is_paused) == is_paused) return;
+  scheduler_.set_paused(is_paused);
+  if (is_paused) return;
+  for (const uint32_t index : scheduler_.get_backend_indexes()) {
+    if (Session* session = backends_[index].session) schedule_session(*session);
+  }
+}
+
+void SessionTable::flush_notifications() {
+  for (const uint32_t index : scheduler_.get_backend_indexes()) {
+    Session* session = backends_[index].session;
+    if (session != nullptr && session->phase == Phase::kIdle && session->pin == Pin::kMovableAtHandover &&
+        session->origin.connection != nullptr) {
+      resume_pinned_session(*session);
+    }
+  }
+}
+
+bool SessionTable::start_backend(uint32_t backend_index) {
+  BackendSlot& slot = shared_state.backends[backend_index];
+  slot.command = Command::kNone;
+  slot.is_sleeping = slot.is_event_ring_full = false;
+  slot.events.reset_positions();
+  StatusOr<FileDescriptor> connection = start_backend_process(postmaster_address_, backend_index);
+  if (!connection.ok()) {
+    ereport(LOG, errmsg("cannot start a pooled backend: %s", std::string(connection.status().message()).c_str()));
+    return false;
+  }
+  poller_.add_descriptor(connection->get(), {Poller::Kind::kBackend, backend_index}, EPOLLRDHUP);
+  backends_[backend_index].connection = *std::move(connection);
+  return true;
+}
+
+void SessionTable::send_command(uint32_t backend_index, Command command) {
+  BackendSlot& slot = shared_state.backends[backend_index];
+  if (command == Command::kYield) {
+    Command no_command = Command::kNone;
+    slot.command.compare_exchange_strong(no_command, command);
+    return;
+  }
+  slot.command = command;
+  wake_backend(slot);
+}
+
+bool SessionTable::is_backend_blocked(uint32_t backend_index) {
+  const BackendSlot& slot = shared_state.backends[backend_index];
+  if (slot.is_sleeping) return true;
+  const uint32_t wait_event = std::atomic_ref(GetPGProcByNumber(slot.process_number)->wait_event_info).load();
+  // More backends would only add to the contention for a lightweight lock. A client's input has arrived.
+  return wait_event != 0 && (wait_event & 0xFF000000) != PG_WAIT_LWLOCK && wait_event != WAIT_EVENT_CLIENT_READ;
+}
+
+bool SessionTable::has_backend_events() const {
+  return std::ranges::any_of(scheduler_.get_backend_indexes(), [&](uint32_t index) {
+    const Session* session = backends_[index].session;
+    return shared_state.backends[index].events.get_size() > 0 ||
+           (session != nullptr && !session->backlog.empty() && shared_state.sessions[session->index].input.is_half_empty());
+  });
+}
+
+void SessionTable::read_backend_events() {
+  for (const uint32_t index : scheduler_.get_backend_indexes()) {
+    read_events(index);
+    Session* session = backends_[index].session;
+    if (session != nullptr && !session->backlog.empty()) schedule_session(*session);
+  }
+}
+
+void SessionTable::read_events(uint32_t backend_index) {
+  BackendSlot& slot = shared_state.backends[backend_index];
+  const size_t size_bytes = slot.events.get_size();
+  if (size_bytes == 0) return;
+  std::string& events = backends_[backend_index].events;
+  events.resize(events.size() + size_bytes);
+  slot.events.read_bytes(std::span(events).last(size_bytes));
+  if (slot.is_event_ring_full) wake_backend(slot);
+
+  std::string_view rest = events;
+  while (rest.size() >= sizeof(EventHeader)) {
+    const auto header = load_value<EventHeader>(rest.data());
+    if (rest.size() - sizeof(header) < header.body_bytes) break;
+    handle_event(backend_index, header, rest.substr(sizeof(header), header.body_bytes));
+    rest.remove_prefix(sizeof(header) + header.body_bytes);
+  }
+  events.erase(0, events.size() - rest.size());
+}
+
+void SessionTable::handle_event(uint32_t backend_index, const EventHeader& header, std::string_view body) {
+  Backend& backend = backends_[backend_index];
+  Session* session = backend.session;
+  switch (header.kind) {
+    case EventKind::kStarted:
+      return scheduler_.handle_progress(backend_index, now_);
+    case EventKind::kIdle:
+      return scheduler_.handle_idle(backend_index, now_);
+    case EventKind::kFailed:
+      backend.error_response = body;
+      return;
+    case EventKind::kClaimed: {
+      session = backend.session = sessions_[header.argument].get();
+      session->backend_index = backend_index;
+      session->phase = Phase::kActive;
+      session->transaction_start_time = now_;
+      if (std::exchange(session->is_interrupt_pending, false)) interrupt_backend(*session);
+      // Input or credit that arrived since the claim has woken no backend.
+      if (std::exchange(session->is_wakeup_pending, false)) wake_backend(shared_state.backends[backend_index]);
+      return scheduler_.handle_progress(backend_index, now_);
+    }
+    case EventKind::kOutput:
+      if (session->origin.connection != nullptr) session->origin.connection->get_batch().append(body);
+      if (body.ends_with(kIdleReadyForQuery)) session->transaction_start_time = now_;
+      return;
+    case EventKind::kReleased:
+      session->phase = Phase::kIdle;
+      session->pin = static_cast<Pin>(header.argument);
+      if (session->pin == Pin::kNone) {
+        session->backend_index.reset();
+        backend.session = nullptr;
+      }
+      if (session->backlog.empty()) session->backlog.shrink_to_fit();
+      return session->is_login ? destroy_session(*session) : schedule_session(*session);
+  }
+}
+
+void SessionTable::handle_backend_exit(uint32_t backend_index) {
+  shared_state.backends[backend_index].is_sleeping = false;
+  shared_state.backends[backend_index].pid = 0;
+  read_events(backend_index);
+  const Backend backend = std::exchange(backends_[backend_index], {});
+  if (backend.session != nullptr) {
+    report_session_end(*backend.session, backend.session->is_login ? backend.error_response : "");
+    destroy_session(*backend.session);
+  }
+  const auto has_sqlstate = [&](std::string_view field) { return backend.error_response.find(field) != std::string::npos; };
+  // The connection limit, and a SIGTERM that removes unused backends from a database, are temporary.
+  const bool is_temporary = has_sqlstate("\0C53300\0"sv) || has_sqlstate("\0C57P01\0"sv);
+  scheduler_.handle_exit(backend_index, is_temporary ? "" : backend.error_response, now_);
+}
+
+}  // namespace baton::compute::gateway

@@ -1,0 +1,130 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "compute/gateway/poller.h"
+#include "compute/gateway/scheduler.h"
+#include "link/connection.h"
+
+namespace baton::compute::gateway {
+
+/// The link that a message came from.
+struct Origin {
+  link::Connection* connection = nullptr;
+  uint64_t link_id = 0;
+};
+
+/// Owns the sessions and the pooled backends, and moves bytes between them and the links.
+class SessionTable final : Scheduler::Host {
+ public:
+  struct Activity {
+    std::optional<TimePoint> oldest_transaction_start_time;
+    bool has_immovable_session = false;
+  };
+
+  SessionTable(Poller& poller, Scheduler::Limits limits);
+
+  Scheduler& get_scheduler() { return scheduler_; }
+  /// Sets the time of the following calls.
+  void set_time(TimePoint now) { now_ = now; }
+  void set_postmaster_address(const sockaddr_storage& address) { postmaster_address_ = address; }
+
+  /// Handles a message that concerns one session. An error means that the message is invalid.
+  Status handle_message(Origin origin, const link::Message& message);
+  /// Cancels a session's current request (SIGINT), or ends the session with 57P01 (SIGTERM).
+  void signal_session(uint64_t session_key, int signal_number);
+
+  [[nodiscard]] bool has_backend_events() const;
+  void read_backend_events();
+  void handle_backend_exit(uint32_t backend_index);
+
+  /// Ends the sessions of a link without sending it anything more. Returns the keys of those that were
+  /// inside a transaction.
+  std::vector<uint64_t> abandon_sessions(uint64_t link_id);
+  /// Returns whether a backend may still execute a request that came from this link.
+  [[nodiscard]] bool has_sessions(uint64_t link_id) const;
+  [[nodiscard]] Activity get_activity() const;
+  [[nodiscard]] proto::link::GatewayStatus get_status() const;
+
+  /// While paused, no session starts a transaction.
+  void set_paused(bool is_paused);
+  /// Makes each idle listener send its pending notifications. It counts as active until it has.
+  void flush_notifications();
+
+ private:
+  enum class Phase : uint8_t { kIdle, kQueued, kActive };
+
+  struct Session {
+    uint32_t index = 0;
+    uint64_t key = 0;
+    /// Without a connection, the session has ended for its client and awaits its backend.
+    Origin origin;
+    uint32_t pool_index = 0;
+    Phase phase = Phase::kIdle;
+    session::Pin pin = session::Pin::kNone;
+    /// It only reads a login.
+    bool is_login = false;
+    /// What its backend is owed when the gateway learns which one has claimed it.
+    bool is_interrupt_pending = false;
+    bool is_wakeup_pending = false;
+    /// Set while it is active or pinned.
+    std::optional<uint32_t> backend_index;
+    TimePoint transaction_start_time;
+    Duration backend_timeout{};
+    /// Input that did not fit into the ring, from `backlog_offset` on.
+    std::string backlog;
+    size_t backlog_offset = 0;
+    /// Negative while the ring receives the body of the task, which the window does not cover.
+    int64_t owed_credit_bytes = 0;
+  };
+
+  struct Backend {
+    FileDescriptor connection;
+    /// The beginning of an event that has not been written completely.
+    std::string events;
+    Session* session = nullptr;
+    std::string error_response;
+  };
+
+  bool start_backend(uint32_t backend_index) override;
+  void send_command(uint32_t backend_index, Command command) override;
+  bool is_backend_blocked(uint32_t backend_index) override;
+  void reject_session(uint32_t session_index, std::string_view error_response) override;
+
+  Status open_session(Origin origin, const link::Message& message);
+  void move_session(Session& session, Origin origin);
+  /// Returns null at the session limit.
+  Session* create_session(Origin origin, const link::Message& message, const PoolKey& pool_key);
+  void append_input(Session& session, std::string_view bytes);
+  void write_backlog(Session& session);
+  void return_credit(Session& session, size_t size_bytes);
+  /// Makes a backend look at the session's input, or destroys a session that has ended.
+  void schedule_session(Session& session);
+  void resume_pinned_session(Session& session);
+  void interrupt_backend(Session& session);
+  /// Tells the proxy that the session has ended, after `error_response` if that is not empty.
+  void report_session_end(Session& session, std::string_view error_response);
+  void disconnect_session(Session& session);
+  void destroy_session(Session& session);
+
+  void read_events(uint32_t backend_index);
+  void handle_event(uint32_t backend_index, const EventHeader& header, std::string_view body);
+
+  Poller& poller_;
+  Scheduler scheduler_;
+  std::vector<std::unique_ptr<Session>> sessions_;
+  /// Omits logins, and sessions that have ended for their client.
+  absl::flat_hash_map<uint64_t, Session*> sessions_by_key_;
+  IndexAllocator session_allocator_;
+  std::vector<Backend> backends_;
+  sockaddr_storage postmaster_address_{};
+  TimePoint now_;
+  uint64_t opened_session_count_ = 0;
+  bool is_paused_ = false;
+};
+
+}  // namespace baton::compute::gateway

@@ -1,0 +1,139 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <atomic>
+#include <span>
+
+#include "common/units.h"
+#include "compute/gateway/rings.h"
+#include "compute/session/session_state.h"
+
+// The memory that the gateway shares with pooled backends, and how they wake each other. The memory is
+// reserved for the limits and zero-filled on demand, so only the slots that have been used cost anything.
+
+namespace baton::compute::gateway {
+
+/// What the next backend that claims a session does with it. The input of kReadLogin and kOpen starts with
+/// a 32-bit size and the body of the link message.
+enum class SessionTask : uint8_t { kReadLogin, kOpen, kServe };
+
+struct alignas(kCacheLineBytes) SessionSlot {
+  // These belong to the backend that has claimed the session, and otherwise to the gateway.
+  uint64_t key;
+  session::SessionHandle handle;
+  std::atomic<uint64_t> request_number;
+  uint64_t consumed_input_bytes;
+  uint64_t sent_bytes;
+  SessionTask task;
+  /// Whether a ReadyForQuery is owed for the messages that have been read.
+  std::atomic<bool> is_in_request;
+
+  // Only the gateway writes these.
+  /// The gateway has input that did not fit into `input`.
+  std::atomic<bool> has_input_backlog;
+  /// The client has disconnected. Its input is still executed.
+  std::atomic<bool> is_closed;
+  /// The session must end at once.
+  std::atomic<bool> is_terminated;
+  /// The value of `sent_bytes` at which the backend waits for credit.
+  std::atomic<uint64_t> send_limit_bytes;
+  std::atomic<uint64_t> canceled_request_number;
+
+  ByteRing<64 * kKiB> input;
+};
+inline constexpr uint64_t kNoRequest = UINT64_MAX;
+
+/// A PostgreSQL identifier with its terminator.
+using Name = std::array<char, 64>;
+
+struct PoolSlot {
+  /// Empty in the pool that reads logins from the shared catalogs.
+  Name database_name;
+  Name role_name;
+  uint32_t role_oid;
+  RunQueue run_queue;
+};
+
+enum class EventKind : uint8_t {
+  /// The backend has finished its start-up.
+  kStarted,
+  /// The body is the ErrorResponse that ends a backend without a session.
+  kFailed,
+  /// The backend has taken the session whose index is the argument from the run queue.
+  kClaimed,
+  /// The body is a link message for the claimed session's proxy.
+  kOutput,
+  /// The claimed session is between transactions. The argument is its session::Pin. With a pin, the
+  /// backend keeps the session and waits for Command::kRun.
+  kReleased,
+  /// The backend has no session, and waits for a command.
+  kIdle,
+};
+
+/// Precedes each event's body in BackendSlot::events.
+struct [[gnu::packed]] EventHeader {
+  EventKind kind;
+  uint32_t argument;
+  uint32_t body_bytes;
+};
+
+/// kYield asks a backend to become idle although the run queue has entries.
+enum class Command : uint8_t { kNone, kRun, kYield, kExit };
+
+struct alignas(kCacheLineBytes) BackendSlot {
+  /// Authenticates the connection that starts the backend, once.
+  std::atomic<uint64_t> start_nonce;
+  uint32_t pool_index;
+  /// The backend sets these before kStarted.
+  pid_t pid;
+  int process_number;
+
+  /// The backend resets it to kNone when it obeys.
+  std::atomic<Command> command;
+  std::atomic<bool> is_sleeping;
+  std::atomic<bool> is_event_ring_full;
+
+  alignas(kCacheLineBytes) ByteRing<128 * kKiB> events;
+};
+
+/// A polling gateway checks all events within a fraction of a millisecond without being woken.
+enum class GatewayMode : uint32_t { kRunning, kPolling, kSleeping };
+
+struct GatewaySlot {
+  alignas(kCacheLineBytes) std::atomic<GatewayMode> mode;
+  /// During a drain, a backend releases its session after each transaction.
+  alignas(kCacheLineBytes) std::atomic<bool> is_dispatch_paused;
+  std::atomic<bool> has_exited;
+};
+
+struct SharedState {
+  GatewaySlot* gateway = nullptr;
+  std::span<SessionSlot> sessions;
+  std::span<PoolSlot> pools;
+  std::span<BackendSlot> backends;
+  /// An eventfd that wakes a sleeping gateway.
+  int wake_descriptor = -1;
+};
+
+/// Valid in the postmaster's children.
+inline SharedState shared_state;
+
+/// Call it from _PG_init.
+void init_shared_state(size_t session_count, size_t backend_count);
+
+enum class Urgency : uint8_t { kWithinPollInterval, kImmediate };
+
+/// Makes the gateway read the events that have been written. Safe in a signal handler.
+void wake_gateway(Urgency urgency);
+/// Blocks the gateway while its mode is kPolling, for at most `timeout`.
+void wait_for_poll_interval(Duration timeout);
+
+/// Ends wait_for_wakeup() in a backend that has set `is_sleeping`.
+void wake_backend(BackendSlot& backend);
+/// Blocks a backend until wake_backend() or a signal. The caller resets its latch, sets `is_sleeping` and
+/// checks its condition first.
+void wait_for_wakeup();
+
+}  // namespace baton::compute::gateway
