@@ -2,14 +2,23 @@
 
 #include <unistd.h>
 
+#include "common/ids.h"
+
+// It includes PostgreSQL's headers.
 #include "compute/session/stored_session.h"
 
 extern "C" {
 #include "access/htup_details.h"
+#include "catalog/pg_authid.h"
 #include "catalog/pg_database.h"
 #include "commands/event_trigger.h"
+#include "libpq/crypt.h"
 #include "libpq/libpq-be.h"
 #include "pgstat.h"
+#include "storage/lmgr.h"
+#include "storage/procarray.h"
+#include "utils/acl.h"
+#include "utils/memutils.h"
 #include "utils/syscache.h"
 }
 
@@ -33,19 +42,92 @@ Port* make_port(std::span<const Entry> startup_parameters) {
   return port;
 }
 
-bool has_login_triggers() {
-  HeapTuple tuple = SearchSysCache1(DATABASEOID, ObjectIdGetDatum(MyDatabaseId));
+/// The results of these two are valid until the transaction ends.
+const FormData_pg_database& read_database() {
+  HeapTuple tuple = SearchSysCacheCopy1(DATABASEOID, ObjectIdGetDatum(MyDatabaseId));
   if (tuple == nullptr) elog(ERROR, "cache lookup failed for database %u", MyDatabaseId);
-  const bool has_triggers = reinterpret_cast<Form_pg_database>(GETSTRUCT(tuple))->dathasloginevt;
-  ReleaseSysCache(tuple);
-  return has_triggers;
+  return *reinterpret_cast<Form_pg_database>(GETSTRUCT(tuple));
+}
+
+const FormData_pg_authid& read_role(Oid role) {
+  HeapTuple tuple = SearchSysCacheCopy1(AUTHOID, ObjectIdGetDatum(role));
+  if (tuple == nullptr) {
+    ereport(ERROR, errcode(ERRCODE_INVALID_AUTHORIZATION_SPECIFICATION),
+            errmsg("role with OID %u does not exist", role));
+  }
+  return *reinterpret_cast<Form_pg_authid>(GETSTRUCT(tuple));
+}
+
+/// The counts include the attached session.
+void check_connection_limits() {
+  const FormData_pg_authid& role = read_role(GetAuthenticatedUserId());
+  if (role.rolsuper) return;
+  if (role.rolconnlimit >= 0 && CountUserBackends(role.oid) > role.rolconnlimit) {
+    ereport(ERROR, errcode(ERRCODE_TOO_MANY_CONNECTIONS),
+            errmsg("too many connections for role \"%s\"", NameStr(role.rolname)));
+  }
+  const FormData_pg_database& database = read_database();
+  if (database.datconnlimit >= 0 && CountDBConnections(MyDatabaseId) > database.datconnlimit) {
+    ereport(ERROR, errcode(ERRCODE_TOO_MANY_CONNECTIONS),
+            errmsg("too many connections for database \"%s\"", NameStr(database.datname)));
+  }
 }
 
 }  // namespace
 
+proto::link::Login read_login(const char* role_name) {
+  Oid role = InvalidOid;
+  const char* verifier = "";
+  const MemoryContext caller_context = CurrentMemoryContext;
+  run_in_transaction([&] {
+    // PostgreSQL truncates the name of a start-up packet in the same way.
+    const char* name = pnstrdup(role_name, NAMEDATALEN - 1);
+    if (name == kAgentRole) return;
+    role = get_role_oid(name, /*missing_ok=*/true);
+    const char* reason = nullptr;
+    if (const char* stored = get_role_password(name, &reason))
+      verifier = MemoryContextStrdup(caller_context, stored);
+  });
+  proto::link::Login login;
+  login.set_role_oid(role);
+  login.set_verifier(verifier);
+  return login;
+}
+
+void check_login(uint32_t role_oid) {
+  run_in_transaction([&] {
+    // This waits for a command that drops, renames or copies the database.
+    LockSharedObject(DatabaseRelationId, MyDatabaseId, 0, RowExclusiveLock);
+    const FormData_pg_authid& role = read_role(role_oid);
+    if (!role.rolcanlogin || NameStr(role.rolname) == kAgentRole || role_oid != GetAuthenticatedUserId()) {
+      ereport(ERROR, errcode(ERRCODE_INVALID_AUTHORIZATION_SPECIFICATION),
+              errmsg("role \"%s\" is not permitted to log in", NameStr(role.rolname)));
+    }
+    const FormData_pg_database& database = read_database();
+    if (!database.datallowconn) {
+      ereport(ERROR, errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
+              errmsg("database \"%s\" is not currently accepting connections", NameStr(database.datname)));
+    }
+    if (object_aclcheck(DatabaseRelationId, MyDatabaseId, role_oid, ACL_CONNECT) != ACLCHECK_OK) {
+      ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+              errmsg("permission denied for database \"%s\"", NameStr(database.datname)),
+              errdetail("User does not have CONNECT privilege."));
+    }
+  });
+}
+
+void set_system_user() {
+  if (GetSystemUser() != nullptr) return;
+  MyClientConnectionInfo = {
+      .authn_id = MemoryContextStrdup(TopMemoryContext, GetConfigOptionResetString("session_authorization")),
+      .auth_method = uaSCRAM};
+  InitializeSystemUser(MyClientConnectionInfo.authn_id, hba_authname(uaSCRAM));
+}
+
 void run_login(std::span<const Entry> startup_parameters) {
   SetCurrentStatementStartTimestamp();
   run_in_transaction([&] {
+    check_connection_limits();
     // The role may have been renamed or altered since this backend started.
     SetConfigOption("session_authorization", GetUserNameFromId(GetAuthenticatedUserId(), /*noerr=*/false),
                     PGC_BACKEND, PGC_S_OVERRIDE);
@@ -53,7 +135,7 @@ void run_login(std::span<const Entry> startup_parameters) {
     optind = 0;
     ProcessLoginSettings(make_port(startup_parameters), superuser());
     process_session_preload_libraries();
-    MyDatabaseHasLoginEventTriggers = has_login_triggers();
+    MyDatabaseHasLoginEventTriggers = read_database().dathasloginevt;
   });
   pgstat_report_connect(MyDatabaseId);
   const MemoryContext caller_context = CurrentMemoryContext;

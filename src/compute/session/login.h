@@ -3,12 +3,24 @@
 #include <span>
 
 #include "compute/session/session_state.h"
+#include "protocol/link.pb.h"
 
 namespace baton::compute::session {
 
-/// Does for a new session what PostgreSQL does after authentication: applies the settings of the client,
-/// the role and the database, loads their libraries and fires login triggers. Every setting must have
-/// the server's default. Can raise an error.
+/// Returns what the proxy needs to authenticate `role_name`, except `dependency_lsn`. Call it outside a
+/// transaction. Can raise an error.
+proto::link::Login read_login(const char* role_name);
+
+/// Raises an error unless `role_oid` is this backend's role and may connect to its database. Call it
+/// outside a transaction, before open_session(), which checks the connection limits.
+void check_login(uint32_t role_oid);
+
+/// Gives SYSTEM_USER the value that the proxy's authentication implies. Call it once, outside a transaction.
+void set_system_user();
+
+/// Does for a new session what PostgreSQL does after authentication: checks the connection limits, applies
+/// the settings of the client, the role and the database, loads their libraries and fires login triggers.
+/// Every setting must have the server's default. Can raise an error.
 void run_login(std::span<const Entry> startup_parameters);
 
 }  // namespace baton::compute::session

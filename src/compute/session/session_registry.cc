@@ -57,6 +57,19 @@ std::optional<SessionIdentity> find_identity(int pid) {
   return identity;
 }
 
+List* list_sessions(Oid database, Oid role) {
+  List* pids = NIL;
+  LWLockAcquire(&registry->lock, LW_SHARED);
+  for (const auto& [pid, session] : registry->sessions_by_pid) {
+    if ((!OidIsValid(database) || session->identity.database == database) &&
+        (!OidIsValid(role) || session->identity.login_role == role)) {
+      pids = lappend_int(pids, pid);
+    }
+  }
+  LWLockRelease(&registry->lock);
+  return pids;
+}
+
 PGPROC* find_session(int pid) {
   const std::optional<SessionIdentity> identity = find_identity(pid);
   if (!identity) return nullptr;
@@ -131,6 +144,7 @@ void copy_text(char* target, size_t capacity_bytes, const char* source) {
 
 void init_session_registry() {
   register_shared_memory(kRegistryName, [] { return sizeof(Registry); }, create_registry);
+  session_hooks.list_sessions = list_sessions;
   session_hooks.find_session = find_session;
   session_hooks.signal_session = signal_session;
   session_hooks.add_idle_sessions = add_idle_sessions;
@@ -202,7 +216,7 @@ void show_session_activity() {
 
 void hide_backend_activity() {
   PgBackendStatus* status = MyBEEntry;
-  if (MyProc->sessionPid != 0) {
+  if (MyProc->sessionPid >= MIN_SESSION_PID) {
     IdleActivity& activity = attached_session->activity;
     SpinLockAcquire(&activity.lock);
     activity.query_start_time = status->st_activity_start_timestamp;
@@ -212,7 +226,7 @@ void hide_backend_activity() {
     copy_text(activity.query, sizeof(activity.query), status->st_activity_raw);
     SpinLockRelease(&activity.lock);
   }
-  MyProc->sessionPid = 0;
+  MyProc->sessionPid = MyProcPid;
   has_identity_changed = false;
   PGSTAT_BEGIN_WRITE_ACTIVITY(status);
   status->st_procpid = 0;

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "compute/session/login.h"
+
+// These include PostgreSQL's headers.
 #include "compute/session/backend_resources.h"
 #include "compute/session/libraries.h"
 #include "compute/session/listen_channels.h"
-#include "compute/session/login.h"
 #include "compute/session/named_statements.h"
 #include "compute/session/plan_sharing.h"
 #include "compute/session/sequence_values.h"
@@ -15,7 +17,6 @@
 
 extern "C" {
 #include "pgstat.h"
-#include "storage/proc.h"
 }
 
 namespace baton::compute::session {
@@ -23,7 +24,8 @@ namespace {
 
 StoredSession* get_stored_session(SessionHandle session) { return reinterpret_cast<StoredSession*>(session); }
 
-void install_hooks() {
+void prepare_backend() {
+  set_system_user();
   install_setting_hooks();
   install_plan_hooks();
   install_named_statement_hooks();
@@ -31,11 +33,10 @@ void install_hooks() {
   install_sequence_hooks();
   install_library_hooks();
   install_resource_hooks();
-  on_shmem_exit([](int /*code*/, Datum /*argument*/) { MyProc->sessionPid = 0; }, 0);
 }
 
 void begin_attachment(SessionHandle session) {
-  if (PooledSessionId == 0) install_hooks();
+  if (PooledSessionId == 0) prepare_backend();
   attached_session = get_stored_session(session);
   // Another core has written these cache lines last. This overlaps the misses.
   for (size_t offset = 0; offset < sizeof(StoredSession) - sizeof(IdleActivity::query) * 3 / 4;
@@ -140,7 +141,10 @@ void init_session_state() {
   init_listen_channels();
 }
 
-void init_pooled_backend() { IsPooledBackend = true; }
+void init_pooled_backend(uint32_t role_oid) {
+  IsPooledBackend = true;
+  PooledRoleId = role_oid;
+}
 
 SessionHandle allocate_session(uint64_t session_key) {
   void* memory = try_allocate_shared(sizeof(StoredSession));
@@ -169,6 +173,11 @@ void open_session(SessionHandle session, std::span<const Entry> startup_paramete
 }
 
 void attach_session(SessionHandle session) {
+  const SessionIdentity& identity = get_stored_session(session)->identity;
+  if (identity.database != MyDatabaseId || identity.login_role != GetAuthenticatedUserId()) {
+    ereport(ERROR, errcode(ERRCODE_ADMIN_SHUTDOWN),
+            errmsg("terminating connection because its role or database was replaced"));
+  }
   begin_attachment(session);
   install_stored_state();
 }

@@ -49,7 +49,10 @@ void set_signal_sender(SignalSender send_signal);
 
 /// Call it in a pooled backend before InitPostgres. The backend then applies neither the settings of
 /// its role and database nor login triggers: open_session() does both for each session.
-void init_pooled_backend();
+///
+/// It also skips the login checks, and runs as `role_oid` whatever that role is named by now. With 0 it
+/// runs as the role that its start-up packet names.
+void init_pooled_backend(uint32_t role_oid = 0);
 
 /// These two work in every process that has a PGPROC, including the gateway. allocate_session()
 /// returns kInvalid if memory is exhausted. No live backend may have a freed session attached.

@@ -13,6 +13,7 @@
 
 extern "C" {
 #include "access/xact.h"
+#include "storage/proc.h"
 #include "storage/spin.h"
 #include "utils/session_hooks.h"
 }
@@ -103,7 +104,10 @@ enum class ReportMode { kCollect, kPeek };
 template <class Body>
 void run_in_transaction(Body body) {
   const MemoryContext caller_context = CurrentMemoryContext;
+  // The installed settings may be those of the previous session.
+  const int timeout_ms = std::exchange(TransactionTimeout, 0);
   StartTransactionCommand();
+  TransactionTimeout = timeout_ms;
   // The session's default may be one that waits for a safe snapshot, or that a replica refuses.
   XactIsoLevel = XACT_READ_COMMITTED;
   body();
