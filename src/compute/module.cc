@@ -44,6 +44,8 @@ void check_worker_limit() {
 
 void init_compute() {
   load_spec();
+  check_worker_limit();
+  gateway::init_gateway();
   enter_sandbox();
   init_start_gate();
   // One term has one set of processes: after a crash there is no local WAL to recover from.
@@ -55,8 +57,6 @@ void init_compute() {
   init_storage();
   init_statistics();
   session::init_session_state();
-  check_worker_limit();
-  gateway::init_gateway();
   if (get_spec().is_replica()) {
     init_replay_progress();
     init_wal_receiver();

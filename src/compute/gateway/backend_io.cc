@@ -74,7 +74,8 @@ void queue_reply(bool is_ready_for_query) {
                             .is_ready_for_query = is_ready_for_query,
                             .pin = static_cast<uint8_t>(reported_pin),
                             .bytes = reply_bytes};
-    queue_event_with_body(EventKind::kOutput, [&] { link::append_reply(pending_events, session.key, reply); });
+    queue_event_with_body(EventKind::kOutput,
+                          [&] { link::append_reply(pending_events, session.key, reply); });
     session.sent_bytes += reply_bytes.size();
   }
   reply_bytes.clear();
@@ -173,8 +174,9 @@ void queue_event(EventKind kind, uint32_t argument) {
 }
 
 void queue_state_update(std::string_view key, std::optional<std::string_view> value) {
-  queue_event_with_body(EventKind::kOutput,
-                        [&] { link::append_state_update(pending_events, claimed_session->key, {key, value}); });
+  queue_event_with_body(EventKind::kOutput, [&] {
+    link::append_state_update(pending_events, claimed_session->key, {key, value});
+  });
 }
 
 void queue_login(const proto::link::Login& login) {

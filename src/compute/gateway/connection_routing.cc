@@ -35,7 +35,8 @@ bool take_preamble(int descriptor, std::string_view preamble, std::span<char> bo
     pollfd input = {.fd = descriptor, .events = POLLIN | POLLRDHUP};
     if (poll(&input, 1, -1) <= 0) continue;
     const ssize_t size = recv(descriptor, bytes, required_bytes, MSG_PEEK);
-    if (size <= 0 || !preamble.starts_with(std::string_view(bytes, size).substr(0, preamble.size()))) return false;
+    if (size <= 0 || !preamble.starts_with(std::string_view(bytes, size).substr(0, preamble.size())))
+      return false;
     if (std::cmp_equal(size, required_bytes)) break;
     if ((input.revents & POLLRDHUP) != 0) return false;
     pg_usleep(10'000);
@@ -75,7 +76,8 @@ StatusOr<FileDescriptor> start_backend_process(const sockaddr_storage& address, 
   // The kernel completes a connection to its own address within the call, unless the backlog is full.
   const timeval timeout = {.tv_usec = 5'000};
   FileDescriptor connection(socket(address.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  if (!connection.is_open() || setsockopt(connection.get(), SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof(timeout)) != 0 ||
+  if (!connection.is_open() ||
+      setsockopt(connection.get(), SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof(timeout)) != 0 ||
       connect(connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0 ||
       send(connection.get(), packet.data(), packet.size(), MSG_NOSIGNAL) != std::ssize(packet)) {
     return make_errno_error(errno, "cannot connect to the postmaster");

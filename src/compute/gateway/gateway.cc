@@ -84,8 +84,8 @@ void Gateway::accept_link(FileDescriptor socket) {
   if (getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &address_bytes) != 0) return;
   sessions_.set_postmaster_address(address);
   reload_spec();
-  auto connection =
-      link::Connection::accept(std::move(socket), {get_spec().proxy_token(), get_spec().second_proxy_token()});
+  auto connection = link::Connection::accept(std::move(socket),
+                                             {get_spec().proxy_token(), get_spec().second_proxy_token()});
   if (!connection.ok()) return;
   links_.emplace(descriptor, Link{.connection = *std::move(connection), .accept_time = now_});
   poller_.add_descriptor(descriptor, {Poller::Kind::kLink, static_cast<uint32_t>(descriptor)});
@@ -115,7 +115,8 @@ Status Gateway::handle_message(Link& link, const link::Message& message) {
       resume_sessions();
       [[fallthrough]];
     case MessageType::kGetStatus:
-      link::append_protobuf(link.connection.get_batch(), MessageType::kGatewayStatus, 0, sessions_.get_status());
+      link::append_protobuf(link.connection.get_batch(), MessageType::kGatewayStatus, 0,
+                            sessions_.get_status());
       return OkStatus();
     default:
       return sessions_.handle_message({&link.connection, link.hello.link_id()}, message);
@@ -123,13 +124,15 @@ Status Gateway::handle_message(Link& link, const link::Message& message) {
 }
 
 Status Gateway::handle_hello(Link& link, const link::Message& message) {
-  if (message.type != MessageType::kHello) return absl::InvalidArgumentError("the first message is not Hello");
+  if (message.type != MessageType::kHello)
+    return absl::InvalidArgumentError("the first message is not Hello");
   RETURN_IF_ERROR(link::parse_protobuf(message.body, link.hello));
   proto::link::HelloReply reply;
   if (!is_proxy_token(link.hello.token())) {
     reply.set_refusal("the token belongs to another tenant or term");
   } else if (link.hello.version() != link::kVersion) {
-    reply.set_refusal(fmt::format("the compute has link version {}, not {}", link::kVersion, link.hello.version()));
+    reply.set_refusal(
+        fmt::format("the compute has link version {}, not {}", link::kVersion, link.hello.version()));
   } else if (handover_phase_ >= HandoverPhase::kFlushingWal && !link.hello.is_agent()) {
     reply.set_refusal("the compute has handed its sessions over");
   }
@@ -139,7 +142,8 @@ Status Gateway::handle_hello(Link& link, const link::Message& message) {
     return OkStatus();
   }
   // The Hello of a link can be delayed beyond that of its successor.
-  if (retired_link_ids_.contains(link.hello.link_id())) return absl::AbortedError("the link has been retired");
+  if (retired_link_ids_.contains(link.hello.link_id()))
+    return absl::AbortedError("the link has been retired");
   for (const uint64_t link_id : link.hello.retired_link_ids()) {
     retired_link_ids_.insert(link_id);
     for (auto& [descriptor, other_link] : links_) {
@@ -155,7 +159,8 @@ Status Gateway::handle_hello(Link& link, const link::Message& message) {
 
 void Gateway::fail_link(Link& link, Status error) {
   if (error.ok() || !link.error.ok()) return;
-  if (!absl::IsUnavailable(error)) ereport(LOG, errmsg("closing a link: %s", std::string(error.message()).c_str()));
+  if (!absl::IsUnavailable(error))
+    ereport(LOG, errmsg("closing a link: %s", std::string(error.message()).c_str()));
   link.error = std::move(error);
   if (link.phase == LinkPhase::kRetiringLinks || link.phase == LinkPhase::kOpen) {
     sessions_.abandon_sessions(link.hello.link_id());
@@ -167,7 +172,8 @@ void Gateway::fail_link(Link& link, Status error) {
 void Gateway::finish_retirement(Link& link) {
   const auto& link_ids = link.hello.retired_link_ids();
   if (!link.retired_end_lsn) {
-    if (std::ranges::any_of(link_ids, [&](uint64_t link_id) { return sessions_.has_sessions(link_id); })) return;
+    if (std::ranges::any_of(link_ids, [&](uint64_t link_id) { return sessions_.has_sessions(link_id); }))
+      return;
     link.retired_end_lsn = link_ids.empty() ? Lsn() : get_latest_commit_lsn();
   }
   proto::link::HelloReply reply;
@@ -186,7 +192,8 @@ void Gateway::flush_links() {
       finish_retirement(link);
       wake_by(now_ + kRecheckInterval);
     } else if (link.phase != LinkPhase::kOpen) {
-      if (now_ >= link.accept_time + kHelloTimeout) fail_link(link, absl::UnavailableError("the link is unused"));
+      if (now_ >= link.accept_time + kHelloTimeout)
+        fail_link(link, absl::UnavailableError("the link is unused"));
       wake_by(link.accept_time + kHelloTimeout);
     }
     const auto is_report_owed = [&] { return link.dependency_bound_lsn > connection.get_sent_flush_lsn(); };
@@ -239,8 +246,10 @@ void Gateway::advance_drain() {
 
 void Gateway::abandon_all_sessions() {
   for (auto& [descriptor, link] : links_) {
-    if (link.hello.is_agent() || link.phase == LinkPhase::kAwaitingHello || link.phase == LinkPhase::kRefused) continue;
-    if (link.phase == LinkPhase::kRetiringLinks) fail_link(link, absl::UnavailableError("a handover has begun"));
+    if (link.hello.is_agent() || link.phase == LinkPhase::kAwaitingHello || link.phase == LinkPhase::kRefused)
+      continue;
+    if (link.phase == LinkPhase::kRetiringLinks)
+      fail_link(link, absl::UnavailableError("a handover has begun"));
     const std::vector<uint64_t> keys = sessions_.abandon_sessions(link.hello.link_id());
     link.handover.emplace().mutable_interrupted_session_keys()->Assign(keys.begin(), keys.end());
     link.phase = LinkPhase::kRefused;

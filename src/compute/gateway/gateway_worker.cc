@@ -65,6 +65,7 @@ void init_gateway() {
     ereport(FATAL, errmsg("%s", std::string(status.message()).c_str()));
   }
   init_connection_routing();
+  session::set_signal_sender(send_session_signal);
   BackgroundWorker worker = {
       .bgw_name = "baton gateway",
       .bgw_type = "baton gateway",

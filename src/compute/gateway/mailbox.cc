@@ -20,7 +20,8 @@ struct Datagram {
   } payload;
   iovec vector = {&payload, sizeof(payload)};
   alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))] = {};
-  msghdr header = {.msg_iov = &vector, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof(control)};
+  msghdr header = {
+      .msg_iov = &vector, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof(control)};
 };
 
 }  // namespace

@@ -32,7 +32,8 @@ class Poller {
   std::span<const epoll_event> wait_for_events(Duration timeout) {
     const timespec time = {.tv_sec = timeout / 1s, .tv_nsec = timeout % 1s / 1ns};
     const bool has_timeout = timeout < 1h;
-    int count = epoll_pwait2(epoll_.get(), events_.data(), kMaxEventCount, has_timeout ? &time : nullptr, nullptr);
+    int count =
+        epoll_pwait2(epoll_.get(), events_.data(), kMaxEventCount, has_timeout ? &time : nullptr, nullptr);
     if (count < 0 && errno != EINTR) {
       // Linux before 5.11 has only milliseconds.
       const int timeout_ms = has_timeout ? static_cast<int>(to_milliseconds(timeout + 999us)) : -1;
@@ -40,7 +41,9 @@ class Poller {
     }
     return std::span(events_).first(std::max(count, 0));
   }
-  static Source get_source(const epoll_event& event) { return std::bit_cast<Source>(uint64_t{event.data.u64}); }
+  static Source get_source(const epoll_event& event) {
+    return std::bit_cast<Source>(uint64_t{event.data.u64});
+  }
 
  private:
   static constexpr int kMaxEventCount = 128;

@@ -78,7 +78,8 @@ const Task& read_task() {
   }
   start_request(0);
   if (get_spec().is_replica()) {
-    wait_for_replay(Lsn(task.min_replay_lsn()), std::max(static_cast<int>(task.replay_timeout_ms()), 1), FATAL);
+    wait_for_replay(Lsn(task.min_replay_lsn()), std::max(static_cast<int>(task.replay_timeout_ms()), 1),
+                    FATAL);
   }
   return task;
 }
@@ -105,7 +106,8 @@ void set_client_address(const proto::link::OpenSession& request) {
   freeaddrinfo(address);
 }
 
-std::vector<session::Entry> view_entries(const google::protobuf::RepeatedPtrField<proto::link::Entry>& entries) {
+std::vector<session::Entry> view_entries(
+    const google::protobuf::RepeatedPtrField<proto::link::Entry>& entries) {
   std::vector<session::Entry> views;
   for (const proto::link::Entry& entry : entries) views.push_back({entry.key(), entry.value()});
   return views;
@@ -136,7 +138,8 @@ void process_idle_interrupts() {
 
 void wait_for_run_command() {
   DoingCommandRead = true;
-  wait_for_client([] { return own_backend->command == Command::kRun || own_backend->command == Command::kExit; });
+  wait_for_client(
+      [] { return own_backend->command == Command::kRun || own_backend->command == Command::kExit; });
   if (own_backend->command.exchange(Command::kNone) == Command::kExit) proc_exit(0);
   process_idle_interrupts();
 }

@@ -15,7 +15,11 @@ Name make_name(std::string_view text) {
 }  // namespace
 
 Scheduler::Scheduler(Host& host, SharedState state, Limits limits)
-    : host_(host), state_(state), limits_(limits), backends_(limits.max_backend_count), is_withdrawn_(state.sessions.size()) {}
+    : host_(host),
+      state_(state),
+      limits_(limits),
+      backends_(limits.max_backend_count),
+      is_withdrawn_(state.sessions.size()) {}
 
 uint32_t Scheduler::acquire_pool(const PoolKey& key) {
   if (pools_.size() == state_.pools.size()) remove_unused_backends(TimePoint());
@@ -41,7 +45,8 @@ void Scheduler::release_pool(uint32_t pool_index) {
   }
 }
 
-void Scheduler::enqueue_session(uint32_t pool_index, uint32_t session_index, TimePoint now, Duration timeout) {
+void Scheduler::enqueue_session(uint32_t pool_index, uint32_t session_index, TimePoint now,
+                                Duration timeout) {
   Pool& pool = *pools_by_index_[pool_index];
   pool.queue.push_back({session_index, now, timeout});
   is_withdrawn_[session_index] = true;
@@ -134,7 +139,8 @@ TimePoint Scheduler::dispatch_sessions(TimePoint now) {
       return !pool->queue.empty() && now - pool->queue.front().enqueue_time >= pool->queue.front().timeout;
     };
     if (has_expired_session()) withdraw_sessions(*pool);
-    for (; has_expired_session(); pool->queue.pop_front()) host_.reject_session(pool->queue.front().index, {});
+    for (; has_expired_session(); pool->queue.pop_front())
+      host_.reject_session(pool->queue.front().index, {});
     publish_sessions(*pool);
     pool->is_active = !pool->queue.empty();
     if (pool->is_active) next_time = std::min(next_time, adjust_backends(*pool, now));
@@ -216,7 +222,8 @@ void Scheduler::free_backend_slot(const Pool& starved_pool) {
   const Pool* largest_pool = &starved_pool;
   for (auto& [key, pool] : pools_) {
     const bool is_larger = pool.backend_indexes.size() > starved_pool.backend_indexes.size() + 1;
-    if (!pool.idle_backend_indexes.empty() && (pool.queue.empty() || is_larger)) return stop_idle_backend(pool);
+    if (!pool.idle_backend_indexes.empty() && (pool.queue.empty() || is_larger))
+      return stop_idle_backend(pool);
     if (is_larger && pool.backend_indexes.size() > largest_pool->backend_indexes.size()) largest_pool = &pool;
   }
   if (largest_pool == &starved_pool) return;

@@ -57,7 +57,8 @@ Status SessionTable::handle_message(Origin origin, const link::Message& message)
     return OkStatus();
   }
   const auto entry = sessions_by_key_.find(message.session_key);
-  if (entry == sessions_by_key_.end() || entry->second->origin.connection != origin.connection) return OkStatus();
+  if (entry == sessions_by_key_.end() || entry->second->origin.connection != origin.connection)
+    return OkStatus();
   Session& session = *entry->second;
   SessionSlot& slot = shared_state.sessions[session.index];
   switch (message.type) {
@@ -84,7 +85,8 @@ Status SessionTable::handle_message(Origin origin, const link::Message& message)
       disconnect_session(session);
       break;
     default:
-      return make_error(StatusCode::kInvalidArgument, "unexpected message type {}", static_cast<int>(message.type));
+      return make_error(StatusCode::kInvalidArgument, "unexpected message type {}",
+                        static_cast<int>(message.type));
   }
   schedule_session(session);
   return OkStatus();
@@ -122,19 +124,20 @@ void SessionTable::move_session(Session& session, Origin origin) {
   session.owed_credit_bytes = 0;
   slot.consumed_input_bytes = 0;
   slot.send_limit_bytes = slot.sent_bytes + link::kWindowBytes;
-  link::append_reply(origin.connection->get_batch(), session.key,
-                     {.is_ready_for_query = true, .pin = static_cast<uint8_t>(session.pin), .bytes = kIdleReadyForQuery});
+  link::append_reply(
+      origin.connection->get_batch(), session.key,
+      {.is_ready_for_query = true, .pin = static_cast<uint8_t>(session.pin), .bytes = kIdleReadyForQuery});
 }
 
 SessionTable::Session* SessionTable::create_session(Origin origin, const link::Message& message,
                                                     const PoolKey& pool_key) {
   const bool is_login = message.type == MessageType::kGetLogin;
   const bool has_slot = session_allocator_.get_allocated_count() < shared_state.sessions.size();
-  const auto handle =
-      has_slot && !is_login ? session::allocate_session(message.session_key) : session::SessionHandle::kInvalid;
+  const auto handle = has_slot && !is_login ? session::allocate_session(message.session_key)
+                                            : session::SessionHandle::kInvalid;
   if (!has_slot || (!is_login && handle == session::SessionHandle::kInvalid)) {
-    const std::string text =
-        fmt::format("sorry, too many clients already: baton.max_sessions is {}", shared_state.sessions.size());
+    const std::string text = fmt::format("sorry, too many clients already: baton.max_sessions is {}",
+                                         shared_state.sessions.size());
     send_session_end(origin, message.session_key, is_login,
                      has_slot ? make_fatal_error("53200", "out of shared memory for sessions")
                               : make_fatal_error("53300", text));
@@ -181,7 +184,8 @@ void SessionTable::append_input(Session& session, std::string_view bytes) {
 
 void SessionTable::write_backlog(Session& session) {
   SessionSlot& slot = shared_state.sessions[session.index];
-  const size_t written_bytes = slot.input.write_bytes(std::string_view(session.backlog).substr(session.backlog_offset));
+  const size_t written_bytes =
+      slot.input.write_bytes(std::string_view(session.backlog).substr(session.backlog_offset));
   return_credit(session, written_bytes);
   session.backlog_offset += written_bytes;
   if (session.backlog_offset >= session.backlog.size() / 2) {
@@ -294,14 +298,16 @@ std::vector<uint64_t> SessionTable::abandon_sessions(uint64_t link_id) {
 }
 
 bool SessionTable::has_sessions(uint64_t link_id) const {
-  return std::ranges::any_of(sessions_, [&](const auto& session) { return session && session->origin.link_id == link_id; });
+  return std::ranges::any_of(
+      sessions_, [&](const auto& session) { return session && session->origin.link_id == link_id; });
 }
 
 SessionTable::Activity SessionTable::get_activity() const {
   Activity activity;
   for (const std::unique_ptr<Session>& session : sessions_) {
     if (session == nullptr) continue;
-    activity.has_immovable_session |= session->pin == Pin::kImmovable && session->origin.connection != nullptr;
+    activity.has_immovable_session |=
+        session->pin == Pin::kImmovable && session->origin.connection != nullptr;
     std::optional<TimePoint>& oldest_time = activity.oldest_transaction_start_time;
     if (session->phase == Phase::kActive) {
       oldest_time = std::min(oldest_time.value_or(now_), session->transaction_start_time);
@@ -346,7 +352,8 @@ bool SessionTable::start_backend(uint32_t backend_index) {
   slot.events.reset_positions();
   StatusOr<FileDescriptor> connection = start_backend_process(postmaster_address_, backend_index);
   if (!connection.ok()) {
-    ereport(LOG, errmsg("cannot start a pooled backend: %s", std::string(connection.status().message()).c_str()));
+    ereport(LOG,
+            errmsg("cannot start a pooled backend: %s", std::string(connection.status().message()).c_str()));
     return false;
   }
   poller_.add_descriptor(connection->get(), {Poller::Kind::kBackend, backend_index}, EPOLLRDHUP);
@@ -370,14 +377,16 @@ bool SessionTable::is_backend_blocked(uint32_t backend_index) {
   if (slot.is_sleeping) return true;
   const uint32_t wait_event = std::atomic_ref(GetPGProcByNumber(slot.process_number)->wait_event_info).load();
   // More backends would only add to the contention for a lightweight lock. A client's input has arrived.
-  return wait_event != 0 && (wait_event & 0xFF000000) != PG_WAIT_LWLOCK && wait_event != WAIT_EVENT_CLIENT_READ;
+  return wait_event != 0 && (wait_event & 0xFF000000) != PG_WAIT_LWLOCK &&
+         wait_event != WAIT_EVENT_CLIENT_READ;
 }
 
 bool SessionTable::has_backend_events() const {
   return std::ranges::any_of(scheduler_.get_backend_indexes(), [&](uint32_t index) {
     const Session* session = backends_[index].session;
     return shared_state.backends[index].events.get_size() > 0 ||
-           (session != nullptr && !session->backlog.empty() && shared_state.sessions[session->index].input.is_half_empty());
+           (session != nullptr && !session->backlog.empty() &&
+            shared_state.sessions[session->index].input.is_half_empty());
   });
 }
 
@@ -426,7 +435,8 @@ void SessionTable::handle_event(uint32_t backend_index, const EventHeader& heade
       session->transaction_start_time = now_;
       if (std::exchange(session->is_interrupt_pending, false)) interrupt_backend(*session);
       // Input or credit that arrived since the claim has woken no backend.
-      if (std::exchange(session->is_wakeup_pending, false)) wake_backend(shared_state.backends[backend_index]);
+      if (std::exchange(session->is_wakeup_pending, false))
+        wake_backend(shared_state.backends[backend_index]);
       return scheduler_.handle_progress(backend_index, now_);
     }
     case EventKind::kOutput:
@@ -454,7 +464,9 @@ void SessionTable::handle_backend_exit(uint32_t backend_index) {
     report_session_end(*backend.session, backend.session->is_login ? backend.error_response : "");
     destroy_session(*backend.session);
   }
-  const auto has_sqlstate = [&](std::string_view field) { return backend.error_response.find(field) != std::string::npos; };
+  const auto has_sqlstate = [&](std::string_view field) {
+    return backend.error_response.find(field) != std::string::npos;
+  };
   // The connection limit, and a SIGTERM that removes unused backends from a database, are temporary.
   const bool is_temporary = has_sqlstate("\0C53300\0"sv) || has_sqlstate("\0C57P01\0"sv);
   scheduler_.handle_exit(backend_index, is_temporary ? "" : backend.error_response, now_);
