@@ -116,7 +116,7 @@ const Parameters& get_default_parameters() {
       {"max_connections", "300"},
       {"max_logical_replication_workers", "0"},
       {"max_prepared_transactions", "100"},
-      {"max_worker_processes", "12"},
+      {"max_worker_processes", "13"},
       {"shared_buffers", "1GB"},
       // The agent's two sessions also count toward max_connections.
       {"superuser_reserved_connections", "2"},

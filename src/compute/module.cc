@@ -1,22 +1,27 @@
-#include "common/local_socket.h"
 #include "compute/agent_login.h"
 #include "compute/client_admission.h"
 #include "compute/control/clean_stop.h"
 #include "compute/control/control_session.h"
-#include "compute/cpu_affinity.h"
 #include "compute/full_disk.h"
+#include "compute/gateway/gateway_worker.h"
 #include "compute/huge_pages.h"
 #include "compute/log/backpressure.h"
+#include "compute/log/bulk_window.h"
 #include "compute/log/id_durability.h"
+#include "compute/log/outside_effects.h"
 #include "compute/log/prepared_state_limit.h"
 #include "compute/log/proposer_worker.h"
 #include "compute/log/quorum_flush.h"
 #include "compute/log/replica_feedback.h"
+#include "compute/log/reply_dependency.h"
+#include "compute/log/request_log.h"
 #include "compute/replica/replay_progress.h"
 #include "compute/replica/wal_receiver.h"
 #include "compute/sandbox.h"
+#include "compute/session/session_state.h"
 #include "compute/spec.h"
 #include "compute/sql/commit_visibility.h"
+#include "compute/sql/lost_transaction.h"
 #include "compute/sql/unsupported.h"
 #include "compute/start_gate.h"
 #include "compute/statistics.h"
@@ -25,36 +30,41 @@
 #include "compute/postgres_api.h"
 
 extern "C" {
-#include "postmaster/postmaster.h"
+#include "replication/logicallauncher.h"
 }
 
 namespace baton::compute {
 namespace {
 
-/// The sandbox forbids Unix sockets, so this one is opened first.
-void open_local_listener() {
-  StatusOr<FileDescriptor> listener =
-      listen_on_local_socket({ListenAddresses, static_cast<uint16_t>(PostPortNumber)});
-  if (!listener.ok()) ereport(FATAL, errmsg("%s", std::string(listener.status().message()).c_str()));
-  ExtraListenSocket = listener->release();
+/// PostgreSQL only logs a worker that finds no slot. The logical replication launcher registers before the
+/// gateway and the proposer.
+void check_worker_limit() {
+  const int required_count = max_logical_replication_workers > 0 ? 3 : 2;
+  if (max_worker_processes < required_count) {
+    ereport(FATAL, errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+            errmsg("max_worker_processes=%d, but a compute requires at least %d", max_worker_processes,
+                   required_count));
+  }
 }
 
 void init_compute() {
   load_spec();
-  open_local_listener();
+  check_worker_limit();
+  gateway::init_gateway();
   enter_sandbox();
   init_agent_login();
   init_start_gate();
   // One term has one set of processes: after a crash there is no local WAL to recover from.
   SetConfigOption("restart_after_crash", "off", PGC_POSTMASTER, PGC_S_OVERRIDE);
   init_client_admission();
-  init_cpu_affinity();
   init_unsupported_checks();
+  init_lost_transactions();
   init_full_disk_handling();
   init_storage();
   init_statistics();
   define_replay_settings();
   init_control_sessions();
+  session::init_session_state();
   if (get_spec().is_replica()) {
     init_replay_progress();
     init_wal_receiver();
@@ -62,9 +72,13 @@ void init_compute() {
   }
   init_quorum_flush();
   init_backpressure();
+  init_bulk_window();
   init_id_durability();
   init_prepared_state_limit();
   init_replica_feedback();
+  init_reply_dependency();
+  init_request_log();
+  init_outside_effects();
   init_commit_visibility();
   init_clean_stop();
   register_proposer_worker();

@@ -193,6 +193,7 @@ void Keeper::handle_watch_logs(ConnectionId connection, const proto::WatchLogsRe
 }
 
 void Keeper::handle_ping(ConnectionId connection, const proto::Ping& ping) {
+  streams_.report_positions(connection, ping);
   proto::Pong pong;
   pong.set_id(ping.id());
   environment_.send_notification(connection, pong);
@@ -410,7 +411,6 @@ void Keeper::handle_silence_change(Log& log) {
 proto::LogPressure Keeper::get_pressure(Log& log) {
   proto::LogPressure pressure = readers_.get_pressure(log, environment_.get_time());
   pressure.set_quota_usage(space_manager_.get_quota_usage(log));
-  pressure.set_is_crowded(scheduler_.is_crowded());
   return pressure;
 }
 

@@ -10,19 +10,19 @@
 
 namespace baton::rpc {
 
-/// A non-blocking client connection for processes that have their own wait loop, such as PostgreSQL's.
+/// A non-blocking connection for processes that have their own wait loop, such as PostgreSQL's.
 /// The caller waits for get_descriptor() to be readable, and writable while has_pending_output().
 /// After any error the channel is unusable.
 class Channel {
  public:
   /// Starts connecting and queues the handshake; frames may be queued at once. Blocks only to
-  /// resolve a host name.
-  static StatusOr<Channel> connect(std::string_view address, const Credential& credential);
-  /// The same, but through the peer's Unix socket if it has one (common/local_socket.h).
-  static StatusOr<Channel> connect_preferring_local(std::string_view address, const Credential& credential);
+  /// resolve a host name. A protocol with a handshake of its own passes a `preamble`, which is sent
+  /// unencrypted and replaces the handshake frame.
+  static StatusOr<Channel> connect(std::string_view address, const Credential& credential,
+                                   std::string_view preamble = {});
+  /// Returns the server's end of a connection. An encrypted one needs one of `credentials`.
+  static StatusOr<Channel> accept(FileDescriptor socket, std::vector<Credential> credentials);
 
-  /// Whether this is a Unix socket, whose bytes are readable as soon as the peer's write returns.
-  [[nodiscard]] bool is_local() const { return is_local_; }
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
   [[nodiscard]] size_t get_pending_output_bytes() const {
     return plaintext_.size() + output_.size() - sent_bytes_;
@@ -54,7 +54,6 @@ class Channel {
   Status write_output();
 
   FileDescriptor socket_;
-  bool is_local_ = false;
   /// Null on loopback.
   std::unique_ptr<TlsSession> tls_;
   /// Frames that await encryption.

@@ -1,32 +1,13 @@
 """Checks the models exhaustively with Spin, and that removing any safety rule breaks them."""
 
-import re
-import subprocess
-from pathlib import Path
-
 import pytest
 
-MODEL_PATH = Path(__file__).resolve().parents[2] / "spec/log.pml"
-WITNESS_MODEL_PATH = MODEL_PATH.with_name("witnesses.pml")
-
-
-def check_model(definitions, output_directory, model_path=MODEL_PATH):
-    """Returns the verifier's output for the model with the given preprocessor definitions."""
-    commands = [
-        ["spin", *(f"-D{definition}" for definition in definitions.split()), "-a", model_path],
-        ["gcc", "-O2", "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c"],
-        ["./pan", "-E", "-n", "-w25"],  # Processes wait forever for further requests, which -E allows.
-    ]
-    for command in commands:
-        output = subprocess.run(command, cwd=output_directory, check=True, stdout=subprocess.PIPE, text=True).stdout
-    return output
+from support.spin import check_model, is_exhaustive_without_errors
 
 
 @pytest.mark.parametrize("definitions", ["MEMBERSHIP TERM_CHECK LOG_SIZE=1", "WRITERS=3", "RECOVERY TERM_CHECK"])
 def test_promises_hold_in_every_state(definitions, tmp_path):
-    output = check_model(definitions, tmp_path)
-    assert "errors: 0" in output
-    assert not re.search("Search not completed|depth too small|out of memory", output)
+    assert is_exhaustive_without_errors(check_model(definitions, tmp_path))
 
 
 @pytest.mark.parametrize(
@@ -57,13 +38,12 @@ def test_removing_a_rule_gives_a_counterexample(rule, definitions, tmp_path):
 
 
 def test_witnesses_reveal_every_loss_before_the_last_marker_interval(tmp_path):
-    output = check_model("", tmp_path, WITNESS_MODEL_PATH)
-    assert "errors: 0" in output
-    assert not re.search("Search not completed|depth too small|out of memory", output)
+    output = check_model("", tmp_path, "witnesses.pml")
+    assert is_exhaustive_without_errors(output)
 
 
 @pytest.mark.parametrize(
     "rule", ["LOCAL_WITNESS", "ETCD_CHECK", "PEER_CHECK", "FIRST_MARKER", "WITNESS_LIST", "TORN_WRITE_PROOF"]
 )
 def test_removing_a_witness_rule_gives_a_counterexample(rule, tmp_path):
-    assert "assertion violated" in check_model(f"WITHOUT_{rule}", tmp_path, WITNESS_MODEL_PATH)
+    assert "assertion violated" in check_model(f"WITHOUT_{rule}", tmp_path, "witnesses.pml")

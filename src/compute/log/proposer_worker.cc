@@ -5,9 +5,11 @@
 #include <algorithm>
 #include <csignal>
 
-#include "compute/cpu_affinity.h"
+#include "common/scheduling.h"
 #include "compute/log/backpressure.h"
-#include "compute/log/keeper_connections.h"
+#include "compute/log/batch_pacer.h"
+#include "compute/log/bulk_window.h"
+#include "compute/log/keeper_listener.h"
 #include "compute/log/quorum_flush.h"
 #include "compute/log/replica_feedback.h"
 #include "compute/log/wal_ring.h"
@@ -20,7 +22,6 @@ extern "C" {
 #include "postmaster/bgworker.h"
 #include "postmaster/interrupt.h"
 #include "postmaster/postmaster.h"
-#include "replication/logicallauncher.h"
 #include "storage/pmsignal.h"
 }
 
@@ -43,33 +44,31 @@ constexpr uint64_t kAttachRequestId = 1;
 
 /// Drives consensus::Proposer. It never inserts WAL and never waits for a lock, because any lock holder
 /// may be waiting for it.
-class ProposerWorker final : KeeperConnections::Listener {
+class ProposerWorker final : KeeperListener {
  public:
   explicit ProposerWorker(const proto::ComputeSpec& spec)
       : start_lsn_(spec.start_lsn()),
         published_commit_lsn_(start_lsn_),
         ring_(start_lsn_, kRingCapacityBytes),
         proposer_(spec.attach(), start_lsn_, start_lsn_),
-        connections_(this, kKeeperTimeout) {
+        connections_(this, get_credential, kKeeperTimeout) {
     connections_.add_wake_source(get_proposer_wake_descriptor());
     connections_.add_wake_source(postmaster_alive_fds[POSTMASTER_FD_WATCH]);
     proposer_.update_configuration(spec.keepers());
+    pacer_.record_commit(start_lsn_, Clock::now());
   }
 
   [[noreturn]] void run() {
     while (true) {
       handle_signals();
       exit_if_fenced();
-      publish_commits();
-      copy_inserted_wal();
       const TimePoint now = Clock::now();
+      publish_commits(now);
+      if (now >= pacer_.get_next_batch_time()) copy_inserted_wal(now);
       update_commit_demand(now);
       const TimePoint deadline = send_messages(now);
       if (now >= pressure_time_) apply_pressure(now);
-
-      set_proposer_sleeping(true);
-      connections_.poll(get_copy_limit() > ring_.get_end_lsn() || deadline <= now ? 0ms : deadline - now);
-      set_proposer_sleeping(false);
+      wait_for_events(deadline);
     }
   }
 
@@ -95,6 +94,18 @@ class ProposerWorker final : KeeperConnections::Listener {
     return OkStatus();
   }
 
+  void wait_for_events(TimePoint deadline) {
+    set_proposer_sleeping(true);
+    if (get_copy_limit() > ring_.get_end_lsn()) {
+      // Backends that commit before the next batch is due need no system call.
+      set_proposer_sleeping(false);
+      deadline = std::min(deadline, pacer_.get_next_batch_time());
+    }
+    const TimePoint now = Clock::now();
+    connections_.poll(std::max(deadline, now) - now);
+    set_proposer_sleeping(false);
+  }
+
   void handle_signals() {
     if (!PostmasterIsAlive()) terminate_compute();
     if (ShutdownRequestPending) {
@@ -116,13 +127,16 @@ class ProposerWorker final : KeeperConnections::Listener {
     terminate_compute();
   }
 
-  void publish_commits() {
+  void publish_commits(TimePoint now) {
     const Lsn commit_lsn = proposer_.get_commit_lsn();
     if (commit_lsn == published_commit_lsn_) return;
     BATON_CHECK(commit_lsn <= ring_.get_end_lsn(), "commit_lsn={} end_lsn={}", commit_lsn,
                 ring_.get_end_lsn());
     published_commit_lsn_ = commit_lsn;
     publish_commit_lsn(commit_lsn);
+    if (take_small_transaction_flag()) pacer_.record_small_transaction(now);
+    pacer_.record_commit(commit_lsn, now);
+    set_bulk_window(pacer_.get_bulk_window_bytes());
   }
 
   /// Returns a record end or a page boundary.
@@ -131,7 +145,7 @@ class ProposerWorker final : KeeperConnections::Listener {
     return std::min(Lsn(XLogGetInsertResult()), window_end_lsn);
   }
 
-  void copy_inserted_wal() {
+  void copy_inserted_wal(TimePoint now) {
     const Lsn limit = get_copy_limit();
     if (limit <= ring_.get_end_lsn()) return;
     if (ring_.get_end_lsn() == start_lsn_) {
@@ -141,6 +155,7 @@ class ProposerWorker final : KeeperConnections::Listener {
     }
     if (proposer_.is_flushed_on_all_keepers()) ring_.clear();
     publish_batch(limit);
+    pacer_.record_batch(limit, now);
     for (Lsn lsn = ring_.get_end_lsn(); lsn < limit; lsn = ring_.get_end_lsn()) {
       const size_t size_bytes = std::min<size_t>(limit - lsn, XLOG_BLCKSZ - lsn.value % XLOG_BLCKSZ);
       ring_.append({XLogGetUnflushedBytes(lsn.value), size_bytes});
@@ -162,14 +177,14 @@ class ProposerWorker final : KeeperConnections::Listener {
   TimePoint send_messages(TimePoint now) {
     const size_t keeper_count = proposer_.get_keeper_count();
     for (size_t index = 0; index < keeper_count; ++index) {
-      connections_.set_keeper(index,
-                              proposer_.is_in_configuration(index) ? &proposer_.get_keeper(index) : nullptr);
+      connections_.set_node(index,
+                            proposer_.is_in_configuration(index) ? &proposer_.get_keeper(index) : nullptr);
     }
-    connections_.connect_keepers(now);
+    connections_.connect_nodes(now);
     for (size_t index = 0; index < keeper_count; ++index) queue_messages(index, now);
     connections_.flush_all();
 
-    TimePoint deadline = connections_.connect_keepers(now);
+    TimePoint deadline = connections_.connect_nodes(now);
     for (size_t index = 0; index < keeper_count; ++index) {
       if (connections_.find_writable_channel(index) == nullptr) continue;
       deadline = std::min(deadline, proposer_.get_next_deadline(index));
@@ -209,8 +224,9 @@ class ProposerWorker final : KeeperConnections::Listener {
   bool had_page_request_ = false;
   bool has_replica_ = false;
   WalRing ring_;
+  BatchPacer pacer_;
   consensus::Proposer proposer_;
-  KeeperConnections connections_;
+  rpc::ChannelSet connections_;
   proto::AppendAck ack_;
 };
 
@@ -226,18 +242,11 @@ extern "C" PGDLLEXPORT void baton_run_proposer(Datum /*argument*/) {
   pqsignal(SIGHUP, handle_signal);
   pqsignal(SIGTERM, handle_signal);
   BackgroundWorkerUnblockSignals();
-  move_to_reserved_cpus();
+  request_short_time_slice();
   (new ProposerWorker(get_spec()))->run();
 }
 
 void register_proposer_worker() {
-  // PostgreSQL only logs a worker that finds no slot. The logical replication launcher registers first.
-  const int required_count = max_logical_replication_workers > 0 ? 2 : 1;
-  if (max_worker_processes < required_count) {
-    ereport(FATAL, errcode(ERRCODE_INVALID_PARAMETER_VALUE),
-            errmsg("max_worker_processes=%d, but a compute requires at least %d", max_worker_processes,
-                   required_count));
-  }
   BackgroundWorker worker = {
       .bgw_name = "baton proposer",
       .bgw_type = "baton proposer",
