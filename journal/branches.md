@@ -51,6 +51,15 @@ The CLI logged in to the source to parse the time, which failed after the accide
 ISO 8601 with an offset itself. Other spellings go to the source, which knows `ALTER DATABASE ... SET timezone`, or to a
 temporary single-user server if the source accepts no connection. A parser of our own would have refused documented spellings.
 
+## Which database, and which passwords
+
+A branch renamed the database with the template's OID, which is the wrong one once a user has replaced the tenant's database.
+The source's name alone is not enough either, since a source that never ran still has its own source's name. So each provisioning
+records the tenant's name in the data. A name collision could be refused, but only a started compute can see it; the other
+database is renamed instead.
+
+Only the two generated passwords were replaced, so a role created with SQL opened every branch. All are now removed.
+
 ## Expiry and replicas
 
 Expiry stays below the oldest replica position that the keepers report, so page servers keep no leases to lose,

@@ -12,7 +12,7 @@ The method was to read `CheckPointGuts` and every caller of `GetRedoRecPtr`, `Ma
 
 | State | Finding |
 | --- | --- |
-| A sequence's `log_cnt` | Wrong after `SET LOGGED`, after an `ALTER SEQUENCE` that rewrites without resetting it (`START WITH`, `AS`), and in a database that `CREATE DATABASE` copied. Patch 22 resets it in each copy |
+| A sequence's `log_cnt` | Wrong after `SET LOGGED`, after an `ALTER SEQUENCE` that rewrites without resetting it (`START WITH`), and in a database that `CREATE DATABASE` copied. Patch 22 resets it in each copy |
 | Hint bits, `LP_DEAD`, prune hints, B-tree cycle ids, BRIN's evacuation flag, SP-GiST's page hints | Losing them costs time only |
 | Free space maps, fork sizes | Logged by the storage manager |
 | Bulk writes that are synced instead of logged | Only with `wal_level=minimal`, which is refused |

@@ -85,6 +85,10 @@ Task<Status> Replica::start_compute(FallbackSettings fallback_settings) {
   CO_ASSIGN_OR_RETURN(const auto states, co_await log_client::read_quorum_states(
                                              context_.node.client.get(), TimelineId(tenant_->timeline()),
                                              tenant_->keepers(), kKeeperTimeout));
+  // Until it is provisioned, a branch has the passwords of its source.
+  if (std::ranges::all_of(states,
+                          [](const auto& state) { return state.writer().credentials_version() == 0; }))
+    co_return absl::FailedPreconditionError("no primary has provisioned the timeline yet");
   // Any committed position will do: each connection waits for the position that it needs.
   Lsn commit_lsn(tenant_->start_lsn());
   for (const proto::LogState& state : states) commit_lsn = std::max(commit_lsn, Lsn(state.commit_lsn()));

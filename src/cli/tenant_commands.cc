@@ -23,6 +23,7 @@ struct Arguments {
   std::string agent_id;
   proto::TenantOptions options;
   uint32_t shard_count = 0;
+  bool keeps_passwords = false;
   bool is_json = false;
   bool skips_start = false;
   bool rotates_passwords = false;
@@ -107,6 +108,7 @@ Status create_tenant(ClusterClient& cluster, const Arguments& arguments) {
   *request.mutable_options() = arguments.options;
   request.set_shard_count(arguments.shard_count);
   request.set_source_name(arguments.source_name);
+  request.set_keep_passwords(arguments.keeps_passwords);
   if (arguments.branch_point) RETURN_IF_ERROR(set_branch_point(cluster, *arguments.branch_point, request));
   ASSIGN_OR_RETURN(const auto tenant,
                    cluster.call_role<proto::TenantRecord>("controller", request, kControllerTimeout));
@@ -221,6 +223,8 @@ void add_tenant_commands(CLI::App& tenant, CommandLine& command_line) {
   branch->add_option("SOURCE", arguments->source_name)->required();
   branch->add_option("--at", arguments->branch_point, "The branch point (default: now)")
       ->type_name("TIME|LSN");
+  branch->add_flag("--keep-passwords", arguments->keeps_passwords,
+                   "Let the source's passwords open the branch");
   for (CLI::App* command : {create, branch}) {
     add_tenant_options(add_name(command), arguments->options);
     add_settings_option(command, "--set", arguments->options)->allow_extra_args(false);

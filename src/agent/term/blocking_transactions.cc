@@ -6,14 +6,15 @@ namespace {
 constexpr Duration kPollInterval = 20ms;
 
 /// The locks of a prepared transaction have no process. Its lock on its own id identifies it. Among the
-/// holders of a relation's lock, only the strong modes block a change of rows.
+/// holders of a relation's lock, only the strong modes block a change of rows, and writers also block LOCK
+/// TABLE.
 constexpr const char* kListBlockers = R"(
   WITH locks AS MATERIALIZED (
     SELECT *, ROW(locktype, database, relation, transactionid, classid, objid)::text AS target FROM pg_locks)
   SELECT DISTINCT prepared.gid, prepared.database FROM locks AS awaited
   JOIN locks AS held ON held.pid IS NULL AND held.target = awaited.target
-    AND NOT (held.locktype = 'relation' AND held.mode IN
-             ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'ShareUpdateExclusiveLock'))
+    AND NOT (held.locktype = 'relation' AND (held.mode IN ('AccessShareLock', 'RowShareLock')
+      OR held.mode IN ('RowExclusiveLock', 'ShareUpdateExclusiveLock') AND awaited.mode <> 'ShareRowExclusiveLock'))
   JOIN locks AS own ON own.virtualtransaction = held.virtualtransaction
   JOIN pg_prepared_xacts AS prepared ON prepared.transaction = own.transactionid
   WHERE awaited.pid = $1 AND NOT awaited.granted)";

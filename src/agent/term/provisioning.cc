@@ -1,6 +1,7 @@
 #include "agent/term/provisioning.h"
 
 #include "agent/term/blocking_transactions.h"
+#include "agent/term/inherited_identity.h"
 #include "common/ids.h"
 
 namespace baton::agent {
@@ -8,18 +9,10 @@ namespace {
 
 constexpr std::string_view kLockTimeoutState = "55P03";
 
-/// The comment on the agent's role: "timeline T credentials_version V".
-std::string make_marker_prefix(const proto::TenantRecord& tenant) {
-  return fmt::format("timeline {} credentials_version ", TimelineId(tenant.timeline()));
-}
-
-/// ALTER DATABASE refuses a database with prepared transactions, which a branch may inherit.
-std::string make_rename_statement(const SqlConnection& connection, const std::string& name) {
-  return fmt::format(
-      "UPDATE pg_database SET datname = {0} WHERE oid = {1} AND NOT EXISTS (SELECT FROM pg_database WHERE "
-      "datname = {0});",
-      connection.quote_literal(name), kTenantDatabaseOid);
-}
+/// The lock waits for an inherited prepared transaction that would create a role, or set a password, later.
+constexpr std::string_view kRemovePasswords =
+    "LOCK TABLE pg_authid IN SHARE ROW EXCLUSIVE MODE;"
+    "UPDATE pg_authid SET rolpassword = NULL WHERE rolpassword IS NOT NULL;";
 
 StatusOr<std::string> make_password_statement(const SqlConnection& connection,
                                               const proto::TenantRecord& tenant, std::string_view role) {
@@ -29,28 +22,28 @@ StatusOr<std::string> make_password_statement(const SqlConnection& connection,
   return fmt::format("ALTER ROLE {} PASSWORD {};", role, connection.quote_literal(verifier));
 }
 
-/// Returns the version that the marker records for the tenant's timeline, or 0.
-Task<StatusOr<uint64_t>> read_marker(SqlConnection* connection, catalog::TenantPtr tenant) {
+Task<StatusOr<ProvisioningMarker>> read_marker(SqlConnection* connection) {
   CO_ASSIGN_OR_RETURN(const auto markers, co_await connection->execute(fmt::format(
                                               "SELECT description FROM pg_shdescription WHERE objoid = "
                                               "to_regrole('{}') AND classoid = 'pg_authid'::regclass",
                                               kAgentRole)));
-  const std::string prefix = make_marker_prefix(*tenant);
-  if (markers.empty() || !markers[0][0].starts_with(prefix)) co_return 0;
-  co_return std::strtoull(markers[0][0].c_str() + prefix.size(), nullptr, 10);
+  co_return ProvisioningMarker::parse(markers.empty() ? "" : markers[0][0]);
 }
 
 Task<Status> apply_changes(SqlConnection* connection, catalog::TenantPtr tenant, uint64_t* applied_version) {
-  CO_ASSIGN_OR_RETURN(const uint64_t marked_version, co_await read_marker(connection, tenant));
-  *applied_version = std::max(*applied_version, marked_version);
+  const TimelineId timeline(tenant->timeline());
+  CO_ASSIGN_OR_RETURN(const ProvisioningMarker marker, co_await read_marker(connection));
+  if (marker.timeline == timeline) *applied_version = std::max(*applied_version, marker.credentials_version);
   // An agent with an outdated catalog must not bring back an old password.
   if (*applied_version >= tenant->credentials_version()) co_return OkStatus();
   const bool is_new_timeline = *applied_version == 0;
 
+  std::string script;
   // `baton catalog restore` names a tenant after its timeline if the original name is lost.
-  const bool has_new_name =
-      is_new_timeline || tenant->name().ends_with(to_string(TimelineId(tenant->timeline())));
-  std::string script = has_new_name ? make_rename_statement(*connection, tenant->name()) : "";
+  if (is_new_timeline || tenant->name().ends_with(to_string(timeline))) {
+    CO_ASSIGN_OR_RETURN(script, co_await make_rename_script(connection, tenant, marker));
+  }
+  if (is_new_timeline && has_foreign_passwords(*tenant, marker)) script += kRemovePasswords;
   CO_ASSIGN_OR_RETURN(const auto roles,
                       co_await connection->execute(
                           fmt::format("SELECT rolname FROM pg_authid WHERE rolname IN ('{}', '{}', '{}')",
@@ -63,8 +56,9 @@ Task<Status> apply_changes(SqlConnection* connection, catalog::TenantPtr tenant,
     script += statement;
   }
   if (!has_agent_role) script += fmt::format("CREATE ROLE {} LOGIN SUPERUSER;", kAgentRole);
-  script += fmt::format("COMMENT ON ROLE {} IS '{}{}'", kAgentRole, make_marker_prefix(*tenant),
-                        tenant->credentials_version());
+  const ProvisioningMarker new_marker{timeline, tenant->credentials_version(), tenant->name()};
+  script += fmt::format("COMMENT ON ROLE {} IS {}", kAgentRole,
+                        connection->quote_literal(new_marker.format_text()));
   CO_RETURN_IF_ERROR((co_await connection->execute(std::move(script))).status());
   *applied_version = tenant->credentials_version();
   co_return OkStatus();

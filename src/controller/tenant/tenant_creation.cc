@@ -70,6 +70,15 @@ Task<Status> select_branch_point(Cluster* cluster, proto::CreateTenantRequest re
   co_return OkStatus();
 }
 
+void inherit_passwords(const TenantRecord& source, TenantRecord& branch) {
+  branch.set_owner_password(source.owner_password());
+  branch.set_admin_password(source.admin_password());
+  // A source that never ran still has the passwords of an earlier timeline, which it may not accept itself.
+  *branch.mutable_password_timelines() = source.password_timelines();
+  branch.mutable_password_timelines()->MergeFrom(source.former_timelines());
+  branch.add_password_timelines(source.timeline());
+}
+
 /// Checks the request and places the tenant, without any side effect.
 Task<StatusOr<Creation>> plan_creation(Cluster* cluster, proto::CreateTenantRequest request) {
   CO_RETURN_IF_ERROR(validate_tenant_name(request.name()));
@@ -85,6 +94,7 @@ Task<StatusOr<Creation>> plan_creation(Cluster* cluster, proto::CreateTenantRequ
     CO_RETURN_IF_ERROR(co_await select_branch_point(cluster, request, &creation));
   }
   TenantRecord& tenant = creation.tenant = make_initial_record(request.name(), creation.source);
+  if (creation.source && request.keep_passwords()) inherit_passwords(*creation.source, tenant);
   tenant.set_controller_id(cluster->node.get_id());
   CO_ASSIGN_OR_RETURN(const uint32_t shard_count, get_shard_count(request, creation.source));
   creation.timeline_request.set_timeline(tenant.timeline());
@@ -151,6 +161,7 @@ TenantRecord make_initial_record(const std::string& name, const OptionalTenant& 
   tenant.set_retention_seconds(source ? source->retention_seconds() : kDefaultRetentionSeconds);
   tenant.set_suspend_after_seconds(source ? source->suspend_after_seconds() : kDefaultSuspendAfterSeconds);
   if (source) {
+    tenant.set_source_name(source->name());
     tenant.set_log_quota_bytes(source->log_quota_bytes());
     tenant.set_size_bytes(source->size_bytes());
     *tenant.mutable_settings() = source->settings();

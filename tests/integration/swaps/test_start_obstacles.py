@@ -83,13 +83,14 @@ def test_branch_rolls_back_only_the_prepared_transactions_that_block_its_provisi
     for gid, statement in {
         "grant": "SAVEPOINT inner_level; GRANT CONNECT ON DATABASE source TO pg_monitor",
         "role": "ALTER ROLE app CONNECTION LIMIT 50",
-        "unrelated": "CREATE TABLE item (); CREATE ROLE reader",
+        "password": "CREATE ROLE reader LOGIN PASSWORD 'source'",
+        "unrelated": "CREATE TABLE item AS SELECT rolname FROM pg_authid; ALTER DATABASE template1 CONNECTION LIMIT 9",
     }.items():
         cluster.query(f"BEGIN; {statement}; PREPARE TRANSACTION '{gid}'", name="source", admin=True)
     cluster.run("tenant", "branch", "source", "copy")
     assert cluster.query("SELECT gid FROM pg_prepared_xacts", name="copy") == [("unrelated",)]
     assert not can_log_in(cluster.get_url("source"), dbname="copy")
-    assert cluster.query("SELECT count(*) FROM pg_prepared_xacts", name="source") == [(3,)]
+    assert cluster.query("SELECT count(*) FROM pg_prepared_xacts", name="source") == [(4,)]
 
 
 def test_blocked_password_change_is_postponed(shared_cluster):

@@ -1,0 +1,62 @@
+#include "agent/term/inherited_identity.h"
+
+#include <algorithm>
+#include <sstream>
+
+namespace baton::agent {
+namespace {
+
+/// With "_TIMELINE", a name then has PostgreSQL's maximum of 63 bytes.
+constexpr size_t kMaxNamePrefixLength = 46;
+
+bool is_own_timeline(const proto::TenantRecord& tenant, TimelineId timeline) {
+  return timeline.value == tenant.timeline() ||
+         std::ranges::count(tenant.former_timelines(), timeline.value) > 0;
+}
+
+}  // namespace
+
+ProvisioningMarker ProvisioningMarker::parse(const std::string& text) {
+  ProvisioningMarker marker;
+  std::istringstream words(text);
+  for (std::string key; words >> key;) {
+    if (key == "timeline") words >> std::hex >> marker.timeline.value;
+    if (key == "credentials_version") words >> std::dec >> marker.credentials_version;
+    if (key == "database") words >> marker.database_name;
+  }
+  return marker;
+}
+
+std::string ProvisioningMarker::format_text() const {
+  return fmt::format("timeline {} credentials_version {} database {}", timeline, credentials_version,
+                     database_name);
+}
+
+Task<StatusOr<std::string>> make_rename_script(SqlConnection* connection, catalog::TenantPtr tenant,
+                                               ProvisioningMarker marker) {
+  // The marker's name comes first, because a source that never ran still has the name of its own source. The
+  // template and version 0.1.0 record no name.
+  const std::string& source_name =
+      is_own_timeline(*tenant, marker.timeline) ? tenant->name() : tenant->source_name();
+  CO_ASSIGN_OR_RETURN(const auto databases, co_await connection->execute(fmt::format(
+                                                "SELECT oid FROM pg_database WHERE datname IN ({0}, {1}) OR "
+                                                "oid = {2} ORDER BY datname <> {0}, datname <> {1}",
+                                                connection->quote_literal(marker.database_name),
+                                                connection->quote_literal(source_name),
+                                                marker.database_name.empty() ? kTenantDatabaseOid : 0)));
+  if (databases.empty()) co_return "";
+  // ALTER DATABASE refuses a database with prepared transactions, which a branch may inherit.
+  co_return fmt::format(
+      "UPDATE pg_database SET datname = {2} WHERE datname = {1} AND oid <> {0};"
+      "UPDATE pg_database SET datname = {1} WHERE datname <> {1} AND oid = {0};",
+      databases[0][0], connection->quote_literal(tenant->name()),
+      connection->quote_literal(fmt::format("{}_{}", tenant->name().substr(0, kMaxNamePrefixLength),
+                                            TimelineId(tenant->timeline()))));
+}
+
+bool has_foreign_passwords(const proto::TenantRecord& tenant, const ProvisioningMarker& marker) {
+  return !tenant.source_name().empty() && !is_own_timeline(tenant, marker.timeline) &&
+         std::ranges::count(tenant.password_timelines(), marker.timeline.value) == 0;
+}
+
+}  // namespace baton::agent
