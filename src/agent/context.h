@@ -3,7 +3,9 @@
 #include <filesystem>
 
 #include "agent/admission.h"
+#include "agent/health/capacity_check.h"
 #include "agent/health/compute_monitor.h"
+#include "agent/health/machine_monitor.h"
 #include "agent/process/confinement.h"
 #include "agent/process/process_reaper.h"
 #include "common/postgres_runtime.h"
@@ -31,6 +33,8 @@ struct Context {
   StartQueue start_queue;
   log_client::LogWatcher watcher;
   ComputeMonitor monitor{node};
+  MachineMonitor machine_monitor{node};
+  CapacityCheck capacity_check{node};
   /// While this is an error, the agent starts no compute and hands its primaries over.
   Status disk_status;
   /// Set on SIGTERM.

@@ -145,6 +145,12 @@ void AgentService::add_handlers(node::Node& node) {
       std::bind_front(&AgentService::check_options_applied, this));
   node.router->add_async_handler<proto::CheckSettingsRequest>(
       std::bind_front(&SettingsTrial::check_settings, &*settings_trial_));
+  node.router->add_handler<proto::DegradationReport>(
+      [this](const rpc::Responder&, proto::DegradationReport&& report, std::string_view) {
+        if (SupervisorPtr supervisor = find_supervisor(report.timeline()))
+          spawn(context_->node.executor,
+                TenantSupervisor::handle_degradation_report(std::move(supervisor), std::move(report)));
+      });
   node.router->add_handler<proto::ListComputesRequest>(
       [this](const rpc::Responder& responder, proto::ListComputesRequest&& request, std::string_view) {
         responder.reply(list_computes(TimelineId(request.timeline())));

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "agent/term/handover.h"
+#include "catalog/candidates.h"
 #include "common/crypto.h"
 #include "consensus/term_check.h"
 #include "runtime/metrics.h"
@@ -43,7 +44,7 @@ void TenantSupervisor::update_tenant(catalog::TenantPtr tenant) {
   context_.watcher.watch(timeline_, tenant_->keepers());
   std::vector<std::string> candidates;
   for (const bool is_draining : {false, true}) {
-    for (const std::string& agent_id : tenant_->agents()) {
+    for (const std::string& agent_id : catalog::rank_candidates(*tenant_)) {
       const catalog::NodePtr agent = context_.node.catalog->find_node(agent_id);
       if ((agent && agent->is_draining()) == is_draining) candidates.push_back(agent_id);
     }
@@ -80,6 +81,15 @@ void TenantSupervisor::handle_view_change() {
     }
   }
   schedule_reconcile();
+}
+
+Task<> TenantSupervisor::handle_degradation_report(std::shared_ptr<TenantSupervisor> self,
+                                                   proto::DegradationReport report) {
+  if (!self->check_can_elect().ok()) co_return;
+  if (!self->degradation_detector_)
+    self->degradation_detector_ = std::make_unique<DegradationDetector>(self->context_);
+  if (const auto reason = co_await self->degradation_detector_->handle_report(report, self->tenant_))
+    self->request_replacement(Term(report.term()), *reason, consensus::kUrgentDrain);
 }
 
 Task<StatusOr<proto::Writer>> TenantSupervisor::start_primary(Term replaces_term, std::string reason,
@@ -179,7 +189,6 @@ void TenantSupervisor::collect_starting_primary() {
     settings_fallback_.handle_success(starting_->get_fallback_settings());
     running_ = std::exchange(starting_, nullptr);
     last_start_error_ = OkStatus();
-    spawn(context_.node.executor, watch_pageserver_access(&context_.node, running_));
   } else if (const std::optional<Status> cause = starting_->get_end_cause()) {
     policy_.handle_start_failure(term, *cause, Clock::now());
     // A fenced compute also exits by itself.
@@ -246,6 +255,8 @@ void TenantSupervisor::launch_primary(consensus::SwapPolicy::Decision decision) 
   starting_tenant_ = tenant_;
   starting_ = std::make_shared<Primary>(context_, tenant_, std::move(parameters), std::move(handlers));
   starting_->start();
+  spawn(context_.node.executor, watch_pageserver_access(&context_.node, starting_));
+  spawn(context_.node.executor, report_degradation(&context_, starting_));
 }
 
 void TenantSupervisor::request_replacement(Term term, const std::string& reason,

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "agent/health/degradation.h"
 #include "agent/replica.h"
 #include "agent/term/primary.h"
 
@@ -20,6 +21,8 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   /// Kills all computes and stops watching the log, for good.
   void shut_down(const Status& cause);
   void handle_view_change();
+  static Task<> handle_degradation_report(std::shared_ptr<TenantSupervisor> self,
+                                          proto::DegradationReport report);
 
   Task<StatusOr<proto::Writer>> start_primary(Term replaces_term, std::string reason,
                                               consensus::DrainOptions drain);
@@ -53,6 +56,8 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   catalog::TenantPtr tenant_;
   TimelineId timeline_;
   consensus::SwapPolicy policy_;
+  /// Created by the first report.
+  std::unique_ptr<DegradationDetector> degradation_detector_;
   SettingsFallback settings_fallback_;
   /// The record that `starting_` was launched with.
   catalog::TenantPtr starting_tenant_;

@@ -1,5 +1,6 @@
 #include <absl/strings/ascii.h>
 
+#include "catalog/candidates.h"
 #include "cli/commands.h"
 #include "cli/point_in_time.h"
 #include "cli/table.h"
@@ -173,7 +174,7 @@ Status swap_primary(ClusterClient& cluster, const Arguments& arguments) {
 
   ASSIGN_OR_RETURN(const auto agents, cluster.list_nodes("agent"));
   std::vector<proto::NodeRecord> candidates;
-  for (const std::string& id : tenant.agents()) {
+  for (const std::string& id : catalog::rank_candidates(tenant)) {
     if (!arguments.agent_id.empty() && id != arguments.agent_id) continue;
     std::ranges::copy_if(agents, std::back_inserter(candidates),
                          [&](const auto& agent) { return agent.node().id() == id; });

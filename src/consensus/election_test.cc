@@ -197,6 +197,13 @@ TEST_F(TermSequenceTest, AbandonsTheTermAtTheStartTimeout) {
   EXPECT_TRUE(absl::IsDeadlineExceeded(sequence_.get_error()));
 }
 
+TEST_F(TermSequenceTest, ContinuesAStartThatMakesProgressUpToALimit) {
+  attach_quorum(900);
+  TimePoint now = kStartTime;
+  while (advance(now += 1s) == Phase::kFetchingArchive) sequence_.report_progress(now);
+  EXPECT_EQ(now - kStartTime, 120s);
+}
+
 TEST_F(TermSequenceTest, SendsTheCommitPositionBeforeItSuspends) {
   start_compute();
   sequence_.suspend(Lsn(2000), {}, kStartTime);

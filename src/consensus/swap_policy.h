@@ -21,7 +21,7 @@ Term get_highest_term(const QuorumView& view);
 struct SwapPolicyOptions {
   /// Each rank waits this much longer before it replaces a silent writer.
   Duration rank_delay = 200ms;
-  /// Limit on a compute's start; it doubles with each consecutive failure, up to 32 times this value.
+  /// Limit on a start without progress; it doubles with each consecutive failure, up to 32 times this value.
   Duration start_timeout = 4s;
   /// Delay after a failed start. It exceeds the keepers' silence timeout, so that others can elect.
   Duration failure_backoff = 1500ms;
@@ -42,6 +42,8 @@ struct DrainOptions {
 /// For swaps that an operator waits for, and for automatic moves.
 inline constexpr DrainOptions kForcedDrain{.timeout = 5s};
 inline constexpr DrainOptions kOptionalDrain{.timeout = 5s, .is_optional = true};
+/// For a primary on a degraded machine. The timeout also bounds the rest of its clean stop.
+inline constexpr DrainOptions kUrgentDrain{.timeout = 250ms};
 
 /// Decides when one agent runs an election for one tenant. Its decisions affect only liveness: the
 /// keepers refuse an election that would depose a live holder of a term above `replaces_term`.

@@ -28,6 +28,7 @@ bool TermSequence::advance(TimePoint now) {
   } else if (is_replicating()) {
     advance_replication();
     check_tail(now);
+    if (phase_ != initial_phase) report_progress(now);
   }
   if (now >= deadline_) {
     abandon(make_error(StatusCode::kDeadlineExceeded, "timeout in phase {}", get_phase_name(phase_)));
@@ -39,6 +40,11 @@ TimePoint TermSequence::get_next_deadline() const {
   if (phase_ == Phase::kElecting) return std::min(deadline_, election_.get_next_deadline());
   return is_replicating() ? std::min({deadline_, tail_deadline_, proposer_->get_next_deadline()})
                           : TimePoint::max();
+}
+
+void TermSequence::report_progress(TimePoint now) {
+  if (!is_elected() || phase_ >= Phase::kReady) return;
+  deadline_ = std::min(now + start_timeout_, election_time_ + kMaxStartTimeoutCount * start_timeout_);
 }
 
 void TermSequence::append_term_start(uint64_t size_bytes) {
@@ -82,6 +88,7 @@ void TermSequence::advance_election(TimePoint now) {
     proto::AttachRequest attach = election_.make_attach_request(agent_id_);
     const Lsn term_start_lsn(attach.history().rbegin()->start_lsn());
     proposer_.emplace(std::move(attach), term_start_lsn, Lsn(), kProposerOptions);
+    election_time_ = now;
     deadline_ = now + start_timeout_;
     phase_ = Phase::kCommittingTail;
   }

@@ -36,12 +36,19 @@ class TermSequence {
     kAbandoned,
   };
 
-  /// `start_timeout` limits the time from winning the election to kReady.
+  static constexpr int kMaxStartTimeoutCount = 30;
+
+  /// `start_timeout` limits the time without progress between winning the election and kReady. Each change of
+  /// the phase is progress.
   TermSequence(ElectionParameters parameters, std::string agent_id, Duration start_timeout, TimePoint now);
 
   /// Returns whether the phase changed.
   bool advance(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;
+
+  /// The driver's current step advances, or waits for something that every candidate would wait for. This
+  /// postpones the timeout, up to kMaxStartTimeoutCount timeouts after the election.
+  void report_progress(TimePoint now);
 
   /// The driver holds `size_bytes` of WAL at get_term_start_lsn, which are sent as one frame.
   void append_term_start(uint64_t size_bytes);
@@ -66,6 +73,9 @@ class TermSequence {
 
   /// These require is_elected.
   [[nodiscard]] Proposer& get_proposer() { return *proposer_; }
+  [[nodiscard]] bool has_heard_quorum(TimePoint since) const {
+    return proposer_->is_attached_to_quorum(since);
+  }
   [[nodiscard]] Term get_term() const { return proposer_->get_term(); }
   [[nodiscard]] const proto::AttachRequest& get_attach_request() const {
     return proposer_->get_attach_request();
@@ -84,6 +94,7 @@ class TermSequence {
   std::string agent_id_;
   Duration start_timeout_;
   TimePoint deadline_;
+  TimePoint election_time_;
   /// Set while a quorum is attached but no attached keeper has the inherited tail.
   TimePoint tail_deadline_ = TimePoint::max();
   Election election_;

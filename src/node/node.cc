@@ -16,6 +16,7 @@
 #include "node/catalog_peers.h"
 #include "node/http_endpoint.h"
 #include "node/node_options.h"
+#include "protocol/echo.pb.h"
 #include "rpc/server.h"
 
 namespace baton::node {
@@ -95,6 +96,12 @@ void add_common_handlers(Node& node, const Service& service) {
   node.router->add_async_handler<proto::ListEventsRequest>([&node](proto::ListEventsRequest request) {
     return run_on(node.executor, list_events(&node, std::move(request)));
   });
+  node.router->add_handler<proto::EchoRequest>(
+      [](const rpc::Responder& responder, proto::EchoRequest&& request, auto) {
+        proto::EchoReply reply;
+        reply.mutable_padding()->resize(std::min<size_t>(request.reply_padding_bytes(), kMiB));
+        responder.reply(reply);
+      });
   node.router->add_handler<proto::GetCatalogRequest>([&node](const rpc::Responder& responder, auto&&, auto) {
     node.catalog->is_loaded()
         ? responder.reply(node.catalog->get_snapshot())

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 import psycopg
 
+from faults.degradation import DEGRADATIONS, degrade_node
 from faults.deployment import QUOTA_TENANT
 
 EXCLUSIVE = "exclusive"
@@ -105,6 +106,25 @@ def partition_proxy_with_agent(injector):
 @register_fault("compute", (3, 14), needs_partitions=True)
 def partition_agent_from_proxies(injector):
     injector.partition([injector.expect_swap()["agent"]], injector.deployment.list_node_ids("proxy"))
+
+
+@register_fault("compute", (6, 10), needs_partitions=True)
+def degrade_agent(injector):
+    """The workload need not saturate a link with low bandwidth, and the primary then stays."""
+    degradation = injector.random.choice(DEGRADATIONS)
+    agent_id = (injector.tenant["primary"] if "megabits" in degradation else injector.expect_swap())["agent"]
+    injector.add_targets([agent_id], is_stalled=True)
+    injector.repairs.enter_context(degrade_node(injector.deployment.network, agent_id, degradation))
+    injector.add_evidence(f"{agent_id} has {degradation}")
+
+
+@register_fault(EXCLUSIVE, (8, 12), needs_partitions=True)
+def degrade_all_agents(injector):
+    degradation = injector.random.choice(["delay=20", "loss=10"])
+    for agent_id in injector.deployment.list_node_ids("agent"):
+        injector.add_targets([agent_id])
+        injector.repairs.enter_context(degrade_node(injector.deployment.network, agent_id, degradation))
+    injector.add_evidence(f"all agents have {degradation}")
 
 
 @register_fault(EXCLUSIVE, (12, 14), needs_partitions=True)

@@ -23,6 +23,7 @@ SCENARIOS = {
     "restore_keeper_beside_lagging_keeper",
     "partitions": "partition_proxy_with_agent partition_minority partition_keeper+partition_agent "
     "partition_agent_from_proxies partition_pageserver+kill_primary",
+    "degradation": "degrade_all_agents degrade_agent kill_keeper+degrade_agent",
     "races": "restart_nodes_rapidly flap_partitions restart_nodes_rapidly",
     "control_plane": "kill_control_plane+kill_primary freeze_control_plane+freeze_proxy_with_agent "
     "kill_control_plane+kill_keeper+kill_agent kill_cluster kill_control_plane+kill_pageserver+kill_primary",
@@ -62,6 +63,7 @@ def can_combine(name, other_name):
 
 
 def may_replace_primaries(names):
+    names = set(names) - {"degrade_all_agents"}
     return any(FAULT_TYPES[n].group in ("compute", EXCLUSIVE) or FAULT_TYPES[n].needs_partitions for n in names)
 
 

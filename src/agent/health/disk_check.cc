@@ -1,7 +1,9 @@
 #include "agent/health/disk_check.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
+#include "agent/health/kernel_counters.h"
 #include "common/file.h"
 #include "common/units.h"
 
@@ -26,6 +28,22 @@ Status check_disk(const std::filesystem::path& directory, uint64_t required_byte
                       directory.string(), required_bytes / kMiB);
   }
   return check_write(directory / "write-probe");
+}
+
+StatusOr<Duration> time_direct_writes(const std::filesystem::path& directory, int write_count,
+                                      size_t size_bytes) {
+  struct alignas(4 * kKiB) Block {
+    std::array<char, 4 * kKiB> bytes;
+  };
+  const std::vector<Block> blocks(size_bytes / sizeof(Block));
+  const Duration initial_wait_time = read_scheduler_times(gettid()).wait_time;
+  const TimePoint start_time = Clock::now();
+  ASSIGN_OR_RETURN(const FileDescriptor file,
+                   open_file(directory / "latency-probe", O_WRONLY | O_CREAT | O_DIRECT));
+  for (int index = 0; index < write_count; ++index)
+    RETURN_IF_ERROR(write_at(file.get(), {reinterpret_cast<const char*>(blocks.data()), size_bytes}, 0));
+  const Duration duration = Clock::now() - start_time;
+  return std::max(Duration(), duration - (read_scheduler_times(gettid()).wait_time - initial_wait_time));
 }
 
 }  // namespace baton::agent

@@ -177,6 +177,11 @@ void Compute::send_signal(int signal_number) const {
   if (is_running_) ::kill(pid_, signal_number);
 }
 
+bool Compute::has_stopped_process() const {
+  return is_running_ && (context_.reaper.get_stop_time(pid_) ||
+                         std::ranges::count(list_child_processes(pid_), 'T', read_process_state) > 0);
+}
+
 void Compute::update_tenant(catalog::TenantPtr tenant) {
   tenant_ = std::move(tenant);
   // `start` catches up on changes, because SIGHUP terminates a postmaster that has no handler yet.

@@ -62,6 +62,8 @@ class Compute : public std::enable_shared_from_this<Compute> {
   void clear_fallback_settings();
   void set_autovacuum_expedited(bool is_expedited);
 
+  /// Whether a signal has stopped the postmaster or one of its children.
+  [[nodiscard]] bool has_stopped_process() const;
   /// OK until the compute has ended.
   [[nodiscard]] const Status& get_end_cause() const { return end_cause_; }
   [[nodiscard]] const catalog::TenantPtr& get_tenant() const { return tenant_; }

@@ -80,7 +80,9 @@ Task<Status> stop_predecessor(Context* context, TimelineId timeline, Term replac
   request.set_timeline(timeline.value);
   request.set_drain_timeout_ms(to_milliseconds(drain.timeout));
   request.set_is_optional(drain.is_optional);
-  while (drain.timeout > 0s) {
+  const TimePoint deadline =
+      drain == consensus::kUrgentDrain ? Clock::now() + 3 * drain.timeout : TimePoint::max();
+  while (drain.timeout > 0s && Clock::now() < deadline) {
     const consensus::QuorumView* view = context->watcher.find_view(timeline);
     const proto::Writer* writer = view == nullptr ? nullptr : consensus::find_ready_writer(*view);
     if (writer == nullptr || Term(writer->term()) > replaces_term) break;

@@ -1,6 +1,7 @@
 #include "agent/term/handover.h"
 
 #include "agent/term/pageserver_client.h"
+#include "catalog/candidates.h"
 
 namespace baton::agent {
 namespace {
@@ -12,7 +13,7 @@ constexpr Duration kAccessCheckTimeout = 2s;
 
 Task<bool> request_takeover(node::Node* node, std::shared_ptr<const Primary> primary,
                             proto::NodeAddress successor, std::string reason, consensus::DrainOptions drain) {
-  if (!primary->is_serving()) co_return true;
+  if (primary->get_end_cause() || (primary->was_ready() && !primary->is_serving())) co_return true;
   proto::StartPrimaryRequest request;
   request.set_timeline(primary->get_tenant()->timeline());
   request.set_replaces_term(primary->get_term()->value);
@@ -32,7 +33,7 @@ Task<bool> request_takeover(node::Node* node, std::shared_ptr<const Primary> pri
 
 std::vector<proto::NodeAddress> list_successors(const node::Node& node, const proto::TenantRecord& tenant) {
   std::vector<proto::NodeAddress> successors;
-  for (const std::string& agent_id : tenant.agents()) {
+  for (const std::string& agent_id : catalog::rank_candidates(tenant)) {
     const catalog::NodePtr agent = node.catalog->find_node(agent_id);
     if (agent && !agent->is_draining() && agent_id != node.get_id()) successors.push_back(agent->node());
   }
@@ -53,7 +54,8 @@ Task<> hand_over_primary(node::Node* node, std::shared_ptr<const Primary> primar
 Task<> watch_pageserver_access(node::Node* node, std::shared_ptr<const Primary> primary) {
   while (true) {
     co_await sleep_for(kAccessCheckInterval);
-    if (!primary->is_serving()) co_return;
+    if (primary->get_end_cause()) co_return;
+    if (!primary->get_term()) continue;
     const catalog::TenantPtr tenant = primary->get_tenant();
     if ((co_await check_pageservers(node, tenant, kAccessCheckTimeout)).ok()) continue;
     proto::CheckPageserversRequest request;

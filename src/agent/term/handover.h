@@ -15,7 +15,7 @@ std::vector<proto::NodeAddress> list_successors(const node::Node& node, const pr
 Task<> hand_over_primary(node::Node* node, std::shared_ptr<const Primary> primary, std::string reason,
                          consensus::DrainOptions drain);
 
-/// Runs while `primary` is serving, and hands it over if this machine reaches no page server but a
+/// Runs until `primary` ends, and hands it over if this machine reaches no page server but a
 /// successor does. An outage of the page servers themselves causes no swap.
 Task<> watch_pageserver_access(node::Node* node, std::shared_ptr<const Primary> primary);
 

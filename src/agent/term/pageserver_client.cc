@@ -33,6 +33,15 @@ Task<> call_server(rpc::Client* client, proto::NodeAddress server, Request reque
                    std::shared_ptr<HedgedCall<Reply>> call) {
   auto response =
       co_await client->call_with_payload<Reply>(server.address(), request, deadline - Clock::now());
+  // A server that restarts gets the request again while another one, which may be frozen, has not answered.
+  while (is_retryable(response.status()) && call->running_count > 1 && !call->response &&
+         Clock::now() + kRetryDelay < deadline) {
+    --call->running_count;
+    co_await sleep_for(kRetryDelay);
+    if (call->running_count == 0 || call->response) co_return;
+    ++call->running_count;
+    response = co_await client->call_with_payload<Reply>(server.address(), request, deadline - Clock::now());
+  }
   const Status status = response.ok() ? check_reply(response->message) : response.status();
   if (!status.ok()) {
     call->error = add_context(status, server.id());

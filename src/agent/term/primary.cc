@@ -1,5 +1,6 @@
 #include "agent/term/primary.h"
 
+#include "agent/health/proposer_starvation.h"
 #include "agent/term/maintenance.h"
 #include "agent/term/pageserver_client.h"
 #include "common/crypto.h"
@@ -61,6 +62,9 @@ Task<> Primary::run(std::shared_ptr<Primary> self) {
     co_return;
   }
   spawn(self->context_.node.executor, maintain_compute(self));
+  spawn(self->context_.node.executor,
+        cover_proposer_starvation(&self->context_, self->compute_,
+                                  self->driver_->get_sequence().get_attach_request()));
   co_await self->supervise_compute();
   // Keeps the handlers alive until a suspension has ended.
   (co_await self->driver_->wait_for_phase(Phase::kSuspended)).IgnoreError();
@@ -89,6 +93,7 @@ Task<Status> Primary::start_term() {
   start_election();
   CO_RETURN_IF_ERROR(co_await driver_->wait_for_phase(Phase::kCommittingTail));
   const TimePoint lease_expiry_time = Clock::now() + consensus::kReadLeaseWait;
+  spawn(context_.node.executor, watch_start_progress(shared_from_this()));
   compute_->prestart();
   CO_RETURN_IF_ERROR(co_await start_compute());
   CO_RETURN_IF_ERROR(co_await provision_compute());
@@ -98,6 +103,17 @@ Task<Status> Primary::start_term() {
   writer.set_pid(compute_->get_pid());
   driver_->publish_compute(writer);
   co_return co_await driver_->wait_for_phase(Phase::kReady);
+}
+
+/// A new attempt would wait for the same keepers and page servers, and repeat the same work. Successors
+/// therefore end a slow start only if their machine is better, and the timeout ends only one that is stuck.
+Task<> Primary::watch_start_progress(std::shared_ptr<Primary> self) {
+  const Duration interval = self->context_.policy_options.start_timeout / 8;
+  for (; !self->was_ready_ && !self->end_cause_; co_await sleep_for(interval)) {
+    if (self->driver_->get_sequence().has_heard_quorum(Clock::now() - interval) &&
+        !self->compute_->has_stopped_process())
+      self->driver_->report_progress();
+  }
 }
 
 Task<Status> Primary::admit_compute() {
@@ -151,9 +167,10 @@ void Primary::start_election() {
 Task<Status> Primary::start_compute() {
   CO_RETURN_IF_ERROR(co_await driver_->wait_for_phase(Phase::kFetchingArchive));
   const consensus::TermSequence& sequence = driver_->get_sequence();
-  CO_ASSIGN_OR_RETURN(auto startup,
-                      co_await fetch_startup_archive(&context_.node, tenant_, sequence.get_term_start_lsn(),
-                                                     false, parameters_.decision.start_timeout));
+  CO_ASSIGN_OR_RETURN(
+      auto startup, co_await fetch_startup_archive(
+                        &context_.node, tenant_, sequence.get_term_start_lsn(), false,
+                        consensus::TermSequence::kMaxStartTimeoutCount * parameters_.decision.start_timeout));
   CO_RETURN_IF_ERROR(sequence.get_error());
   const Lsn start_lsn(startup.message.start_lsn());
   if (start_lsn != sequence.get_term_start_lsn() + startup.message.term_start_wal().size()) {

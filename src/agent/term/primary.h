@@ -74,6 +74,7 @@ class Primary : public std::enable_shared_from_this<Primary> {
 
   static Task<> run(std::shared_ptr<Primary> self);
   Task<Status> start_term();
+  static Task<> watch_start_progress(std::shared_ptr<Primary> self);
   Task<Status> admit_compute();
   Status create_compute();
   void adopt_compute(std::shared_ptr<Compute> compute);

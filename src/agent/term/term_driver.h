@@ -24,6 +24,7 @@ class TermDriver : public std::enable_shared_from_this<TermDriver> {
   Task<Status> wait_for_phase(Phase phase);
 
   /// As in TermSequence; they do nothing once the term has been abandoned.
+  void report_progress() { sequence_.report_progress(Clock::now()); }
   void append_term_start(std::string wal);
   void publish_compute(const proto::Writer& writer);
   void suspend(Lsn commit_lsn, const proto::Writer& writer);

@@ -113,11 +113,11 @@ class Inventory {
   /// affinity to the tenant's other hosts tolerates more load.
   [[nodiscard]] bool is_overloaded(const Demand& demand, const NodeUsage& source, int64_t added_load,
                                    const NodeUsage& target) const;
+  [[nodiscard]] const TenantTraffic& get_traffic(const proto::TenantRecord& tenant) const;
 
  private:
   void add_load(const std::string& node_id, int64_t load, int64_t traffic_load, bool is_first_rank);
   [[nodiscard]] int64_t get_wal_weight(const proto::TenantRecord& tenant) const;
-  [[nodiscard]] const TenantTraffic& get_traffic(const proto::TenantRecord& tenant) const;
 
   absl::btree_map<std::string, NodeUsage> nodes_;
   HostAffinity affinity_;

@@ -32,7 +32,11 @@ Task<TrafficMap> collect_traffic(Cluster* cluster, Duration window) {
       TenantTraffic& traffic = traffic_map[TimelineId(primary.timeline())];
       traffic.wal_bytes_per_second += primary.wal_bytes_per_second();
       traffic.transactions_per_second += primary.transactions_per_second();
-      if (primary.is_running()) traffic.primary_agent_id = agent_ids[index];
+      if (!primary.is_running()) continue;
+      traffic.primary_agent_id = agent_ids[index];
+      const auto previous = cluster->traffic->find(TimelineId(primary.timeline()));
+      if (previous != cluster->traffic->end() && previous->second.primary_agent_id == agent_ids[index])
+        traffic.primary_duration = previous->second.primary_duration + window / kRoundsPerWindow;
     }
   }
   co_return traffic_map;

@@ -50,7 +50,8 @@ Status place_tenant(Inventory& inventory, uint32_t shard_count, proto::TenantRec
 
 const NodeUsage* select_replica_agent(const Inventory& inventory, const proto::TenantRecord& tenant) {
   NodeIds peers(tenant.replica_agents().begin(), tenant.replica_agents().end());
-  if (!tenant.agents().empty()) peers.push_back(tenant.agents(0));
+  if (const std::string& primary_agent_id = inventory.get_primary_agent_id(tenant); !tenant.agents().empty())
+    peers.push_back(primary_agent_id.empty() ? tenant.agents(0) : primary_agent_id);
   // Computes of one tenant share an agent only if no other is live.
   for (const NodeIds& excluded : {peers, NodeIds()}) {
     const NodeUsage* usage = inventory.select_node(inventory.make_demand(tenant, kAgent, peers, excluded));

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "common/ids.h"
+#include "common/units.h"
 
 namespace baton::controller {
 
@@ -14,6 +15,8 @@ struct TenantTraffic {
   double transactions_per_second = 0;
   /// Empty while no primary runs.
   std::string primary_agent_id;
+  /// For how long that agent has run it.
+  Duration primary_duration{};
 };
 
 using TrafficMap = absl::flat_hash_map<TimelineId, TenantTraffic>;

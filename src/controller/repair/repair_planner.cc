@@ -135,14 +135,26 @@ class GroupPlanner {
     return std::nullopt;
   }
 
-  /// Separates replicas that share an agent because no other was live when they were placed.
+  /// Moves a replica that shares its agent with another, or with a primary that has stayed there.
   [[nodiscard]] std::optional<Move> plan_replica_spreading() const {
-    const auto shared = std::ranges::find_if(
-        nodes_, [&](const std::string& id) { return std::ranges::count(nodes_, id) > 1; });
-    const NodeUsage* spare = shared == nodes_.end() ? nullptr : select_spare(nodes_);
+    const TenantTraffic& traffic = inventory_.get_traffic(*group_.tenant);
+    NodeIds peers = nodes_;
+    if (traffic.primary_duration >= options_.balance_delay && !traffic.primary_agent_id.empty())
+      peers.push_back(traffic.primary_agent_id);
+    const auto find_shared = [&] {
+      return std::ranges::find_if(nodes_,
+                                  [&](const std::string& id) { return std::ranges::count(peers, id) > 1; });
+    };
+    if (find_shared() == nodes_.end()) return std::nullopt;
+    // Without an agent for each compute, the replicas at least get different ones.
+    if (select_spare(peers) == nullptr) peers = nodes_;
+    const auto shared = find_shared();
+    const NodeUsage* spare = shared == nodes_.end() ? nullptr : select_spare(peers);
     if (spare == nullptr || spare->health.duration < options_.balance_delay) return std::nullopt;
-    Move move{
-        .old_nodes = nodes_, .new_nodes = nodes_, .reason = *shared + " runs several", .is_optional = true};
+    Move move{.old_nodes = nodes_,
+              .new_nodes = nodes_,
+              .reason = *shared + " runs several of its computes",
+              .is_optional = true};
     move.new_nodes[shared - nodes_.begin()] = spare->node.id();
     return move;
   }

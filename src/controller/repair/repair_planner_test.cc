@@ -380,5 +380,20 @@ TEST_F(PlanningTest, ForgedRatesWeighAtMostOneNode) {
   EXPECT_EQ(get_load(tenants_[0]->agents(0)), 1);
 }
 
+TEST_F(PlanningTest, MovesAReplicaOnceThePrimaryHasStayedOnItsAgent) {
+  add_nodes_of_each_role(3);
+  create_tenants(1);
+  proto::TenantRecord& tenant = *tenants_.front();
+  ASSERT_OK(place_replicas(make_inventory(), 1, tenant));
+  TenantTraffic& traffic = (*traffic_)[TimelineId(tenant.timeline())];
+  traffic.primary_agent_id = tenant.replica_agents(0);
+  run_planner(plan_balancing);
+  EXPECT_EQ(tenant.replica_agents(0), traffic.primary_agent_id);
+
+  traffic.primary_duration = options_.balance_delay;
+  run_planner(plan_balancing);
+  EXPECT_NE(tenant.replica_agents(0), traffic.primary_agent_id);
+}
+
 }  // namespace
 }  // namespace baton::controller

@@ -264,3 +264,33 @@ def test_terminating_the_agents_backend_causes_no_swap(cluster, load):
     for _ in range(5):
         wait_until(lambda: cluster.query(statement, admin=True), "the agent's connection")
     check_no_swap(cluster, load, term)
+
+
+def test_proposer_without_cpu_time_causes_no_swap(cluster):
+    """As when hundreds of backends are runnable: the proposer gets a tiny share of a core that backends occupy."""
+    tenant = cluster.wait_for_primary()
+    (proposer,) = find_processes(tenant["primary"]["pid"], "proposer")
+    cpus = os.sched_getaffinity(0)
+    spin = "DO $$ BEGIN WHILE clock_timestamp() < statement_timestamp() + '4 s' LOOP END LOOP; END $$"
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(8) as pool:
+        connections = [stack.enter_context(cluster.connect()) for _ in range(8)]
+        pids = [connection.execute("SELECT pg_backend_pid()").fetchone()[0] for connection in connections]
+        for pid in [proposer.pid, *pids]:
+            os.sched_setaffinity(pid, {sorted(cpus)[os.getpid() % len(cpus)]})
+        os.sched_setscheduler(proposer.pid, os.SCHED_IDLE, os.sched_param(0))
+        for pid in pids:
+            os.sched_setscheduler(pid, os.SCHED_BATCH, os.sched_param(0))
+        list(pool.map(lambda connection: connection.execute(spin), connections))
+    assert cluster.query("SELECT baton.get_term()") == [(tenant["term"],)]
+
+
+def test_slow_start_is_not_abandoned(new_cluster):
+    cluster = new_cluster
+    cluster.start(node_options={"agent.start_timeout": "1s"})
+    cluster.query(
+        "BEGIN; ALTER ROLE app CONNECTION LIMIT 9; ALTER ROLE postgres LOGIN; PREPARE TRANSACTION 'slow'", admin=True
+    )
+    cluster.run("tenant", "set", "main", "--rotate-passwords", check=False)
+    # The start now waits for two lock timeouts of 1 s.
+    term = cluster.kill_primary()
+    assert cluster.wait_for_primary(above_term=term)["term"] == term + 1

@@ -1,0 +1,71 @@
+"""A primary leaves a degraded machine, unless every candidate has the same problem."""
+
+import contextlib
+import tempfile
+import time
+from pathlib import Path
+
+import pytest
+
+from faults.degradation import DEGRADATIONS, degrade_node
+from support.cluster import run_program
+from support.load import WriteLoad
+from support.namespaces import needs_namespaces, run_in_namespaces
+from support.waiting import wait_until
+
+pytestmark = needs_namespaces
+MOVE_LIMIT_SECONDS = 5
+AGENT_IDS = ["agent-1", "agent-2", "agent-3"]
+
+
+@pytest.fixture
+def cluster():
+    with run_in_namespaces() as deployment:
+        deployment.create_tenant("main")
+        with WriteLoad(deployment.get_url(), client_count=8, pause=0) as load:
+            # This much WAL saturates 10 Mbit/s.
+            deployment.query("ALTER TABLE write_load ALTER payload SET STORAGE EXTERNAL")
+            load.payload_bytes, load.pause = 10_000, 0.05
+            yield deployment
+        load.check_durability()
+
+
+def check_primary_moves(cluster, tenant):
+    def find_successor():
+        reason = f"reason: {tenant['primary']['agent']} is degraded"
+        lines = [line for agent_id in AGENT_IDS for line in cluster.read_log(agent_id).splitlines()]
+        return [line for line in lines if " main primary-" in line and reason in line]
+
+    start_time = time.monotonic()
+    print(wait_until(find_successor, "a successor", MOVE_LIMIT_SECONDS), f"after {time.monotonic() - start_time:.1f} s")
+    assert cluster.query("SELECT baton.get_term()") == [(tenant["term"] + 1,)]
+
+
+@pytest.mark.parametrize("degradation", DEGRADATIONS)
+def test_primary_leaves_a_slow_network(cluster, degradation):
+    tenant = cluster.wait_for_primary()
+    with degrade_node(cluster.network, tenant["primary"]["agent"], degradation):
+        check_primary_moves(cluster, tenant)
+
+
+def test_primary_leaves_a_slow_disk(request, monkeypatch, tmp_path):
+    library = tmp_path / "slow_disk.so"
+    run_program("cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("slow_disk.c"))
+    monkeypatch.setenv("LD_PRELOAD", str(library))
+    monkeypatch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0")
+    # Other tests keep the real disk busy, and a busy disk does not count as degraded.
+    monkeypatch.setattr(tempfile, "tempdir", "/dev/shm")
+    cluster = request.getfixturevalue("cluster")
+    tenant = cluster.wait_for_primary()
+    (cluster.get_data_directory(tenant["primary"]["agent"]) / "slow-disk").touch()
+    check_primary_moves(cluster, tenant)
+
+
+def test_primary_stays_when_every_candidate_is_degraded(cluster):
+    term = cluster.wait_for_primary()["term"]
+    for degradation in ("megabits=10", "loss=20"):
+        with contextlib.ExitStack() as degradations:
+            for agent_id in AGENT_IDS:
+                degradations.enter_context(degrade_node(cluster.network, agent_id, degradation))
+            time.sleep(MOVE_LIMIT_SECONDS + 1)  # The duration of the fault.
+            assert cluster.get_tenant()["term"] == term, degradation
