@@ -59,6 +59,7 @@ extern "C" {
 #undef vprintf
 #undef vsnprintf
 #undef vsprintf
+#undef FATAL
 #undef IsPowerOf2
 #undef Max
 #undef Min
