@@ -1,5 +1,6 @@
 #include <absl/strings/ascii.h>
 
+#include "catalog/candidates.h"
 #include "cli/commands.h"
 #include "cli/point_in_time.h"
 #include "cli/table.h"
@@ -23,6 +24,7 @@ struct Arguments {
   std::string agent_id;
   proto::TenantOptions options;
   uint32_t shard_count = 0;
+  bool keeps_passwords = false;
   bool is_json = false;
   bool skips_start = false;
   bool rotates_passwords = false;
@@ -107,6 +109,7 @@ Status create_tenant(ClusterClient& cluster, const Arguments& arguments) {
   *request.mutable_options() = arguments.options;
   request.set_shard_count(arguments.shard_count);
   request.set_source_name(arguments.source_name);
+  request.set_keep_passwords(arguments.keeps_passwords);
   if (arguments.branch_point) RETURN_IF_ERROR(set_branch_point(cluster, *arguments.branch_point, request));
   ASSIGN_OR_RETURN(const auto tenant,
                    cluster.call_role<proto::TenantRecord>("controller", request, kControllerTimeout));
@@ -171,7 +174,7 @@ Status swap_primary(ClusterClient& cluster, const Arguments& arguments) {
 
   ASSIGN_OR_RETURN(const auto agents, cluster.list_nodes("agent"));
   std::vector<proto::NodeRecord> candidates;
-  for (const std::string& id : tenant.agents()) {
+  for (const std::string& id : catalog::rank_candidates(tenant)) {
     if (!arguments.agent_id.empty() && id != arguments.agent_id) continue;
     std::ranges::copy_if(agents, std::back_inserter(candidates),
                          [&](const auto& agent) { return agent.node().id() == id; });
@@ -221,6 +224,8 @@ void add_tenant_commands(CLI::App& tenant, CommandLine& command_line) {
   branch->add_option("SOURCE", arguments->source_name)->required();
   branch->add_option("--at", arguments->branch_point, "The branch point (default: now)")
       ->type_name("TIME|LSN");
+  branch->add_flag("--keep-passwords", arguments->keeps_passwords,
+                   "Let the source's passwords open the branch");
   for (CLI::App* command : {create, branch}) {
     add_tenant_options(add_name(command), arguments->options);
     add_settings_option(command, "--set", arguments->options)->allow_extra_args(false);
