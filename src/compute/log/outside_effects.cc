@@ -12,12 +12,14 @@
 extern "C" {
 #include "access/htup_details.h"
 #include "access/xact.h"
+#include "catalog/objectaccess.h"
 #include "catalog/pg_language.h"
 #include "catalog/pg_proc.h"
 #include "catalog/pg_type.h"
 #include "foreign/fdwapi.h"
 #include "storage/proc.h"
 #include "tcop/utility.h"
+#include "utils/fmgroids.h"
 #include "utils/syscache.h"
 }
 
@@ -54,6 +56,7 @@ constexpr std::string_view kLocalLibraries[] = {"amcheck",
 LocalTransactionId foreign_transaction_id = InvalidLocalTransactionId;
 needs_fmgr_hook_type previous_needs_function_hook = nullptr;
 fmgr_hook_type previous_function_hook = nullptr;
+object_access_hook_type previous_access_hook = nullptr;
 ProcessUtility_hook_type previous_utility_hook = nullptr;
 
 void prepare_outside_effect() {
@@ -107,6 +110,23 @@ void handle_function_event(FmgrHookEventType event, FmgrInfo* function, Datum* a
   if (previous_function_hook != nullptr) previous_function_hook(event, function, argument);
 }
 
+/// Built-in functions bypass the function hook. A logical message stays in the WAL if its transaction aborts.
+void handle_object_access(ObjectAccessType access, Oid class_id, Oid object_id, int subobject_id,
+                          void* argument) {
+  if (previous_access_hook != nullptr)
+    previous_access_hook(access, class_id, object_id, subobject_id, argument);
+  if (access == OAT_FUNCTION_EXECUTE && (object_id == F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT_BOOL ||
+                                         object_id == F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA_BOOL)) {
+    log_no_repeat_record();
+  }
+}
+
+bool can_act_outside(const Node* statement) {
+  if (IsA(statement, CopyStmt)) return reinterpret_cast<const CopyStmt*>(statement)->filename != nullptr;
+  return IsA(statement, CreateSubscriptionStmt) || IsA(statement, AlterSubscriptionStmt) ||
+         IsA(statement, DropSubscriptionStmt);
+}
+
 void handle_wrapper_use() {
   foreign_transaction_id = MyProc->vxid.lxid;
   prepare_outside_effect();
@@ -116,8 +136,7 @@ void handle_utility(PlannedStmt* statement, const char* query, bool is_tree_read
                     ProcessUtilityContext context, ParamListInfo parameters, QueryEnvironment* environment,
                     DestReceiver* destination, QueryCompletion* completion) {
   const Node* node = statement->utilityStmt;
-  if (IsA(node, CopyStmt) && reinterpret_cast<const CopyStmt*>(node)->filename != nullptr)
-    prepare_outside_effect();
+  if (can_act_outside(node)) prepare_outside_effect();
   // The records of two-phase transactions have no room for a trailer. This one precedes them in the WAL.
   if (IsA(node, TransactionStmt) && reinterpret_cast<const TransactionStmt*>(node)->gid != nullptr)
     log_no_repeat_record();
@@ -131,6 +150,7 @@ void init_outside_effects() {
   previous_needs_function_hook = std::exchange(needs_fmgr_hook, needs_function_hook);
   previous_function_hook = std::exchange(fmgr_hook, handle_function_event);
   previous_utility_hook = std::exchange(ProcessUtility_hook, handle_utility);
+  previous_access_hook = std::exchange(object_access_hook, handle_object_access);
   fdw_use_hook = handle_wrapper_use;
 }
 

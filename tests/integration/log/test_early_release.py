@@ -1,0 +1,157 @@
+"""A commit releases its locks before it is durable, and no client observes it until then."""
+
+import contextlib
+import signal
+import socket
+
+import psutil
+import pytest
+
+from support.computes import connect_to_compute
+from support.libpq_requests import has_result, read_error, read_result, send_query
+from support.processes import find_processes, kill_tree, resume_processes, send_signal
+from support.storage import get_value
+from support.waiting import wait_until
+
+# A reply that was wrongly released arrives within this many seconds.
+HOLD_TIME = 0.2
+SEQUENTIAL_SCAN = "SELECT count(*) FROM items WHERE id + 0 = 1"
+INDEX_SCAN = "SELECT count(value) FROM items WHERE id = 1"
+PARALLEL_SCAN = "SELECT count_in_worker()"
+PRUNE = "VACUUM (INDEX_CLEANUP off, TRUNCATE off) items"
+VACUUM = "VACUUM (INDEX_CLEANUP on, TRUNCATE off) items"
+
+
+@pytest.fixture
+def connect(shared_cluster):
+    shared_cluster.query(
+        f"""DROP TABLE IF EXISTS items, others;
+            CREATE TABLE items (id int PRIMARY KEY, value int) WITH (autovacuum_enabled = off);
+            INSERT INTO items VALUES (1, 0), (2, 0);
+            CREATE TABLE others AS SELECT 1 AS id;
+            CREATE OR REPLACE FUNCTION count_in_worker() RETURNS bigint LANGUAGE plpgsql SET debug_parallel_query = on
+              AS $$ BEGIN RETURN ({SEQUENTIAL_SCAN}); END $$"""
+    )
+    with contextlib.ExitStack() as stack:
+
+        def open_connection(**options):
+            connection = stack.enter_context(contextlib.closing(shared_cluster.connect(**options)))
+            connection.execute("SET enable_seqscan = off; SET enable_bitmapscan = off; SET jit = off")
+            return connection
+
+        yield open_connection
+
+
+@contextlib.contextmanager
+def stall_log(cluster):
+    """Stops all flushes while term checks pass and no swap can start. Yields the postmaster's process id."""
+    postmaster_pid = cluster.wait_for_primary()["primary"]["pid"]
+    processes = [psutil.Process(node["pid"]) for node in cluster.list_nodes("agent")]
+    processes += find_processes(postmaster_pid, "baton proposer")
+    send_signal(processes, signal.SIGSTOP)
+    try:
+        yield postmaster_pid
+    finally:
+        resume_processes(processes[::-1])
+
+
+def start_commit(writer, observer, xid, query="COMMIT"):
+    send_query(writer, query)
+    statement = f"SELECT pg_visible_in_snapshot('{xid}', pg_current_snapshot())"
+    wait_until(lambda: get_value(observer, statement), "the transaction to end")
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        [SEQUENTIAL_SCAN, SEQUENTIAL_SCAN, PARALLEL_SCAN, PRUNE, SEQUENTIAL_SCAN, INDEX_SCAN, INDEX_SCAN],
+        [VACUUM, INDEX_SCAN],
+    ],
+    ids=["hint_bits_and_pruning", "index_vacuum"],
+)
+def test_no_reader_misses_a_row_whose_deletion_is_lost(shared_cluster, connect, statements):
+    writer, observer, *readers = [connect() for _ in range(len(statements) + 2)]
+    writer.execute("BEGIN; DELETE FROM items WHERE id = 1")
+    xid = get_value(writer, "SELECT pg_current_xact_id()")
+    with stall_log(shared_cluster) as postmaster_pid:
+        start_commit(writer, observer, xid)
+        assert get_value(observer, "SELECT id FROM others") == 1
+        for reader, statement in zip(readers, statements):
+            send_query(reader, statement)
+            assert not has_result(reader, HOLD_TIME), statement
+        send_query(observer, f"SELECT pg_xact_status('{xid}')")
+        assert not has_result(observer, HOLD_TIME) and not has_result(writer, 0)
+        kill_tree(postmaster_pid)
+
+    assert read_error(writer)[0] == "40001"
+    assert read_result(observer).get_value(0, 0) == b"aborted"
+    for reader, statement in zip(readers, statements):
+        if statement.startswith("SELECT"):
+            assert read_result(reader).get_value(0, 0) == b"1"
+
+
+def test_updates_of_one_row_do_not_wait_for_each_others_flush(shared_cluster, connect):
+    observer, *writers = [connect() for _ in range(4)]
+    xids = []
+    for writer in writers:
+        writer.execute("BEGIN")
+        xids.append(get_value(writer, "SELECT pg_current_xact_id()"))
+    with stall_log(shared_cluster):
+        for writer, xid in zip(writers, xids):
+            start_commit(writer, observer, xid, "UPDATE items SET value = value + 1 WHERE id = 1; COMMIT")
+        flush_lsn = get_value(observer, "SELECT pg_current_wal_flush_lsn()")
+        send_query(observer, f"SELECT baton.get_session_lsn() > '{flush_lsn}'")
+        assert not any(has_result(connection, HOLD_TIME) for connection in [observer, *writers])
+    assert read_result(observer).get_value(0, 0) == b"t"
+    assert shared_cluster.query("SELECT value FROM items WHERE id = 1") == [(len(writers),)]
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT dblink_exec('host=127.0.0.1 port={port}', 'SELECT')",
+        "SELECT * FROM remote_items",
+        "COPY others TO PROGRAM 'bash -c \"read < /dev/tcp/127.0.0.1/{port}\"'",
+    ],
+    ids=["dblink", "foreign_table", "program"],
+)
+def test_outside_effect_waits_for_the_log_and_is_not_repeated(shared_cluster, connect, statement):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+        shared_cluster.query(
+            f"""CREATE EXTENSION IF NOT EXISTS dblink; CREATE EXTENSION IF NOT EXISTS postgres_fdw;
+                DROP SERVER IF EXISTS remote CASCADE;
+                CREATE SERVER remote FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '{port}');
+                CREATE USER MAPPING FOR PUBLIC SERVER remote;
+                CREATE FOREIGN TABLE remote_items (id int) SERVER remote""",
+            admin=True,
+        )
+        connection = connect(admin=True)
+        with stall_log(shared_cluster):
+            send_query(connection, statement.format(port=port))
+            listener.settimeout(HOLD_TIME)
+            with pytest.raises(TimeoutError):
+                listener.accept()
+        listener.settimeout(60)
+        with listener.accept()[0]:
+            shared_cluster.kill_primary()
+        assert read_error(connection)[0] == "08007"
+
+
+def test_commit_whose_reply_is_lost_gets_its_result_from_the_log(shared_cluster, connect):
+    writer = connect()
+    primary = shared_cluster.wait_for_primary()["primary"]
+    with contextlib.closing(connect_to_compute(shared_cluster, primary)) as observer:
+        observer.execute("BEGIN; LOCK items")
+        send_query(
+            writer,
+            "UPDATE items SET value = value + 7 WHERE id = 1 RETURNING set_config('app.value', value::text, false)",
+        )
+        wait_until(lambda: get_value(observer, "SELECT count(*) FROM pg_locks WHERE NOT granted"), "the update to wait")
+        send_signal(find_processes(primary["pid"], "baton gateway"), signal.SIGSTOP)
+        observer.execute("ROLLBACK")
+        wait_until(lambda: get_value(observer, "SELECT value FROM items WHERE id = 1") == 7, "the update to commit")
+        assert not has_result(writer, 0)
+        kill_tree(primary["pid"])
+    assert read_result(writer).get_value(0, 0) == b"7" and read_result(writer) is None
+    assert writer.execute("SELECT value, current_setting('app.value') FROM items WHERE id = 1").fetchall() == [(7, "7")]
