@@ -1,5 +1,6 @@
 #include "wal/baton_records.h"
 #include "wal/ingest/record_effects.h"
+#include "wal/request_record.h"
 
 namespace baton::wal {
 namespace {
@@ -20,6 +21,7 @@ void RecordEffects::apply_xlog_record() {
     case XLOG_CHECKPOINT_ONLINE:
       return apply_online_checkpoint();
     case XLOG_NOOP:
+      if (find_session_key(record_)) return;
       return apply_xid_reservation();
     case XLOG_NEXTOID:
       get_counters().nextOid = reader_.read_value<Oid>();
