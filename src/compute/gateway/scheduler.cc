@@ -133,6 +133,8 @@ TimePoint Scheduler::dispatch_sessions(TimePoint now) {
   TimePoint next_time = TimePoint::max();
   is_saturated_ = false;
   if (is_paused_) return next_time;
+  // At the backend limit, the smallest pool gets the next free slot.
+  std::ranges::sort(active_pools_, {}, [](const Pool* pool) { return pool->backend_indexes.size(); });
   std::erase_if(active_pools_, [&](Pool* pool) {
     remove_claimed_sessions(*pool);
     const auto has_expired_session = [&] {

@@ -1,0 +1,185 @@
+#include "compute/gateway/scheduler.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+namespace baton::compute::gateway {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+using testing::SizeIs;
+
+constexpr size_t kSessionCount = 1000;
+constexpr Scheduler::Limits kLimits = {.core_count = 2, .max_backend_count = 6};
+constexpr Duration kTimeout = 5s;
+
+/// Plays the gateway and the backends.
+class SchedulerTest : public testing::Test, public Scheduler::Host {
+ protected:
+  bool start_backend(uint32_t backend_index) override {
+    starting_backends.push_back(backend_index);
+    return true;
+  }
+  void send_command(uint32_t backend_index, Command command) override { commands[backend_index] = command; }
+  bool is_backend_blocked(uint32_t backend_index) override { return blocked_backends.contains(backend_index); }
+  void reject_session(uint32_t session_index, std::string_view error_response) override {
+    rejections[session_index] = error_response;
+  }
+
+  void enqueue_sessions(uint32_t pool_index, size_t session_count) {
+    for (size_t count = 0; count < session_count; ++count) {
+      scheduler.enqueue_session(pool_index, next_session_index++, now, kTimeout);
+    }
+  }
+
+  std::optional<uint32_t> claim_session(uint32_t backend_index) {
+    const auto session_index = pools[backends[backend_index].pool_index].run_queue.pop_index();
+    session_index ? scheduler.handle_progress(backend_index, now) : scheduler.handle_idle(backend_index, now);
+    return session_index;
+  }
+
+  /// Dispatches after `delay`. Each backend that this starts claims a session.
+  TimePoint advance_time(Duration delay = 1ms) {
+    now += delay;
+    const TimePoint next_time = scheduler.dispatch_sessions(now);
+    for (const uint32_t index : std::exchange(starting_backends, {})) claim_session(index);
+    return next_time;
+  }
+
+  void grow_to_backend_limit() {
+    for (uint32_t index = 0; index < kLimits.max_backend_count; ++index) blocked_backends.insert(index);
+    for (size_t count = 0; count < kLimits.max_backend_count; ++count) advance_time();
+    ASSERT_EQ(get_backend_count(), kLimits.max_backend_count);
+  }
+
+  size_t get_backend_count() { return scheduler.get_backend_indexes().size(); }
+
+  GatewaySlot gateway{};
+  std::vector<SessionSlot> sessions{kSessionCount};
+  std::vector<PoolSlot> pools{8};
+  std::vector<BackendSlot> backends{kLimits.max_backend_count};
+  Scheduler scheduler{*this, {&gateway, sessions, pools, backends}, kLimits};
+  uint32_t pool = scheduler.acquire_pool({"main", "app", 16384});
+  TimePoint now = TimePoint() + 1h;
+  uint32_t next_session_index = 0;
+  std::vector<uint32_t> starting_backends;
+  std::set<uint32_t> blocked_backends;
+  std::map<uint32_t, Command> commands;
+  std::map<uint32_t, std::string> rejections;
+};
+
+TEST_F(SchedulerTest, ServesLongQueueInOrderWithOneBackendPerCore) {
+  enqueue_sessions(pool, kSessionCount);
+  advance_time();
+  EXPECT_TRUE(scheduler.dispatch_sessions(now) > now && scheduler.is_saturated());
+  for (uint32_t index = kLimits.core_count; index < kSessionCount; ++index) {
+    ASSERT_EQ(claim_session(index % kLimits.core_count), index);
+    advance_time(50us);
+  }
+  EXPECT_EQ(get_backend_count(), kLimits.core_count);
+  EXPECT_THAT(commands, IsEmpty());
+}
+
+TEST_F(SchedulerTest, WakesMostRecentlyUsedBackendAtOnce) {
+  enqueue_sessions(pool, 2);
+  advance_time();
+  claim_session(1);
+  claim_session(0);
+  enqueue_sessions(pool, 1);
+  advance_time(0ms);
+  EXPECT_THAT(commands, ElementsAre(Pair(0, Command::kRun)));
+}
+
+TEST_F(SchedulerTest, ReplacesBlockedBackend) {
+  enqueue_sessions(pool, 10);
+  advance_time();
+  blocked_backends = {0};
+  advance_time();
+  EXPECT_EQ(get_backend_count(), 3);
+}
+
+TEST_F(SchedulerTest, ShortRequestDoesNotWaitForLongOnes) {
+  enqueue_sessions(pool, 2);
+  advance_time();
+  advance_time(Scheduler::kLongRequestTime);
+  enqueue_sessions(pool, 1);
+  advance_time(0ms);
+  EXPECT_EQ(get_backend_count(), 3);
+}
+
+TEST_F(SchedulerTest, SurplusBackendsYieldWhenTheyRunAgain) {
+  enqueue_sessions(pool, 20);
+  grow_to_backend_limit();
+  blocked_backends.clear();
+  advance_time();
+  EXPECT_THAT(commands, ElementsAre(Pair(4, Command::kYield), Pair(5, Command::kYield)));
+}
+
+TEST_F(SchedulerTest, RejectsOnlyExpiredSessionsAtBackendLimit) {
+  enqueue_sessions(pool, 7);
+  grow_to_backend_limit();
+  advance_time(kTimeout / 2);
+  enqueue_sessions(pool, 1);
+  advance_time(kTimeout / 2);
+  EXPECT_THAT(rejections, ElementsAre(Pair(6, "")));
+  EXPECT_EQ(claim_session(0), 7);
+}
+
+TEST_F(SchedulerTest, BusyPoolGivesBackendUpForStarvedPool) {
+  enqueue_sessions(pool, 20);
+  grow_to_backend_limit();
+  const uint32_t other_pool = scheduler.acquire_pool({"main", "admin", 10});
+  enqueue_sessions(other_pool, 1);
+  advance_time();
+  ASSERT_EQ(commands[3], Command::kYield);
+  scheduler.handle_idle(3, now);
+  ASSERT_EQ(commands[3], Command::kExit);
+  scheduler.handle_exit(3, "", now);
+  advance_time();
+  EXPECT_EQ(backends[3].pool_index, other_pool);
+}
+
+TEST_F(SchedulerTest, RetriesTemporaryStartFailureAndReportsPermanentOne) {
+  enqueue_sessions(pool, 1);
+  scheduler.dispatch_sessions(now);
+  scheduler.handle_exit(0, "", now);
+  scheduler.dispatch_sessions(now + 1ms);
+  EXPECT_THAT(starting_backends, SizeIs(1));
+  now += Scheduler::kStartRetryDelay;
+  scheduler.dispatch_sessions(now);
+  EXPECT_THAT(starting_backends, SizeIs(2));
+  scheduler.handle_exit(0, "the database does not exist", now);
+  EXPECT_THAT(rejections, ElementsAre(Pair(0, "the database does not exist")));
+}
+
+TEST_F(SchedulerTest, PauseWithdrawsExactlyTheUnclaimedSessions) {
+  enqueue_sessions(pool, 4);
+  advance_time();
+  scheduler.set_paused(true);
+  EXPECT_FALSE(scheduler.is_withdrawn(1));
+  EXPECT_TRUE(scheduler.is_withdrawn(2));
+  advance_time();
+  EXPECT_EQ(claim_session(0), std::nullopt);
+  scheduler.set_paused(false);
+  advance_time();
+  EXPECT_EQ(claim_session(0), 2);
+  EXPECT_EQ(claim_session(0), 3);
+}
+
+TEST_F(SchedulerTest, IdlePoolShrinksToOneBackendAndNeedsNoTimer) {
+  enqueue_sessions(pool, 2);
+  advance_time();
+  claim_session(0);
+  claim_session(1);
+  EXPECT_EQ(advance_time(Scheduler::kIdleTimeout), TimePoint::max());
+  EXPECT_THAT(commands, ElementsAre(Pair(0, Command::kExit)));
+  scheduler.release_pool(pool);
+  advance_time();
+  EXPECT_EQ(commands[1], Command::kExit);
+}
+
+}  // namespace
+}  // namespace baton::compute::gateway
