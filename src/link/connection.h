@@ -20,6 +20,8 @@ class Connection {
   static StatusOr<Connection> connect(std::string_view address, proto::link::Hello hello);
   /// Takes a socket whose preamble has been read. The caller still checks the token in Hello.
   static StatusOr<Connection> accept(FileDescriptor socket, const std::vector<std::string>& tokens);
+  /// Call it once the token is checked. The state of a moving session can be large.
+  void allow_large_messages() { channel_.allow_large_frames(); }
 
   [[nodiscard]] int get_descriptor() const { return channel_.get_descriptor(); }
 

@@ -23,6 +23,9 @@ class Channel {
   /// Returns the server's end of a connection. An encrypted one needs one of `credentials`.
   static StatusOr<Channel> accept(FileDescriptor socket, std::vector<Credential> credentials);
 
+  /// An accepted channel takes frames of kMaxRequestBytes until this call, and of kMaxReplyBytes afterwards.
+  void allow_large_frames() { reader_.set_max_frame_bytes(kMaxReplyBytes); }
+
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
   [[nodiscard]] size_t get_pending_output_bytes() const {
     return plaintext_.size() + output_.size() - sent_bytes_;

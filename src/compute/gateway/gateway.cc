@@ -152,6 +152,7 @@ Status Gateway::handle_hello(Link& link, const link::Message& message) {
       }
     }
   }
+  link.connection.allow_large_messages();
   link.phase = LinkPhase::kRetiringLinks;
   finish_retirement(link);
   return OkStatus();

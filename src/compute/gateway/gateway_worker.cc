@@ -2,6 +2,7 @@
 
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 
 #include "common/scheduling.h"
 #include "compute/gateway/connection_routing.h"
@@ -52,6 +53,11 @@ extern "C" PGDLLEXPORT void baton_run_gateway(Datum /*argument*/) {
   prctl(PR_SET_PDEATHSIG, SIGTERM);
   BackgroundWorkerUnblockSignals();
   request_short_time_slice();
+  // Each pooled backend takes a descriptor.
+  if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
   Gateway gateway({.core_count = get_core_count(), .max_backend_count = get_max_backend_count()});
   while (!ShutdownRequestPending) gateway.run_iteration();
 }

@@ -34,6 +34,8 @@ constexpr int kMaxConsecutiveTransactionCount = 16;
 
 /// The number of transactions that the claimed session has started.
 int transaction_count = 0;
+/// An error in an interrupt handler can unwind that wait, which must then continue.
+bool is_awaiting_command = false;
 
 RunQueue& get_run_queue() { return shared_state.pools[own_backend->pool_index].run_queue; }
 
@@ -137,10 +139,11 @@ void process_idle_interrupts() {
 }
 
 void wait_for_run_command() {
-  DoingCommandRead = true;
+  is_awaiting_command = DoingCommandRead = true;
   wait_for_client(
       [] { return own_backend->command == Command::kRun || own_backend->command == Command::kExit; });
   if (own_backend->command.exchange(Command::kNone) == Command::kExit) proc_exit(0);
+  is_awaiting_command = false;
   process_idle_interrupts();
 }
 
@@ -156,40 +159,52 @@ void release_session(Pin pin) {
 void claim_session() {
   process_idle_interrupts();
   std::optional<uint32_t> index;
+  Urgency urgency = Urgency::kWithinPollInterval;
   while (own_backend->command == Command::kYield || !(index = get_run_queue().pop_index())) {
     queue_event(EventKind::kIdle);
     publish_events(get_run_queue().is_empty() ? Urgency::kImmediate : Urgency::kWithinPollInterval);
     wait_for_run_command();
+    // The gateway reads the claim before it next acts on the session.
+    urgency = Urgency::kNone;
   }
   claimed_session = &shared_state.sessions[*index];
   queue_event(EventKind::kClaimed, *index);
-  publish_events(Urgency::kWithinPollInterval);
+  publish_events(urgency);
   set_reported_pin(Pin::kNone);
   transaction_count = 0;
 }
 
-/// Claims sessions until one is attached.
-void attach_next_session() {
-  while (claimed_session == nullptr) {
-    claim_session();
-    MemoryContextSwitchTo(MessageContext);
-    // As during PostgreSQL's own login, an error is FATAL. No frame is unwound.
-    ExitOnAnyError = true;
-    if (claimed_session->is_terminated) {
-      release_session(Pin::kNone);
-    } else if (claimed_session->task == SessionTask::kServe) {
-      session::attach_session(claimed_session->handle);
-    } else if (claimed_session->task == SessionTask::kOpen) {
-      open_claimed_session();
-    } else {
+void start_task() {
+  if (claimed_session->is_terminated) return release_session(Pin::kNone);
+  switch (claimed_session->task) {
+    case SessionTask::kServe:
+      return session::attach_session(claimed_session->handle);
+    case SessionTask::kOpen:
+      return open_claimed_session();
+    case SessionTask::kReadLogin:
       answer_get_login();
       release_session(Pin::kNone);
       // This backend never returns to PostgreSQL's main loop.
       MemoryContextReset(MessageContext);
-    }
-    ExitOnAnyError = false;
   }
-  MemoryContextSwitchTo(MessageContext);
+}
+
+/// Claims sessions until one is attached. As during PostgreSQL's own login, an error is FATAL.
+void attach_next_session() {
+  while (claimed_session == nullptr) {
+    claim_session();
+    MemoryContextSwitchTo(MessageContext);
+    PG_TRY();
+    start_task();
+    PG_CATCH();
+    MemoryContextSwitchTo(MessageContext);
+    ErrorData* error = CopyErrorData();
+    FlushErrorState();
+    error->elevel = FATAL;
+    ThrowErrorData(error);
+    PG_END_TRY();
+    MemoryContextSwitchTo(MessageContext);
+  }
 }
 
 bool should_continue_session() {
@@ -199,6 +214,10 @@ bool should_continue_session() {
 }
 
 bool prepare_command() {
+  if (is_awaiting_command) {
+    publish_events(Urgency::kWithinPollInterval);
+    wait_for_run_command();
+  }
   if (claimed_session != nullptr && claimed_session->is_in_request) return false;
   if (claimed_session != nullptr && !IsTransactionOrTransactionBlock()) {
     ++transaction_count;

@@ -196,6 +196,7 @@ TimePoint Scheduler::adjust_backends(Pool& pool, TimePoint now) {
     }
   }
   is_saturated_ |= load.running_count > 0 && pool.queue.size() >= 2 * limits_.core_count;
+  if (load.waking_count >= pool.queue.size()) return now + kLongRequestTime;
   // Backends do not report that they block, so the load is sampled. A stalled pool is sampled less often.
   return now + (load.running_count > 0 ? kWakeDelay : std::clamp<Duration>(wait_time / 4, 1ms, 20ms));
 }

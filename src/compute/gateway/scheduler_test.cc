@@ -24,7 +24,9 @@ class SchedulerTest : public testing::Test, public Scheduler::Host {
     return true;
   }
   void send_command(uint32_t backend_index, Command command) override { commands[backend_index] = command; }
-  bool is_backend_blocked(uint32_t backend_index) override { return blocked_backends.contains(backend_index); }
+  bool is_backend_blocked(uint32_t backend_index) override {
+    return blocked_backends.contains(backend_index);
+  }
   void reject_session(uint32_t session_index, std::string_view error_response) override {
     rejections[session_index] = error_response;
   }

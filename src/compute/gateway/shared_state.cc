@@ -47,6 +47,7 @@ void init_shared_state(size_t session_count, size_t backend_count) {
 }
 
 void wake_gateway(Urgency urgency) {
+  if (urgency == Urgency::kNone) return;
   std::atomic<GatewayMode>& mode = shared_state.gateway->mode;
   const GatewayMode observed_mode = mode.load();
   if (observed_mode == GatewayMode::kRunning ||

@@ -123,7 +123,7 @@ inline SharedState shared_state;
 /// Call it from _PG_init.
 void init_shared_state(size_t session_count, size_t backend_count);
 
-enum class Urgency : uint8_t { kWithinPollInterval, kImmediate };
+enum class Urgency : uint8_t { kNone, kWithinPollInterval, kImmediate };
 
 /// Makes the gateway read the events that have been written. Safe in a signal handler.
 void wake_gateway(Urgency urgency);

@@ -31,8 +31,8 @@ def read_status_number(pid, field):
 
 
 @contextlib.contextmanager
-def open_sessions(cluster, session_count, tenant="main"):
-    url = cluster.get_url(tenant)
+def open_sessions(cluster, session_count, tenant="main", admin=False):
+    url = cluster.get_url(tenant, admin=admin)
     with ThreadPoolExecutor(8) as pool, contextlib.ExitStack() as stack:
         sessions = list(pool.map(lambda _: psycopg.connect(url, autocommit=True), range(session_count)))
         for session in sessions:
@@ -83,7 +83,9 @@ def test_lock_holder_and_short_requests_pass_blocked_sessions(shared_cluster):
 
 
 def test_request_at_backend_limit_waits_then_gets_53300(shared_cluster, small_tenant):
-    with open_sessions(shared_cluster, BACKEND_LIMIT + 3, small_tenant) as (refused, canceled, delayed, *holders):
+    # The agent's own connections would lower the limit of another role.
+    with open_sessions(shared_cluster, BACKEND_LIMIT + 3, small_tenant, admin=True) as sessions:
+        refused, canceled, delayed, *holders = sessions
         for holder in holders:
             holder.execute("BEGIN")
         with pytest.raises(psycopg.OperationalError, match="no backend became free"):
