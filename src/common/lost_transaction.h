@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string_view>
 
 // How a proxy and a compute continue a session whose open transaction ended with an earlier compute.
@@ -12,5 +13,9 @@ inline constexpr std::string_view kLostTransactionQuery = "BEGIN; SET LOCAL bato
 inline constexpr std::string_view kLostTransactionParameter = "baton.lost_transaction";
 inline constexpr char kLostTransactionMessage[] =
     "the transaction was rolled back because its compute was replaced; it can be repeated";
+
+/// A replica cannot log that a request has had an effect outside the database. A proxy therefore gives the
+/// requests that it repeats there numbers below this one, and the replica allows them no such effect.
+inline constexpr uint64_t kFirstNewReplicaRequestNumber = uint64_t{1} << 32;
 
 }  // namespace baton

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "common/bytes.h"
+#include "link/codec.h"
 #include "protocol/keeper.pb.h"
 #include "proxy/login/startup_packet.h"
 #include "proxy/session/client_session.h"
@@ -66,6 +67,26 @@ std::vector<std::string> make_frames() {
   rpc::append_frame(bytes, rpc::FrameKind::kRequest, 1, append, {"payload"});
   rpc::append_error_frame(bytes, 1, absl::UnavailableError("cause"));
   return {bytes};
+}
+
+bool parse_link_batch(std::string_view input) {
+  for (std::string_view rest = input; !rest.empty();) {
+    const auto message = link::take_message(rest);
+    if (!message.ok()) return false;
+    check_bounds(message->body, input);
+    if (const auto reply = link::parse_reply(message->body); reply.ok())
+      check_bounds(reply->bytes, message->body);
+    if (const auto update = link::parse_state_update(message->body); update.ok())
+      check_bounds(update->value.value_or(update->key), message->body);
+  }
+  return true;
+}
+
+std::vector<std::string> make_link_batches() {
+  std::string batch;
+  link::append_state_update(batch, 1, {"key", "value"});
+  link::append_reply(batch, 1, {.is_ready_for_query = true, .bytes = "reply"});
+  return {batch};
 }
 
 bool parse_packet(std::string_view input) {
@@ -149,6 +170,7 @@ std::vector<std::string> make_sessions() {
 }  // namespace
 
 const Target kRpcFrameTarget = {parse_frames, make_frames};
+const Target kLinkBatchTarget = {parse_link_batch, make_link_batches};
 const Target kStartupPacketTarget = {parse_packet, make_packets};
 const Target kSessionMessageTarget = {track_session, make_sessions};
 

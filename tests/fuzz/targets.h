@@ -17,6 +17,7 @@ struct Target {
 };
 
 extern const Target kRpcFrameTarget;
+extern const Target kLinkBatchTarget;
 extern const Target kStartupPacketTarget;
 extern const Target kSessionMessageTarget;
 extern const Target kJournalTarget;
@@ -28,6 +29,7 @@ extern const Target kWalRecordTarget;
 extern const Target kRequestRecordTarget;
 
 inline const std::map<std::string, const Target*> kTargets = {{"rpc_frame", &kRpcFrameTarget},
+                                                              {"link_batch", &kLinkBatchTarget},
                                                               {"startup_packet", &kStartupPacketTarget},
                                                               {"session_message", &kSessionMessageTarget},
                                                               {"journal", &kJournalTarget},

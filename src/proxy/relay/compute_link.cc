@@ -264,7 +264,8 @@ void ComputeLink::handle_tick(Duration elapsed) {
     outage_time_ = {};
     return;
   }
-  if (primary_->is_fenced() && (fenced_time_ += elapsed) >= kLateHandoverTimeout)
+  if (primary_->is_fenced()) fenced_time_ += elapsed;
+  if (fenced_time_ >= kLateHandoverTimeout)
     close(absl::AbortedError("the primary was replaced"));
   // A commit can wait for a quorum long after its own term check passed, so outages need their own probes.
   outage_time_ += elapsed;

@@ -94,9 +94,13 @@ void ClientSession::attach(uint64_t session_key, consensus::TermCheck* term_chec
   send_credit_bytes_ = parameters_.window_bytes;
   input_base_offset_ = requests_.get_sent_offset();
   if (primary_ != nullptr) last_ticket_ = term_check_->request_ticket(*primary_);
+  has_failed_transaction_request_ = view_.is_in_transaction() && !view_.is_repeatable();
+  if (!can_write_) {
+    request_number_ = kFirstNewReplicaRequestNumber - requests_.count_repeated_requests() -
+                      (has_failed_transaction_request_ ? 1 : 0);
+  }
   output_.send_open(request_number_, state_.get_entries());
 
-  has_failed_transaction_request_ = view_.is_in_transaction() && !view_.is_repeatable();
   if (has_failed_transaction_request_) {
     const std::string query = encode_message(frontend::kQuery, std::string(kLostTransactionQuery) + '\0');
     input_base_offset_ -= query.size();

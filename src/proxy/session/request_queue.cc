@@ -67,9 +67,14 @@ void RequestQueue::mark_sent(size_t size_bytes, Lsn start_lsn) {
        ++sent_count_) {
     Request& request = requests_[sent_count_];
     request.start_lsn = start_lsn;
+    request.was_sent = true;
     request.was_complete_when_sent = request.terminator != 0;
   }
   trim_buffer();
+}
+
+size_t RequestQueue::count_repeated_requests() const {
+  return std::ranges::count_if(requests_, &Request::was_sent);
 }
 
 void RequestQueue::mark_answered(uint64_t consumed_offset) {

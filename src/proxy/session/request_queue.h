@@ -26,6 +26,7 @@ class RequestQueue {
     /// The type of the last message; 0 while the request is incomplete.
     char terminator = 0;
     bool has_named_parse = false;
+    bool was_sent = false;
     bool was_complete_when_sent = false;
   };
 
@@ -46,6 +47,8 @@ class RequestQueue {
   [[nodiscard]] size_t get_unanswered_count() const { return requests_.size() - answered_count_; }
   /// Whether at least one byte of an unanswered request is sent.
   [[nodiscard]] bool has_sent_request() const { return sent_count_ > answered_count_; }
+  /// Returns how many requests were sent before a rewind.
+  [[nodiscard]] size_t count_repeated_requests() const;
   /// Whether a CopyDone or CopyFail follows the last statement.
   [[nodiscard]] bool has_copy_end() const { return has_copy_end_; }
 

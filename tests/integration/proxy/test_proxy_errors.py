@@ -10,7 +10,6 @@ import pytest
 
 from support.libpq_requests import read_error, read_idle_error, send_query, start_sleeping_query
 from support.processes import freeze_tree, kill_tree, resume_processes
-from support.waiting import wait_until
 from support.wire import request_session
 
 SHORT_WAIT_LIMIT = {"proxy.wait_limit": "3s"}
