@@ -1,6 +1,7 @@
 """Protocol messages for the cases that no driver produces, or whose SQLSTATE no driver reports."""
 
 import base64
+import functools
 import hashlib
 import hmac
 import socket
@@ -10,10 +11,13 @@ from psycopg.conninfo import conninfo_to_dict
 
 PROTOCOL_VERSION = 3 << 16
 CANCEL_REQUEST_CODE = 80877102
+derive_key = functools.cache(hashlib.pbkdf2_hmac)
 
 
 def connect_to_proxy(cluster, port_offset=0):
-    return socket.create_connection((cluster.host, cluster.base_port + port_offset))
+    client = socket.create_connection((cluster.host, cluster.base_port + port_offset))
+    client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return client
 
 
 def encode_packet(code, body):
@@ -29,9 +33,16 @@ def encode_message(message_type, body):
     return message_type + struct.pack("!I", 4 + len(body)) + body
 
 
+def read_bytes(client, size):
+    data = b""
+    while len(data) < size and (piece := client.recv(size - len(data))):
+        data += piece
+    return data
+
+
 def read_message(client):
-    message_type, length = struct.unpack("!cI", client.recv(5, socket.MSG_WAITALL))
-    return message_type, client.recv(length - 4, socket.MSG_WAITALL)
+    message_type, length = struct.unpack("!cI", read_bytes(client, 5))
+    return message_type, read_bytes(client, length - 4)
 
 
 def read_refusal(client):
@@ -60,7 +71,7 @@ def log_in(client, url):
     )
     server_first = read_message(client)[1][4:]
     nonce, salt, iteration_count = (attribute[2:] for attribute in server_first.split(b","))
-    salted_password = hashlib.pbkdf2_hmac(
+    salted_password = derive_key(
         "sha256", parameters["password"].encode(), base64.b64decode(salt), int(iteration_count)
     )
     client_key = hmac.digest(salted_password, b"Client Key", "sha256")

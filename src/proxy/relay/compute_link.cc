@@ -265,8 +265,7 @@ void ComputeLink::handle_tick(Duration elapsed) {
     return;
   }
   if (primary_->is_fenced()) fenced_time_ += elapsed;
-  if (fenced_time_ >= kLateHandoverTimeout)
-    close(absl::AbortedError("the primary was replaced"));
+  if (fenced_time_ >= kLateHandoverTimeout) close(absl::AbortedError("the primary was replaced"));
   // A commit can wait for a quorum long after its own term check passed, so outages need their own probes.
   outage_time_ += elapsed;
   if (!primary_->is_confirmed(probe_ticket_)) return;

@@ -181,6 +181,7 @@ void RelayLoop::transfer_connection(ClientConnection& connection) {
   if (transfer == transfers_.end() || !transfer->second.target->is_open) return;
   const LinkPtr target = transfer->second.target;
   if (--transfer->second.remaining_count == 0) transfers_.erase(transfer);
+  transfer_counter_.Increment();
   session.handle_handover();
   link->remove_connection(connection);
   connection.leave_loop();

@@ -88,6 +88,8 @@ class RelayLoop {
   std::map<TimelineId, std::string> abandoned_timelines_;
   DrainPhase drain_phase_ = DrainPhase::kNone;
   std::string drain_cause_;
+  prometheus::Counter& transfer_counter_ = metrics::get_counter(
+      "baton_proxy_session_transfers_total", "Sessions that moved to another relay thread.");
 
   std::atomic<double> utilization_ = 0;
   std::atomic<bool> has_tasks_ = false;

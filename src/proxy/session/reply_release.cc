@@ -62,7 +62,9 @@ void ClientSession::release_first_chunk() {
   if (phase_ == Phase::kClosed || is_interrupted_) return held_chunks_.clear();
   held_start_ += consumed_bytes;
   released_bytes_ = bytes.size() - consumed_bytes;
-  portability_ = chunk.portability;
+  // Until a compute has restored the session, its reports do not cover the session's state.
+  portability_ =
+      setup_step_ == SetupStep::kDone ? chunk.portability : std::max(portability_, chunk.portability);
   if (!chunk.state_changes.empty()) view_.mark_state_reported();
   for (StateChange& change : chunk.state_changes) state_.add_change(std::move(change));
 

@@ -8,7 +8,9 @@ import psycopg
 import pytest
 from psycopg.pq import ExecStatus, TransactionStatus
 
+from faults.network import run_command
 from support.libpq_requests import has_result, read_error, read_idle_error, read_result, send_query
+from support.namespaces import needs_namespaces, run_in_namespaces
 from support.processes import find_processes, freeze_tree, resume_processes, send_signal
 from support.waiting import wait_until
 
@@ -179,3 +181,34 @@ def test_listener_loses_no_notification_in_planned_swaps(shared_cluster):
         swaps.result()
         wait_until(lambda: listener.execute("SELECT 1") and len(payloads) >= sent_count, "every notification")
     assert payloads == list(range(sent_count))
+
+
+@needs_namespaces
+def test_sessions_outlive_broken_link_to_live_compute():
+    with run_in_namespaces(proxy=1) as cluster:
+        cluster.create_tenant("main")
+        cluster.query("CREATE TABLE item (name text); CREATE SEQUENCE attempt")
+        tenant = cluster.wait_for_primary()
+        proxy_host, agent_host = cluster.hosts["proxy-1"], cluster.hosts[tenant["primary"]["agent"]]
+        committed, interrupted, in_transaction = (cluster.connect() for _ in range(3))
+        in_transaction.execute("BEGIN; INSERT INTO item VALUES ('lost')")
+        send_query(interrupted, "INSERT INTO item SELECT 'interrupted' FROM pg_sleep(600 * (2 - nextval('attempt')))")
+        wait_for_event(cluster, interrupted, "PgSleep")
+        send_query(committed, "INSERT INTO item SELECT 'committed' FROM pg_sleep(1)")
+        wait_for_event(cluster, committed, "PgSleep")
+
+        cluster.network.drop_packets("replies", [([tenant["primary"]["agent"]], ["proxy-1"])])
+        assert not has_result(committed, timeout=1.5)
+        rule = f"ip saddr {proxy_host} ip daddr {agent_host} meta l4proto tcp counter reject with tcp reset"
+        chain = f"chain links {{ type filter hook forward priority 0; {rule}; }}"
+        run_command("nft", "-f", "-", script=f"table ip resets {{\n{chain}\n}}\n")
+        send_query(in_transaction, "COMMIT")
+        assert not has_result(in_transaction, timeout=0.2)
+        for table in ("resets", "replies"):
+            assert cluster.network.restore_packets(table) > 0
+
+        for connection in (committed, interrupted):
+            assert read_only_result(connection).command_status == b"INSERT 0 1"
+        assert read_error(in_transaction)[0] == "40001"
+        rows = committed.execute("SELECT name, baton.get_term() FROM item ORDER BY name").fetchall()
+        assert rows == [("committed", tenant["term"]), ("interrupted", tenant["term"])]
