@@ -9,7 +9,7 @@ namespace {
 
 const std::map<std::string, UrlFormat> kUrlFormats = {{"plain", UrlFormat::kPlain},
                                                       {"libpq", UrlFormat::kLibpq},
-                                                      {"jdbc", UrlFormat::kJdbc},
+                                                      {"rails", UrlFormat::kRails}, {"jdbc", UrlFormat::kJdbc},
                                                       {"list", UrlFormat::kList}};
 
 struct Options {
@@ -54,7 +54,7 @@ void add_connection_commands(CLI::App& app, CLI::App& tenant, CommandLine& comma
       [options](ClusterClient& cluster) { return print_url(cluster, *options); });
   add_url_options(url, *options);
   url->add_option("--format", options->format,
-                  "libpq and jdbc add timeouts that skip a dead proxy; list prints one URL per proxy")
+                  "libpq, rails and jdbc add timeouts that skip a dead proxy; list prints one URL per proxy")
       ->check(CLI::IsMember(kUrlFormats));
   CLI::App* psql = command_line.add_cluster_command(
       app, "psql", "Open psql on a tenant; further arguments go to psql",

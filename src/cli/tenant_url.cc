@@ -78,8 +78,8 @@ std::string make_plain_url(const std::vector<std::string>& addresses, const prot
                      tenant.name());
 }
 
-/// The hosts are parameters, because generic URL parsers, such as that of Rails, reject a list of hosts.
-std::string make_libpq_url(const std::vector<std::string>& addresses, const proto::TenantRecord& tenant,
+/// Returns the database and the query of a URL.
+std::string make_libpq_parameters(const std::vector<std::string>& addresses, const proto::TenantRecord& tenant,
                            UrlOptions options) {
   // The list repeats until its timeouts add up to the 10 s for which a swap may hold a connection.
   constexpr int kTimeoutSeconds = 2;
@@ -91,7 +91,7 @@ std::string make_libpq_url(const std::vector<std::string>& addresses, const prot
     hosts.push_back(address.host);
     ports.push_back(address.port);
   }
-  return fmt::format("postgresql:///{}?user={}&password={}&host={}&port={}&connect_timeout={}", tenant.name(),
+  return fmt::format("{}?user={}&password={}&host={}&port={}&connect_timeout={}", tenant.name(),
                      get_user(options), get_password(tenant, options), fmt::join(hosts, ","),
                      fmt::join(ports, ","), kTimeoutSeconds);
 }
@@ -105,7 +105,10 @@ StatusOr<std::string> format_tenant_url(ClusterClient& cluster, const proto::Ten
     case UrlFormat::kPlain:
       return make_plain_url(addresses, tenant, options);
     case UrlFormat::kLibpq:
-      return make_libpq_url(addresses, tenant, options);
+      return "postgresql:///" + make_libpq_parameters(addresses, tenant, options);
+    case UrlFormat::kRails:
+      // Rails rejects a list of hosts in a URL's authority, and even an empty authority overrides the query.
+      return "postgresql:" + make_libpq_parameters(addresses, tenant, options);
     case UrlFormat::kJdbc:
       return fmt::format(
           "jdbc:postgresql://{}/{}?user={}&password={}&connectTimeout=1&sslResponseTimeout=1000",

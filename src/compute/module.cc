@@ -57,6 +57,7 @@ void init_compute() {
   init_storage();
   init_statistics();
   session::init_session_state();
+  init_outside_effects();
   if (get_spec().is_replica()) {
     init_replay_progress();
     init_wal_receiver();
@@ -68,7 +69,6 @@ void init_compute() {
   init_id_durability();
   init_reply_dependency();
   init_request_log();
-  init_outside_effects();
   init_commit_visibility();
   register_proposer_worker();
   // Only a primary defines every parameter. The controller relies on this to refuse a misspelled name.

@@ -3,7 +3,7 @@
 namespace baton::compute {
 
 /// Makes a request log that it must not be repeated, and wait for the commits that it has observed, before it
-/// can have an effect outside the database. Call it from _PG_init of a primary.
+/// can have an effect outside the database. Call it from _PG_init.
 void init_outside_effects();
 
 /// Call it at the start of a request. In a transaction that has used a foreign table, any request can reach

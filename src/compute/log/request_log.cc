@@ -6,6 +6,7 @@
 #include <string>
 
 #include "common/bytes.h"
+#include "common/lost_transaction.h"
 #include "compute/log/outside_effects.h"
 #include "compute/log/reply_dependency.h"
 #include "compute/session/session_state.h"
@@ -96,6 +97,11 @@ void register_request_record() {
 
 void log_no_repeat_record() {
   if (!request || !no_repeat_record.empty()) return;
+  if (RecoveryInProgress()) {
+    if (request->request_number >= kFirstNewReplicaRequestNumber || request->request_number == 0) return;
+    ereport(FATAL, errcode(ERRCODE_TRANSACTION_RESOLUTION_UNKNOWN),
+            errmsg("a replica was lost during this request, which may have had an effect outside the database"));
+  }
   wal::append_request_record(make_record(), no_repeat_record);
   XLogBeginInsert();
   XLogRegisterData(no_repeat_record.data(), no_repeat_record.size());

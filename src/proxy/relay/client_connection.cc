@@ -64,7 +64,7 @@ void ClientConnection::write_output() {
     const size_t written_bytes = transport_->write(output);
     session_.consume_client_output(transport_->has_failed() ? output.size() : written_bytes);
   }
-  if (transport_->has_failed() && !has_readable_input()) session_.handle_client_end();
+  if (transport_->has_failed() && !has_readable_input()) session_.close();
   if (session_.get_phase() == ClientSession::Phase::kClosed && session_.get_client_output().empty() &&
       !std::exchange(is_output_closed_, true)) {
     transport_->shutdown_output();

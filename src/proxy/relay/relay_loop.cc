@@ -159,6 +159,8 @@ void RelayLoop::finish_turn(ClientConnection& connection) {
   ClientSession& session = connection.get_session();
   if (drain_phase_ == DrainPhase::kAllSessions ||
       (drain_phase_ == DrainPhase::kIdleSessions && session.is_idle())) {
+    // libpq takes an error that it reads together with a reply for a notice.
+    connection.write_output();
     session.terminate(drain_cause_);
   }
   connection.write_output();

@@ -86,6 +86,8 @@ class ClientSession {
   [[nodiscard]] bool can_accept_input() const;
   void handle_client_bytes(std::string_view bytes);
   void handle_client_end();
+  /// Ends the session without an error, for a client that can no longer receive one.
+  void close();
   void handle_cancel_request();
   [[nodiscard]] std::string_view get_client_output() const {
     return std::string_view(client_output_).substr(client_output_start_);
@@ -172,7 +174,6 @@ class ClientSession {
   void send_data(std::string_view bytes);
   void return_credit();
   void close_if_client_is_done();
-  void close();
   void close_with_error(std::string_view code, std::string_view cause);
   [[nodiscard]] std::string_view get_closing_sqlstate() const;
 

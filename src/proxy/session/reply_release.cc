@@ -175,7 +175,7 @@ void ClientSession::handle_fatal_error(std::string_view message) {
     refusal_ = find_error_field(body, error_field::kMessage);
   } else if (find_error_field(body, error_field::kSeverity) == "PANIC" || code == sqlstate::kAdminShutdown ||
              code == sqlstate::kCrashShutdown || code == sqlstate::kInternalError ||
-             code == sqlstate::kOutcomeUnknown) {
+             (code == sqlstate::kOutcomeUnknown && can_write_)) {
     // These can interrupt a backend at any point, also between a commit and its acknowledgement.
     is_interrupted_ = true;
     interruption_error_ = message;

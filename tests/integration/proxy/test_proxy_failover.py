@@ -23,7 +23,7 @@ PROGRAMS = {
     "asyncpg": ("list", [sys.executable, EXAMPLES / "connect_asyncpg.py"]),
     "node": ("list", ["node", EXAMPLES / "connect_node.js"]),
     "jdbc": ("jdbc", [*JAVA, CLIENTS / "ConnectJdbc.java"]),
-    "rails": ("libpq", ["ruby", CLIENTS / "connect_rails.rb"]),
+    "rails": ("rails", ["ruby", CLIENTS / "connect_rails.rb"]),
 }
 
 
@@ -45,7 +45,7 @@ def freeze_first_proxy(cluster, stack):
 def test_every_driver_skips_dead_proxy(new_cluster, fault):
     cluster = new_cluster
     cluster.start("--proxies", 2)
-    environment, statement, durations = make_driver_environment(), "SELECT current_database()", {}
+    environment, statement, durations = make_driver_environment(cluster), "SELECT current_database()", {}
 
     def get_url(url_format):
         return cluster.run("tenant", "url", "main", "--format", url_format).stdout.strip()

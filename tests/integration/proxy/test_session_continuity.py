@@ -51,7 +51,7 @@ def freeze_primary(cluster):
     ids=["planned", "crashes"],
 )
 def test_clients_see_no_error_and_rows_equal_acknowledged_writes(cluster, tmp_path, faults, script):
-    url, environment, clients = cluster.get_url(), make_driver_environment(), {}
+    url, environment, clients = cluster.get_url(), make_driver_environment(cluster), {}
     cluster.query("CREATE TABLE parcel AS SELECT id, 0 AS scan_count FROM generate_series(1, 100) id")
     cluster.query("ALTER TABLE parcel ADD PRIMARY KEY (id)")
     for table in ("scan", *POOL_COMMANDS):
