@@ -32,6 +32,8 @@ def connect(shared_cluster):
             CREATE OR REPLACE FUNCTION count_in_worker() RETURNS bigint LANGUAGE plpgsql SET debug_parallel_query = on
               AS $$ BEGIN RETURN ({SEQUENTIAL_SCAN}); END $$"""
     )
+    # Sets every hint bit. A lookup in pg_xact also depends on the commits of the neighboring transaction ids.
+    shared_cluster.query("VACUUM (FREEZE)", admin=True)
     with contextlib.ExitStack() as stack:
 
         def open_connection(**options):
