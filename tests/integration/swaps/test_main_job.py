@@ -93,12 +93,13 @@ def test_frozen_compute_is_replaced_and_fenced(cluster, frozen_process):
 
         time.sleep(resume_time - time.monotonic())
         resume_processes(frozen_processes)
-        assert old_connection.pgconn.get_result().status == psycopg.pq.ExecStatus.FATAL_ERROR
+        assert old_connection.pgconn.get_result().status == psycopg.pq.ExecStatus.COMMAND_OK
         load.wait_for_progress(row_count=500)
     load.check_durability()
     cluster.swap()
     assert cluster.query(old_rows_query) == old_row_count
-    assert cluster.query("SELECT id FROM write_load WHERE id < 0") == []
+    # Only the proxy's repetition of the request took effect.
+    assert cluster.query(f"SELECT term > {old['term']} FROM write_load WHERE id < 0") == [(True,)]
 
 
 def test_commits_survive_wiping_a_keeper_and_all_page_servers_and_computes(cluster):
