@@ -65,6 +65,7 @@ void init_compute() {
   define_replay_settings();
   init_control_sessions();
   session::init_session_state();
+  init_outside_effects();
   if (get_spec().is_replica()) {
     init_replay_progress();
     init_wal_receiver();
@@ -78,7 +79,6 @@ void init_compute() {
   init_replica_feedback();
   init_reply_dependency();
   init_request_log();
-  init_outside_effects();
   init_commit_visibility();
   init_clean_stop();
   register_proposer_worker();

@@ -133,6 +133,8 @@ TimePoint Scheduler::dispatch_sessions(TimePoint now) {
   TimePoint next_time = TimePoint::max();
   is_saturated_ = false;
   if (is_paused_) return next_time;
+  // At the backend limit, the smallest pool gets the next free slot.
+  std::ranges::sort(active_pools_, {}, [](const Pool* pool) { return pool->backend_indexes.size(); });
   std::erase_if(active_pools_, [&](Pool* pool) {
     remove_claimed_sessions(*pool);
     const auto has_expired_session = [&] {
@@ -194,6 +196,7 @@ TimePoint Scheduler::adjust_backends(Pool& pool, TimePoint now) {
     }
   }
   is_saturated_ |= load.running_count > 0 && pool.queue.size() >= 2 * limits_.core_count;
+  if (load.waking_count >= pool.queue.size()) return now + kLongRequestTime;
   // Backends do not report that they block, so the load is sampled. A stalled pool is sampled less often.
   return now + (load.running_count > 0 ? kWakeDelay : std::clamp<Duration>(wait_time / 4, 1ms, 20ms));
 }

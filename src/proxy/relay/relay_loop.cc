@@ -159,6 +159,8 @@ void RelayLoop::finish_turn(ClientConnection& connection) {
   ClientSession& session = connection.get_session();
   if (drain_phase_ == DrainPhase::kAllSessions ||
       (drain_phase_ == DrainPhase::kIdleSessions && session.is_idle())) {
+    // libpq takes an error that it reads together with a reply for a notice.
+    connection.write_output();
     session.terminate(drain_cause_);
   }
   connection.write_output();
@@ -181,6 +183,7 @@ void RelayLoop::transfer_connection(ClientConnection& connection) {
   if (transfer == transfers_.end() || !transfer->second.target->is_open) return;
   const LinkPtr target = transfer->second.target;
   if (--transfer->second.remaining_count == 0) transfers_.erase(transfer);
+  transfer_counter_.Increment();
   session.handle_handover();
   link->remove_connection(connection);
   connection.leave_loop();

@@ -62,7 +62,9 @@ void ClientSession::release_first_chunk() {
   if (phase_ == Phase::kClosed || is_interrupted_) return held_chunks_.clear();
   held_start_ += consumed_bytes;
   released_bytes_ = bytes.size() - consumed_bytes;
-  portability_ = chunk.portability;
+  // Until a compute has restored the session, its reports do not cover the session's state.
+  portability_ =
+      setup_step_ == SetupStep::kDone ? chunk.portability : std::max(portability_, chunk.portability);
   if (!chunk.state_changes.empty()) view_.mark_state_reported();
   for (StateChange& change : chunk.state_changes) state_.add_change(std::move(change));
 
@@ -173,7 +175,7 @@ void ClientSession::handle_fatal_error(std::string_view message) {
     refusal_ = find_error_field(body, error_field::kMessage);
   } else if (find_error_field(body, error_field::kSeverity) == "PANIC" || code == sqlstate::kAdminShutdown ||
              code == sqlstate::kCrashShutdown || code == sqlstate::kInternalError ||
-             code == sqlstate::kOutcomeUnknown) {
+             (code == sqlstate::kOutcomeUnknown && can_write_)) {
     // These can interrupt a backend at any point, also between a commit and its acknowledgement.
     is_interrupted_ = true;
     interruption_error_ = message;

@@ -1,5 +1,6 @@
 #include "wal/baton_records.h"
 #include "wal/ingest/record_effects.h"
+#include "wal/request_record.h"
 
 namespace baton::wal {
 namespace {
@@ -24,6 +25,7 @@ void RecordEffects::apply_xlog_record() {
       return apply_online_checkpoint();
     case XLOG_NOOP:
       if (const auto payload = parse_clean_stop(record_.main_data)) return apply_clean_stop(*payload);
+      if (find_session_key(record_)) return;
       return apply_xid_reservation();
     case XLOG_NEXTOID:
       get_counters().nextOid = reader_.read_value<Oid>();
