@@ -224,6 +224,8 @@ Task<StatusOr<TimelineSnapshot>> wait_for_lsn(Context* context, Registry* regist
   const TimePoint deadline = Clock::now() + context->options.read_wait_timeout;
   while (true) {
     CO_ASSIGN_OR_RETURN(TimelinePtr timeline, co_await registry->get_timeline(key));
+    if (timeline->gate.get_ingested_lsn() + context->options.memtable_bytes < lsn)
+      asio::post(timeline->executor, [timeline] { timeline->skip_uploaded_wal(); });
     StatusOr<ReadSnapshot> snapshot = co_await timeline->gate.wait_for_snapshot(lsn, deadline);
     if (snapshot.ok()) co_return TimelineSnapshot{*std::move(snapshot), std::move(timeline)};
     if (!absl::IsCancelled(snapshot.status())) co_return snapshot.status();

@@ -274,6 +274,14 @@ void Registry::collect_metrics(metrics::Snapshot& snapshot) const {
   }
 }
 
+std::vector<TimelinePtr> Registry::list_timelines() {
+  const std::shared_lock lock(mutex_);
+  std::vector<TimelinePtr> timelines;
+  timelines.reserve(attached_timelines_.size());
+  for (const auto& [key, timeline] : attached_timelines_) timelines.push_back(timeline);
+  return timelines;
+}
+
 bool Registry::is_recovering() const {
   if (!node_.catalog->is_loaded()) return true;
   return std::ranges::any_of(slots_, [&](const auto& entry) {

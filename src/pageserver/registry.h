@@ -34,6 +34,8 @@ class Registry {
 
   /// Whether an assigned shard is far behind its log.
   [[nodiscard]] bool is_recovering() const;
+  /// Returns the attached shards. Thread-safe.
+  std::vector<TimelinePtr> list_timelines();
   /// Adds the lags of the attached shards.
   void collect_metrics(metrics::Snapshot& snapshot) const;
 

@@ -117,6 +117,20 @@ class StateHandlers {
     co_return status;
   }
 
+  Task<StatusOr<proto::IngestPositions>> list_ingest_positions(proto::ListIngestPositionsRequest) {
+    proto::IngestPositions positions;
+    for (const TimelinePtr& timeline : registry_.list_timelines()) {
+      const Lsn ingested_lsn = timeline->gate.get_ingested_lsn();
+      if (ingested_lsn == Lsn()) continue;
+      proto::IngestPositions::Entry& entry = *positions.add_entries();
+      entry.set_timeline(timeline->key.timeline.value);
+      entry.mutable_shard()->set_index(timeline->key.shard.index);
+      entry.mutable_shard()->set_count(timeline->key.shard.count);
+      entry.set_ingested_lsn(ingested_lsn.value);
+    }
+    co_return positions;
+  }
+
   Task<StatusOr<proto::TimelineStatus>> flush_timeline(proto::FlushTimelineRequest request) {
     CO_ASSIGN_OR_RETURN(const ShardKey key, parse_shard(request.timeline(), request.shard()));
     proto::TimelineStatus status;
@@ -159,6 +173,8 @@ void add_state_handlers(rpc::Router& router, Context& context, Registry& registr
       std::bind_front(&StateHandlers::get_database_size, handlers));
   router.add_async_handler<proto::GetTimelineStatusRequest, rpc::Access::kTimeline>(
       std::bind_front(&StateHandlers::get_timeline_status, handlers));
+  router.add_async_handler<proto::ListIngestPositionsRequest>(
+      std::bind_front(&StateHandlers::list_ingest_positions, handlers));
   router.add_async_handler<proto::FlushTimelineRequest>(
       std::bind_front(&StateHandlers::flush_timeline, handlers));
 }

@@ -1,8 +1,12 @@
 """Inspects and exercises a compute's storage."""
 
 import contextlib
+import os
+import signal
+import time
 
 from support.cluster import run_program
+from support.page_store import repeat_in_background
 from support.processes import freeze_tree, resume_processes
 from support.waiting import wait_until
 
@@ -60,6 +64,21 @@ def freeze_pageservers(cluster, node_ids=None):
         yield
     finally:
         resume_processes(processes)
+
+
+@contextlib.contextmanager
+def slow_down_pageservers(cluster, node_ids):
+    """Lets the page servers run about 2% of the time."""
+    pids = [cluster.get_node(node_id)["pid"] for node_id in node_ids]
+
+    def pause_once():
+        for signal_number, seconds in ((signal.SIGSTOP, 0.098), (signal.SIGCONT, 0.002)):
+            for pid in pids:
+                os.kill(pid, signal_number)
+            time.sleep(seconds)
+
+    with repeat_in_background(pause_once):
+        yield
 
 
 def wipe_compute_and_pageservers(cluster, name):

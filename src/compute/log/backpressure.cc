@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <atomic>
 
-#include "common/ids.h"
-#include "common/units.h"
+#include "compute/log/ingest_rate.h"
 #include "compute/log/write_rate.h"
 #include "compute/shared_memory.h"
+#include "compute/spec.h"
 #include "compute/statistics.h"
 
 #include "compute/postgres_api.h"
@@ -23,19 +23,50 @@ namespace {
 /// The WAL writer sends a long transaction's WAL in steps of this size, while the transaction continues.
 constexpr uint64_t kBackgroundFlushBytes = 512 * kKiB;
 constexpr Duration kMaxSleepDuration = 10ms;
+/// Unused rate that carries over, so that sleeping too long does not lower the rate.
+constexpr Duration kBurstDuration = 5ms;
+/// A transaction that has written more WAL than this is a bulk writer.
+constexpr uint64_t kMaxSmallTransactionBytes = 256 * kKiB;
+/// Every bulk write is throttled briefly, until the ingest rate is known. That is not reported.
+constexpr Duration kReportDelay = 1s;
 
-struct BackpressureState {
+struct Throttle {
   /// Bytes per second; 0 without throttling.
   std::atomic<uint64_t> rate_limit;
-  std::atomic<bool> is_quota_exhausted;
   /// When the WAL charged so far has drained at the rate limit.
   alignas(PG_CACHE_LINE_SIZE) std::atomic<TimePoint> drain_time;
+
+  void set_rate_limit(uint64_t new_limit) {
+    if (rate_limit != new_limit && rate_limit.exchange(new_limit) == 0) drain_time = TimePoint();
+  }
+
+  /// Returns when `size_bytes` more have drained.
+  TimePoint charge_bytes(uint64_t size_bytes) {
+    const uint64_t limit = rate_limit;
+    if (limit == 0) return {};
+    const auto cost = std::chrono::duration_cast<Duration>(1.0s * size_bytes / limit);
+    const TimePoint earliest_time = Clock::now() - kBurstDuration;
+    TimePoint time = drain_time;
+    while (!drain_time.compare_exchange_weak(time, std::max(time, earliest_time) + cost)) {
+    }
+    return std::max(time, earliest_time) + cost;
+  }
+};
+
+struct BackpressureState {
+  /// Has a limit whenever `small` has one.
+  Throttle bulk;
+  Throttle small;
+  std::atomic<bool> is_quota_exhausted;
 };
 
 BackpressureState* state = nullptr;
 int max_ingest_lag_mb = 0;
 /// WAL that this process has inserted under throttling and not yet waited for.
 uint64_t uncharged_bytes = 0;
+/// The WAL of this process's latest transaction that filled a page.
+uint64_t transaction_bytes = 0;
+LocalTransactionId counted_transaction = InvalidLocalTransactionId;
 
 bool is_vacuuming() { return (MyProc->statusFlags & PROC_IN_VACUUM) != 0; }
 
@@ -50,34 +81,48 @@ void record_filled_pages(XLogRecPtr start_lsn, XLogRecPtr end_lsn) {
       ProcGlobal->walwriterLatch != nullptr) {
     SetLatch(ProcGlobal->walwriterLatch);
   }
-  if (state->rate_limit.load(std::memory_order_relaxed) == 0) return;
-  uncharged_bytes += (end_lsn / XLOG_BLCKSZ - start_lsn / XLOG_BLCKSZ) * XLOG_BLCKSZ;
+  const uint64_t size_bytes = (end_lsn / XLOG_BLCKSZ - start_lsn / XLOG_BLCKSZ) * XLOG_BLCKSZ;
+  if (std::exchange(counted_transaction, MyProc->vxid.lxid) != MyProc->vxid.lxid) transaction_bytes = 0;
+  transaction_bytes += size_bytes;
+  if (state->bulk.rate_limit.load(std::memory_order_relaxed) == 0) return;
+  uncharged_bytes += size_bytes;
   InterruptPending = true;
-}
-
-/// Returns when `size_bytes` more have drained.
-TimePoint charge_bytes(uint64_t size_bytes, uint64_t rate_limit) {
-  const auto cost = std::chrono::duration_cast<Duration>(1.0s * size_bytes / rate_limit);
-  const TimePoint now = Clock::now();
-  TimePoint drain_time = state->drain_time;
-  while (!state->drain_time.compare_exchange_weak(drain_time, std::max(drain_time, now) + cost)) {
-  }
-  return std::max(drain_time, now) + cost;
 }
 
 void throttle_writer() {
   const uint64_t size_bytes = std::exchange(uncharged_bytes, 0);
-  const uint64_t rate_limit = state->rate_limit;
-  if (size_bytes == 0 || rate_limit == 0 || !is_writing()) return;
+  if (size_bytes == 0 || !is_writing()) return;
   check_log_quota();
-  const TimePoint deadline = charge_bytes(size_bytes, rate_limit);
+  Throttle& throttle = transaction_bytes > kMaxSmallTransactionBytes ? state->bulk : state->small;
+  const TimePoint deadline = throttle.charge_bytes(size_bytes);
   // The interrupted code may depend on the state of the latch, so this loop does not use it.
-  for (TimePoint now = Clock::now(); now < deadline && state->rate_limit != 0; now = Clock::now()) {
+  for (TimePoint now = Clock::now(); now < deadline && throttle.rate_limit != 0; now = Clock::now()) {
     pgstat_report_wait_start(WAIT_EVENT_WAL_WRITE);
     pg_usleep(std::min(deadline - now, kMaxSleepDuration) / 1us);
     pgstat_report_wait_end();
     CHECK_FOR_INTERRUPTS();
   }
+}
+
+void report_mode(const WritePressure& pressure, const WriteRateLimits& limits, TimePoint now) {
+  constexpr std::string_view kUnlimited = "no longer throttled";
+  static std::string_view reported_mode = kUnlimited;
+  static TimePoint unlimited_time = now;
+  if (limits.bulk == 0) unlimited_time = now;
+  const bool is_throttled =
+      limits.bulk != 0 && (reported_mode != kUnlimited || now >= unlimited_time + kReportDelay ||
+                           compute_write_rate_limit(pressure.ingest_lag_bytes, pressure.max_ingest_lag_bytes,
+                                                    pressure.quota_usage) != 0);
+  if (is_throttled)
+    record_write_limit(state->is_quota_exhausted, pressure.ingest_lag_bytes, pressure.quota_usage);
+  const std::string_view mode = state->is_quota_exhausted ? "rejected"
+                                : is_throttled            ? "throttled"
+                                                          : kUnlimited;
+  if (std::exchange(reported_mode, mode) == mode) return;
+  ereport(LOG, errmsg("writes are %.*s: ingest_lag_bytes=" UINT64_FORMAT
+                      " ingest_bytes_per_second=" UINT64_FORMAT " quota_usage=%.2f",
+                      static_cast<int>(mode.size()), mode.data(), pressure.ingest_lag_bytes,
+                      pressure.ingest_bytes_per_second, pressure.quota_usage));
 }
 
 }  // namespace
@@ -92,20 +137,23 @@ void init_backpressure() {
   process_interrupts_hook = throttle_writer;
 }
 
-void update_backpressure(uint64_t ingest_lag_bytes, float quota_usage) {
-  const uint64_t rate_limit =
-      compute_write_rate_limit(ingest_lag_bytes, max_ingest_lag_mb * kMiB, quota_usage);
-  const bool is_quota_exhausted = quota_usage >= 1;
-  if (rate_limit == 0 && state->rate_limit == 0) return;
-
-  if (rate_limit != 0) record_write_limit(is_quota_exhausted, ingest_lag_bytes, quota_usage);
-  const bool was_throttled = state->rate_limit.exchange(rate_limit) != 0;
-  const bool was_quota_exhausted = state->is_quota_exhausted.exchange(is_quota_exhausted);
-  if (!was_throttled) state->drain_time = TimePoint();
-  if (was_throttled == (rate_limit != 0) && was_quota_exhausted == is_quota_exhausted) return;
-  const char* mode = is_quota_exhausted ? "rejected" : rate_limit != 0 ? "throttled" : "no longer throttled";
-  ereport(LOG, errmsg("writes are %s: ingest_lag_bytes=" UINT64_FORMAT " quota_usage=%.2f", mode,
-                      ingest_lag_bytes, quota_usage));
+void update_backpressure(Lsn commit_lsn, const proto::LogPressure& pressure, TimePoint now) {
+  static IngestRateEstimator estimator;
+  // Without a live page server the last known position still bounds the replay work of a swap.
+  static Lsn ingested_lsn(get_spec().start_lsn());
+  if (pressure.ingested_lsn() != 0) ingested_lsn = Lsn(pressure.ingested_lsn());
+  estimator.record_positions(commit_lsn, ingested_lsn, now);
+  const WritePressure write_pressure = {.ingest_lag_bytes = commit_lsn - std::min(ingested_lsn, commit_lsn),
+                                        .max_ingest_lag_bytes = max_ingest_lag_mb * kMiB,
+                                        .ingest_bytes_per_second = estimator.get_bytes_per_second(),
+                                        .has_live_page_server = pressure.ingested_lsn() != 0,
+                                        .quota_usage = pressure.quota_usage()};
+  const WriteRateLimits limits = compute_write_rate_limits(write_pressure);
+  state->bulk.set_rate_limit(limits.bulk);
+  state->small.set_rate_limit(limits.small);
+  if (const bool is_exhausted = pressure.quota_usage() >= 1; state->is_quota_exhausted != is_exhausted)
+    state->is_quota_exhausted = is_exhausted;
+  report_mode(write_pressure, limits, now);
 }
 
 void check_log_quota() {

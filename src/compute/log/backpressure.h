@@ -1,6 +1,8 @@
 #pragma once
 
-#include <cstdint>
+#include "common/ids.h"
+#include "common/units.h"
+#include "protocol/keeper.pb.h"
 
 namespace baton::compute {
 
@@ -8,7 +10,7 @@ namespace baton::compute {
 void init_backpressure();
 
 /// Sets the limits for all writers. Only the proposer calls it.
-void update_backpressure(uint64_t ingest_lag_bytes, float quota_usage);
+void update_backpressure(Lsn commit_lsn, const proto::LogPressure& pressure, TimePoint now);
 
 /// Raises 53100 if the log quota is exhausted.
 void check_log_quota();

@@ -193,17 +193,13 @@ class ProposerWorker final : KeeperConnections::Listener {
     if (!proposer_.is_attached_to_quorum()) return suspend_replica_feedback();
     pressure_time_ = now + kPressureInterval;
     const proto::LogPressure pressure = proposer_.get_pressure();
-    // Without a live page server the last known position still bounds the replay work of a swap.
-    if (pressure.ingested_lsn() != 0) ingested_lsn_ = Lsn(pressure.ingested_lsn());
-    const uint64_t ingest_lag_bytes = published_commit_lsn_ - std::min(ingested_lsn_, published_commit_lsn_);
-    update_backpressure(ingest_lag_bytes, pressure.quota_usage());
+    update_backpressure(published_commit_lsn_, pressure, now);
     apply_replica_xmin(pressure.replica_xmin());
     has_replica_ = pressure.has_replica();
   }
 
   const Lsn start_lsn_;
   Lsn published_commit_lsn_;
-  Lsn ingested_lsn_ = start_lsn_;
   TimePoint pressure_time_;
   TimePoint page_request_check_time_;
   bool had_page_request_ = false;

@@ -12,4 +12,22 @@ namespace baton::compute {
 uint64_t compute_write_rate_limit(uint64_t ingest_lag_bytes, uint64_t max_ingest_lag_bytes,
                                   float quota_usage);
 
+struct WritePressure {
+  uint64_t ingest_lag_bytes = 0;
+  uint64_t max_ingest_lag_bytes = 0;
+  uint64_t ingest_bytes_per_second = 0;
+  bool has_live_page_server = false;
+  float quota_usage = 0;
+};
+
+/// Bytes per second, or 0 for no limit. `bulk` is the stricter one.
+struct WriteRateLimits {
+  uint64_t small = 0;
+  uint64_t bulk = 0;
+};
+
+/// Lowers compute_write_rate_limit so that the page server can ingest the lag within 0.75 s for bulk writers,
+/// and within 1.5 s for small ones. Without a live page server, this does not apply to small writers.
+WriteRateLimits compute_write_rate_limits(const WritePressure& pressure);
+
 }  // namespace baton::compute

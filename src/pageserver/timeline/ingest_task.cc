@@ -23,6 +23,8 @@ constexpr size_t kSliceBytes = 512 * kKiB;
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kReplayRetryDelay = 30s;
 constexpr Duration kProgressInterval = 100ms;
+/// Applies after kBatchBytes of progress. Writers measure the ingest rate by these reports.
+constexpr Duration kBulkProgressInterval = 20ms;
 constexpr Duration kUnchangedProgressInterval = 1s;
 constexpr size_t kMaxFrozenMemtableCount = 4;
 /// A memtable below this size waits kSmallMemtableDelayFactor seal intervals.
@@ -201,8 +203,9 @@ class IngestTask {
     const Lsn lsn = timeline_.ingester->get_received_lsn();
     const bool has_changed =
         lsn.value != progress_.applied_lsn() || timeline_.restart_lsn.value != progress_.restart_lsn();
-    if (Clock::now() - progress_time_ < (has_changed ? kProgressInterval : kUnchangedProgressInterval))
-      return;
+    Duration interval = has_changed ? kProgressInterval : kUnchangedProgressInterval;
+    if (lsn.value >= progress_.applied_lsn() + kBatchBytes) interval = kBulkProgressInterval;
+    if (Clock::now() - progress_time_ < interval) return;
     progress_time_ = Clock::now();
     timeline_.upload_lag_bytes = lsn - std::min(lsn, timeline_.layers.get_uploaded_lsn());
     progress_.set_timeline(timeline_.key.timeline.value);

@@ -70,6 +70,11 @@ void ReadGate::set_error(const Status& error) {
   if (!error.ok()) release_waiters(Lsn(UINT64_MAX));
 }
 
+Lsn ReadGate::get_ingested_lsn() const {
+  const std::lock_guard lock(mutex_);
+  return snapshot_.ingested_lsn;
+}
+
 bool ReadGate::has_waiters() const {
   const std::lock_guard lock(mutex_);
   return !waiters_.empty();

@@ -41,6 +41,8 @@ class ReadGate {
   void set_error(const Status& error);
 
   [[nodiscard]] bool has_waiters() const;
+  /// Does not count as a read. Returns 0 while the shard is attaching.
+  [[nodiscard]] Lsn get_ingested_lsn() const;
   /// Returns whether a reader has come since the previous call.
   bool take_read_flag() { return has_read_.exchange(false); }
 

@@ -12,6 +12,7 @@ namespace {
 constexpr uint64_t kDefaultRetentionSeconds = uint64_t{7} * 24 * 3600;
 /// Keeps sums of times and the retention period from overflowing.
 constexpr uint64_t kMaxRetentionSeconds = uint64_t{1000} * 365 * 24 * 3600;
+constexpr Duration kMinSkipInterval = 250ms;
 
 }  // namespace
 
@@ -168,6 +169,16 @@ Task<Status> Timeline::refresh_manifest() {
   is_manifest_current = true;
   adopt_manifest(stored->manifest);
   co_return OkStatus();
+}
+
+void Timeline::skip_uploaded_wal() {
+  if (!is_running() || get_role() == Role::kOwner || !ingester || Clock::now() < next_skip_time_) return;
+  next_skip_time_ = TimePoint::max();
+  spawn(executor, [](TimelinePtr self) -> Task<> {
+    // The sync task meets and reports the same errors.
+    (co_await self->refresh_manifest()).IgnoreError();
+    self->next_skip_time_ = Clock::now() + kMinSkipInterval;
+  }(shared_from_this()));
 }
 
 void Timeline::freeze_memtable() {

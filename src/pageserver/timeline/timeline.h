@@ -79,6 +79,8 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
   void adopt_manifest(const proto::Manifest& manifest);
   /// Leaves the repair of a rollback to the sync task, and returns its error.
   Task<Status> refresh_manifest();
+  /// Adopts the owner's uploads without downloading them first, so that ingest skips the WAL that they cover.
+  void skip_uploaded_wal();
   /// Hands the active memtable to the seal task, unless it is empty.
   void freeze_memtable();
   /// Ingests again from the manifest's position if `error` reports a lost local layer.
@@ -152,6 +154,7 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
 
  private:
   std::function<void(IdleState)> handle_stop_;
+  TimePoint next_skip_time_;
 };
 
 using TimelinePtr = std::shared_ptr<Timeline>;
