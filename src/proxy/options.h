@@ -15,6 +15,7 @@ struct Options {
   std::string tls_key_file;
   bool require_tls = false;
   size_t relay_thread_count = 0;
+  double max_relay_utilization = 0;
   size_t max_connections = 0;
   size_t max_starting_connections = 0;
   Duration wait_limit{};

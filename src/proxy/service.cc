@@ -50,7 +50,7 @@ class ProxyService final : public node::Service {
         loop->run();
       }).detach();
     }
-    balancer_.emplace(node.executor, relay_loops_, *links_);
+    balancer_.emplace(node.executor, relay_loops_, *links_, options_.max_relay_utilization);
     spawn(node.executor, balancer_->run());
     login_.emplace(node, options_, *primaries_, *connector_, *balancer_, *partition_monitor_);
     cancel_forwarder_.emplace(node, registry_);

@@ -42,6 +42,8 @@ TlsContext make_tls_context() {
                       SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET | SSL_OP_IGNORE_UNEXPECTED_EOF);
   SSL_CTX_set_mode(context.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
   SSL_CTX_set_max_send_fragment(context.get(), kMaxTlsRecordBytes);
+  // PostgreSQL offers only P-256. A client that prefers P-384 would cost 3 ms of CPU time per handshake.
+  BATON_CHECK(SSL_CTX_set1_groups_list(context.get(), "X25519:P-256") == 1);
   // PostgreSQL clients do not resume sessions.
   SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context.get(), 0);

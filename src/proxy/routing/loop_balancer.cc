@@ -7,12 +7,9 @@ namespace {
 
 /// Long enough for the loops' utilization to reflect the previous transfers.
 constexpr Duration kBalanceInterval = 400ms;
-/// Above this utilization, requests queue in the loop.
-constexpr double kMaxUtilization = 0.7;
-/// A loop below this utilization takes sessions from an overloaded one.
-constexpr double kSpareUtilization = 0.5;
-/// Two loops are merged if their sum is below this. The gap to kMaxUtilization prevents oscillation.
-constexpr double kMergedUtilization = 0.5;
+/// A loop takes further sessions while it stays below this share of the maximum utilization. The gap
+/// prevents oscillation.
+constexpr double kSpareShare = 0.7;
 
 }  // namespace
 
@@ -25,7 +22,7 @@ RelayLoop* LoopBalancer::find_first_loop(TimelineId timeline, double limit) cons
 }
 
 RelayLoop* LoopBalancer::select_loop(TimelineId timeline) const {
-  RelayLoop* loop = find_first_loop(timeline, kMaxUtilization);
+  RelayLoop* loop = find_first_loop(timeline, max_utilization_);
   return loop != nullptr ? loop : std::ranges::min_element(loops_, {}, &RelayLoop::get_utilization)->get();
 }
 
@@ -38,13 +35,13 @@ Task<> LoopBalancer::run() {
 
 void LoopBalancer::balance_link(const LinkPtr& link) {
   const double utilization = link->loop->get_utilization();
-  const bool is_overloaded = utilization > kMaxUtilization;
+  const bool is_overloaded = utilization > max_utilization_;
   const TimelineId timeline = link->compute.timeline;
-  RelayLoop* target = is_overloaded ? find_first_loop(timeline, kSpareUtilization) : nullptr;
+  RelayLoop* target = is_overloaded ? find_first_loop(timeline, kSpareShare * max_utilization_) : nullptr;
   for (size_t offset = 0; !is_overloaded && target == nullptr; ++offset) {
     RelayLoop* loop = loops_[(timeline.value + offset) % loops_.size()].get();
     if (loop == link->loop) break;
-    if (loop->get_utilization() + utilization < kMergedUtilization) target = loop;
+    if (loop->get_utilization() + utilization < kSpareShare * max_utilization_) target = loop;
   }
   if (target == nullptr || target == link->loop) return;
   const double fraction = is_overloaded ? std::max(1 - target->get_utilization() / utilization, 0.0) / 2 : 1;

@@ -13,8 +13,9 @@ namespace baton::proxy {
 /// It belongs to the main event loop.
 class LoopBalancer {
  public:
-  LoopBalancer(Executor executor, const std::vector<std::unique_ptr<RelayLoop>>& loops, LinkPool& links)
-      : executor_(std::move(executor)), loops_(loops), links_(links) {}
+  LoopBalancer(Executor executor, const std::vector<std::unique_ptr<RelayLoop>>& loops, LinkPool& links,
+               double max_utilization)
+      : executor_(std::move(executor)), loops_(loops), links_(links), max_utilization_(max_utilization) {}
 
   /// Returns the loop for a new session.
   [[nodiscard]] RelayLoop* select_loop(TimelineId timeline) const;
@@ -30,6 +31,7 @@ class LoopBalancer {
   Executor executor_;
   const std::vector<std::unique_ptr<RelayLoop>>& loops_;
   LinkPool& links_;
+  const double max_utilization_;
 };
 
 }  // namespace baton::proxy

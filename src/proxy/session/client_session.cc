@@ -28,7 +28,12 @@ bool ClientSession::can_accept_input() const {
 void ClientSession::handle_client_bytes(std::string_view bytes) {
   if (phase_ == Phase::kClosed) return;
   requests_.append_bytes(bytes);
-  if (is_discarding_request_) discard_failed_request();
+  if (is_discarding_request_) {
+    discard_failed_request();
+  } else if (phase_ == Phase::kDetached) {
+    // This drops the rest of a failed COPY, which needs no compute and would otherwise block the input.
+    requests_.rewind();
+  }
   send_requests();
   close_if_client_is_done();
 }

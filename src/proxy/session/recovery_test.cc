@@ -229,8 +229,10 @@ TEST_F(RecoveryTest, RestOfInterruptedCopyMessageIsDiscarded) {
   crash_compute();
   EXPECT_EQ(read_client(), "E:40001 Z:I");
   session_.handle_client_bytes(data.substr(6));
+  send_request("d:" + std::string(kWindowBytes, 'x'));
+  EXPECT_TRUE(session_.can_accept_input());
   send_request("c Q:read");
-  EXPECT_EQ(move_session(), "c Q:read");
+  EXPECT_EQ(move_session(), "Q:read");
   EXPECT_EQ(deliver_reply("D Z:I"), "D Z:I");
   EXPECT_TRUE(session_.is_idle());
 }

@@ -97,6 +97,7 @@ void RequestQueue::rewind() {
   BATON_CHECK(can_rewind());
   sent_offset_ = requests_.empty() ? scan_offset_ : requests_.front().start_offset;
   answered_count_ = sent_count_ = 0;
+  trim_buffer();
 }
 
 bool RequestQueue::discard_first_request() {

@@ -4,9 +4,11 @@ import os
 import signal
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+from psycopg_pool import ConnectionPool
 
 from support.libpq_requests import read_error, read_idle_error, send_query, start_sleeping_query
 from support.processes import freeze_tree, kill_tree, resume_processes
@@ -98,3 +100,21 @@ def test_stopping_proxy_lets_transactions_finish(new_cluster):
     assert read_idle_error(in_transaction)[0] == "57P01"
     stop.join()
     assert cluster.query("SELECT count(*) FROM item") == [(1,)]
+
+
+def test_drain_finishes_although_a_pool_holds_idle_sessions(new_cluster):
+    cluster = new_cluster
+    cluster.start("--proxies", 2)
+    with ConnectionPool(cluster.get_url(), min_size=4) as pool, ThreadPoolExecutor(1) as executor:
+        pool.wait()
+        idle, in_transaction = cluster.connect(), cluster.connect()
+        in_transaction.execute("BEGIN; CREATE TABLE item (id int)")
+        drain = executor.submit(cluster.run, "node", "drain", "proxy-1", timeout=20)
+
+        assert read_idle_error(idle) == ("57P01", "this proxy is draining: connect to another one")
+        assert not drain.done()
+        in_transaction.execute("COMMIT")
+        drain.result()
+        pool.check()
+        with pool.connection() as connection:
+            assert connection.execute("SELECT count(*) FROM item").fetchall() == [(0,)]

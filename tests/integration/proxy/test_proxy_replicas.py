@@ -1,11 +1,14 @@
 """The replica port: a new connection never sees less than an earlier one."""
 
+import socket
+
 import psutil
 import psycopg
 import pytest
 
 from support import wire
 from support.libpq_requests import has_result, read_result, send_query
+from support.processes import kill_trees
 from support.waiting import wait_until
 
 
@@ -70,7 +73,7 @@ def test_session_of_lost_replica_waits_for_a_lagging_one_instead_of_going_backwa
     [agent_id] = [
         replica["agent"]
         for replica in cluster.get_tenant("depot")["replicas"]
-        if any(socket.laddr.port == port for socket in psutil.Process(replica["pid"]).connections())
+        if any(entry.laddr.port == port for entry in psutil.Process(replica["pid"]).connections())
     ]
 
     send_query(reader, "SELECT value, current_setting('work_mem') FROM register, pg_sleep(1)")
@@ -79,3 +82,17 @@ def test_session_of_lost_replica_waits_for_a_lagging_one_instead_of_going_backwa
     lagging.execute("SELECT pg_wal_replay_resume()")
     result = read_result(reader)
     assert (result.get_value(0, 0), result.get_value(0, 1)) == (b"1", b"7MB")
+
+
+def test_outside_effect_of_lost_replica_is_not_repeated(replicated_cluster):
+    cluster = replicated_cluster
+    with socket.create_server((cluster.host, 0)) as listener:
+        listener.settimeout(20)
+        cluster.query("CREATE EXTENSION dblink", name="depot", admin=True)
+        connection = cluster.connect("depot", admin=True, replica=True)
+        send_query(connection, f"SELECT dblink_exec('host={cluster.host} port={listener.getsockname()[1]}', '')")
+        with listener.accept()[0]:
+            kill_trees([replica["pid"] for replica in cluster.get_tenant("depot")["replicas"]])
+            sqlstate, message = read_error(connection, timeout=20)
+    assert sqlstate == "08007"
+    assert "outside the database" in message

@@ -3,6 +3,7 @@
 import contextlib
 import resource
 import ssl
+from concurrent.futures import ThreadPoolExecutor
 
 from support import wire
 from support.cluster import run_program
@@ -25,15 +26,18 @@ def test_ten_thousand_idle_tls_connections_take_under_100_kb_each(cluster):
         client.sendall(wire.encode_message(b"Q", b"SELECT 1\0"))
         assert [wire.read_message(client)[0] for _ in range(4)] == [b"T", b"D", b"C", b"Z"]
 
-    initial_bytes, clients = measure_memory_bytes(), []
-    with contextlib.ExitStack() as stack:
-        for _ in range(connection_count):
-            socket = wire.connect_to_proxy(cluster)
-            socket.sendall(wire.encode_packet(SSL_REQUEST_CODE, b""))
-            assert socket.recv(1) == b"S"
-            clients.append(stack.enter_context(context.wrap_socket(socket, server_hostname="localhost")))
-            wire.log_in(clients[-1], url)
-            run_query(clients[-1])
+    def open_connection(_):
+        socket = wire.connect_to_proxy(cluster)
+        socket.sendall(wire.encode_packet(SSL_REQUEST_CODE, b""))
+        assert socket.recv(1) == b"S"
+        client = context.wrap_socket(socket, server_hostname="localhost")
+        wire.log_in(client, url)
+        run_query(client)
+        return client
+
+    initial_bytes = measure_memory_bytes()
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(8) as executor:
+        clients = list(map(stack.enter_context, executor.map(open_connection, range(connection_count))))
         bytes_each = [
             (final - initial) // connection_count for initial, final in zip(initial_bytes, measure_memory_bytes())
         ]
@@ -44,7 +48,7 @@ def test_ten_thousand_idle_tls_connections_take_under_100_kb_each(cluster):
 
 def test_sessions_keep_their_state_when_load_spreads_them_over_relay_threads(new_cluster, tmp_path):
     cluster = new_cluster
-    cluster.start(node_options={"proxy.relay_threads": 4})
+    cluster.start(node_options={"proxy.relay_threads": 4, "proxy.max_relay_utilization_percent": 20})
     script = """
         \\if :is_new
         SELECT set_config('test.client', :client_id::text, false);

@@ -203,7 +203,7 @@ def test_sessions_outlive_broken_link_to_live_compute():
         chain = f"chain links {{ type filter hook forward priority 0; {rule}; }}"
         run_command("nft", "-f", "-", script=f"table ip resets {{\n{chain}\n}}\n")
         send_query(in_transaction, "COMMIT")
-        assert not has_result(in_transaction, timeout=0.2)
+        wait_until(lambda: "the link to the compute of tenant main" in cluster.read_log("proxy-1"), "the link to end")
         for table in ("resets", "replies"):
             assert cluster.network.restore_packets(table) > 0
 
