@@ -87,6 +87,25 @@ def freeze_proxy_with_agent(injector):
     injector.freeze_nodes([*injector.choose_nodes("proxy"), injector.expect_swap()["agent"]])
 
 
+@register_fault("compute", (0, 2))
+def kill_primary_behind_frozen_proxy(injector):
+    """The proxy resumes with requests and replies of a lost term. Returns the successor."""
+    injector.freeze_nodes(injector.choose_nodes("proxy"))
+    injector.kill_compute(injector.expect_swap())
+    tenant = injector.tenant
+    return injector.deployment.wait_for_primary(tenant["name"], above_term=tenant["term"])["primary"]
+
+
+@register_fault("compute", (0, 1))
+def kill_successor_during_resolution(injector):
+    """The successor dies while a proxy determines the outcomes of its predecessor's requests."""
+    successor = kill_primary_behind_frozen_proxy(injector)
+    injector.repairs.close()
+    injector.fault.may_disconnect = False
+    time.sleep(injector.random.uniform(0, 0.005))
+    injector.kill_compute(successor)
+
+
 @register_fault("compute")
 def kill_proxy(injector):
     injector.kill_nodes(injector.choose_nodes("proxy"), wipe=injector.random.random() < 0.5)

@@ -26,6 +26,23 @@ def check_final_content(history, transactions):
             yield Violation("P1.content", f"a transaction is partly applied: {transaction.describe()}")
 
 
+def check_single_application(history, transactions):
+    """P5: a write that the proxy repeats is applied once. The clients never repeat one."""
+    for transaction in transactions.values():
+        if len(transaction.final_entries) > len(transaction.final_versions):
+            yield Violation("P5.applied_twice", f"entries={transaction.final_entries} of {transaction.describe()}")
+
+
+def check_observations(history, transactions):
+    """P3: a commit that an absent row, a constraint violation or a notification has revealed is never lost."""
+    for request in history.requests:
+        is_observation = request.kind == "observe" and (request.value == "committed" or request.error == "23505")
+        if is_observation or request.kind == "notification":
+            writer = transactions[request.token]
+            if not writer.is_committed or writer.commit is None or request.end < writer.commit.start:
+                yield Violation("P3.uncommitted_observation", f"{request.describe()} for {writer.describe()}")
+
+
 def check_write_results(history, transactions):
     """P1: an acknowledged write is present. P5: only 08007 and a lost connection leave the outcome open."""
     for transaction in transactions.values():
@@ -101,8 +118,6 @@ def check_uniqueness(history, transactions):
         yield Violation("P2.two_computes", f"two postmasters answered in term={term}")
     for xid in find_duplicates(request.xid for request in requests if request.xid):
         yield Violation("P5.reused_xid", " and ".join(request.describe() for request in requests if request.xid == xid))
-    for key, token in find_duplicates((entry[0], entry[2]) for entry in history.final["entries"]):
-        yield Violation("P5.applied_twice", f"token={token} wrote two versions of key={key}")
     fetched_values = [request.value for request in requests if request.kind == "nextval" and request.value]
     for value in find_duplicates(fetched_values + [entry[4] for entry in history.final["entries"]]):
         yield Violation("sequence.reused_value", f"value={value} was returned or committed twice")

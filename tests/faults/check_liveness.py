@@ -48,6 +48,8 @@ def is_expected_error(request, history, transactions):
         return True
     if request.error == "58030":
         return get_overlap(request, [f for f in history.faults if may_lack_pages(request, f) or f.stalls_replicas]) > 0
+    if request.kind == "observe" and request.error in ("23505", "22012"):
+        return True
     if request.error == "40001":  # On a replica, this is also a recovery conflict.
         return request.is_replica or may_have_lost_transaction(request, history)
     if (

@@ -3,7 +3,7 @@
 import bisect
 import collections
 
-from faults.history import Violation
+from faults.history import Violation, group_by_session
 from faults.transactions import get_committed_versions
 
 
@@ -57,7 +57,7 @@ def check_terms(history, transactions):
     for transaction in transactions.values():
         if transaction.is_committed and (commit := transaction.commit):
             latest_term, witness = terms.get_before(commit.start)
-            if (transaction.final_term or transaction.write.term) < latest_term:
+            if (transaction.get_term() or latest_term) < latest_term:
                 yield Violation("P2.fenced_write", f"{transaction.describe()} follows {witness.describe()}")
 
 
@@ -80,10 +80,7 @@ def check_primary_order(history, transactions):
 def check_sessions(history, transactions):
     """P3: no session goes backward, and a new replica connection sees what any connection saw before it."""
     versions = index_versions(history.requests, transactions)
-    sessions = collections.defaultdict(list)
-    for request in history.requests:
-        sessions[request.session].append(request)
-    for requests in sessions.values():
+    for requests in group_by_session(history.requests):
         seen_versions, previous_read = {}, None
         for request in requests:
             if request.has_old_snapshot:

@@ -2,12 +2,14 @@
 
 import collections
 
-from faults import check_commands, check_content, check_liveness, check_order
+from faults import check_commands, check_content, check_liveness, check_order, check_sessions
 from faults.history import Violation, list_tenants, read_faults, read_history
 from faults.transactions import index_transactions
 
 CHECKS = [
     check_content.check_final_content,
+    check_content.check_single_application,
+    check_content.check_observations,
     check_content.check_write_results,
     check_content.check_read_results,
     check_content.check_outcomes,
@@ -16,6 +18,9 @@ CHECKS = [
     check_order.check_terms,
     check_order.check_primary_order,
     check_order.check_sessions,
+    check_sessions.check_state,
+    check_sessions.check_notifications,
+    check_sessions.check_connections,
     check_liveness.check_errors,
     check_liveness.check_request_durations,
     check_liveness.check_availability,
@@ -41,7 +46,7 @@ def summarize_history(history):
         "commits": sum(map(check_liveness.is_acknowledged_write, requests)),
         "replica_reads": sum(check_liveness.is_successful_read(request, is_replica=True) for request in requests),
         "terms": len(terms.values) - 1,
-        "requests_to_fenced_computes": sum(
+        "first_requests_after_swaps": sum(
             request.session_term < terms.get_before(request.start)[0] for request in requests if request.session_term
         ),
         "longest_write_gap_seconds": round(check_liveness.find_longest_write_gap(history)[0], 2),

@@ -21,6 +21,7 @@ class SharedState:
         self.recent_keys = collections.deque([schema.HOT_KEY_COUNT], maxlen=2000)
         self.recent_writes = collections.deque(maxlen=200)
         self.interrupted_writes = collections.deque(maxlen=200)
+        self.ticket_writes = collections.deque(maxlen=2)  # (token, xid or None) of writes that are about to commit
         self.positions = collections.deque(maxlen=2)  # (LSN, [[key, version]] that its session had seen)
 
     def sleep(self, seconds):

@@ -3,6 +3,7 @@
 All times are CLOCK_MONOTONIC seconds of the one machine that runs the clients.
 """
 
+import collections
 import json
 import threading
 from dataclasses import dataclass, field
@@ -26,6 +27,7 @@ class Request:
     session_term: int = None  # The last term that the connection's earlier replies reported.
     is_in_transaction: bool = False
     transaction_term: int = None  # The term that an earlier reply of the open transaction reported.
+    is_portable: bool = False  # The session has no state that a swap loses, and no client terminates it.
     error: str = None  # A SQLSTATE, CONNECTION_LOST or CLIENT_TIMEOUT.
     message: str = None
     token: str = None  # Names the transaction that the request belongs to or asks about.
@@ -37,6 +39,8 @@ class Request:
     xid: int = None
     rows: list = None  # [key, version, token, is_intact] of each register read or written.
     value: object = None
+    state: dict = None  # The session state that the request sets. A write sets it if it commits.
+    notifies: bool = False  # A write that sends its token as a notification.
 
     def get_versions(self):
         return {row[0]: row[1] for row in self.rows or ()}
@@ -63,6 +67,7 @@ class Fault:
     has_no_pageserver: bool = False
     stalled_proxies: list = field(default_factory=list)  # These cannot answer their clients.
     stalls_replicas: bool = False
+    may_disconnect: bool = False  # It affects a proxy or its connections, so portable sessions may end.
     over_quota_tenants: list = field(default_factory=list)
     failure: str = None  # A CLI command failed, a node exited or the cluster did not recover.
 
@@ -91,6 +96,13 @@ class Violation:
 def get_set_fields(record):
     values = ((name, getattr(record, name)) for name in record.__slots__)
     return {name: value for name, value in values if value is not None and value is not False}
+
+
+def group_by_session(requests):
+    sessions = collections.defaultdict(list)
+    for request in requests:
+        sessions[request.session].append(request)
+    return sessions.values()
 
 
 class RecordWriter:

@@ -31,6 +31,7 @@ class Injector:
 
     def add_targets(self, node_ids, is_stalled=False):
         self.fault.targets += node_ids
+        self.fault.may_disconnect |= any(get_role(node_id) == "proxy" for node_id in node_ids)
         if is_stalled:
             self.fault.stalled_proxies += [self.deployment.hosts[i] for i in node_ids if get_role(i) == "proxy"]
             self.fault.stalls_replicas |= any(get_role(node_id) == "agent" for node_id in node_ids)
@@ -81,6 +82,7 @@ class Injector:
         """Cuts side off from other_side, by default all other nodes. direction is `both`, `outbound` or `inbound`."""
         other_side = other_side or [node_id for node_id in self.deployment.hosts if node_id not in side]
         self.add_targets(side)
+        self.fault.may_disconnect = True
         self.fault.stalls_replicas |= any(get_role(node_id) in ("agent", "proxy") for node_id in side)
         directions = {"outbound": [(side, other_side)], "inbound": [(other_side, side)]}
         table = f"partition{next(table_counter)}"

@@ -16,12 +16,14 @@ from faults import schema
 from faults.clients import BulkClient, IdleClient, MixedClient, ProbeClient, ReplicaClient, SharedState
 from faults.history import RecordWriter, Request, read_requests
 from faults.session import KEEPALIVE_OPTIONS
+from faults.session_clients import ObserverClient, PinnedClient, PortableClient
 
 FINAL_READ_TIMEOUT_SECONDS = 120
 TOKENS_PER_STATEMENT = 100
 KEYS_PER_RANGE, PARALLEL_RANGE_COUNT = 1000, 12
 PAUSE_RANGE_SECONDS = (3, 6)  # Around the moment of suspension, so that some reconnects race with it.
 CLIENT_TYPES = [ProbeClient, MixedClient, MixedClient, IdleClient, IdleClient, IdleClient]
+CLIENT_TYPES += [PortableClient, PinnedClient, ObserverClient]
 
 
 @dataclass

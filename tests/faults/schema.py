@@ -92,6 +92,33 @@ BEGIN
         WHERE expected.payload IS DISTINCT FROM (SELECT payload FROM bulk WHERE id = expected.id))))
     FROM register WHERE key = {BULK_KEY});
 END $$;
+-- A write with a ticket deletes it and inserts a receipt, so that an absent row and an error reveal its commit.
+CREATE TABLE ticket (token text PRIMARY KEY);
+CREATE TABLE receipt (token text PRIMARY KEY);
+CREATE FUNCTION apply_stateful_write(new_token text, keys int[], sets_state bool, notifies bool) RETURNS json
+LANGUAGE plpgsql AS $$
+DECLARE
+  result json := apply_write(new_token, keys);
+BEGIN
+  DELETE FROM ticket WHERE token = new_token;
+  IF FOUND THEN INSERT INTO receipt VALUES (new_token); END IF;
+  IF sets_state THEN PERFORM set_config('history.setting', new_token, false); END IF;
+  IF notifies THEN PERFORM pg_notify('writes', new_token); END IF;
+  RETURN result;
+END $$;
+CREATE FUNCTION try_query(statement text, OUT result text) LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE statement INTO result;
+EXCEPTION WHEN object_not_in_prerequisite_state OR undefined_table THEN NULL;
+END $$;
+CREATE FUNCTION get_session_state() RETURNS json LANGUAGE sql RETURN json_build_object(
+  'setting', nullif(current_setting('history.setting', true), ''),
+  'statement', (SELECT statement FROM pg_prepared_statements WHERE name = 'marker'),
+  'currval', try_query('SELECT currval(''counter'')')::bigint,
+  'temporary_table', try_query('TABLE pg_temp.scratch'),
+  'advisory_lock', (SELECT min(objid::text) FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()),
+  'cursor', (SELECT min(name) FROM pg_cursors WHERE is_holdable),
+  'channel', (SELECT min(channel) FROM pg_listening_channels() channel));
 ANALYZE register;
 """
 
@@ -104,6 +131,9 @@ TERMINATE_BACKEND = """SELECT FROM (
     WHERE application_name = 'history_check_mixed' AND pid <> pg_backend_pid()
     ORDER BY wait_event = 'WalSync' DESC NULLS LAST, state = 'active' DESC LIMIT 1) victim) result"""
 SELECT_POSITION = "SELECT json_build_object('value', baton.get_session_lsn())"
+GET_STATE = """SELECT json_build_object(
+  'term', baton.get_term(), 'postmaster', pg_postmaster_start_time(), 'value', get_session_state())"""
+STATEFUL_WRITE = "SELECT apply_stateful_write($1, $2, $3, $4)"
 SELECT_ENTRIES = "SELECT key, version, token, term, sequence_value FROM entry"
 SELECT_REGISTERS = "SELECT content FROM register_row WHERE version > 0 AND key >= %s AND key < %s"
 

@@ -35,19 +35,24 @@ class Session:
     def __init__(self, name, writer, proxy, is_replica):
         self.name, self.writer, self.proxy, self.is_replica = name, writer, proxy, is_replica
         self.term = self.transaction_term = None
+        self.is_portable = False
         self.pgconn = None
 
     def make_request(self, kind, **fields):
         fields.update(proxy=self.proxy, is_replica=self.is_replica, session_term=self.term)
         if self.pgconn and self.is_in_transaction():
             fields.update(is_in_transaction=True, transaction_term=self.transaction_term)
+        fields.update(is_portable=self.is_portable)
         return Request(kind, self.name, time.monotonic(), **fields)
 
     def record(self, request):
         request.end = time.monotonic()
-        self.writer.append(request)
         self.term = request.term or self.term
+        self.writer.append(request)
         self.transaction_term = (request.term or self.transaction_term) if self.is_in_transaction() else None
+        while self.pgconn and (notification := self.pgconn.notifies()):
+            token = notification.extra.decode()
+            self.writer.append(Request("notification", self.name, request.end, request.end, token=token))
 
     def connect(self, conninfo):
         request = self.make_request("connect")
@@ -73,12 +78,18 @@ class Session:
         return self.pgconn.transaction_status in (TransactionStatus.INTRANS, TransactionStatus.INERROR)
 
     def execute(self, kind, statement, cancel_delay=None, **fields):
-        """Runs one statement and returns its record. Raises SessionClosed after recording a lost connection."""
+        """Runs one statement and returns its record. Raises SessionClosed after recording a lost connection.
+
+        statement is SQL text, or a function that sends the request on a PGconn.
+        """
         request = self.make_request(kind, **fields)
         has_result = False
         try:
             with self.translate_errors():
-                self.pgconn.send_query(statement.encode())
+                if callable(statement):
+                    statement(self.pgconn)
+                else:
+                    self.pgconn.send_query(statement.encode())
                 if cancel_delay is not None:
                     schedule_cancel(self.pgconn.get_cancel(), cancel_delay)
                 while result := self.read_result(request):
@@ -149,6 +160,8 @@ class Session:
 
     def store_result(self, request, result):
         if result.status != ExecStatus.FATAL_ERROR:
+            if request.kind == "observe" and not result.ntuples:  # The write has deleted its ticket.
+                request.value = "committed"
             if result.ntuples and result.nfields and (payload := result.get_value(0, 0)):
                 store_payload(request, payload)
             return

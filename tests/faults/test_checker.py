@@ -118,6 +118,83 @@ def test_reports_applied_write_after_definite_error(history, error):
     assert history.get_rules() == {"P5.failed_write_applied"}
 
 
+@pytest.mark.parametrize("is_applied, expected", [(False, set()), (True, {"P5.failed_write_applied"})])
+def test_commit_that_fails_with_40001_must_not_be_applied(history, is_applied, expected):
+    history.write(3, "c", {0: 3}, is_applied, is_autocommit=False)
+    history.add("commit", 3.1, token="c", error="40001", is_in_transaction=True)
+    assert history.get_rules() == expected
+
+
+def test_reports_40001_for_autocommit_write(history):
+    history.write(3, "c", {0: 3}, is_applied=False, error="40001")
+    assert history.get_rules() == {"errors.undocumented"}
+
+
+@pytest.mark.parametrize(
+    "kind, fields", [("observe", {"value": "committed"}), ("observe", {"error": "23505"}), ("notification", {})]
+)
+@pytest.mark.parametrize("is_applied, expected", [(True, set()), (False, {"P3.uncommitted_observation"})])
+def test_observed_commit_must_survive(history, kind, fields, is_applied, expected):
+    history.write(3, "c", {0: 3}, is_applied, error="08007")
+    history.add(kind, 3, token="c", **fields)
+    assert history.get_rules() == expected
+
+
+@pytest.mark.parametrize("name", ["setting", "statement", "temporary_table", "advisory_lock", "cursor", "channel"])
+@pytest.mark.parametrize("value, is_correct", [("new", True), ("old", False), (None, False)])
+def test_session_must_keep_its_state(history, name, value, is_correct):
+    history.add("set_state", 3, "session", state={name: "old"})
+    history.add("set_state", 3.1, "session", state={name: "new"})
+    history.add("get_state", 4, "session", term=2, value={name: value})
+    assert history.get_rules() == (set() if is_correct else {"session.wrong_state"})
+
+
+def test_reports_state_of_another_session(history):
+    history.add("set_state", 3, state={"setting": "private"})
+    history.add("get_state", 4, value={"setting": "private"})
+    assert history.get_rules() == {"session.wrong_state"}
+
+
+@pytest.mark.parametrize("is_applied", [False, True])
+@pytest.mark.parametrize("value", [None, "c"])
+def test_write_changes_a_setting_exactly_if_it_commits(history, is_applied, value):
+    history.write(3, "c", {0: 3}, is_applied, session="session", error="08007", state={"setting": "c"})
+    history.add("get_state", 4, "session", value={"setting": value})
+    assert history.get_rules() == (set() if is_applied == bool(value) else {"session.wrong_state"})
+
+
+@pytest.mark.parametrize("offset, expected", [(0, set()), (-1, {"session.wrong_state"})])
+def test_currval_must_be_that_of_the_last_write(history, offset, expected):
+    history.write(3, "c", {0: 3}, session="session")
+    history.add("get_state", 4, "session", value={"currval": history.entries[-1][4] + offset})
+    assert history.get_rules() == expected
+
+
+@pytest.mark.parametrize("count", [0, 1, 2])
+def test_listener_must_receive_a_notification_once(history, count):
+    history.add("set_state", 3, "listener", state={"channel": "writes"})
+    history.write(4, "c", {0: 3}, notifies=True)
+    history.add("get_state", 4.1, "listener", value={"channel": "writes"})
+    for _ in range(count):
+        history.add("notification", 4.11, "listener", token="c")
+    assert history.get_rules() == (set() if count == 1 else {"session.wrong_notifications"})
+
+
+@pytest.mark.parametrize("error", ["57P01", "08007", "lost"])
+@pytest.mark.parametrize("may_disconnect, expected", [(True, set()), (False, {"session.disconnected"})])
+def test_portable_session_must_survive_a_swap(history, error, may_disconnect, expected):
+    history.add("identify", 3, "session")
+    history.add_fault(3.5, 4.5, may_disconnect=may_disconnect)
+    history.add("get_state", 4, "session", error=error, is_portable=True)
+    assert history.get_rules() == expected
+
+
+def test_session_may_continue_in_a_later_term(history):
+    history.add("identify", 3, term=2)
+    history.write(4, "c", {0: 3}, term=2).session_term = 1
+    assert history.get_rules() == set()
+
+
 def test_reports_applied_write_without_commit(history):
     history.write(3, "c", {0: 3}, is_autocommit=False)
     assert history.get_rules() == {"P5.failed_write_applied"}

@@ -10,7 +10,7 @@ class Transaction:
     write: Request
     commit: Request = None  # The request that could commit or prepare it, if one was sent.
     final_versions: dict = field(default_factory=dict)
-    final_term: int = None
+    final_entries: list = field(default_factory=list)
     is_committed: bool = None  # None for a transaction without rows whose id no client saw.
 
     def is_acknowledged(self):
@@ -18,6 +18,10 @@ class Transaction:
 
     def must_have_no_effect(self):
         return self.commit is None or self.commit.error not in {None, *UNKNOWN_OUTCOME_ERRORS}
+
+    def get_term(self):
+        """Returns the term in which the transaction ran, or None if that is unknown."""
+        return min((entry[3] for entry in self.final_entries), default=self.write.term)
 
     def describe(self):
         commit = f", then {self.commit.describe()}" if self.commit and self.commit is not self.write else ""
@@ -32,8 +36,10 @@ def index_transactions(history):
             transactions[request.token] = Transaction(request, request if request.is_autocommit else None)
         elif request.kind in ("commit", "prepare"):
             transactions[request.token].commit = request
-    for key, version, token, term, _ in history.final["entries"]:
+    for entry in history.final["entries"]:
+        key, version, token, _, _ = entry
         if token in transactions:
+            transactions[token].final_entries.append(entry)
             transactions[token].final_versions[key] = version
             transactions[token].final_term = term
     xact_statuses = dict(history.final["xact_statuses"])
@@ -53,7 +59,7 @@ def get_committed_versions(request, transactions):
         return request.get_versions()
     if request.kind == "wait_for_lsn":
         return dict(request.value)
-    if request.kind in ("commit", "commit_prepared") or request.value == "committed":
+    if request.kind in ("commit", "commit_prepared", "notification") or request.value == "committed":
         transaction = transactions[request.token]
         return transaction.write.get_versions() or transaction.final_versions
     return {}

@@ -1,0 +1,68 @@
+"""Rules about what a session keeps while it moves between backends and computes."""
+
+import collections
+import dataclasses
+
+from faults.check_liveness import WAIT_LIMIT_SECONDS, get_overlap
+from faults.history import UNKNOWN_OUTCOME_ERRORS, Violation, group_by_session
+
+DISCONNECT_ERRORS = {"57P01", "57P03", *UNKNOWN_OUTCOME_ERRORS}
+
+
+def apply_state_change(allowed_values, request, transactions):
+    """allowed_values maps a name to its possible values, or to None if it may have any."""
+    if request.kind == "write":
+        transaction = transactions[request.token]
+        is_applied = transaction.is_committed
+        # A write that fails may or may not have called nextval().
+        allowed_values["currval"] = (
+            {max(entry[4] for entry in transaction.final_entries)} if transaction.final_entries else None
+        )
+    else:
+        is_applied = not request.error
+    for name, value in (request.state or {}).items():
+        if is_applied:
+            allowed_values[name] = {value}
+        elif request.kind != "write" and request.error in UNKNOWN_OUTCOME_ERRORS:
+            allowed_values[name].add(value)
+
+
+def check_state(history, transactions):
+    """A session that continues has exactly the state that it has set: none is lost, and none is another session's."""
+    for requests in group_by_session(history.requests):
+        allowed_values = collections.defaultdict(lambda: {None})
+        for request in requests:
+            apply_state_change(allowed_values, request, transactions)
+            for name, value in request.value.items() if request.kind == "get_state" and not request.error else ():
+                if allowed_values[name] is not None and value not in allowed_values[name]:
+                    yield Violation(
+                        "session.wrong_state", f"expected {name} in {allowed_values[name]}: {request.describe()}"
+                    )
+
+
+def check_notifications(history, transactions):
+    """A listener has received each notification once when a request succeeds that started after its commit."""
+    senders = [t for t in transactions.values() if t.write.notifies and t.is_acknowledged()]
+    for requests in group_by_session(history.requests):
+        listen = next((r for r in requests if "channel" in (r.state or ()) and not r.error), None)
+        if listen is None:
+            continue
+        counts = collections.Counter(request.token for request in requests if request.kind == "notification")
+        last_start = max((r.start for r in requests if r.kind == "get_state" and not r.error), default=0)
+        expected = {t.write.token for t in senders if listen.end < t.commit.start and t.commit.end < last_start}
+        for token in expected | counts.keys():
+            if counts[token] != 1:
+                message = f"token={token} arrived {counts[token]} times after {listen.describe()}"
+                yield Violation("session.wrong_notifications", message)
+
+
+def check_connections(history, transactions):
+    """A session with portable state survives swaps, unless its proxy is affected or the wait limit expires."""
+    excuses = [fault for fault in history.faults if fault.may_disconnect or fault.is_outage]
+    for requests in group_by_session(history.requests):
+        for previous, request in zip(requests, requests[1:]):
+            if not request.is_portable or request.error not in DISCONNECT_ERRORS:
+                continue
+            silence = dataclasses.replace(request, start=previous.end)
+            if silence.end - silence.start < WAIT_LIMIT_SECONDS and not get_overlap(silence, excuses):
+                yield Violation("session.disconnected", request.describe())
