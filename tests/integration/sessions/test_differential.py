@@ -1,0 +1,265 @@
+"""Sessions get the same replies from pooled backends as from the dedicated backends of plain PostgreSQL."""
+
+import collections
+import os
+import random
+
+import psycopg
+import pytest
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
+
+from support.computes import crash_primary
+from support.plain_postgres import run_plain_postgres
+from support.protocol_client import SYNC, ProtocolClient, encode_describe, encode_execution, encode_parse
+from support.session_operations import ALL_WEIGHTS, CREATE_SCHEMA, PORTABLE_WEIGHTS, STARTUP_PARAMETERS, make_request
+
+SEED_COUNT = int(os.environ.get("BATON_DIFFERENTIAL_SEED_COUNT", 3))
+SELECT_BACKEND = "SELECT id FROM pg_stat_get_backend_idset() id WHERE pg_stat_get_backend_pid(id) = pg_backend_pid()"
+
+
+class SessionPair:
+    """A session on each server. Both get every request, and their replies must be equal."""
+
+    def __init__(self, urls, **parameters):
+        self.pooled, self.dedicated = (ProtocolClient(url, **parameters) for url in urls)
+        self.requests = [parameters]
+
+    def execute(self, request):
+        self.requests.append(request)
+        expected = self.dedicated.execute(request)
+        assert self.pooled.execute(request) == expected, "\n".join(map(repr, self.requests[-60:]))
+        return expected
+
+    def query(self, request):
+        messages = self.execute(request)
+        assert all(message[0] != "E" for message in messages), messages
+        return [message[1:] for message in messages if message[0] == "D"]
+
+    def get_error(self, request):
+        return next(message[3] for message in self.execute(request) if message[0] == "E")
+
+    def get_backend(self):
+        """Like every Query message, this drops the unnamed statement."""
+        self.dedicated.execute(SELECT_BACKEND)
+        return next((message[1] for message in self.pooled.execute(SELECT_BACKEND) if message[0] == "D"), None)
+
+    def close(self):
+        self.pooled.close()
+        self.dedicated.close()
+
+
+@pytest.fixture(scope="module")
+def urls(shared_cluster):
+    pooled_url = shared_cluster.get_url(admin=True)
+    with run_plain_postgres(conninfo_to_dict(pooled_url)["user"]) as plain_url:
+        with psycopg.connect(plain_url, autocommit=True) as connection:
+            connection.execute("CREATE DATABASE main")
+        urls = [pooled_url, make_conninfo(plain_url, dbname="main")]
+        for url in urls:
+            with psycopg.connect(url) as connection:
+                connection.execute(CREATE_SCHEMA)
+        yield urls
+
+
+@pytest.fixture
+def connect(urls):
+    sessions = []
+
+    def connect_pair(admin=False, **parameters):
+        sessions.append(SessionPair(urls, **({} if admin else {"user": "courier", "password": "secret"}), **parameters))
+        return sessions[-1]
+
+    yield connect_pair
+    for session in sessions:
+        session.close()
+
+
+def run_random_requests(connect, seed, weights, request_count, interruptions=()):
+    """Returns the sessions that each backend was seen to serve."""
+    generator = random.Random(seed)
+
+    def open_session():
+        session = connect(admin=generator.random() < 0.4, **generator.choice(STARTUP_PARAMETERS))
+        session.query(f"SELECT setseed({generator.random()})")
+        return session
+
+    sessions = [open_session() for _ in range(8)]
+    # Their transactions occupy backends, which forces the other sessions onto different ones.
+    blockers = [connect(admin).pooled for admin in (False, True) * 2]
+    sessions_by_backend = collections.defaultdict(set)
+    for interrupt in [lambda: None, *interruptions]:
+        interrupt()
+        for _ in range(request_count):
+            index, draw = generator.randrange(len(sessions)), generator.random()
+            sessions[index].execute(make_request(generator, weights))
+            if draw < 0.01:
+                # Locks are released some time after a disconnect, so the session releases them itself.
+                sessions[index].execute("ROLLBACK; SELECT pg_advisory_unlock_all()")
+                sessions[index].close()
+                sessions[index] = open_session()
+            elif draw < 0.05:
+                sessions_by_backend[sessions[index].get_backend()].add(sessions[index])
+            elif draw < 0.25:
+                generator.choice(blockers).execute(generator.choice(["BEGIN; SELECT 1", "ROLLBACK"]))
+        for session in sessions + blockers:
+            session.execute("ROLLBACK; SELECT pg_advisory_unlock_all()")
+    sessions_by_backend.pop(None, None)
+    return sessions_by_backend
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_random_requests_get_equal_replies(connect, seed):
+    sessions_by_backend = run_random_requests(connect, seed, ALL_WEIGHTS, request_count=2500)
+
+    assert max(map(len, sessions_by_backend.values())) >= 3
+    backend_counts = collections.Counter(session for sessions in sessions_by_backend.values() for session in sessions)
+    assert sum(count > 1 for count in backend_counts.values()) >= 3
+
+
+def test_random_requests_get_equal_replies_across_swaps_and_crashes(connect, shared_cluster):
+    interruptions = [shared_cluster.swap, lambda: crash_primary(shared_cluster)] * 2
+    run_random_requests(connect, 0, PORTABLE_WEIGHTS, request_count=500, interruptions=interruptions)
+
+
+def move_to_another_backend(connect, session):
+    backend = session.get_backend()
+    for _ in range(50):
+        connect().pooled.query("BEGIN; SELECT 1")
+        if session.get_backend() != backend:
+            return
+    pytest.fail(f"the session stays on backend={backend}")
+
+
+@pytest.mark.parametrize("statement", ["SELECT extract(epoch FROM '01/02/2003'::timestamptz)", "SELECT get_epoch()"])
+def test_shared_plans_keep_no_literal_of_another_session(connect, statement):
+    connect().query(
+        "CREATE OR REPLACE FUNCTION get_epoch() RETURNS numeric LANGUAGE plpgsql"
+        " AS $$ BEGIN RETURN extract(epoch FROM '01/02/2003'::timestamptz); END $$"
+    )
+    sessions = [connect(options=f"-c {setting}") for setting in ("TimeZone=UTC", "TimeZone=Japan", "DateStyle=DMY")]
+    for session in sessions:
+        session.query(encode_parse("s", statement) + SYNC)
+
+    assert len({session.query(encode_execution("s") + SYNC)[0] for session in sessions * 3}) == 3
+
+
+def test_shared_plans_keep_no_folded_setting_of_another_session(connect):
+    connect().query(
+        "CREATE FUNCTION get_user_id() RETURNS text IMMUTABLE LANGUAGE plpgsql"
+        " AS $$ BEGIN RETURN current_setting('app.user_id'); END $$"
+    )
+    sessions = {user_id: connect(options=f"-c app.user_id={user_id}") for user_id in "123"}
+    for session in sessions.values():
+        session.query("PREPARE s AS SELECT get_user_id()")
+
+    for user_id, session in list(sessions.items()) * 3:
+        assert session.query("EXECUTE s") == [(user_id,)]
+
+
+def test_later_session_does_not_get_an_earlier_value_of_now(connect):
+    connect().query(
+        "CREATE FUNCTION get_now() RETURNS timestamptz LANGUAGE plpgsql AS $$ BEGIN RETURN 'now'::timestamptz; END $$"
+    )
+    for _ in range(5):
+        assert connect().query("SELECT get_now() = now()") == [("t",)]
+
+
+def test_later_session_resolves_names_again(connect):
+    owner = connect()
+    owner.query(
+        "CREATE TABLE public.hidden AS SELECT 'old' AS origin;"
+        "CREATE FUNCTION get_origin() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN (TABLE hidden); END $$"
+    )
+    assert connect(options="-c search_path=first,public").query("SELECT get_origin()") == [("old",)]
+    owner.query("CREATE TABLE first.hidden AS SELECT 'new' AS origin")
+
+    assert connect(options="-c search_path=first,public").query("SELECT get_origin()") == [("new",)]
+
+
+def test_statement_keeps_its_result_type_on_another_backend(connect):
+    earlier, later = connect(), connect()
+    earlier.query("CREATE TABLE widened AS SELECT 1 AS a")
+    earlier.query(encode_parse("s", "TABLE widened") + SYNC)
+    later.query("ALTER TABLE widened ADD b int")
+    later.query(encode_parse("s", "TABLE widened") + SYNC)
+    move_to_another_backend(connect, earlier)
+
+    for request in (encode_execution("s"), encode_describe("s")):
+        assert earlier.get_error(request + SYNC) == "cached plan must not change result type"
+    assert later.query(encode_execution("s") + SYNC) == [("1", None)]
+
+
+def test_session_has_more_statements_than_a_backend_caches(connect):
+    session, indexes = connect(), range(3000)
+    for first in indexes[::100]:
+        session.query(b"".join(encode_parse(f"s{i}", f"SELECT {i}") for i in range(first, first + 100)) + SYNC)
+
+    for index in indexes[::7]:
+        assert session.query(f"EXECUTE s{index}") == [(str(index),)]
+
+
+def test_session_keeps_a_role_that_was_renamed_and_revoked(connect):
+    admin, session = connect(admin=True), connect()
+    admin.query("CREATE ROLE seasonal ROLE courier")
+    session.query("SET ROLE seasonal")
+    admin.query("REVOKE seasonal FROM courier; ALTER ROLE seasonal RENAME TO retired; CREATE ROLE seasonal SUPERUSER")
+    move_to_another_backend(connect, session)
+
+    assert session.query("SELECT current_user, current_setting('is_superuser')") == [("retired", "off")]
+
+
+def test_role_settings_apply_only_to_later_sessions(connect):
+    admin, earlier = connect(admin=True), connect()
+    admin.query("ALTER ROLE courier SET geqo_effort = 3")
+    later = connect()
+    admin.query("ALTER ROLE courier RESET geqo_effort")
+
+    for session, expected in [(earlier, "5"), (later, "3"), (connect(), "5")] * 2:
+        assert session.query("SET geqo_effort = 9; RESET geqo_effort; SHOW geqo_effort") == [(expected,)]
+
+
+def test_placeholder_does_not_bypass_the_permission_of_a_library_setting(connect):
+    loader, session = connect(), connect()
+    session.query("SET plpgsql.variable_conflict = use_column")
+    loader.query("SELECT read_item()")
+
+    # The warning about the rejected value comes only from the backend that loads the library.
+    for client in (session.dedicated, session.pooled):
+        assert client.query("DO $$ BEGIN END $$; SHOW plpgsql.variable_conflict") == [("error",)]
+
+
+def test_login_trigger_runs_for_each_session(connect, urls):
+    admin = connect(admin=True)
+    connect().query("SELECT 1")
+    admin.query(
+        """CREATE SEQUENCE login_count;
+        CREATE FUNCTION count_login() RETURNS event_trigger SECURITY DEFINER LANGUAGE plpgsql AS $$ BEGIN
+          PERFORM set_config('app.login', nextval('login_count')::text, false);
+          IF current_setting('application_name') = 'barred' THEN RAISE 'login refused'; END IF;
+        END $$;
+        CREATE EVENT TRIGGER count_login ON login EXECUTE FUNCTION count_login()"""
+    )
+    try:
+        first = connect()
+        for url in urls:
+            with pytest.raises(ConnectionError, match="FATAL: +login refused"):
+                ProtocolClient(url, user="courier", password="secret", application_name="barred")
+        third = connect()
+    finally:
+        admin.query("DROP EVENT TRIGGER count_login")
+
+    assert first.query("SHOW app.login") == [("1",)]
+    assert third.query("SHOW app.login; SHOW application_name") == [("3",), ("",)]
+
+
+@pytest.mark.parametrize("option", ["-c work_mem=invalid", "-c track_functions=all", "-c unknown=1", "-Z"])
+def test_refused_startup_option_leaves_nothing_behind(connect, urls, option):
+    session, messages = connect(), []
+    for url in urls:
+        with pytest.raises(ConnectionError) as error:
+            ProtocolClient(url, user="courier", password="secret", options=f"-c app.left=1 -c geqo=off {option}")
+        messages.append(str(error.value).partition("FATAL:")[2])
+
+    assert messages[0] == messages[1] != ""
+    for observer in (session, connect()):
+        assert observer.query("SELECT current_setting('app.left', true), current_setting('geqo')") == [(None, "on")]

@@ -1,0 +1,93 @@
+"""State that cannot move keeps a session on its backend, and a session that loses it is disconnected."""
+
+import concurrent.futures
+import contextlib
+
+import pytest
+
+from support.computes import crash_primary
+from support.protocol_client import ProtocolClient
+from support.waiting import wait_until
+
+# The statements that create and end each pin.
+PINS = [
+    ("CREATE TEMP TABLE scratch AS SELECT 1", "DROP TABLE scratch"),
+    ("CREATE FUNCTION pg_temp.get_one() RETURNS int RETURN 1", "DISCARD TEMP"),
+    ("SELECT pg_advisory_lock_shared(1)", "SELECT pg_advisory_unlock_shared(1)"),
+    ("BEGIN; SELECT pg_advisory_lock_shared(2)", "ROLLBACK; SELECT pg_advisory_unlock_all()"),
+    ("DECLARE held CURSOR WITH HOLD FOR SELECT 1", "CLOSE held"),
+    ("BEGIN; CREATE TEMP TABLE scratch (); COMMIT AND CHAIN", "DROP TABLE scratch; COMMIT"),
+    ("LISTEN parcels", "UNLISTEN parcels"),
+    ("SELECT isn_weak(true)", None),
+    ("LOAD 'refint'", None),
+]
+PORTABLE_STATEMENTS = [
+    "CREATE TEMP TABLE scratch ON COMMIT DROP AS SELECT 1",
+    "BEGIN; CREATE TEMP TABLE scratch AS SELECT 1; ROLLBACK",
+    "SELECT pg_advisory_xact_lock(3)",
+    "SELECT pg_backend_pid()",
+    "SELECT isn_weak()",
+    "SET idle_session_timeout = '1h'",
+    "LOAD 'auto_explain'; SET auto_explain.log_analyze = on",
+]
+
+
+@pytest.fixture
+def connect(shared_cluster):
+    url = shared_cluster.get_url(admin=True)
+    with contextlib.ExitStack() as clients:
+
+        def connect_client(*statements):
+            client = clients.enter_context(contextlib.closing(ProtocolClient(url)))
+            for statement in statements:
+                client.query(statement)
+            return client
+
+        yield connect_client
+
+
+def test_crash_disconnects_exactly_the_sessions_that_lose_state(shared_cluster, connect):
+    connect("CREATE EXTENSION isn")
+    pinned = {acquire: connect(acquire) for acquire, _ in PINS}
+    portable = {pin: connect(*pin) for pin in PINS if pin[1]} | {text: connect(text) for text in PORTABLE_STATEMENTS}
+
+    crash_primary(shared_cluster)
+
+    for statements, client in portable.items():
+        assert client.query("SELECT pg_backend_pid()") == [(str(client.pgconn.backend_pid),)], statements
+    for statement, client in pinned.items():
+        assert client.execute(b"")[0][:3] == ("E", "FATAL", "57P01"), statement
+
+
+def test_temporary_table_of_another_session_does_not_fix_temp_buffers(connect):
+    for statement in PORTABLE_STATEMENTS[:2]:
+        connect(statement)
+        assert connect("SET temp_buffers = '1MB'").query("SHOW temp_buffers") == [("1MB",)]
+
+
+def test_closing_a_pinned_session_releases_its_resources(connect):
+    connect("CREATE TEMP TABLE private_rows (); SELECT pg_advisory_lock(4)").close()
+
+    observer = connect()
+    statement = "SELECT FROM pg_class WHERE relname = 'private_rows' UNION ALL SELECT FROM pg_locks WHERE objid = 4"
+    wait_until(lambda: not observer.query(statement), "the release of the table and the lock")
+
+
+def test_idle_session_timeout_ends_only_its_session(connect):
+    client, other = connect("SET idle_session_timeout = '200ms'"), connect("SELECT 1")
+
+    assert client.execute(b"")[0][:3] == ("E", "FATAL", "57P05")
+    assert other.query("SHOW idle_session_timeout") == [("0",)]
+
+
+def test_listener_receives_each_notification_once_across_planned_swaps(shared_cluster, connect):
+    listener, notifier, sent_count = connect("LISTEN parcels"), connect(), 0
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        swaps = executor.submit(lambda: [shared_cluster.swap() for _ in range(3)])
+        while not swaps.done():
+            notifier.query(f"NOTIFY parcels, '{sent_count}'")
+            sent_count += 1
+        swaps.result()
+
+    payloads = [message[2].split(b"\0")[1] for message in listener.execute("SELECT 1") if message[0] == "A"]
+    assert list(map(int, payloads)) == list(range(sent_count))

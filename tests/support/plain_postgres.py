@@ -1,0 +1,32 @@
+"""The bundled PostgreSQL without Baton: one dedicated backend per connection."""
+
+import contextlib
+import os
+import shutil
+import tempfile
+from pathlib import Path
+
+from support.addresses import BASE_PORT, reserve_loopback_host
+from support.cluster import POSTGRES_BIN_DIRECTORY, run_program
+
+
+@contextlib.contextmanager
+def run_plain_postgres(superuser):
+    """Yields the connection string of the superuser. No role needs a password."""
+    host, user = reserve_loopback_host(), "nobody" if os.geteuid() == 0 else None
+    with tempfile.TemporaryDirectory(prefix="baton-plain-") as directory:
+        # The server's user may be unable to reach the repository.
+        installation = Path(directory) / "postgres"
+        shutil.copytree(POSTGRES_BIN_DIRECTORY.parent, installation, ignore=shutil.ignore_patterns("include", "*.a"))
+        os.chmod(directory, 0o777)
+
+        def run_server_program(name, *arguments):
+            run_program(installation / "bin" / name, "-D", "data", *arguments, cwd=directory, user=user)
+
+        locale = ["--locale=C.UTF-8", "--locale-provider=builtin"]
+        run_server_program("initdb", "-U", superuser, "-A", "trust", "--no-sync", "-c", "timezone=UTC", *locale)
+        run_server_program("pg_ctl", "-l", "log", "-o", f"-h {host} -p {BASE_PORT} -k '' -F", "start")
+        try:
+            yield f"host={host} port={BASE_PORT} user={superuser} dbname=postgres"
+        finally:
+            run_server_program("pg_ctl", "-m", "immediate", "stop")
