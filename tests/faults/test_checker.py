@@ -121,6 +121,7 @@ def test_reports_applied_write_after_definite_error(history, error):
 @pytest.mark.parametrize("is_applied, expected", [(False, set()), (True, {"P5.failed_write_applied"})])
 def test_commit_that_fails_with_40001_must_not_be_applied(history, is_applied, expected):
     history.write(3, "c", {0: 3}, is_applied, is_autocommit=False)
+    history.add_fault(3.05, 3.5)
     history.add("commit", 3.1, token="c", error="40001", is_in_transaction=True)
     assert history.get_rules() == expected
 

@@ -41,7 +41,6 @@ def index_transactions(history):
         if token in transactions:
             transactions[token].final_entries.append(entry)
             transactions[token].final_versions[key] = version
-            transactions[token].final_term = term
     xact_statuses = dict(history.final["xact_statuses"])
     for transaction in transactions.values():
         if transaction.write.keys:

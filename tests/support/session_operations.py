@@ -9,7 +9,6 @@ CREATE ROLE outsider;
 ALTER ROLE courier SET lock_timeout = '7s';
 ALTER ROLE courier SET app.region = 'north';
 CREATE EXTENSION pg_trgm;
-CREATE EXTENSION dblink;
 CREATE SCHEMA first CREATE VIEW item AS SELECT 1 AS id, 'first' AS origin;
 CREATE SCHEMA second CREATE VIEW item AS SELECT 2 AS id, 'second' AS origin;
 CREATE VIEW item AS SELECT 3::bigint AS id;

@@ -53,14 +53,14 @@ bool check_advisory_locks() {
 void install_resource_hooks() { RegisterXactCallback(handle_transaction_event, nullptr); }
 
 void release_empty_temporary_schema() {
-  if (!std::exchange(may_temporary_schema_be_empty, false)) return;
-  run_atomically([] {
-    run_in_transaction([] { has_temporary_schema = !is_schema_empty(MyProc->tempNamespaceId); });
-    if (has_temporary_schema) return;
-    ForgetTempNamespace();
-    // The next session may set another temp_buffers.
-    FreeLocalBuffers();
-  });
+  if (std::exchange(may_temporary_schema_be_empty, false)) {
+    bool is_empty = false;
+    run_atomically([&] { run_in_transaction([&] { is_empty = is_schema_empty(MyProc->tempNamespaceId); }); });
+    if (is_empty) ForgetTempNamespace();
+    has_temporary_schema = !is_empty;
+  }
+  // The next session may set another temp_buffers.
+  if (!has_temporary_schema) FreeLocalBuffers();
 }
 
 bool has_backend_resources() {

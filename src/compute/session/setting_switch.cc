@@ -67,6 +67,7 @@ bool restore_value(config_generic* setting, const SettingValue& value) {
 
 /// Sets both the reset value and the current value, whatever the priority of their present sources.
 bool restore_reset_value(config_generic* setting, const SettingValue& value) {
+  save_server_default(setting);
   if (setting->source != PGC_S_DEFAULT) dlist_delete(&setting->nondef_link);
   setting->source = setting->reset_source = PGC_S_DEFAULT;
   return restore_value(setting, value);

@@ -66,7 +66,7 @@ def connect(urls):
     sessions = []
 
     def connect_pair(admin=False, **parameters):
-        sessions.append(SessionPair(urls, **({} if admin else {"user": "courier", "password": "secret"}), **parameters))
+        sessions.append(SessionPair(urls, **({} if admin else {"user": "courier", "password": "secret"}) | parameters))
         return sessions[-1]
 
     yield connect_pair
@@ -219,7 +219,9 @@ def test_role_settings_apply_only_to_later_sessions(connect):
 
 
 def test_placeholder_does_not_bypass_the_permission_of_a_library_setting(connect):
-    loader, session = connect(), connect()
+    # The backends of a new role have not loaded the library.
+    connect(admin=True).query("CREATE ROLE newcomer LOGIN PASSWORD 'secret'")
+    loader, session = connect(user="newcomer"), connect(user="newcomer")
     session.query("SET plpgsql.variable_conflict = use_column")
     loader.query("SELECT read_item()")
 

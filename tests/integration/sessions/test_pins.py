@@ -54,7 +54,7 @@ def test_crash_disconnects_exactly_the_sessions_that_lose_state(shared_cluster, 
     crash_primary(shared_cluster)
 
     for statements, client in portable.items():
-        assert client.query("SELECT pg_backend_pid()") == [(str(client.pgconn.backend_pid),)], statements
+        assert ("D", str(client.pgconn.backend_pid)) in client.execute("SELECT pg_backend_pid()"), statements
     for statement, client in pinned.items():
         assert client.execute(b"")[0][:3] == ("E", "FATAL", "57P01"), statement
 
@@ -89,5 +89,7 @@ def test_listener_receives_each_notification_once_across_planned_swaps(shared_cl
             sent_count += 1
         swaps.result()
 
-    payloads = [message[2].split(b"\0")[1] for message in listener.execute("SELECT 1") if message[0] == "A"]
+    messages = listener.execute("SELECT 1")
+    assert [message for message in messages if message[0] in "DE"] == [("D", "1")]
+    payloads = [message[2].split(b"\0")[1] for message in messages if message[0] == "A"]
     assert list(map(int, payloads)) == list(range(sent_count))
