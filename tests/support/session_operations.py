@@ -138,8 +138,10 @@ def make_sequence_request(generator):
 def make_pinning_request(generator):
     acquire, observe, release = generator.choice(
         [
-            ("CREATE TEMP TABLE item AS SELECT 4 AS id, 'temp' AS origin", "TABLE item", "DISCARD TEMP"),
+            # PostgreSQL leaves it open whether a cached plan notices a table that hides another.
+            ("CREATE TEMP TABLE item AS SELECT 4 AS id, 'temp' AS origin; DISCARD PLANS", "TABLE item", "DISCARD TEMP"),
             ("CREATE TEMP TABLE scratch ON COMMIT DROP AS SELECT 5", "TABLE scratch", "DISCARD TEMP"),
+            ("SELECT pg_my_temp_schema() > 0", "DROP TABLE pg_temp.item", "DROP TABLE IF EXISTS pg_temp.item"),
             ("SELECT pg_try_advisory_lock(1)", "SELECT pg_advisory_unlock(1)", "SELECT pg_advisory_unlock_all()"),
             ("DECLARE held CURSOR WITH HOLD FOR SELECT generate_series(1, 9)", "FETCH held", "CLOSE ALL"),
             ("LISTEN parcels", "NOTIFY parcels; SELECT pg_listening_channels()", "UNLISTEN *"),

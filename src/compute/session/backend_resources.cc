@@ -22,8 +22,8 @@ bool has_advisory_locks = false;
 
 void handle_transaction_event(XactEvent event, void* /*argument*/) {
   if (event != XACT_EVENT_COMMIT || !OidIsValid(MyProc->tempNamespaceId)) return;
-  has_temporary_schema = true;
-  may_temporary_schema_be_empty |= TransactionIdIsValid(GetTopTransactionIdIfAny());
+  may_temporary_schema_be_empty |=
+      !std::exchange(has_temporary_schema, true) || TransactionIdIsValid(GetTopTransactionIdIfAny());
 }
 
 bool is_schema_empty(Oid schema) {
@@ -58,6 +58,7 @@ void release_empty_temporary_schema() {
     run_atomically([&] { run_in_transaction([&] { is_empty = is_schema_empty(MyProc->tempNamespaceId); }); });
     if (is_empty) ForgetTempNamespace();
     has_temporary_schema = !is_empty;
+    SessionHadTempNamespace = attached_session->had_temporary_schema = true;
   }
   // The next session may set another temp_buffers.
   if (!has_temporary_schema) FreeLocalBuffers();

@@ -101,6 +101,10 @@ List* list_statements() {
     statement->prepare_time = load_value<TimestampTz>(stored.entry.data());
     statements = lappend(statements, statement);
   }
+  // The order of the map differs between computes.
+  list_sort(statements, [](const ListCell* left, const ListCell* right) {
+    return strcmp(static_cast<PreparedStatement*>(lfirst(left))->stmt_name, static_cast<PreparedStatement*>(lfirst(right))->stmt_name);
+  });
   return statements;
 }
 

@@ -6,15 +6,21 @@
 #include "compute/session/setting_records.h"
 
 extern "C" {
+#include "access/genam.h"
 #include "access/table.h"
 #include "catalog/namespace.h"
 #include "catalog/objectaccess.h"
 #include "catalog/objectaddress.h"
 #include "catalog/pg_class_d.h"
+#include "catalog/pg_collation_d.h"
 #include "catalog/pg_namespace_d.h"
+#include "catalog/pg_proc_d.h"
+#include "catalog/pg_ts_config_d.h"
+#include "catalog/pg_ts_dict_d.h"
+#include "catalog/pg_type_d.h"
 #include "tcop/utility.h"
+#include "utils/fmgroids.h"
 #include "utils/inval.h"
-#include "utils/lsyscache.h"
 #include "utils/syscache.h"
 }
 
@@ -31,6 +37,23 @@ constexpr std::string_view kPlanSettingNames[] = {"bytea_output",
                                                   "xmlbinary",
                                                   "xmloption"};
 
+/// An index whose first column is the name of an object in a schema.
+struct NameIndex {
+  Oid catalog;
+  Oid index;
+};
+
+/// PostgreSQL itself invalidates all plans when an operator changes.
+constexpr NameIndex kNameIndexes[] = {
+    {RelationRelationId, ClassNameNspIndexId},          {TypeRelationId, TypeNameNspIndexId},
+    {ProcedureRelationId, ProcedureNameArgsNspIndexId}, {CollationRelationId, CollationNameEncNspIndexId},
+    {TSConfigRelationId, TSConfigNameNspIndexId},       {TSDictionaryRelationId, TSDictionaryNameNspIndexId}};
+
+struct NamedObject {
+  NameIndex name_index;
+  Oid oid;
+};
+
 struct WatchedSetting {
   config_generic* setting;
   uint64_t initial_hash;
@@ -42,7 +65,7 @@ uint64_t hashed_change_count = 0;
 uint64_t settings_hash = 1;
 
 /// The objects that the current transaction has created or renamed.
-std::vector<ObjectAddress> named_objects;
+std::vector<NamedObject> named_objects;
 object_access_hook_type previous_object_access_hook = nullptr;
 bool is_object_access_hook_installed = false;
 ProcessUtility_hook_type previous_utility_hook = nullptr;
@@ -87,10 +110,14 @@ uint64_t hash_setting(config_generic* setting) {
 void stamp_plan(SearchPathMatcher* matcher) {
   matcher->session_id = PooledSessionId;
   // A literal such as 'today' has become a constant, which would be stale for a later session.
-  matcher->settings_hash = std::exchange(RelativeTimeDecoded, false) ? 0 : get_plan_settings_hash();
+  const bool has_relative_time = std::exchange(RelativeTimeDecoded, false);
+  // A later session gets the same temporary schema, with other objects in it.
+  const bool is_private = has_relative_time || OidIsValid(MyProc->tempNamespaceId);
+  matcher->settings_hash = is_private ? 0 : get_plan_settings_hash();
 }
 
 bool check_plan(SearchPathMatcher* matcher) {
+  if (matcher->session_id != PooledSessionId && !named_objects.empty()) return false;
   if (matcher->settings_hash == get_plan_settings_hash()) {
     matcher->session_id = PooledSessionId;
     return true;
@@ -104,21 +131,31 @@ bool check_plan(SearchPathMatcher* matcher) {
 void record_named_object(ObjectAccessType access, Oid catalog, Oid object, int column, void* argument) {
   if (previous_object_access_hook != nullptr)
     previous_object_access_hook(access, catalog, object, column, argument);
-  if ((access == OAT_POST_CREATE || access == OAT_POST_ALTER) && column == 0 &&
-      is_objectclass_supported(catalog) && get_object_attnum_namespace(catalog) != InvalidAttrNumber &&
-      get_object_catcache_oid(catalog) != -1) {
-    named_objects.push_back({.classId = catalog, .objectId = object});
-  }
+  if ((access != OAT_POST_CREATE && access != OAT_POST_ALTER) || column != 0) return;
+  const auto* index = std::ranges::find(kNameIndexes, catalog, &NameIndex::catalog);
+  if (index != std::end(kNameIndexes)) named_objects.push_back({*index, object});
 }
 
-bool is_visible_to_other_sessions(const ObjectAddress& object) {
-  const int cache_id = get_object_catcache_oid(object.classId);
-  HeapTuple tuple = SearchSysCache1(cache_id, ObjectIdGetDatum(object.objectId));
+/// Returns whether other sessions can see `object`, and another object of its kind has the same name.
+bool may_hide_other_object(const NamedObject& object) {
+  const Oid catalog = object.name_index.catalog;
+  const int cache_id = get_object_catcache_oid(catalog);
+  HeapTuple tuple = SearchSysCacheCopy1(cache_id, ObjectIdGetDatum(object.oid));
   if (tuple == nullptr) return false;
-  const Oid schema =
-      DatumGetObjectId(SysCacheGetAttrNotNull(cache_id, tuple, get_object_attnum_namespace(object.classId)));
-  ReleaseSysCache(tuple);
-  return !isTempOrTempToastNamespace(schema);
+  const Datum schema = SysCacheGetAttrNotNull(cache_id, tuple, get_object_attnum_namespace(catalog));
+  if (isTempOrTempToastNamespace(DatumGetObjectId(schema))) return false;
+
+  const AttrNumber name_column = get_object_attnum_name(catalog);
+  ScanKeyData key;
+  ScanKeyInit(&key, name_column, BTEqualStrategyNumber, F_NAMEEQ,
+              SysCacheGetAttrNotNull(cache_id, tuple, name_column));
+  Relation table = table_open(catalog, AccessShareLock);
+  SysScanDesc scan = systable_beginscan(table, object.name_index.index, true, nullptr, 1, &key);
+  int match_count = 0;
+  while (match_count < 2 && systable_getnext(scan) != nullptr) ++match_count;
+  systable_endscan(scan);
+  table_close(table, AccessShareLock);
+  return match_count == 2;
 }
 
 /// PostgreSQL keeps a plan when a new object hides one that the plan uses, or is a better match for a
@@ -154,7 +191,7 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
   if (named_objects.empty()) return;
   if (event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE) {
     CommandCounterIncrement();
-    if (std::ranges::any_of(named_objects, is_visible_to_other_sessions)) invalidate_all_plans();
+    if (std::ranges::any_of(named_objects, may_hide_other_object)) invalidate_all_plans();
   }
   named_objects.clear();
 }

@@ -44,6 +44,7 @@ void begin_attachment(SessionHandle session) {
     __builtin_prefetch(reinterpret_cast<char*>(attached_session) + offset);
   }
   PooledSessionId = attached_session->id;
+  SessionHadTempNamespace = attached_session->had_temporary_schema;
   attach_unnamed_statement();
 }
 
@@ -200,8 +201,7 @@ bool peek_state_changes(ChangeVisitor visit_change) {
 Pin get_pin() {
   if (has_backend_resources()) return Pin::kImmovable;
   if (GetListenChannels() != NIL) return std::max(get_library_pin(), Pin::kMovableAtHandover);
-  // The timer runs in the backend.
-  return std::max(get_library_pin(), IdleSessionTimeout > 0 ? Pin::kMovable : Pin::kNone);
+  return std::max(get_library_pin(), has_pinning_setting() ? Pin::kMovable : Pin::kNone);
 }
 
 void detach_session() {

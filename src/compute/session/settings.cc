@@ -135,6 +135,12 @@ bool has_placeholder(std::string_view prefix) {
 
 void mark_settings_changed() { has_changes = true; }
 
+bool has_pinning_setting() {
+  // Setting this, even to 0, is how a program states that it depends on the content of the backend's caches.
+  static const config_generic* discard_caches = find_option("debug_discard_caches", false, false, FATAL);
+  return IdleSessionTimeout > 0 || discard_caches->source > PGC_S_OVERRIDE;
+}
+
 void report_settings(ChangeVisitor visit_change, ReportMode mode) {
   if (!has_changes) return;
   const std::string_view entry = capture_entry(mode);

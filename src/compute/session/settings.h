@@ -20,6 +20,9 @@ bool has_placeholder(std::string_view prefix);
 /// Call it after settings have changed without a call of the change hook.
 void mark_settings_changed();
 
+/// Returns whether a setting of the attached session has an effect only while the session keeps its backend.
+bool has_pinning_setting();
+
 void report_settings(ChangeVisitor visit_change, ReportMode mode);
 
 }  // namespace baton::compute::session

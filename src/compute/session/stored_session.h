@@ -78,6 +78,7 @@ struct StoredSession {
   uint64_t id = 0;
   /// Of the server's defaults for the settings that the client was last told in ParameterStatus messages.
   uint64_t reported_defaults_hash = 0;
+  bool had_temporary_schema = false;
   SharedString settings;
   SharedString libraries;
   std::optional<std::array<uint64_t, 2>> random_state;

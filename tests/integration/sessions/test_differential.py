@@ -164,16 +164,19 @@ def test_later_session_does_not_get_an_earlier_value_of_now(connect):
         assert connect().query("SELECT get_now() = now()") == [("t",)]
 
 
-def test_later_session_resolves_names_again(connect):
-    owner = connect()
-    owner.query(
-        "CREATE TABLE public.hidden AS SELECT 'old' AS origin;"
-        "CREATE FUNCTION get_origin() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN (TABLE hidden); END $$"
+@pytest.mark.parametrize("schema", ["first", "pg_temp"])
+@pytest.mark.parametrize("separator", [";", "; COMMIT;"])
+def test_later_session_resolves_names_again(connect, schema, separator):
+    earlier, later = (connect(options="-c search_path=first,public") for _ in range(2))
+    earlier.query(
+        "DROP TABLE IF EXISTS public.hidden, first.hidden; CREATE TABLE public.hidden AS SELECT 'old' AS origin;"
+        "CREATE OR REPLACE FUNCTION get_origin() RETURNS text LANGUAGE plpgsql"
+        " AS $$ BEGIN RETURN (TABLE hidden); END $$"
     )
-    assert connect(options="-c search_path=first,public").query("SELECT get_origin()") == [("old",)]
-    owner.query("CREATE TABLE first.hidden AS SELECT 'new' AS origin")
+    assert earlier.query("CREATE TEMP TABLE other () ON COMMIT DROP; SELECT get_origin()") == [("old",)]
 
-    assert connect(options="-c search_path=first,public").query("SELECT get_origin()") == [("new",)]
+    creation = f"CREATE TABLE {schema}.hidden AS SELECT 'new' AS origin"
+    assert later.query(f"{creation}{separator} SELECT get_origin()") == [("new",)]
 
 
 def test_statement_keeps_its_result_type_on_another_backend(connect):
