@@ -5,6 +5,7 @@ from pathlib import Path
 
 import psycopg
 
+from support.processes import find_processes
 from support.storage import get_value
 from support.waiting import wait_until
 
@@ -35,6 +36,14 @@ def wait_for_event(observer, connection, event):
     statement = "SELECT (SELECT wait_event = %s FROM pg_stat_activity WHERE pid = %s)"
     pid = connection.info.backend_pid
     wait_until(lambda: get_value(observer, statement, (event, pid)), f"wait_event={event} of process {pid}")
+
+
+def pin_backend(cluster, connection, name="main"):
+    """Keeps `connection` on one backend and returns that backend's id in the operating system."""
+    connection.execute("SELECT pg_advisory_lock_shared(0)")
+    with connection.transaction():
+        (backend,) = find_processes(cluster.get_tenant(name)["primary"]["pid"], "idle in transaction")
+    return backend.pid
 
 
 def crash_primary(cluster, name="main"):

@@ -103,7 +103,8 @@ List* list_statements() {
   }
   // The order of the map differs between computes.
   list_sort(statements, [](const ListCell* left, const ListCell* right) {
-    return strcmp(static_cast<PreparedStatement*>(lfirst(left))->stmt_name, static_cast<PreparedStatement*>(lfirst(right))->stmt_name);
+    return strcmp(static_cast<PreparedStatement*>(lfirst(left))->stmt_name,
+                  static_cast<PreparedStatement*>(lfirst(right))->stmt_name);
   });
   return statements;
 }

@@ -75,6 +75,7 @@ PGPROC* find_session(int pid) {
   if (!identity) return nullptr;
   auto* process = palloc0_object(PGPROC);
   process->roleId = identity->login_role;
+  process->wait_event_info = WAIT_EVENT_CLIENT_READ;
   return process;
 }
 

@@ -6,6 +6,7 @@ from pathlib import Path
 import psutil
 import pytest
 
+from support.computes import pin_backend
 from support.waiting import wait_until
 
 SHARED_MEMORY_POLICY_PATH = Path("/sys/kernel/mm/transparent_hugepage/shmem_enabled")
@@ -27,7 +28,7 @@ def test_used_buffers_move_to_huge_pages_and_keep_their_content(new_cluster):
     cluster.start()
     cluster.create_tenant("busy", settings={"shared_buffers": "512MB"})
     with cluster.connect("busy") as connection:
-        pid = connection.execute("SELECT pg_backend_pid()").fetchone()[0]
+        pid = pin_backend(cluster, connection, "busy")
         assert read_huge_shared_memory_mib(pid) == 0
         connection.execute("CREATE TABLE wide (id int, payload text STORAGE PLAIN) WITH (fillfactor = 10)")
         connection.execute("INSERT INTO wide SELECT id, repeat('x', 800) FROM generate_series(1, 20000) AS id")

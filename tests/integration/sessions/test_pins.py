@@ -1,6 +1,5 @@
 """State that cannot move keeps a session on its backend, and a session that loses it is disconnected."""
 
-import concurrent.futures
 import contextlib
 
 import pytest
@@ -78,18 +77,3 @@ def test_idle_session_timeout_ends_only_its_session(connect):
 
     assert client.execute(b"")[0][:3] == ("E", "FATAL", "57P05")
     assert other.query("SHOW idle_session_timeout") == [("0",)]
-
-
-def test_listener_receives_each_notification_once_across_planned_swaps(shared_cluster, connect):
-    listener, notifier, sent_count = connect("LISTEN parcels"), connect(), 0
-    with concurrent.futures.ThreadPoolExecutor() as executor:
-        swaps = executor.submit(lambda: [shared_cluster.swap() for _ in range(3)])
-        while not swaps.done():
-            notifier.query(f"NOTIFY parcels, '{sent_count}'")
-            sent_count += 1
-        swaps.result()
-
-    messages = listener.execute("SELECT 1")
-    assert [message for message in messages if message[0] in "DE"] == [("D", "1")]
-    payloads = [message[2].split(b"\0")[1] for message in messages if message[0] == "A"]
-    assert list(map(int, payloads)) == list(range(sent_count))

@@ -12,7 +12,8 @@ from support.waiting import wait_until
 
 def test_activity_lists_each_idle_session_until_it_closes(shared_cluster):
     statement = """SELECT pid, application_name, state, query, usename FROM pg_stat_activity
-        WHERE application_name LIKE 'idle%' AND client_addr IS NOT NULL ORDER BY backend_start"""
+        WHERE application_name LIKE 'idle%' AND client_addr IS NOT NULL AND wait_event = 'ClientRead'
+        ORDER BY backend_start"""
     connections = [shared_cluster.connect(application_name=f"idle{index}") for index in range(5)]
     for index, connection in enumerate(connections):
         connection.execute(f"SELECT {index}")

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import psycopg
 import pytest
 
-from support.computes import connect_to_compute, wait_for_event
+from support.computes import connect_to_compute, pin_backend, wait_for_event
 from support.processes import freeze_tree, resume_processes
 from support.storage import (
     MINIMAL_CACHE_SETTINGS,
@@ -92,12 +92,13 @@ def test_read_error_names_unreachable_pageservers(cluster, connection):
 
 def test_time_in_which_the_backend_is_frozen_does_not_count_as_a_timeout(cluster, connection):
     connection.execute("SET baton.pageserver_timeout = '2s'")
+    backend_pid = pin_backend(cluster, connection, connection.info.dbname)
     with ThreadPoolExecutor(1) as pool, cluster.connect(connection.info.dbname, admin=True) as observer:
         wait_for_event(observer, connection, "ClientRead")
         with freeze_pageservers(cluster):
             result = pool.submit(get_value, connection, SUM_QUERY)
             wait_for_event(observer, connection, "DataFileRead")
-            backend = freeze_tree(connection.info.backend_pid)
+            backend = freeze_tree(backend_pid)
             time.sleep(2.5)  # The duration of the fault.
             resume_processes(backend)
             assert not wait([result], timeout=0.2).done
