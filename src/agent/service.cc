@@ -150,6 +150,13 @@ void AgentService::add_handlers(node::Node& node) {
           spawn(context_->node.executor,
                 TenantSupervisor::handle_degradation_report(std::move(supervisor), std::move(report)));
       });
+  node.router->add_handler<proto::KeepSpareRequest>(
+      [this](const rpc::Responder& responder, proto::KeepSpareRequest&& request, std::string_view) {
+        const SupervisorPtr supervisor = find_supervisor(request.timeline());
+        const Status status = supervisor ? supervisor->keep_spare(request.warm_cache_plan())
+                                         : absl::NotFoundError("the agent is not a candidate of the tenant");
+        status.ok() ? responder.reply(proto::Empty()) : responder.fail(status);
+      });
   node.router->add_handler<proto::ListComputesRequest>(
       [this](const rpc::Responder& responder, proto::ListComputesRequest&& request, std::string_view) {
         responder.reply(list_computes(TimelineId(request.timeline())));

@@ -65,6 +65,7 @@ void TenantSupervisor::shut_down(const Status& cause) {
     std::exchange(running_, nullptr)->take_spare().reset();
   }
   for (const auto& replica : std::exchange(replicas_, {})) replica->stop();
+  if (standby_) standby_->take_spare().reset();
   context_.watcher.unwatch(timeline_);
   changed_.notify_all();
 }
@@ -117,6 +118,19 @@ Task<StatusOr<proto::Writer>> TenantSupervisor::start_primary(Term replaces_term
     reconcile();
     co_await changed_.wait(now + kRequestLifetime / 2);
   }
+}
+
+Status TenantSupervisor::keep_spare(const std::string& warm_cache_plan) {
+  RETURN_IF_ERROR(check_can_elect());
+  // The spare has become this agent's primary.
+  if (starting_ || running_) return OkStatus();
+  if (!standby_) {
+    standby_ = std::make_shared<Standby>(
+        context_, [weak_self = weak_from_this()](Term term, const std::string& reason) {
+          if (const auto self = weak_self.lock()) self->request_replacement(term, reason, {});
+        });
+  }
+  return standby_->renew(tenant_, warm_cache_plan);
 }
 
 Status TenantSupervisor::check_options_applied(const proto::CheckOptionsAppliedRequest& request) const {
@@ -234,6 +248,7 @@ void TenantSupervisor::collect_running_primary() {
 void TenantSupervisor::launch_primary(consensus::SwapPolicy::Decision decision) {
   Primary::Parameters parameters{.decision = std::move(decision), .priority = wal_bytes_per_second_};
   parameters.spare = running_ ? running_->take_spare() : spare_;
+  if (!parameters.spare && standby_) parameters.spare = standby_->take_spare();
   if (running_) parameters.replaced_buffers_bytes = running_->get_compute()->get_shared_buffers_bytes();
   parameters.fallback_settings = settings_fallback_.select_settings(Clock::now());
   if (parameters.fallback_settings) {

@@ -7,6 +7,7 @@
 #include "agent/health/degradation.h"
 #include "agent/replica.h"
 #include "agent/term/primary.h"
+#include "agent/term/standby.h"
 
 namespace baton::agent {
 
@@ -26,6 +27,7 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
 
   Task<StatusOr<proto::Writer>> start_primary(Term replaces_term, std::string reason,
                                               consensus::DrainOptions drain);
+  Status keep_spare(const std::string& warm_cache_plan);
   [[nodiscard]] Status check_options_applied(const proto::CheckOptionsAppliedRequest& request) const;
 
   void list_computes(proto::ComputeList& list) const;
@@ -58,6 +60,8 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   consensus::SwapPolicy policy_;
   /// Created by the first report.
   std::unique_ptr<DegradationDetector> degradation_detector_;
+  /// Created by the first keep_spare.
+  std::shared_ptr<Standby> standby_;
   SettingsFallback settings_fallback_;
   /// The record that `starting_` was launched with.
   catalog::TenantPtr starting_tenant_;

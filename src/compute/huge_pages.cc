@@ -101,12 +101,15 @@ extern "C" PGDLLEXPORT void baton_collapse_huge_pages(Datum /*argument*/) {
   }
 }
 
-void preallocate_huge_pages(absl::FunctionRef<bool()> should_continue) {
+void preallocate_huge_pages(absl::FunctionRef<bool(size_t allocated_buffer_count)> should_continue) {
   if (!uses_huge_pages()) return;
   const uintptr_t buffers_end = TYPEALIGN_DOWN(kHugePageBytes, get_buffer_address(NBuffers));
   const auto collapse_in_steps = [&](uintptr_t start, uintptr_t end) {
-    for (; start + kHugePageBytes <= end && should_continue(); start += kHugePageBytes)
+    for (; start + kHugePageBytes <= end; start += kHugePageBytes) {
+      const bool is_in_buffers = start > get_buffer_address(0) && start < buffers_end;
+      if (!should_continue(is_in_buffers ? (start - get_buffer_address(0)) / BLCKSZ : 0)) return;
       collapse_range(start, start + kHugePageBytes);
+    }
   };
   collapse_in_steps(buffers_end, reinterpret_cast<uintptr_t>(ShmemAllocNoError(0)));
   collapse_in_steps(TYPEALIGN_DOWN(kHugePageBytes, MainLWLockArray), buffers_end);

@@ -14,6 +14,6 @@ void init_huge_pages();
 /// Allocates PostgreSQL's shared memory as huge pages, one per call of `should_continue`. For a spare
 /// postmaster: otherwise its first seconds as a primary go to page faults and to collapsing pages in use. See
 /// journal/cache-after-a-swap.md.
-void preallocate_huge_pages(absl::FunctionRef<bool()> should_continue);
+void preallocate_huge_pages(absl::FunctionRef<bool(size_t allocated_buffer_count)> should_continue);
 
 }  // namespace baton::compute

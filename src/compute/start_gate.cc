@@ -7,6 +7,7 @@
 
 #include "compute/huge_pages.h"
 #include "compute/spec.h"
+#include "compute/warm_cache/warm_cache.h"
 
 #include "compute/postgres_api.h"
 
@@ -20,18 +21,35 @@ namespace {
 
 shmem_startup_hook_type previous_startup_hook = nullptr;
 
-/// Limits preallocation to 400 MB/s.
-constexpr int kPreallocationPauseMs = 5;
+/// Preallocation runs at up to 400 MB/s, and uses at most a fifth of a core.
+constexpr Duration kMinPreallocationPause = 5ms;
+constexpr int kPreallocationPauseFactor = 4;
 
-bool is_agent_silent() {
+bool is_agent_silent(Duration timeout) {
   pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
-  return poll(&input, 1, kPreallocationPauseMs) == 0;
+  return poll(&input, 1, static_cast<int>(to_milliseconds(timeout))) == 0;
 }
 
-void wait_for_agent() {
+void wait_for_agent(WarmCache& cache) {
   char byte = 0;
   if (write(STDIN_FILENO, &byte, 1) != 1) proc_exit(1);
-  if (get_spec().preallocates_buffers()) preallocate_huge_pages(is_agent_silent);
+  if (get_spec().preallocates_buffers()) {
+    TimePoint step_time = Clock::now();
+    preallocate_huge_pages([&](size_t allocated_buffer_count) {
+      const TimePoint now = Clock::now();
+      const TimePoint end_time =
+          now + std::max(kMinPreallocationPause, kPreallocationPauseFactor * (now - step_time));
+      // Pages that are loaded before their memory is allocated have to be copied into huge pages later.
+      Duration pause =
+          cache.get_required_buffer_count() > allocated_buffer_count ? Duration() : end_time - now;
+      while (pause > 0ms && is_agent_silent(std::min(cache.advance(), pause + 1ms)))
+        pause = end_time - Clock::now();
+      step_time = Clock::now();
+      return is_agent_silent(0ms);
+    });
+  }
+  while (is_agent_silent(cache.advance())) {
+  }
   // The end of the stream means that the agent has exited.
   if (TEMP_FAILURE_RETRY(read(STDIN_FILENO, &byte, 1)) != 1) proc_exit(1);
   if (std::freopen(DEVNULL, "r", stdin) == nullptr) ereport(FATAL, errmsg("cannot close standard input: %m"));
@@ -54,9 +72,11 @@ void reload_control_file() {
 }
 
 void pass_start_gate() {
-  wait_for_agent();
-  if (!reload_spec() || get_spec().is_placeholder())
-    ereport(FATAL, errmsg("the agent did not replace baton.spec"));
+  auto cache = std::make_unique<WarmCache>();
+  wait_for_agent(*cache);
+  reload_spec();
+  if (get_spec().is_placeholder()) ereport(FATAL, errmsg("the agent did not replace baton.spec"));
+  std::exchange(cache, nullptr)->finish(Lsn(get_spec().start_lsn()));
   reload_control_file();
   if (previous_startup_hook != nullptr) previous_startup_hook();
 }

@@ -31,6 +31,8 @@ class HealthProbe {
   [[nodiscard]] bool is_configuration_in_effect() const {
     return is_reloaded() && !status_.is_restart_pending();
   }
+  /// For other commands between probes; their stalls count like a probe's.
+  [[nodiscard]] SqlConnection& get_connection() { return connection_; }
 
  private:
   /// Shared with storage checks, which may outlive the probe.

@@ -10,6 +10,8 @@
 #include <tuple>
 #include <utility>
 
+#include "common/hot_page_list.h"
+
 #pragma clang diagnostic ignored "-Wdeprecated-volatile"
 extern "C" {
 #include <postgres.h>
@@ -37,7 +39,9 @@ PGDLLEXPORT void run_prewarm_worker(Datum segment_handle);
 
 namespace {
 
-constexpr uint32_t kFormatVersion = 2;
+using baton::kHotPageListVersion;
+using Extent = baton::HotPageExtent;
+
 constexpr uint32_t kExtentBlockCount = 64;
 /// Demand reads restore a smaller cache about as fast as workers start.
 constexpr size_t kMinPageCount = 2048;
@@ -53,24 +57,6 @@ constexpr size_t kMinExtentsPerWorker = 64;
 /// All workers load the reused pages, for at most this long. One worker then continues at a low rate.
 constexpr int kFullSpeedDurationMs = 1500;
 constexpr int kThrottledSleepFactor = 4;
-
-/// The stored value is kFormatVersion followed by these, in loading order.
-struct Extent {
-  RelFileLocator locator;
-  uint16_t fork;
-  /// 0 for reused pages: the previous export saw them too, and they were used since. 1 for the others, such
-  /// as the pages of an append-only table, whose insertions raise their usage counts just as much.
-  uint16_t tier;
-  BlockNumber first_block;
-  /// How many pages of this fork and tier the list has.
-  uint32_t fork_page_count;
-  /// Bit i stands for first_block + i.
-  uint64_t block_mask;
-
-  [[nodiscard]] auto get_fork_key() const {
-    return std::tuple(tier, locator.dbOid, locator.spcOid, locator.relNumber, fork);
-  }
-};
 
 /// Precedes the extents in the segment that the workers share.
 struct PrewarmState {
@@ -115,7 +101,9 @@ std::span<Extent> list_hot_pages() {
     const bool is_reused = previous_hash == hash && BUF_STATE_GET_USAGECOUNT(state) > kAgedUsageCount;
     age_usage_count(buffer, state);
     const uint32_t offset = tag.blockNum % kExtentBlockCount;
-    pages[page_count++] = {BufTagGetRelFileLocator(&tag),
+    pages[page_count++] = {tag.spcOid,
+                           tag.dbOid,
+                           tag.relNumber,
                            static_cast<uint16_t>(tag.forkNum),
                            !is_reused,
                            tag.blockNum - offset,
@@ -174,7 +162,8 @@ void announce_if_dense(SMgrRelation relation, ForkNumber fork, std::span<const E
 }
 
 void load_fork_extents(std::span<Extent> extents) {
-  const RelFileLocator locator = extents.front().locator;
+  const RelFileLocator locator{extents.front().tablespace, extents.front().database,
+                               extents.front().relation};
   if (locator.dbOid != MyDatabaseId || extents.front().fork > MAX_FORKNUM) return;
   const auto fork = static_cast<ForkNumber>(extents.front().fork);
   const Oid relation_oid = RelidByRelfilenumber(locator.spcOid, locator.relNumber);
@@ -209,7 +198,7 @@ void load_batch(std::span<Extent> extents) {
 
 /// Returns the database that has the fork with the most hot pages; only that one is prewarmed.
 Oid get_busiest_database(std::span<const Extent> extents) {
-  return std::ranges::max(extents, {}, &Extent::fork_page_count).locator.dbOid;
+  return std::ranges::max(extents, {}, &Extent::fork_page_count).database;
 }
 
 void start_workers(dsm_handle segment_handle, int worker_count) {
@@ -232,10 +221,10 @@ Datum export_hot_pages(PG_FUNCTION_ARGS) {
   (void)fcinfo;
   const std::span<Extent> pages = list_hot_pages();
   const std::span<Extent> extents = merge_extents(pages.size() < kMinPageCount ? pages.first(0) : pages);
-  const size_t size_bytes = extents.empty() ? 0 : sizeof(kFormatVersion) + extents.size_bytes();
-  auto* output = static_cast<bytea*>(palloc(VARHDRSZ + sizeof(kFormatVersion) + extents.size_bytes()));
-  std::memcpy(VARDATA(output), &kFormatVersion, sizeof(kFormatVersion));
-  std::memcpy(VARDATA(output) + sizeof(kFormatVersion), extents.data(), extents.size_bytes());
+  const size_t size_bytes = extents.empty() ? 0 : sizeof(kHotPageListVersion) + extents.size_bytes();
+  auto* output = static_cast<bytea*>(palloc(VARHDRSZ + sizeof(kHotPageListVersion) + extents.size_bytes()));
+  std::memcpy(VARDATA(output), &kHotPageListVersion, sizeof(kHotPageListVersion));
+  std::memcpy(VARDATA(output) + sizeof(kHotPageListVersion), extents.data(), extents.size_bytes());
   SET_VARSIZE(output, VARHDRSZ + size_bytes);
   PG_RETURN_BYTEA_P(output);
 }
@@ -244,19 +233,19 @@ Datum export_hot_pages(PG_FUNCTION_ARGS) {
 Datum import_hot_pages(PG_FUNCTION_ARGS) {
   const bytea* input = PG_GETARG_BYTEA_PP(0);
   const size_t size_bytes = VARSIZE_ANY_EXHDR(input);
-  if (size_bytes < sizeof(kFormatVersion) + sizeof(Extent) ||
-      std::memcmp(VARDATA_ANY(input), &kFormatVersion, sizeof(kFormatVersion)) != 0) {
+  if (size_bytes < sizeof(kHotPageListVersion) + sizeof(Extent) ||
+      std::memcmp(VARDATA_ANY(input), &kHotPageListVersion, sizeof(kHotPageListVersion)) != 0) {
     PG_RETURN_VOID();
   }
   // The segment, at most 2 MB, lasts as long as the compute.
   dsm_segment* segment = dsm_create(sizeof(PrewarmState) + size_bytes, 0);
   dsm_pin_segment(segment);
   auto* state = static_cast<PrewarmState*>(dsm_segment_address(segment));
-  state->extent_count = (size_bytes - sizeof(kFormatVersion)) / sizeof(Extent);
+  state->extent_count = (size_bytes - sizeof(kHotPageListVersion)) / sizeof(Extent);
   state->start_time = GetCurrentTimestamp();
   pg_atomic_init_u64(&state->next_index, 0);
   pg_atomic_init_flag(&state->has_throttled_worker);
-  std::memcpy(state->get_extents().data(), VARDATA_ANY(input) + sizeof(kFormatVersion),
+  std::memcpy(state->get_extents().data(), VARDATA_ANY(input) + sizeof(kHotPageListVersion),
               state->get_extents().size_bytes());
   start_workers(
       dsm_segment_handle(segment),

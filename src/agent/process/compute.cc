@@ -11,6 +11,7 @@
 #include "agent/term/pageserver_client.h"
 #include "common/address.h"
 #include "common/crypto.h"
+#include "common/hot_page_list.h"
 #include "wal/startup/startup.h"
 
 namespace baton::agent {
@@ -82,6 +83,12 @@ void Compute::prestart() {
 void Compute::prestart_as_spare() {
   spec_.set_preallocates_buffers(reservation_->is_within_budget);
   prestart();
+}
+
+Status Compute::update_spare(const std::string& warm_cache_plan) {
+  if (!is_at_gate_ || !spec_.preallocates_buffers() || warm_cache_plan.empty()) return OkStatus();
+  RETURN_IF_ERROR(write_changed_files());
+  return replace_file(kWarmCachePlanFile, warm_cache_plan);
 }
 
 Task<Status> Compute::wait_for_start_gate(TimePoint deadline) {

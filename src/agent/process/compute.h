@@ -38,6 +38,8 @@ class Compute : public std::enable_shared_from_this<Compute> {
   void prestart();
   /// The same for a long wait, during which the postmaster allocates its buffers if the memory budget allows.
   void prestart_as_spare();
+  /// Tells a spare the current routes and, if it has the memory, which pages to keep warm.
+  Status update_spare(const std::string& warm_cache_plan);
   /// Call it before prestart. The default is the agent's own standard error.
   void set_log_descriptor(int descriptor) { log_descriptor_ = descriptor; }
   Task<Status> wait_for_start_gate(TimePoint deadline = TimePoint::max());

@@ -1,33 +1,24 @@
 #include "agent/process/spare_compute.h"
 
 namespace baton::agent {
-namespace {
 
-/// Also keeps the spare's start out of the first seconds of a term, when the primary is still cold.
-constexpr Duration kSampleInterval = 3s;
-
-}  // namespace
-
-void SpareCompute::update(const Compute& primary, Lsn flush_lsn) {
-  const TimePoint now = Clock::now();
-  if (sample_time_ && now < *sample_time_ + kSampleInterval) return;
-  const double wal_rate =
-      sample_time_ ? static_cast<double>(flush_lsn - sample_lsn_) / to_seconds(now - *sample_time_) : 0;
-  sample_time_ = now;
-  sample_lsn_ = flush_lsn;
-
-  // The lower threshold for an existing spare keeps a rate near the limit from starting one repeatedly.
-  const double threshold = static_cast<double>(context_.spare_wal_bytes_per_second) / (compute_ ? 2 : 1);
-  const bool is_busy = threshold > 0 && wal_rate >= threshold;
-  if (compute_ && (!is_busy || !compute_->can_serve(*primary.get_tenant()))) {
-    take()->kill(absl::CancelledError("the spare is no longer needed"));
+Status SpareCompute::renew(catalog::TenantPtr tenant, std::optional<uint64_t> default_buffers_bytes,
+                           const std::string& warm_cache_plan) {
+  if (compute_ && !compute_->can_serve(*tenant)) stop();
+  if (compute_) {
+    compute_->update_tenant(std::move(tenant));
+    return compute_->update_spare(warm_cache_plan);
   }
-  if (!is_busy || compute_) return;
-  auto reservation = context_.resources.reserve(
-      find_shared_buffers_bytes(*primary.get_tenant()).value_or(primary.get_shared_buffers_bytes()));
-  if (!reservation.ok()) return;
-  compute_ = std::make_shared<Compute>(context_, primary.get_tenant(), *std::move(reservation), false);
+  const std::optional<uint64_t> buffers_bytes = find_shared_buffers_bytes(*tenant);
+  ASSIGN_OR_RETURN(auto reservation,
+                   context_.resources.reserve(buffers_bytes ? buffers_bytes : default_buffers_bytes));
+  compute_ = std::make_shared<Compute>(context_, std::move(tenant), std::move(reservation), false);
   compute_->prestart_as_spare();
+  return OkStatus();
+}
+
+void SpareCompute::stop() {
+  if (compute_) take()->kill(absl::CancelledError("the spare is no longer needed"));
 }
 
 }  // namespace baton::agent

@@ -7,21 +7,23 @@
 
 namespace baton::agent {
 
-/// Keeps a prestarted compute beside a primary while that one is busy, so that its replacement after a
-/// crash does not wait for shared memory. An idle tenant is not worth the spare's memory.
+/// A prestarted compute for a busy tenant's next primary, with its shared memory initialized and the current
+/// primary's hot pages in its buffers (compute/warm_cache/warm_cache.h).
 class SpareCompute {
  public:
   explicit SpareCompute(Context& context) : context_(context) {}
 
-  /// Call it periodically with the primary's flush position.
-  void update(const Compute& primary, Lsn flush_lsn);
+  /// Starts a compute, unless the existing one can serve `tenant`, and passes `warm_cache_plan` to it.
+  /// Without `default_buffers_bytes`, a tenant that does not set shared_buffers gets this machine's default.
+  Status renew(catalog::TenantPtr tenant, std::optional<uint64_t> default_buffers_bytes,
+               const std::string& warm_cache_plan);
+  void stop();
+  /// Returns null if there is no spare.
   std::shared_ptr<Compute> take() { return std::exchange(compute_, nullptr); }
 
  private:
   Context& context_;
   std::shared_ptr<Compute> compute_;
-  std::optional<TimePoint> sample_time_;
-  Lsn sample_lsn_;
 };
 
 }  // namespace baton::agent

@@ -19,7 +19,8 @@ Task<bool> needs_wraparound_vacuum(SqlConnection* connection) {
 Task<std::optional<IdleMonitor::FinalState>> maintain_primary(Context* context,
                                                               std::shared_ptr<Compute> compute,
                                                               std::shared_ptr<CleanStop> clean_stop,
-                                                              Provisioner* provisioner) {
+                                                              Provisioner* provisioner,
+                                                              SpareCoordinator* spares) {
   SqlConnection connection = compute->make_connection("postgres");
   std::error_code ignored_error;
   SavedState saved_state(
@@ -35,6 +36,7 @@ Task<std::optional<IdleMonitor::FinalState>> maintain_primary(Context* context,
   while (compute->get_end_cause().ok()) {
     error.Update(co_await saved_state.synchronize());
     error = add_context(error, "cannot save or restore its state");
+    if (auto hot_pages = saved_state.take_hot_pages()) spares->set_hot_pages(*std::move(hot_pages));
     error.Update(add_context(co_await provisioner->provision_tenant(), "cannot change passwords"));
     const auto final_state = co_await idle_monitor.try_stop_compute();
     if (final_state.ok() && *final_state) co_return *final_state;

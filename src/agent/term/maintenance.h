@@ -1,6 +1,7 @@
 #pragma once
 
 #include "agent/term/provisioning.h"
+#include "agent/term/spare_coordinator.h"
 #include "agent/term/suspension.h"
 
 namespace baton::agent {
@@ -11,6 +12,7 @@ namespace baton::agent {
 Task<std::optional<IdleMonitor::FinalState>> maintain_primary(Context* context,
                                                               std::shared_ptr<Compute> compute,
                                                               std::shared_ptr<CleanStop> clean_stop,
-                                                              Provisioner* provisioner);
+                                                              Provisioner* provisioner,
+                                                              SpareCoordinator* spares);
 
 }  // namespace baton::agent

@@ -29,7 +29,7 @@ Primary::Primary(Context& context, catalog::TenantPtr tenant, Parameters paramet
       tenant_(std::move(tenant)),
       parameters_(std::move(parameters)),
       handlers_(std::move(handlers)),
-      spare_(context) {}
+      spares_(context) {}
 
 void Primary::start() { spawn(context_.node.executor, run(shared_from_this())); }
 
@@ -217,14 +217,14 @@ Task<> Primary::supervise_compute() {
   while (is_serving()) {
     if (!co_await probe_->run_once() || !is_serving()) continue;
     republish_writer();
-    spare_.update(*compute_, Lsn(probe_->get_status().flush_lsn()));
     if (probe_->is_restart_needed()) handlers_.request_restart(*get_term());
+    co_await spares_.update_spares(compute_, &*probe_);
   }
 }
 
 Task<> Primary::maintain_compute(std::shared_ptr<Primary> self) {
-  auto final_state =
-      co_await maintain_primary(&self->context_, self->compute_, self->clean_stop_, &*self->provisioner_);
+  auto final_state = co_await maintain_primary(&self->context_, self->compute_, self->clean_stop_,
+                                               &*self->provisioner_, &self->spares_);
   if (!final_state) co_return;
   proto::Writer writer = self->describe_writer();
   if (final_state->logins) {

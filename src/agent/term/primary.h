@@ -6,9 +6,9 @@
 
 #include "agent/health/health_probe.h"
 #include "agent/process/compute.h"
-#include "agent/process/spare_compute.h"
 #include "agent/term/clean_stop.h"
 #include "agent/term/provisioning.h"
+#include "agent/term/spare_coordinator.h"
 #include "agent/term/term_driver.h"
 
 namespace baton::agent {
@@ -48,7 +48,7 @@ class Primary : public std::enable_shared_from_this<Primary> {
   [[nodiscard]] Status check_options_applied(const proto::CheckOptionsAppliedRequest& request) const;
 
   /// Returns the prestarted compute that a busy primary keeps for its successor, or null.
-  std::shared_ptr<Compute> take_spare() { return spare_.take(); }
+  std::shared_ptr<Compute> take_spare() { return spares_.take_local_spare(); }
 
   [[nodiscard]] const catalog::TenantPtr& get_tenant() const { return tenant_; }
   [[nodiscard]] const FallbackSettings& get_fallback_settings() const {
@@ -95,7 +95,7 @@ class Primary : public std::enable_shared_from_this<Primary> {
   Handlers handlers_;
   std::shared_ptr<TermDriver> driver_;
   std::shared_ptr<Compute> compute_;
-  SpareCompute spare_;
+  SpareCoordinator spares_;
   std::optional<HealthProbe> probe_;
   std::optional<Provisioner> provisioner_;
   std::shared_ptr<CleanStop> clean_stop_;

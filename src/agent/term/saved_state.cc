@@ -1,9 +1,12 @@
 #include "agent/term/saved_state.h"
 
+#include <absl/strings/escaping.h>
+
 namespace baton::agent {
 namespace {
 
 constexpr Duration kCountersInterval = 2s;
+constexpr Duration kFirstPagesInterval = 3s;
 constexpr Duration kPagesInterval = 10s;
 constexpr Duration kRetryInterval = 30s;
 constexpr uint64_t kMaxSavedBytesPerSecond = 16 * kKiB;
@@ -57,8 +60,8 @@ Task<Status> SavedState::restore_state() {
       (co_await connection_->execute(tables[0][0].empty() ? kCreateSchema : import_state)).status());
   is_restored_ = true;
   counters_due_time_ = get_due_time(kCountersInterval, 0);
-  if (prewarm_worker_count_ > 0) pages_due_time_ = get_due_time(kPagesInterval, 0);
-  co_return OkStatus();
+  if (prewarm_worker_count_ > 0) pages_due_time_ = get_due_time(kFirstPagesInterval, 0);
+  co_return co_await read_hot_pages();
 }
 
 Task<Status> SavedState::save_hot_pages() {
@@ -71,10 +74,26 @@ Task<Status> SavedState::save_hot_pages() {
   page_access_count_ = access_count;
   access_sample_time_ = Clock::now();
   const bool is_busy = access_rate >= kMinPageAccessesPerSecond;
+  // The first export cannot tell which pages are reused, so it must not replace the previous term's list.
+  if (!std::exchange(has_exported_pages_, true)) {
+    pages_due_time_ = get_due_time(kPagesInterval - kFirstPagesInterval, 0);
+    co_return is_busy
+        ? (co_await connection_->execute("SELECT length(baton_agent.export_hot_pages())")).status()
+        : OkStatus();
+  }
   CO_ASSIGN_OR_RETURN(
       const uint64_t saved_bytes,
       co_await save_value("hot_pages", is_busy ? "baton_agent.export_hot_pages()" : "''::bytea"));
   pages_due_time_ = get_due_time(kPagesInterval, saved_bytes);
+  co_return saved_bytes > 0 ? co_await read_hot_pages() : OkStatus();
+}
+
+Task<Status> SavedState::read_hot_pages() {
+  if (prewarm_worker_count_ == 0) co_return OkStatus();
+  CO_ASSIGN_OR_RETURN(const auto rows, co_await connection_->execute(
+                                           "SELECT encode(value, 'hex') FROM baton_agent.saved_state WHERE "
+                                           "name = 'hot_pages' AND length(value) < 4e6"));
+  if (!rows.empty()) hot_pages_ = absl::HexStringToBytes(rows[0][0]);
   co_return OkStatus();
 }
 

@@ -24,17 +24,23 @@ class SavedState {
   /// Does nothing until the state has been restored.
   Task<Status> save_counters();
 
+  /// Returns the list of hot pages once after it was restored or saved.
+  std::optional<std::string> take_hot_pages() { return std::exchange(hot_pages_, std::nullopt); }
+
   [[nodiscard]] bool have_counters_changed() const { return have_counters_changed_; }
 
  private:
   Task<Status> restore_state();
   Task<Status> save_hot_pages();
+  Task<Status> read_hot_pages();
   /// Stores the result of `expression` in row `name` if it differs, and returns the bytes written.
   Task<StatusOr<uint64_t>> save_value(std::string name, std::string expression);
 
   SqlConnection* connection_;
   int prewarm_worker_count_;
   bool has_statistics_;
+  std::optional<std::string> hot_pages_;
+  bool has_exported_pages_ = false;
   bool is_restored_ = false;
   bool is_table_vacuumed_ = false;
   bool have_counters_changed_ = false;

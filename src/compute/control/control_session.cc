@@ -23,6 +23,7 @@ extern "C" {
 #include "libpq/pqformat.h"
 #include "postmaster/interrupt.h"
 #include "postmaster/postmaster.h"
+#include "replication/message.h"
 #include "storage/sinval.h"
 #include "tcop/dest.h"
 #include "utils/guc_tables.h"
@@ -122,6 +123,12 @@ void collect_status(proto::ControlStatus& status) {
   status.set_is_stopped(is_stopped_cleanly());
 }
 
+void mark_log_position(proto::LogPosition& position) {
+  position.set_system_identifier(GetSystemIdentifier());
+  position.set_record_end_lsn(LogLogicalMessage("baton", "", 0, /*transactional=*/false, /*flush=*/true));
+  position.set_record_start_lsn(ProcLastRecPtr);
+}
+
 std::string run_command(proto::ControlCommand command) {
   if (command != proto::GET_STATUS && get_spec().is_replica())
     ereport(FATAL, errcode(ERRCODE_PROTOCOL_VIOLATION),
@@ -132,6 +139,7 @@ std::string run_command(proto::ControlCommand command) {
   if (command == proto::STOP_CLEANLY_IF_IDLE) stop_cleanly_if_idle();
   if (command == proto::RESUME_AFTER_STOP) resume_after_stop();
   if (command == proto::MEASURE_UNLOGGED_RELATIONS) status.set_unlogged_bytes(measure_unlogged_relations());
+  if (command == proto::MARK_LOG_POSITION) mark_log_position(*status.mutable_log_position());
   collect_status(status);
   return status.SerializeAsString();
 }

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <tuple>
+
+namespace baton {
+
+inline constexpr uint32_t kHotPageListVersion = 2;
+/// In the data directory of a spare compute.
+inline constexpr const char* kWarmCachePlanFile = "baton_warm_cache";
+
+/// A list of hot pages is kHotPageListVersion followed by these, in loading order.
+struct HotPageExtent {
+  uint32_t tablespace;
+  uint32_t database;
+  uint32_t relation;
+  uint16_t fork;
+  /// 0 for reused pages: the previous export saw them too, and they were used since. 1 for the others, such
+  /// as the pages of an append-only table, whose insertions raise their usage counts just as much.
+  uint16_t tier;
+  uint32_t first_block;
+  /// How many pages of this fork and tier the list has.
+  uint32_t fork_page_count;
+  /// Bit i stands for first_block + i.
+  uint64_t block_mask;
+
+  [[nodiscard]] auto get_fork_key() const { return std::tuple(tier, database, tablespace, relation, fork); }
+};
+
+}  // namespace baton
