@@ -43,4 +43,5 @@ is that a node full of cold data counts like one that is busy with ingest.
   machines' speeds differ. Most moved the first rank away from a running primary, which gains nothing and is no longer done.
 - **Primaries stay by default.** Moving one closes its connections, and right after a zone loss every surviving agent looks
   overloaded. `balance_primaries` turns it on. In the planner's test, 30 Zipf-distributed primaries on three agents leave the
-  busiest at over twice the mean after three agents are added; with the setting, the busiest tenant ends up alone.
+  busiest at over twice the mean after three agents are added; with the setting, the busiest tenant ends up alone. It became the
+  default once sessions survived a planned swap and such a move could wait until it interrupts none.

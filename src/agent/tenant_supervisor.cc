@@ -19,7 +19,8 @@ constexpr Duration kRequestLifetime = 1s;
 constexpr Duration kQuorumTimeout = 2s;
 constexpr Duration kHandoverRetryDelay = 1s;
 /// How long a drained agent waits for a moment at which its primary can move without interrupting a session.
-constexpr Duration kMaxHandoverDeferral = 5min;
+constexpr Duration kMaxHandoverDeferral = 1min;
+constexpr Duration kBalancingRetryDelay = 30s;
 
 void count_term_end(const char* outcome) {
   metrics::get_counter("baton_agent_terms_total", "Terms of this agent that have ended",
@@ -211,6 +212,8 @@ void TenantSupervisor::collect_starting_primary() {
         !(term && consensus::get_highest_term(get_view()) > *term)) {
       settings_fallback_.handle_failure(starting_->get_fallback_settings(), *cause, Clock::now());
     }
+    if (auto spare = starting_->take_unused_compute(); spare && standby_ && !running_)
+      standby_->return_spare(std::move(spare));
     starting_.reset();
     if (term) count_term_end("failed_start");
     if (absl::IsAborted(*cause)) {
@@ -333,15 +336,20 @@ Status TenantSupervisor::check_can_elect() const {
 }
 
 Task<> TenantSupervisor::drain_primary(std::shared_ptr<TenantSupervisor> self) {
-  const TimePoint forced_time = Clock::now() + kMaxHandoverDeferral;
-  while (self->should_hand_over()) {
+  TimePoint forced_time = TimePoint::max();
+  for (TimePoint retry_time; self->should_hand_over(); co_await sleep_for(kHandoverRetryDelay)) {
+    // A move that only balances the load is never forced.
+    const catalog::NodePtr agent = self->context_.node.catalog->find_node(self->context_.node.get_id());
+    const bool is_required = (agent && agent->is_draining()) || !self->context_.disk_status.ok();
+    if (!is_required && Clock::now() < retry_time) continue;
+    retry_time = Clock::now() + kBalancingRetryDelay;
+    forced_time = is_required ? std::min(forced_time, Clock::now() + kMaxHandoverDeferral) : TimePoint::max();
     consensus::DrainOptions drain =
         Clock::now() < forced_time ? consensus::kOptionalDrain : consensus::kForcedDrain;
     // A clean stop writes files.
     if (!self->context_.disk_status.ok()) drain = {};
     co_await hand_over_primary(&self->context_.node, self->running_,
                                std::string(self->check_can_elect().message()), drain);
-    co_await sleep_for(kHandoverRetryDelay);
   }
   self->is_draining_ = false;
 }

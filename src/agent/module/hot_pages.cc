@@ -98,7 +98,9 @@ std::span<Extent> list_hot_pages() {
     if (tag.dbOid == InvalidOid) continue;
     const uint32_t hash = BufTableHashCode(&tag);
     const uint32_t previous_hash = std::exchange(previous_hashes[index], hash);
-    const bool is_reused = previous_hash == hash && BUF_STATE_GET_USAGECOUNT(state) > kAgedUsageCount;
+    // Running backends cache the catalogs, but the next primary's new ones read them again.
+    const bool is_reused = tag.relNumber < FirstNormalObjectId ||
+                           (previous_hash == hash && BUF_STATE_GET_USAGECOUNT(state) > kAgedUsageCount);
     age_usage_count(buffer, state);
     const uint32_t offset = tag.blockNum % kExtentBlockCount;
     pages[page_count++] = {tag.spcOid,

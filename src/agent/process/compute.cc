@@ -222,6 +222,10 @@ SqlConnection::Target Compute::get_control_target() const {
           spec_.agent_password()};
 }
 
+GatewayAddress Compute::get_gateway_address() const {
+  return {to_string(HostPort{get_control_target().host, local_.port}), spec_.proxy_token()};
+}
+
 SqlConnection Compute::make_connection(std::string database) const {
   SqlConnection::Target target = get_control_target();
   target.database = std::move(database);

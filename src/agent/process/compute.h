@@ -8,6 +8,7 @@
 
 #include "agent/context.h"
 #include "agent/process/compute_configuration.h"
+#include "agent/process/gateway_client.h"
 #include "agent/sql_connection.h"
 #include "protocol/agent.pb.h"
 #include "protocol/compute.pb.h"
@@ -79,6 +80,7 @@ class Compute : public std::enable_shared_from_this<Compute> {
   /// The value of baton.configuration_version in postgresql.conf.
   [[nodiscard]] uint32_t get_configuration_version() const { return configuration_version_; }
   [[nodiscard]] SqlConnection::Target get_control_target() const;
+  [[nodiscard]] GatewayAddress get_gateway_address() const;
   /// Returns a closed connection whose operations wait until the compute ends.
   [[nodiscard]] SqlConnection make_connection(std::string database) const;
   /// Leaves is_ready unset.

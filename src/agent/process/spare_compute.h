@@ -20,6 +20,7 @@ class SpareCompute {
   void stop();
   /// Returns null if there is no spare.
   std::shared_ptr<Compute> take() { return std::exchange(compute_, nullptr); }
+  void adopt(std::shared_ptr<Compute> compute) { compute_ = std::move(compute); }
 
  private:
   Context& context_;

@@ -8,6 +8,7 @@ constexpr Duration kLeaseDuration = 3s;
 constexpr Duration kReplyDelay = 250ms;
 constexpr Duration kMaxRequestTimeout = 2s;
 constexpr Duration kResumeRetryDelay = 100ms;
+constexpr consensus::DrainOptions kSuspensionDrain{.timeout = 100ms, .is_optional = true};
 /// Clients wait while unlogged relations are copied into the WAL.
 constexpr uint64_t kMaxOptionalUnloggedBytes = 256 * kMiB;
 
@@ -55,6 +56,13 @@ Task<StatusOr<Lsn>> CleanStop::stop_compute(Mode mode) {
     co_return make_error(StatusCode::kResourceExhausted, "the unlogged relations in use exceed {} MiB",
                          kMaxOptionalUnloggedBytes / kMiB);
   }
+  // A session that arrives after a suspension's test for idleness is handed back to its proxy as well.
+  const consensus::DrainOptions drain = mode.value_or(kSuspensionDrain);
+  const Status drain_status =
+      co_await drain_sessions(compute_->get_gateway_address(), drain.timeout, !drain.is_optional);
+  if (absl::IsAborted(drain_status)) co_return absl::FailedPreconditionError(drain_status.message());
+  CO_RETURN_IF_ERROR(drain_status);
+  has_sent_stop_ = true;
   CO_ASSIGN_OR_RETURN(
       const proto::ControlStatus status,
       co_await connection_.run_control_command(mode ? proto::STOP_CLEANLY : proto::STOP_CLEANLY_IF_IDLE));
@@ -63,7 +71,10 @@ Task<StatusOr<Lsn>> CleanStop::stop_compute(Mode mode) {
 }
 
 Task<Status> CleanStop::resume_compute() {
-  co_return (co_await connection_.run_control_command(proto::RESUME_AFTER_STOP)).status();
+  if (has_sent_stop_)
+    CO_RETURN_IF_ERROR((co_await connection_.run_control_command(proto::RESUME_AFTER_STOP)).status());
+  has_sent_stop_ = false;
+  co_return co_await resume_sessions(compute_->get_gateway_address());
 }
 
 Status CleanStop::handle_stall(int interval_count) {

@@ -38,6 +38,7 @@ class CleanStop : public std::enable_shared_from_this<CleanStop> {
   /// No command is abandoned, so a resumption cannot overtake its stop.
   SqlConnection connection_;
   std::shared_ptr<Attempt> attempt_;
+  bool has_sent_stop_ = false;
   bool is_resuming_ = false;
   AsyncCondition changed_;
 };

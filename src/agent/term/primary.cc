@@ -37,7 +37,11 @@ void Primary::abandon(const Status& cause) {
   if (end_cause_) return;
   end_cause_ = cause;
   start_permit_.reset();
-  if (compute_) compute_->kill(cause);
+  if (compute_ && is_from_spare_ && !get_term()) {
+    parameters_.spare = compute_;
+  } else if (compute_) {
+    compute_->kill(cause);
+  }
   if (driver_) driver_->abandon(cause);
   handlers_.handle_change();
 }
@@ -81,6 +85,7 @@ Task<Status> Primary::start_term() {
     compute_->prestart();
     CO_RETURN_IF_ERROR(
         co_await compute_->wait_for_start_gate(Clock::now() + parameters_.decision.start_timeout));
+    if (end_cause_) co_return *end_cause_;
     record_step("prestart");
     // Waiting for the old primary's transactions must not delay other starts.
     start_permit_.reset();
@@ -121,6 +126,7 @@ Task<Status> Primary::admit_compute() {
   std::shared_ptr<Compute> spare = std::exchange(parameters_.spare, nullptr);
   if (spare && !parameters_.fallback_settings && spare->can_serve(*tenant_)) {
     spare->update_tenant(tenant_);
+    is_from_spare_ = true;
     adopt_compute(std::move(spare));
     co_return OkStatus();
   }

@@ -47,6 +47,8 @@ class Primary : public std::enable_shared_from_this<Primary> {
   /// As in CheckOptionsAppliedRequest. Requires was_ready.
   [[nodiscard]] Status check_options_applied(const proto::CheckOptionsAppliedRequest& request) const;
 
+  /// Returns the compute of an attempt that ended before it won a term, or null.
+  std::shared_ptr<Compute> take_unused_compute() { return std::exchange(parameters_.spare, nullptr); }
   /// Returns the prestarted compute that a busy primary keeps for its successor, or null.
   std::shared_ptr<Compute> take_spare() { return spares_.take_local_spare(); }
 
@@ -105,6 +107,7 @@ class Primary : public std::enable_shared_from_this<Primary> {
   /// The duration of each step of the start, for the log.
   std::string step_summary_;
   google::protobuf::RepeatedPtrField<proto::Event::Step> steps_;
+  bool is_from_spare_ = false;
   bool was_ready_ = false;
   std::optional<Status> end_cause_;
 };

@@ -26,6 +26,11 @@ std::shared_ptr<Compute> Standby::take_spare() {
   return spare_.take();
 }
 
+void Standby::return_spare(std::shared_ptr<Compute> compute) {
+  spare_.adopt(std::move(compute));
+  renew(tenant_, "").IgnoreError();
+}
+
 Task<> Standby::watch_primary(std::shared_ptr<Standby> self) {
   // An agent that is silent while its log grows is frozen or cut off from this one. A later pause of the
   // tenant's writes then proves nothing, so each answer permits only one suspicion.

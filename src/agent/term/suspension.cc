@@ -6,12 +6,6 @@ namespace {
 constexpr int kSamplesPerTimeout = 8;
 constexpr size_t kMaxVerifierCount = 256;
 
-/// `sessions` counts authenticated connections, which reveals those that lived between two samples. The
-/// agent's own connections go to the database `postgres`.
-constexpr const char* kReadActivity = R"(
-  SELECT (SELECT sum(pg_stat_get_db_sessions(oid)) FROM pg_database WHERE datname <> 'postgres'),
-         count(*) FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid())";
-
 /// Returns the SCRAM verifiers of the roles that can log in, or none if there are too many of them.
 Task<StatusOr<std::optional<proto::LoginVerifiers>>> read_login_verifiers(SqlConnection* connection) {
   CO_ASSIGN_OR_RETURN(const auto rows, co_await connection->execute(fmt::format(
@@ -57,9 +51,12 @@ Task<StatusOr<bool>> IdleMonitor::is_idle_timeout_reached() {
   const auto is_expired = [&] { return idle_start_ && Clock::now() >= *idle_start_ + timeout; };
   if (!is_expired() && Clock::now() < sample_time_ + timeout / kSamplesPerTimeout) co_return false;
   sample_time_ = Clock::now();
-  CO_ASSIGN_OR_RETURN(const auto rows, co_await connection_->execute(kReadActivity));
-  if (std::exchange(session_count_, rows[0][0]) != rows[0][0] || !idle_start_) idle_start_ = Clock::now();
-  if (rows[0][1] != "0") idle_start_.reset();
+  CO_ASSIGN_OR_RETURN(const auto status, co_await get_gateway_status(compute_->get_gateway_address()));
+  // The count of opened sessions reveals those that lived between two samples.
+  if (std::exchange(opened_session_count_, status.opened_session_count()) != status.opened_session_count() ||
+      !idle_start_)
+    idle_start_ = Clock::now();
+  if (status.session_count() > 0) idle_start_.reset();
   co_return is_expired();
 }
 

@@ -46,7 +46,7 @@ class IdleMonitor {
   SavedState* saved_state_;
   TimePoint sample_time_ = TimePoint::min();
   std::optional<TimePoint> idle_start_;
-  std::string session_count_;
+  uint64_t opened_session_count_ = 0;
   std::optional<TimePoint> autovacuum_start_;
 };
 

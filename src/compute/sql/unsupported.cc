@@ -93,7 +93,7 @@ void check_prepared_locks(XactEvent event, void* /*argument*/) {
   const LockData* locks = GetLockStatusData();
   for (int index = 0; index < locks->nelements; ++index) {
     const LockInstanceData& lock = locks->locks[index];
-    if (lock.pid == MyProcPid && lock.locktag.locktag_type == LOCKTAG_RELATION &&
+    if (lock.vxid.procNumber == MyProcNumber && lock.locktag.locktag_type == LOCKTAG_RELATION &&
         lock.locktag.locktag_field2 < FirstUnpinnedObjectId &&
         (lock.holdMask & LOCKBIT_ON(AccessExclusiveLock)) != 0) {
       reject_feature("PREPARE TRANSACTION with an ACCESS EXCLUSIVE lock on a system catalog",

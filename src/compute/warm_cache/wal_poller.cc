@@ -1,7 +1,5 @@
 #include "compute/warm_cache/wal_poller.h"
 
-#include "compute/spec.h"
-
 namespace baton::compute {
 namespace {
 
@@ -12,11 +10,11 @@ constexpr Duration kKeeperWait = 100ms;
 
 std::string_view WalPoller::read_wal(Lsn start_lsn, Duration timeout, Duration hedge_delay) {
   const auto& members = get_spec().keepers().members();
-  for (int index = 0; index < members.size(); ++index) connections_.set_keeper(index, &members[index]);
+  for (int index = 0; index < members.size(); ++index) connections_.set_node(index, &members[index]);
   wal_.clear();
   const TimePoint deadline = Clock::now() + timeout;
   for (TimePoint now = Clock::now(); wal_.empty() && now < deadline; now = Clock::now()) {
-    connections_.connect_keepers(now);
+    connections_.connect_nodes(now);
     if (std::exchange(requested_lsn_, start_lsn) != start_lsn) {
       send_request();
     } else if (now >= request_time_ + hedge_delay) {

@@ -2,14 +2,15 @@
 
 #include <string>
 
-#include "compute/log/keeper_connections.h"
+#include "compute/log/keeper_listener.h"
+#include "compute/spec.h"
 
 namespace baton::compute {
 
 /// Reads committed WAL from one keeper at a time. Unlike a replica, it makes the keepers retain nothing.
-class WalPoller final : KeeperConnections::Listener {
+class WalPoller final : KeeperListener {
  public:
-  WalPoller() : connections_(this, Duration::max()) {}
+  WalPoller() : connections_(this, get_credential, Duration::max()) {}
 
   /// Returns the WAL from `start_lsn` that arrives within `timeout`, possibly none. It is valid until the
   /// next call. An unanswered request stays open for that call, and also goes to the next keeper after
@@ -25,7 +26,7 @@ class WalPoller final : KeeperConnections::Listener {
   Status handle_frame(size_t index, const rpc::Frame& frame, TimePoint now) override;
   void send_request();
 
-  KeeperConnections connections_;
+  rpc::ChannelSet connections_;
   size_t keeper_index_ = 0;
   /// Also the request id.
   Lsn requested_lsn_;

@@ -17,9 +17,8 @@ struct RepairOptions {
   /// A node receives load from others after being live for this long.
   Duration balance_delay = 30s;
   bool is_balancing_enabled = true;
-  /// Off by default, because a swap closes the tenant's connections. When on, busy primaries leave overloaded
-  /// agents. Turn it on if all clients reconnect and busy tenants are never suspended (journal/placement.md).
-  bool balances_primaries = false;
+  /// Whether busy primaries leave overloaded agents, at a moment when that interrupts no session.
+  bool balances_primaries = true;
   /// Limits the concurrent moves that copy data.
   size_t max_concurrent_moves = 8;
 };

@@ -360,6 +360,7 @@ TEST_F(PlanningTest, BusyPrimariesMoveToAddedAgentsOnlyIfEnabled) {
   set_zipf_traffic(0, 75'000);
   add_nodes(kAgent, 3);
 
+  options_.balances_primaries = false;
   run_planner(plan_balancing);
   for (const auto& tenant : tenants_)
     EXPECT_THAT(tenant->agents(),

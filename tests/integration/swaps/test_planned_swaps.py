@@ -1,0 +1,63 @@
+"""Clients do not notice a planned swap, and automatic moves wait for a moment at which they interrupt nothing."""
+
+import re
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from support.cluster import CLIENT_ENVIRONMENT, run_program
+from support.load import WriteLoad
+from support.waiting import wait_until
+
+
+def test_pgbench_sees_no_error(cluster):
+    url = cluster.get_url()
+    run_program("pgbench", "-iq", url)
+    command = ["pgbench", "--client=8", "--rate=400", "--protocol=prepared", "--time=8", "--no-vacuum", url]
+    swap_count = 0
+    with subprocess.Popen(command, env=CLIENT_ENVIRONMENT, stdout=subprocess.PIPE, text=True) as pgbench:
+        while pgbench.poll() is None:
+            cluster.swap()
+            swap_count += 1
+        output = pgbench.stdout.read()
+    assert pgbench.returncode == 0 and swap_count >= 3 and "failed transactions: 0 " in output
+    transaction_count = int(re.search(r"actually processed: (\d+)", output)[1])
+    assert cluster.query("SELECT count(*) FROM pgbench_history") == [(transaction_count,)]
+
+
+def test_parameter_change_and_agent_restart_cause_no_error(cluster):
+    with WriteLoad(cluster.get_url()) as load:
+        cluster.run("tenant", "set", "main", "shared_buffers=64MB")
+        load.wait_for_progress()
+        cluster.stop_node(cluster.wait_for_primary()["primary"]["agent"])
+        load.wait_for_progress()
+    assert load.errors == []
+    assert cluster.query("SELECT count(DISTINCT term) FROM write_load") == [(3,)]
+    load.check_durability()
+
+
+def test_long_transaction_delays_only_the_swap_until_it_is_rolled_back(cluster):
+    with WriteLoad(cluster.get_url()) as load, cluster.connect() as connection, ThreadPoolExecutor() as pool:
+        connection.execute("BEGIN; CREATE TABLE unfinished ()")
+        swap = pool.submit(cluster.swap)
+        while not swap.done():
+            assert load.wait_for_progress() < 3
+        swap.result()
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            connection.execute("SELECT 1")
+        connection.execute("ROLLBACK")
+        assert connection.execute("SELECT to_regclass('unfinished')").fetchall() == [(None,)]
+    assert load.errors == []
+
+
+def test_drain_waits_for_a_session_that_cannot_move(cluster):
+    tenant = cluster.wait_for_primary()
+    with cluster.connect() as connection, ThreadPoolExecutor() as pool:
+        connection.execute("SELECT pg_advisory_lock(1)")
+        drain = pool.submit(cluster.run, "node", "drain", tenant["primary"]["agent"])
+        wait_until(lambda: "cannot move" in cluster.run("tenant", "events", "main").stdout, "a postponed swap")
+        assert connection.execute("SELECT pg_advisory_unlock(1)").fetchall() == [(True,)]
+        drain.result()
+        assert connection.execute("SELECT baton.get_term()").fetchall() == [(tenant["term"] + 1,)]
