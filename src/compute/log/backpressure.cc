@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "compute/log/bulk_window.h"
 #include "compute/log/ingest_rate.h"
 #include "compute/log/write_rate.h"
 #include "compute/shared_memory.h"
@@ -25,8 +26,6 @@ constexpr uint64_t kBackgroundFlushBytes = 512 * kKiB;
 constexpr Duration kMaxSleepDuration = 10ms;
 /// Unused rate that carries over, so that sleeping too long does not lower the rate.
 constexpr Duration kBurstDuration = 5ms;
-/// A transaction that has written more WAL than this is a bulk writer.
-constexpr uint64_t kMaxSmallTransactionBytes = 256 * kKiB;
 /// Every bulk write is throttled briefly, until the ingest rate is known. That is not reported.
 constexpr Duration kReportDelay = 1s;
 
@@ -64,9 +63,6 @@ BackpressureState* state = nullptr;
 int max_ingest_lag_mb = 0;
 /// WAL that this process has inserted under throttling and not yet waited for.
 uint64_t uncharged_bytes = 0;
-/// The WAL of this process's latest transaction that filled a page.
-uint64_t transaction_bytes = 0;
-LocalTransactionId counted_transaction = InvalidLocalTransactionId;
 
 bool is_vacuuming() { return (MyProc->statusFlags & PROC_IN_VACUUM) != 0; }
 
@@ -82,8 +78,6 @@ void record_filled_pages(XLogRecPtr start_lsn, XLogRecPtr end_lsn) {
     SetLatch(ProcGlobal->walwriterLatch);
   }
   const uint64_t size_bytes = (end_lsn / XLOG_BLCKSZ - start_lsn / XLOG_BLCKSZ) * XLOG_BLCKSZ;
-  if (std::exchange(counted_transaction, MyProc->vxid.lxid) != MyProc->vxid.lxid) transaction_bytes = 0;
-  transaction_bytes += size_bytes;
   if (state->bulk.rate_limit.load(std::memory_order_relaxed) == 0) return;
   uncharged_bytes += size_bytes;
   InterruptPending = true;
@@ -93,7 +87,7 @@ void throttle_writer() {
   const uint64_t size_bytes = std::exchange(uncharged_bytes, 0);
   if (size_bytes == 0 || !is_writing()) return;
   check_log_quota();
-  Throttle& throttle = transaction_bytes > kMaxSmallTransactionBytes ? state->bulk : state->small;
+  Throttle& throttle = is_bulk_transaction() ? state->bulk : state->small;
   const TimePoint deadline = throttle.charge_bytes(size_bytes);
   // The interrupted code may depend on the state of the latch, so this loop does not use it.
   for (TimePoint now = Clock::now(); now < deadline && throttle.rate_limit != 0; now = Clock::now()) {

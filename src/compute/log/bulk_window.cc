@@ -36,9 +36,7 @@ TransactionProgress progress;
 xlog_page_filled_hook_type previous_page_hook = nullptr;
 process_interrupts_hook_type previous_interrupt_hook = nullptr;
 
-bool is_step_complete() {
-  return progress.total_bytes >= kBulkTransactionBytes && progress.step_bytes >= state->window_bytes / 2;
-}
+bool is_step_complete() { return is_bulk_transaction() && progress.step_bytes >= state->window_bytes / 2; }
 
 void count_filled_pages(XLogRecPtr start_lsn, XLogRecPtr end_lsn) {
   previous_page_hook(start_lsn, end_lsn);
@@ -59,7 +57,7 @@ void wait_for_window() {
 
 void handle_transaction_event(XactEvent event, void* /*argument*/) {
   if (event == XACT_EVENT_PRE_COMMIT) return;
-  if (event == XACT_EVENT_COMMIT && progress.total_bytes < kBulkTransactionBytes &&
+  if (event == XACT_EVENT_COMMIT && !is_bulk_transaction() &&
       TransactionIdIsValid(GetTopTransactionIdIfAny()) && !state->has_small_transaction) {
     state->has_small_transaction = true;
   }
@@ -74,6 +72,8 @@ void init_bulk_window() {
   previous_interrupt_hook = std::exchange(process_interrupts_hook, wait_for_window);
   RegisterXactCallback(handle_transaction_event, nullptr);
 }
+
+bool is_bulk_transaction() { return progress.total_bytes >= kBulkTransactionBytes; }
 
 void set_bulk_window(uint64_t size_bytes) {
   if (state->window_bytes != size_bytes) state->window_bytes = size_bytes;

@@ -10,6 +10,9 @@ namespace baton::compute {
 /// Call it from _PG_init, after init_backpressure.
 void init_bulk_window();
 
+/// Returns whether the current transaction has written much WAL.
+bool is_bulk_transaction();
+
 // Only the proposer calls these.
 
 void set_bulk_window(uint64_t size_bytes);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "compute/log/backpressure.h"
+#include "compute/log/reply_dependency.h"
 #include "compute/shared_memory.h"
 #include "wal/baton_records.h"
 
@@ -14,7 +15,6 @@ extern "C" {
 #include "access/xloginsert.h"
 #include "catalog/pg_control.h"
 #include "commands/sequence.h"
-#include "libpq/libpq.h"
 }
 
 namespace baton::compute {
@@ -33,8 +33,6 @@ struct ReservationState {
 };
 
 ReservationState* reservation = nullptr;
-/// Covers every sequence value that this process has fetched.
-XLogRecPtr sequence_lsn = InvalidXLogRecPtr;
 
 void log_reservation(uint64_t next_xid) {
   FullTransactionId limit =
@@ -63,32 +61,14 @@ void reserve_next_xid() {
   }
 }
 
-void flush_sequences_before_commit(XactEvent event, void* /*argument*/) {
-  if (event != XACT_EVENT_PRE_COMMIT || sequence_lsn == InvalidXLogRecPtr) return;
-  // A transaction with an id flushes its commit record, which follows sequence_lsn. If it aborts
-  // instead, the session keeps cached values, so sequence_lsn is never reset.
-  if (!TransactionIdIsValid(GetTopTransactionIdIfAny())) XLogFlush(sequence_lsn);
-}
-
-/// Clients keep sequence values beyond the transaction, as the id generators of object-relational mappers do.
-/// Any later row, notice or error can contain one, so no kind of statement is exempt.
-void flush_sequences_before_send() {
-  // Only a PANIC or a warning is sent in a critical section, which may hold a WAL insertion lock.
-  if (sequence_lsn != InvalidXLogRecPtr && CritSectionCount == 0) XLogFlush(sequence_lsn);
-}
-
-void record_sequence_fetch(XLogRecPtr lsn) { sequence_lsn = std::max(sequence_lsn, lsn); }
-
 }  // namespace
 
 void init_id_durability() {
   register_shared_state("baton xid reservation", &reservation);
   xid_assignment_hook = reserve_next_xid;
-  sequence_fetch_hook = record_sequence_fetch;
-  pq_send_hook = flush_sequences_before_send;
-  RegisterXactCallback(flush_sequences_before_commit, nullptr);
+  // Clients keep sequence values beyond the transaction, as the id generators of object-relational mappers
+  // do.
+  sequence_fetch_hook = [](XLogRecPtr lsn) { add_reply_dependency(Lsn(lsn)); };
 }
-
-Lsn get_sequence_lsn() { return Lsn(sequence_lsn); }
 
 }  // namespace baton::compute

@@ -49,9 +49,10 @@ DependencyState* state = nullptr;
 WaitMode wait_mode = WaitMode::kBeforeSend;
 /// The latest commit that the current request has observed, or ALL_VISIBLE_COMMITS.
 XLogRecPtr observed_lsn = InvalidXLogRecPtr;
+/// WAL that the next output depends on, and whose flush has not been requested.
+Lsn pending_lsn;
 XLogRecPtr own_commit_lsn = InvalidXLogRecPtr;
 bool is_flush_request_due = false;
-void (*previous_send_hook)() = nullptr;
 
 void raise_lsn(std::atomic<uint64_t>& target, XLogRecPtr lsn) {
   uint64_t current_lsn = target;
@@ -115,10 +116,21 @@ void request_commit_flush(ResourceReleasePhase phase, bool /*is_commit*/, bool /
     request_flush(Lsn(own_commit_lsn));
 }
 
-void wait_before_send() {
-  if (previous_send_hook != nullptr) previous_send_hook();
+/// This is deferred until output follows, because a commit in between flushes the WAL anyway.
+void flush_pending_wal() {
+  const Lsn lsn = std::exchange(pending_lsn, Lsn());
+  if (lsn <= get_published_commit_lsn()) return;
+  if (wait_mode != WaitMode::kInProxy) return flush_to(lsn);
+  raise_lsn(state->latest_commit_lsn, lsn.value);
+  observe_commits(lsn.value);
+  request_flush(lsn);
+}
+
+void prepare_send() {
   // Only a PANIC or a warning is sent in a critical section, which may hold a WAL insertion lock.
-  if (wait_mode == WaitMode::kInProxy || CritSectionCount > 0 || MyProc == nullptr) return;
+  if (CritSectionCount > 0 || MyProc == nullptr) return;
+  flush_pending_wal();
+  if (wait_mode == WaitMode::kInProxy) return;
   // The agent reads no tenant's rows, and its health probes must be answered without a quorum.
   if (MyProcPort->user_name != nullptr && MyProcPort->user_name == kAgentRole) return;
   const Lsn dependency_lsn = get_reply_dependency_lsn();
@@ -140,7 +152,7 @@ constexpr EarlyReleaseHooks kHooks = {.insert_commit_record = insert_commit_reco
 void init_reply_dependency() {
   register_shared_state("baton reply dependencies", &state);
   early_release_hooks = &kHooks;
-  previous_send_hook = std::exchange(pq_send_hook, wait_before_send);
+  pq_send_hook = prepare_send;
   RegisterResourceReleaseCallback(request_commit_flush, nullptr);
 }
 
@@ -150,16 +162,14 @@ void reset_reply_dependency() {
 }
 
 void add_reply_dependency(Lsn lsn) {
-  if (state == nullptr || lsn <= get_published_commit_lsn()) return;
-  if (wait_mode != WaitMode::kInProxy) return flush_to(lsn);
-  raise_lsn(state->latest_commit_lsn, lsn.value);
-  observe_commits(lsn.value);
-  request_flush(lsn);
+  pending_lsn = std::max(pending_lsn, lsn);
+  if (wait_mode == WaitMode::kAtObservation) flush_pending_wal();
 }
 
 void require_durable_observations() {
   if (state == nullptr) return;
   wait_mode = WaitMode::kAtObservation;
+  flush_pending_wal();
   flush_to(get_reply_dependency_lsn());
 }
 

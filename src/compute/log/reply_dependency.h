@@ -16,14 +16,14 @@ void init_reply_dependency();
 /// Starts a request of a pooled backend. It need not inherit a dependency from the session's earlier
 /// requests, because the proxy releases a session's replies in order.
 void reset_reply_dependency();
-/// Keeps later output from a client until the WAL below `lsn`, the end of a record, is committed. A backend
-/// whose output no proxy holds back waits for that here.
+/// Keeps later output from a client until the WAL below `lsn`, the end of a record, is committed.
 void add_reply_dependency(Lsn lsn);
 /// Waits for the current dependency, and makes the rest of the request wait for each further one at once.
 void require_durable_observations();
 
 /// Returns the position that the output of this backend depends on, or 0 if that position is already on a
-/// quorum. Call it for each outgoing chunk, after the chunk's last byte has been produced.
+/// quorum. Call it for each outgoing chunk, after the chunk's last byte has been produced and pq_send_hook
+/// has run.
 Lsn get_reply_dependency_lsn();
 
 /// Returns the end of the last commit record of the current request, or 0 without one.

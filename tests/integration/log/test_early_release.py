@@ -140,6 +140,16 @@ def test_outside_effect_waits_for_the_log_and_is_not_repeated(shared_cluster, co
         assert read_error(connection)[0] == "08007"
 
 
+def test_sequence_value_is_held_until_its_record_is_durable(shared_cluster, connect):
+    connection = connect()
+    connection.execute("CREATE SEQUENCE numbers OWNED BY items.id")
+    connection.execute("BEGIN")
+    with stall_log(shared_cluster):
+        send_query(connection, "SELECT nextval('numbers')")
+        assert not has_result(connection, HOLD_TIME)
+    assert read_result(connection).get_value(0, 0) == b"1"
+
+
 def test_commit_whose_reply_is_lost_gets_its_result_from_the_log(shared_cluster, connect):
     writer = connect()
     primary = shared_cluster.wait_for_primary()["primary"]
