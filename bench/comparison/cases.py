@@ -48,6 +48,14 @@ CASES = {
         SCAN_COUNT_QUERY,
         ("REINDEX INDEX CONCURRENTLY parcel_pkey", "VACUUM (ANALYZE) parcel"),
     ),
+    "bulk-load": Case(
+        Load(PARCEL_SCRIPTS, 128, PEAK_RATE / 2),
+        SCAN_COUNT_QUERY,
+        (
+            "DROP TABLE IF EXISTS bulk; CREATE TABLE bulk AS SELECT id, address FROM parcel",
+            'CREATE INDEX ON bulk (address COLLATE "C")',
+        ),
+    ),
     "one-connection": Case(Load({"write": PARCEL_SCRIPTS["write"]}, 1), SCAN_COUNT_QUERY),
     "connect": Case(make_load("select_constant.sql", 1, "read", "--connect")),
     "large-result": Case(make_load("select_parcels.sql", 4, "read")),
