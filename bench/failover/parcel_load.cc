@@ -183,7 +183,7 @@ class LoadGenerator {
       } else if (PQresultStatus(result.get()) == PGRES_FATAL_ERROR) {
         const char* field = PQresultErrorField(result.get(), PG_DIAG_SQLSTATE);
         const std::string_view sql_state = field == nullptr ? "08" : field;
-        BATON_CHECK(sql_state.starts_with("08") || sql_state.starts_with("57P"), "{}",
+        BATON_CHECK(sql_state.starts_with("08") || sql_state.starts_with("57P") || sql_state == "40001", "{}",
                     PQresultErrorMessage(result.get()));
         return false;
       } else if (client.write != nullptr) {
