@@ -1,16 +1,32 @@
 #include "common/scheduling.h"
 
-#include <linux/sched/types.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <cstdint>
+
 namespace baton {
+namespace {
+
+/// Linux's sched_attr, whose header conflicts with <sched.h>.
+struct SchedulingAttributes {
+  uint32_t size;
+  uint32_t policy;
+  uint64_t flags;
+  int32_t nice;
+  uint32_t priority;
+  uint64_t runtime_ns;
+  uint64_t deadline_ns;
+  uint64_t period_ns;
+};
+
+}  // namespace
 
 void request_short_time_slice() {
   constexpr int kShortestSliceNs = 100'000;
-  sched_attr attributes{};
+  SchedulingAttributes attributes{};
   if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0) return;
-  attributes.sched_runtime = kShortestSliceNs;
+  attributes.runtime_ns = kShortestSliceNs;
   // A failure leaves the default slice.
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
