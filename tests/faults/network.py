@@ -50,7 +50,8 @@ class NamespaceNetwork:
     The namespaces have no name and no link to the machine's network, and disappear with their processes.
     """
 
-    def __init__(self):
+    def __init__(self, mtu=1500):
+        self.mtu = mtu
         os.environ["PATH"] += ":/usr/sbin"
         if not shutil.which("nft") or not shutil.which("ip"):
             raise FileNotFoundError("partitions need the packages nftables and iproute2")
@@ -68,10 +69,10 @@ class NamespaceNetwork:
         self.hosts[node_id], self.namespace_paths[node_id] = host, path
         router_commands = f"""link add name {link} type veth peer name eth0 netns {path}
             address add {ROUTER_ADDRESS} peer {host} dev {link}
-            link set dev {link} up"""
+            link set dev {link} up mtu {self.mtu}"""
         node_commands = f"""link set dev lo up
             address add {host} peer {ROUTER_ADDRESS} dev eth0
-            link set dev eth0 up
+            link set dev eth0 up mtu {self.mtu}
             route add default via {ROUTER_ADDRESS}"""
         run_command("ip", "-batch", "-", script=router_commands + "\n")
         run_command(*self.get_command_prefix(node_id), "ip", "-batch", "-", script=node_commands + "\n")

@@ -42,7 +42,7 @@ def delay_packets(network, node_ids, round_trip_ms, loss_fraction=0):
     rules = [f"priority 1 iif {interface} lookup main" for interface in (DEVICE, "lo")]
     for node_id in node_ids:
         rules += [f"priority 2 {side} {network.hosts[node_id]} lookup {ROUTING_TABLE}" for side in ("from", "to")]
-    commands = [f"link set dev {DEVICE} up txqueuelen 10000", f"route add default dev {DEVICE} table {ROUTING_TABLE}"]
+    commands = [f"link set dev {DEVICE} up mtu {network.mtu} txqueuelen 10000", f"route add default dev {DEVICE} table {ROUTING_TABLE}"]
     try:
         run_command("ip", "-batch", "-", script="\n".join([*commands, *(f"rule add {rule}" for rule in rules), ""]))
         yield

@@ -18,7 +18,7 @@ namespace baton::compute {
 namespace {
 
 constexpr uint32_t kMaxRequestBlocks = 32;
-constexpr size_t kMaxQueuedRequests = 128;
+constexpr size_t kMaxQueuedRequests = 192;
 constexpr uint64_t kColdStartBudgetBlocks = 2048;
 
 struct PageRequest {
@@ -29,6 +29,9 @@ struct PageRequest {
   uint32_t block_count = 0;
   /// A block that was consumed or is stale is replaced with InvalidBlockNumber.
   std::array<BlockNumber, kMaxRequestBlocks> blocks = {};
+  /// The bounds of `blocks`, which spare most searches.
+  BlockNumber min_block = InvalidBlockNumber;
+  BlockNumber max_block = 0;
 
   std::span<BlockNumber> get_blocks() { return {blocks.data(), block_count}; }
 };
@@ -45,7 +48,7 @@ class RequestQueue {
 
   Slot find_slot(const ForkId& fork, BlockNumber block) {
     for (PageRequest& request : requests_) {
-      if (request.fork != fork) continue;
+      if (block > request.max_block || block < request.min_block || request.fork != fork) continue;
       const auto blocks = request.get_blocks();
       const auto match = std::ranges::find(blocks, block);
       if (match != blocks.end()) return {&request, static_cast<size_t>(match - blocks.begin())};
@@ -110,7 +113,7 @@ class RequestBatcher {
   /// Adds `block` unless the queue has its current version.
   void add_block(BlockNumber block) {
     const ForkId& fork = request_.fork;
-    if (std::ranges::count(request_.get_blocks(), block) > 0) return;
+    if (block <= request_.max_block && std::ranges::count(request_.get_blocks(), block) > 0) return;
     if (is_prefetch_ && is_page_cached(fork, block)) return;
     Lsn last_written_lsn = storage.shared->last_written_lsns.get_page_lsn(fork, block);
     if (const auto slot = get_queue().find_slot(fork, block); slot.request) {
@@ -134,6 +137,8 @@ class RequestBatcher {
     request_.position = {position.request_lsn,
                          std::max(position.not_modified_since, request_.position.not_modified_since)};
     request_.blocks[request_.block_count++] = block;
+    request_.min_block = std::min(request_.min_block, block);
+    request_.max_block = std::max(request_.max_block, block);
   }
 
   void send_request() {
@@ -152,8 +157,7 @@ class RequestBatcher {
       ++storage.shared->counters.round_trips;
       record_random_read();
     }
-    request_.block_count = 0;
-    request_.position = {};
+    request_ = {.fork = request_.fork};
   }
 
  private:
@@ -210,11 +214,12 @@ BlockRange plan_cold_read(BlockNumber block) {
 
 void read_ahead(const ForkId& fork, BlockRange read) {
   BlockRange range = readahead_planner.plan_readahead(fork, read, storage_settings.readahead_blocks);
-  if (range.count == 0) range = plan_cold_read(read.first);
+  const bool is_scan = range.count > 0;
+  if (!is_scan) range = plan_cold_read(read.first);
   if (range.count == 0) return;
   const auto size = storage.size_cache->find_size(fork);
   const uint32_t end = std::min(range.first + range.count, size ? size->block_count : InvalidBlockNumber);
-  RequestBatcher batcher(fork, true);
+  RequestBatcher batcher(fork, true, !is_scan);
   for (BlockNumber block = range.first; block < end; ++block) batcher.add_unless_buffered(block);
   batcher.send_request();
 }

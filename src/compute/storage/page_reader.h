@@ -10,7 +10,7 @@
 namespace baton::compute {
 
 /// Beyond this, a new request replaces the oldest ones.
-inline constexpr size_t kMaxQueuedBlocks = 512;
+inline constexpr size_t kMaxQueuedBlocks = 2048;
 
 /// Fills `buffers` with the current version of `blocks`, none of which is valid in shared buffers.
 /// May raise an error; the abandoned requests then remain as prefetches.

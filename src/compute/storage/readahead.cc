@@ -8,6 +8,7 @@ namespace {
 /// A scan does not read the blocks that are in shared buffers.
 constexpr uint64_t kMaxGapBlocks = 8;
 constexpr uint64_t kMinScanBlocks = 4;
+constexpr uint64_t kMaxRefillBlocks = 32;
 
 }  // namespace
 
@@ -26,11 +27,11 @@ BlockRange ReadaheadPlanner::plan_readahead(const ForkId& fork, BlockRange read,
   scan->read_block_count += read.count;
   if (!is_continuation || scan->read_block_count < kMinScanBlocks) return {};
 
-  // Refilling by a quarter of the distance or more keeps requests large.
+  // Refilling by a quarter of the distance or a full request keeps requests large.
   const uint64_t distance = std::min<uint64_t>(2 * scan->read_block_count, max_distance);
   const uint64_t first = std::max(scan->requested_end, scan->next_block);
   const uint64_t end = std::min<uint64_t>(scan->next_block + distance, scan->end_block);
-  if (end <= first || (end < scan->end_block && (end - first) * 4 < distance)) return {};
+  if (end <= first || (end < scan->end_block && (end - first) * 4 < std::min(distance, 4 * kMaxRefillBlocks))) return {};
   scan->requested_end = end;
   return {static_cast<uint32_t>(first), static_cast<uint32_t>(end - first)};
 }

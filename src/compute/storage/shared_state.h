@@ -13,7 +13,7 @@ namespace baton::compute {
 /// The settings baton.*; docs/configuration/compute-storage.md describes them.
 struct StorageSettings {
   int size_cache_entries = 131072;
-  int readahead_blocks = 128;
+  int readahead_blocks = 512;
   int cold_read_blocks = 8;
   int pageserver_timeout_ms = 20000;
   int file_cache_blocks = -1;

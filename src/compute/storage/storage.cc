@@ -34,7 +34,7 @@ void define_settings() {
                           &settings.size_cache_entries, settings.size_cache_entries, 1, 1 << 24,
                           PGC_POSTMASTER, 0, nullptr, nullptr, nullptr);
   DefineCustomIntVariable("baton.readahead_blocks", "Maximum distance of requests ahead of a scan.", nullptr,
-                          &settings.readahead_blocks, settings.readahead_blocks, 0, 256, PGC_USERSET,
+                          &settings.readahead_blocks, settings.readahead_blocks, 0, 1024, PGC_USERSET,
                           GUC_UNIT_BLOCKS, nullptr, nullptr, nullptr);
   DefineCustomIntVariable("baton.cold_read_blocks", "Size of the group that a new compute requests per miss.",
                           nullptr, &settings.cold_read_blocks, settings.cold_read_blocks, 0, 32, PGC_SIGHUP,
