@@ -43,7 +43,7 @@ def add_delay(network, node_id, milliseconds):
                 setting.write("0")
         command = [sys.executable, "-m", __name__, str(tun.fileno()), str(milliseconds / 1000)]
         with Popen(command, stdin=PIPE, pass_fds=[tun.fileno()], cwd=os.path.dirname(os.path.dirname(__file__))):
-            script = f"""link set dev {device} txqueuelen 10000 up
+            script = f"""link set dev {device} txqueuelen 10000 mtu {network.mtu} up
                 route add default dev {device} table {100 + index}
                 rule add {rule}\n"""
             run_command("ip", "-batch", "-", script=script)
