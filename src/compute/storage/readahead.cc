@@ -31,7 +31,8 @@ BlockRange ReadaheadPlanner::plan_readahead(const ForkId& fork, BlockRange read,
   const uint64_t distance = std::min<uint64_t>(2 * scan->read_block_count, max_distance);
   const uint64_t first = std::max(scan->requested_end, scan->next_block);
   const uint64_t end = std::min<uint64_t>(scan->next_block + distance, scan->end_block);
-  if (end <= first || (end < scan->end_block && (end - first) * 4 < std::min(distance, 4 * kMaxRefillBlocks))) return {};
+  if (end <= first || (end < scan->end_block && (end - first) * 4 < std::min(distance, 4 * kMaxRefillBlocks)))
+    return {};
   scan->requested_end = end;
   return {static_cast<uint32_t>(first), static_cast<uint32_t>(end - first)};
 }
