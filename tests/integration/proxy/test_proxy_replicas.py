@@ -7,7 +7,7 @@ import psycopg
 import pytest
 
 from support import wire
-from support.libpq_requests import has_result, read_result, send_query
+from support.libpq_requests import has_result, read_error, read_result, send_query
 from support.processes import kill_trees
 from support.waiting import wait_until
 
