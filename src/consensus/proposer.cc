@@ -92,6 +92,7 @@ void Proposer::handle_ack(size_t index, const proto::AppendAck& ack, TimePoint n
     stream.sent_lsn = std::max(stream.sent_lsn, flush_lsn);
     stream.progress_time = now;
     if (flush_lsn > commit_lsn_) advance_commit_lsn();
+    track_congestion(Lsn(), now);
   }
   const bool is_new_gap = ack.has_gap() && stream.gap_lsn != stream.flush_lsn;
   if (stream.sent_lsn > stream.flush_lsn &&
@@ -147,6 +148,7 @@ std::optional<Proposer::Append> Proposer::take_append(size_t index, TimePoint no
   stream.sent_lsn = append.end_lsn;
   stream.sent_commit_lsn = commit_lsn_;
   stream.send_time = now;
+  track_congestion(append.start_lsn < append.end_lsn ? append.end_lsn : Lsn(), now);
   append_.set_start_lsn(append.start_lsn.value);
   append_.set_commit_lsn(commit_lsn_.value);
   append_.set_retained_lsn(retained_lsn_.value);
@@ -296,6 +298,14 @@ void Proposer::update_fencing() {
                             state->configuration().generation() >= attach_.configuration().generation();
     return !is_deleted && !find_keeper(keeper_id).has_higher_term;
   });
+}
+
+void Proposer::track_congestion(Lsn sent_lsn, TimePoint now) {
+  if (timed_commit_ && timed_commit_->first <= commit_lsn_)
+    congestion_detector_.record_latency(now - std::exchange(timed_commit_, std::nullopt)->second, now);
+  if (!timed_commit_ && sent_lsn > commit_lsn_) timed_commit_.emplace(sent_lsn, now);
+  const std::optional<bool> is_congested = congestion_detector_.get_verdict(now);
+  is_congested ? append_.set_is_congested(*is_congested) : append_.clear_is_congested();
 }
 
 void Proposer::advance_commit_lsn() {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "common/background_rate.h"
 #include "common/ids.h"
 #include "common/units.h"
 #include "consensus/quorum.h"
@@ -142,6 +143,9 @@ class Proposer {
   void apply_configuration();
   void detach_all_streams();
   void update_fencing();
+  /// Completes the timed commit, or starts timing the WAL up to `sent_lsn`, and updates the verdict in
+  /// append_.
+  void track_congestion(Lsn sent_lsn, TimePoint now);
   void advance_commit_lsn();
 
   ProposerOptions options_;
@@ -157,6 +161,9 @@ class Proposer {
   std::vector<Lsn> split_lsns_;
   /// When the first message left that no quorum has answered yet.
   std::optional<TimePoint> unanswered_time_;
+  /// One commit at a time is timed: its end, and when it was first sent.
+  std::optional<std::pair<Lsn, TimePoint>> timed_commit_;
+  CongestionDetector congestion_detector_;
   bool is_commit_awaited_ = true;
   bool is_isolated_ = false;
   bool is_fenced_ = false;

@@ -41,8 +41,9 @@ Keeper::Keeper(Options options, Environment& environment)
       streams_(options_, environment, store_, readers_, [this](Log& log) { return get_pressure(log); }),
       scheduler_(options_, environment, store_, std::bind_front(&Keeper::apply_append, this)),
       silence_detector_(options_, [this](Log& log) { handle_silence_change(log); }),
-      read_server_(environment, store_, reader_),
-      uploader_(options_, environment, reader_, [this](Log& log) { space_manager_.add_changed_log(log); }),
+      read_server_(environment, store_, reader_, background_rate_),
+      uploader_(options_, environment, reader_, background_rate_,
+                [this](Log& log) { space_manager_.add_changed_log(log); }),
       space_manager_(options_, environment, store_, reader_, readers_),
       verifier_(options_, environment, store_,
                 {.handle_status_change =
@@ -61,10 +62,11 @@ Keeper::Keeper(Options options, Environment& environment)
                   }),
       poller_(options_, environment, store_, verifier_, membership_,
               std::bind_front(&Synchronizer::handle_answer, &synchronizer_)),
-      synchronizer_(options_, environment, store_, poller_, membership_, uploader_, [this](Log& log) {
-        handle_log_change(log);
-        read_server_.serve_waiting_reads(log);
-      }) {}
+      synchronizer_(options_, environment, store_, poller_, membership_, uploader_, background_rate_,
+                    [this](Log& log) {
+                      handle_log_change(log);
+                      read_server_.serve_waiting_reads(log);
+                    }) {}
 
 Status Keeper::start() {
   RETURN_IF_ERROR(store_.open());
@@ -80,6 +82,7 @@ Status Keeper::start() {
 
 void Keeper::tick() {
   silence_detector_.tick(environment_.get_time());
+  background_rate_.update_rate(environment_.get_time());
   scheduler_.release_appends();
   read_server_.tick();
   uploader_.tick();
@@ -264,6 +267,7 @@ void Keeper::handle_append(ConnectionId connection, const proto::Append& append,
     return;
   }
   silence_detector_.record_message(*log, environment_.get_time());
+  if (append.has_is_congested()) background_rate_.record_verdict(append.is_congested());
   if (wal.empty()) return apply_append(connection, *log, append, wal);
   dropped_append_count_ += scheduler_.submit(connection, *log, append, wal) ? 0 : 1;
 }
@@ -354,6 +358,7 @@ Keeper::Statistics Keeper::get_statistics() {
                         .appended_bytes = appended_bytes_,
                         .dropped_append_count = dropped_append_count_,
                         .fetched_bytes = synchronizer_.get_fetched_bytes(),
+                        .background_rate_bytes = background_rate_.get_rate_bytes(),
                         .journal = store_.get_journal().get_statistics(),
                         .uploads = uploader_.get_statistics()};
   for (const auto& [timeline, log] : store_.get_logs()) {

@@ -28,6 +28,7 @@ class Keeper {
     uint64_t appended_bytes = 0;
     uint64_t dropped_append_count = 0;
     uint64_t fetched_bytes = 0;
+    uint64_t background_rate_bytes = 0;
     Journal::Statistics journal;
     Uploader::Statistics uploads;
   };
@@ -99,6 +100,7 @@ class Keeper {
 
   const Options options_;
   Environment& environment_;
+  BackgroundRate background_rate_{options_.min_background_rate_bytes, options_.max_background_rate_bytes};
   LogStore store_;
   WalReader reader_;
   ReaderTracker readers_;

@@ -12,8 +12,6 @@ Options read_options(Settings& settings) {
   options.max_batch_share_bytes = settings.get_size("max_batch_share", options.max_batch_share_bytes);
   options.upload_bytes = settings.get_size("upload_size", options.upload_bytes);
   options.upload_age = settings.get_duration("upload_age", options.upload_age);
-  options.upload_rate_bytes = settings.get_size("upload_rate", options.upload_rate_bytes);
-  options.catch_up_rate_bytes = settings.get_size("catch_up_rate", options.catch_up_rate_bytes);
   options.max_blocking_lag_bytes = settings.get_size("max_blocking_lag", options.max_blocking_lag_bytes);
   options.silence_timeout = settings.get_duration("silence_timeout", options.silence_timeout);
   options.marker_interval = settings.get_duration("marker_interval", options.marker_interval);
@@ -25,9 +23,6 @@ Options read_options(Settings& settings) {
   if (options.upload_bytes == 0 || options.upload_bytes > 256 * kMiB) {
     settings.reject("upload_size", "it must be positive and at most 256MB");
   }
-  if (options.upload_rate_bytes != 0 && options.upload_rate_bytes < kMiB)
-    settings.reject("upload_rate", "it must be 0 or at least 1MB");
-  if (options.catch_up_rate_bytes < kMiB) settings.reject("catch_up_rate", "it must be at least 1MB");
   if (options.silence_timeout < 300ms) settings.reject("silence_timeout", "it must be at least 300ms");
   return options;
 }

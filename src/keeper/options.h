@@ -34,12 +34,11 @@ struct Options {
 
   uint64_t upload_bytes = 16 * kMiB;
   Duration upload_age = 5s;
-  /// Bytes per second of an upload that is not urgent; 0 is no limit.
-  uint64_t upload_rate_bytes = 64 * kMiB;
-  /// Catch-up traffic per second while no quorum waits for it.
-  uint64_t catch_up_rate_bytes = 160 * kMiB;
-  /// A keeper that a quorum waits for skips a longer range of committed WAL and copies it afterwards.
-  uint64_t max_blocking_lag_bytes = 64 * kMiB;
+  /// The range of the BackgroundRate of uploads and catch-up, which comes on top of the writers' own rates.
+  uint64_t min_background_rate_bytes = 16 * kMiB;
+  uint64_t max_background_rate_bytes = 512 * kMiB;
+  /// A member skips a longer range of committed WAL, and copies it afterwards.
+  uint64_t max_blocking_lag_bytes = 16 * kMiB;
 
   Duration silence_timeout = 1200ms;
   Duration marker_interval = 100ms;

@@ -33,6 +33,8 @@ void publish_metrics(const Keeper::Statistics& statistics) {
   set_gauge("max_quota_usage", "The highest used fraction of a log's quota.", statistics.max_quota_usage);
   set_gauge("journal_bytes", "Size of the journal's files.", statistics.journal_bytes);
   set_gauge("cache_bytes", "Memory that holds recent WAL.", statistics.cache_bytes);
+  set_gauge("background_rate_bytes", "Bytes per second that commits leave for uploads and catch-up.",
+            statistics.background_rate_bytes);
   set_counter("appended_bytes", "WAL accepted from writers.", statistics.appended_bytes);
   set_counter("dropped_appends", "Appends dropped for lack of space.", statistics.dropped_append_count);
   set_counter("fetched_bytes", "WAL copied from peers.", statistics.fetched_bytes);

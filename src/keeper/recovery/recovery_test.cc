@@ -202,7 +202,7 @@ TEST_F(RecoveryTest, KeeperThatMissedCreationCountsWithoutThirdKeeper) {
 
 TEST_F(RecoveryTest, FarBehindKeeperRejoinsQuorumBeforeItHasCopiedEverything) {
   cluster.object_store->has_outage = true;
-  hosts[2].options.catch_up_rate_bytes = kMiB;
+  hosts[2].options.min_background_rate_bytes = hosts[2].options.max_background_rate_bytes = kMiB;
   hosts[2].kill();
   ASSERT_TRUE(commit_frames(writer, 600, 50000));
   hosts[2].start();
@@ -229,14 +229,44 @@ TEST_F(RecoveryTest, LaggingKeeperSkipsUploadedWal) {
   EXPECT_TRUE(has_committed_wal(2, writer));
 }
 
-TEST_F(RecoveryTest, CatchUpIsRateLimitedWhileQuorumDoesNotWait) {
+TEST_F(RecoveryTest, RebuiltKeeperRejoinsAtOnceAndItsCatchUpYieldsToSlowCommits) {
   cluster.object_store->has_outage = true;
-  hosts[2].options.catch_up_rate_bytes = 2 * kMiB;
+  hosts[2].options.min_background_rate_bytes = kMiB;
   hosts[2].wipe();
-  ASSERT_TRUE(commit_frames(writer, 200, 50000));
+  const auto measure_fetched_bytes = [&](Duration duration) {
+    const auto get_fetched_bytes = [&] {
+      return hosts[2].is_running() ? hosts[2].get_keeper().get_statistics().fetched_bytes : 0;
+    };
+    const uint64_t start_bytes = get_fetched_bytes();
+    for (const TimePoint end_time = cluster.get_time() + duration; cluster.get_time() < end_time;) {
+      writer.write(100);
+      cluster.run_for(5ms);
+    }
+    return get_fetched_bytes() - start_bytes;
+  };
+  ASSERT_TRUE(commit_frames(writer, 600, 50000));
+  measure_fetched_bytes(2s);
   hosts[2].start();
-  EXPECT_FALSE(wait_until_active(2, 3s));
-  EXPECT_TRUE(wait_until_active(2, 3s));
+  hosts[0].sync_latency = hosts[1].sync_latency = 3ms;
+  measure_fetched_bytes(1s);
+  EXPECT_EQ(get_state(2).status(), proto::LogState::ACTIVE);
+  EXPECT_NEAR(measure_fetched_bytes(4s), 4 * kMiB, kMiB);
+  hosts[0].sync_latency = hosts[1].sync_latency = 200us;
+  measure_fetched_bytes(4s);
+  EXPECT_FALSE(hosts[2].get_keeper().is_recovering());
+}
+
+TEST_F(RecoveryTest, LearnerAtMinimumRateOutpacesFasterWriter) {
+  cluster.object_store->has_outage = true;
+  hosts[3].options.min_background_rate_bytes = hosts[3].options.max_background_rate_bytes = 2 * kMiB;
+  hosts[3].start();
+  ASSERT_TRUE(commit_frames(writer, 100, 50000));
+  set_configuration(make_configuration(2, {0, 1, 2}, {}, {3}), {0, 1, 2, 3});
+  for (int index = 0; index < 4000; ++index) {
+    writer.write(10000);
+    cluster.run_for(1ms);
+  }
+  EXPECT_LT(writer.get_proposer().get_end_lsn() - Lsn(get_state(3).flush_lsn()), 2 * kMiB);
 }
 
 TEST_F(RecoveryTest, CatchUpOutpacesFastWriterDespiteLongFetchCycle) {

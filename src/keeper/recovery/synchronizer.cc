@@ -21,6 +21,7 @@ constexpr uint32_t kFetchBytes = 256 * kKiB;
 /// A log has one fetch in flight. Over a long round trip it grows, to copy this multiple of the write rate.
 constexpr uint64_t kCatchUpFactor = 2;
 constexpr uint32_t kUrgentFetchBytes = 4 * kMiB;
+constexpr uint64_t kMaxCreditBytes = 32 * kMiB;
 /// After a fetch of this size the log is probably still behind, so the peers are polled again at once.
 constexpr uint64_t kLargeFetchBytes = 64 * kKiB;
 
@@ -43,6 +44,7 @@ bool is_changing_members(const Log& log) {
 
 Synchronizer::Synchronizer(const Options& options, Environment& environment, LogStore& store,
                            PeerPoller& poller, Membership& membership, Uploader& uploader,
+                           const BackgroundRate& background_rate,
                            std::function<void(Log&)> handle_status_change)
     : options_(options),
       environment_(environment),
@@ -50,6 +52,7 @@ Synchronizer::Synchronizer(const Options& options, Environment& environment, Log
       poller_(poller),
       membership_(membership),
       uploader_(uploader),
+      background_rate_(background_rate),
       handle_status_change_(std::move(handle_status_change)) {}
 
 void Synchronizer::request_sync(Log& log) {
@@ -107,8 +110,8 @@ void Synchronizer::handle_damage(Log& log) {
 }
 
 void Synchronizer::tick() {
-  const auto tick_budget_bytes =
-      static_cast<int64_t>(options_.catch_up_rate_bytes * to_seconds(kTickInterval));
+  const auto tick_budget_bytes = static_cast<int64_t>(
+      std::min(background_rate_.get_rate_bytes(), peer_rate_bytes_) * to_seconds(kTickInterval));
   fetch_budget_bytes_ = std::min(fetch_budget_bytes_ + tick_budget_bytes, tick_budget_bytes);
   const TimePoint now = environment_.get_time();
   absl::btree_set<TimelineId> due_timelines = std::exchange(throttled_timelines_, {});
@@ -219,7 +222,7 @@ void Synchronizer::adopt_peer_positions(Sync& sync) {
   log.acceptor.skip_to(std::min(commit_lsn, log.uploaded_lsn));
   // A joining keeper copies everything in order, so that a membership change never drops a copy.
   const auto& members = log.acceptor.get_configuration().members();
-  if (commit_lsn > log.acceptor.get_end_lsn() + options_.max_blocking_lag_bytes && is_quorum_waiting(sync) &&
+  if (commit_lsn > log.acceptor.get_end_lsn() + options_.max_blocking_lag_bytes &&
       std::ranges::count(members, options_.keeper_id, &proto::NodeAddress::id) > 0) {
     spdlog::info("timeline {} skips from {} to {} to rejoin the quorum, and copies that WAL afterwards",
                  log.timeline, log.acceptor.get_end_lsn(), commit_lsn);
@@ -310,18 +313,20 @@ void Synchronizer::start_fetch(Sync& sync, const Fetch& fetch) {
   // A short lag is on the path of a swap, or about to hand over to the writer's stream.
   const uint64_t lag_bytes = Lsn(sync.peers[fetch.peer_id].flush_lsn()) - fetch.range.start_lsn;
   const bool is_urgent = !fetch.is_gap && is_quorum_waiting(sync);
-  const bool is_rate_limited = !is_urgent && lag_bytes > kFetchBytes && fetch_budget_bytes_ <= 0;
+  const bool is_rate_limited = !is_urgent && lag_bytes > kFetchBytes && fetch_budget_bytes_ <= 0 &&
+                               (fetch.is_gap || sync.credit_bytes == 0);
   if (is_rate_limited || running_fetch_count_ >= kMaxConcurrentFetches * (is_urgent ? 2 : 1) ||
       !store_.get_journal().has_space(0)) {
     throttled_timelines_.insert(log.timeline);
-    sync.fetch_commit_lsn = {};
+    sync.was_throttled = true;
     return;
   }
   proto::FetchWalRequest request;
   request.set_timeline(log.timeline.value);
   request.set_start_lsn(fetch.range.start_lsn.value);
-  const uint64_t fetch_bytes =
-      std::clamp<uint64_t>(kCatchUpFactor * sync.commit_growth_bytes, kFetchBytes, kUrgentFetchBytes);
+  const uint64_t fetch_bytes = fetch.is_gap ? kFetchBytes
+                                            : std::clamp<uint64_t>(kCatchUpFactor * sync.commit_growth_bytes,
+                                                                   kFetchBytes, kUrgentFetchBytes);
   // A reply that exceeds the prepared segments could never be stored.
   request.set_max_bytes(
       std::min<uint64_t>(is_urgent ? kUrgentFetchBytes : fetch_bytes, options_.segment_bytes / 4));
@@ -341,8 +346,10 @@ void Synchronizer::start_fetch(Sync& sync, const Fetch& fetch) {
         // The common range was computed from these two histories.
         const bool is_current = reply.ok() && Term(reply->history_term()) == peer_term &&
                                 sync.log->acceptor.get_history_term() == own_term;
+        if (reply.ok() && reply->background_rate_bytes() != 0)
+          peer_rate_bytes_ = reply->background_rate_bytes();
         if (is_current) record_commit_growth(sync, Lsn(reply->commit_lsn()));
-        if (!is_current || !store_fetched_wal(*sync.log, fetch, *reply, wal)) {
+        if (!is_current || !store_fetched_wal(sync, fetch, *reply, wal)) {
           sync.failed_peer_ids.insert(fetch.peer_id);
           sync.is_poll_requested = true;
         } else if (!fetch.is_gap && wal.size() >= kLargeFetchBytes && wal.size() >= lag_bytes) {
@@ -353,9 +360,11 @@ void Synchronizer::start_fetch(Sync& sync, const Fetch& fetch) {
 }
 
 void Synchronizer::record_commit_growth(Sync& sync, Lsn commit_lsn) {
-  const Lsn previous_lsn = std::exchange(sync.fetch_commit_lsn, commit_lsn);
-  if (previous_lsn == Lsn() || commit_lsn < previous_lsn) return;
-  sync.commit_growth_bytes = (7 * sync.commit_growth_bytes + (commit_lsn - previous_lsn)) / 8;
+  const Lsn previous_lsn = std::exchange(sync.fetch_commit_lsn, std::max(sync.fetch_commit_lsn, commit_lsn));
+  const uint64_t growth_bytes = previous_lsn == Lsn() ? 0 : sync.fetch_commit_lsn - previous_lsn;
+  sync.credit_bytes = std::min(sync.credit_bytes + growth_bytes, kMaxCreditBytes);
+  if (!std::exchange(sync.was_throttled, false))
+    sync.commit_growth_bytes = (7 * sync.commit_growth_bytes + growth_bytes) / 8;
 }
 
 void Synchronizer::finish_fetch(Sync& sync) {
@@ -369,14 +378,19 @@ void Synchronizer::finish_fetch(Sync& sync) {
   advance(sync);
 }
 
-bool Synchronizer::store_fetched_wal(Log& log, const Fetch& fetch, const proto::FetchWalReply& reply,
+bool Synchronizer::store_fetched_wal(Sync& sync, const Fetch& fetch, const proto::FetchWalReply& reply,
                                      std::string_view wal) {
+  Log& log = *sync.log;
   const Lsn start_lsn = fetch.range.start_lsn;
   const Lsn end_lsn =
       fetch.is_gap ? std::min(fetch.range.end_lsn, log.acceptor.get_end_lsn()) : fetch.range.end_lsn;
   if (end_lsn <= start_lsn || wal.empty() || !store_.get_journal().has_space(wal.size())) return false;
   wal = wal.substr(0, end_lsn - start_lsn);
-  fetch_budget_bytes_ -= static_cast<int64_t>(wal.size());
+  const uint64_t credit_bytes = fetch.is_gap ? 0 : std::min(sync.credit_bytes, wal.size());
+  sync.credit_bytes -= credit_bytes;
+  // Fetches that are not rate-limited must not build up a debt that stalls the later ones.
+  fetch_budget_bytes_ = std::max(fetch_budget_bytes_ - static_cast<int64_t>(wal.size() - credit_bytes),
+                                 -int64_t{kUrgentFetchBytes});
   fetched_bytes_ += wal.size();
   if (fetch.is_gap) {
     store_.copy_wal(log, start_lsn, wal);

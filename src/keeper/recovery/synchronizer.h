@@ -17,7 +17,8 @@ class Synchronizer {
  public:
   /// `handle_status_change` runs when a log has finished its first poll or its recovery.
   Synchronizer(const Options& options, Environment& environment, LogStore& store, PeerPoller& poller,
-               Membership& membership, Uploader& uploader, std::function<void(Log&)> handle_status_change);
+               Membership& membership, Uploader& uploader, const BackgroundRate& background_rate,
+               std::function<void(Log&)> handle_status_change);
 
   /// The log may be behind its peers or lack WAL. Repeated calls are cheap.
   void request_sync(Log& log);
@@ -44,8 +45,11 @@ class Synchronizer {
     std::optional<consensus::RecoveryTarget> target;
     /// The index has no gap between uploaded_lsn and this position.
     Lsn contiguous_lsn;
-    /// The peer's commit position in the last fetch reply; 0 after a throttled fetch.
+    /// The greatest commit position in a fetch reply.
     Lsn fetch_commit_lsn;
+    bool was_throttled = false;
+    /// WAL that the writer has added during the catch-up. Copying that much is not rate-limited.
+    uint64_t credit_bytes = 0;
     /// The moving average of that position's advance between two replies.
     uint64_t commit_growth_bytes = 0;
     TimePoint poll_time;
@@ -76,7 +80,7 @@ class Synchronizer {
   static void record_commit_growth(Sync& sync, Lsn commit_lsn);
   void finish_fetch(Sync& sync);
   /// Returns whether any WAL was stored.
-  bool store_fetched_wal(Log& log, const Fetch& fetch, const proto::FetchWalReply& reply,
+  bool store_fetched_wal(Sync& sync, const Fetch& fetch, const proto::FetchWalReply& reply,
                          std::string_view wal);
   static std::optional<LsnRange> find_gap(const Sync& sync);
 
@@ -86,6 +90,7 @@ class Synchronizer {
   PeerPoller& poller_;
   Membership& membership_;
   Uploader& uploader_;
+  const BackgroundRate& background_rate_;
   std::function<void(Log&)> handle_status_change_;
   /// Running fetches refer to their entries, so the container keeps addresses stable.
   std::map<TimelineId, Sync> syncs_;
@@ -93,6 +98,8 @@ class Synchronizer {
   absl::btree_set<TimelineId> throttled_timelines_;
   size_t running_fetch_count_ = 0;
   int64_t fetch_budget_bytes_ = 0;
+  /// From the last fetch reply. A keeper that is not active gets no verdicts from writers itself.
+  uint64_t peer_rate_bytes_ = UINT64_MAX;
   uint64_t fetched_bytes_ = 0;
 };
 

@@ -75,6 +75,7 @@ void ReadServer::fetch_wal(Log& log, const proto::FetchWalRequest& request,
   if (end_lsn == start_lsn) return handler(make_not_local_error(log, start_lsn), {});
   if (const Status status = begin_background_read(); !status.ok()) return handler(status, {});
   proto::FetchWalReply reply;
+  reply.set_background_rate_bytes(background_rate_.get_rate_bytes());
   reply.set_history_term(consensus::get_last_term(log.durable_metadata.history()).value);
   reply.set_commit_lsn(log.readable_lsn.value);
   reader_.read(log, {start_lsn, end_lsn},

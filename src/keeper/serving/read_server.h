@@ -5,6 +5,7 @@
 #include <deque>
 #include <vector>
 
+#include "common/background_rate.h"
 #include "keeper/store/wal_reader.h"
 
 namespace baton::keeper {
@@ -12,8 +13,9 @@ namespace baton::keeper {
 /// Serves WAL: committed WAL to readers, with long polls, and durable WAL to peers.
 class ReadServer {
  public:
-  ReadServer(Environment& environment, LogStore& store, WalReader& reader)
-      : environment_(environment), store_(store), reader_(reader) {}
+  ReadServer(Environment& environment, LogStore& store, WalReader& reader,
+             const BackgroundRate& background_rate)
+      : environment_(environment), store_(store), reader_(reader), background_rate_(background_rate) {}
 
   void read_wal(Log& log, const proto::ReadWalRequest& request,
                 PayloadReplyHandler<proto::ReadWalReply> handler);
@@ -47,6 +49,7 @@ class ReadServer {
   Environment& environment_;
   LogStore& store_;
   WalReader& reader_;
+  const BackgroundRate& background_rate_;
   absl::btree_map<TimelineId, std::vector<Read>> waiting_reads_;
   TimePoint earliest_deadline_ = TimePoint::max();
   std::deque<CachedObject> cached_objects_;

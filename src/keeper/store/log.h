@@ -57,6 +57,8 @@ struct Log {
   bool is_writer_silent = false;
   /// This keeper has taken over the uploads from keepers that rank before it.
   bool has_taken_over_uploads = false;
+  /// How many uploads in a row were small. Each doubles the time until the next small one.
+  uint32_t small_upload_count = 0;
 
   // The durable state, which changes only when a journal record has been synced.
   proto::LogMetadata durable_metadata;

@@ -236,6 +236,18 @@ TEST_F(SpaceTest, FullDiskAllowsElectionsAndTrimmingAndResumesUnattended) {
   }
 }
 
+TEST_F(SpaceTest, TricklingLogUploadsLessThanOncePerMinuteAndPromptlyWhenSuspended) {
+  for (int second = 0; second < 900; ++second) {
+    ASSERT_TRUE(commit_frames(writer_, 1, 200));
+    cluster.run_for(1s);
+  }
+  const log_client::WalArchive archive(cluster.object_store, kTimeline);
+  EXPECT_LE(archive.list_segments(Lsn()).value().size(), 15);
+  writer_.set_phase(proto::Writer::SUSPENDED);
+  cluster.run_for(6s);
+  EXPECT_EQ(archive.find_contiguous_end(kStartLsn).value(), writer_.get_proposer().get_commit_lsn());
+}
+
 TEST_F(SpaceTest, ThousandsOfIdleLogsRestartQuicklyAndCauseOnlyMarkers) {
   writer_.set_phase(proto::Writer::SUSPENDED);
   cluster.run_for(10ms);

@@ -21,14 +21,17 @@ constexpr Duration kWaiterTimeout = 60s;
 constexpr Duration kWarningInterval = 10s;
 constexpr Duration kBufferRetention = 1s;
 constexpr size_t kMaxWaiterCount = 1024;
+constexpr uint64_t kSmallUploadBytes = kMiB;
+constexpr uint32_t kMaxAgeDoublingCount = 4;
 
 }  // namespace
 
 Uploader::Uploader(const Options& options, Environment& environment, WalReader& reader,
-                   std::function<void(Log&)> handle_progress)
+                   const BackgroundRate& background_rate, std::function<void(Log&)> handle_progress)
     : options_(options),
       environment_(environment),
       reader_(reader),
+      background_rate_(background_rate),
       handle_progress_(std::move(handle_progress)) {}
 
 void Uploader::add_log(Log& log) {
@@ -43,6 +46,8 @@ void Uploader::add_log(Log& log) {
 
 void Uploader::advance_uploaded_lsn(Log& log, Lsn lsn) {
   if (lsn <= log.uploaded_lsn) return;
+  const bool is_small = lsn - log.uploaded_lsn < std::min(kSmallUploadBytes, get_upload_bytes(log));
+  log.small_upload_count = is_small ? std::min(log.small_upload_count + 1, kMaxAgeDoublingCount + 1) : 0;
   log.uploaded_lsn = lsn;
   if (const auto position = backlogs_.find(log.timeline); position != backlogs_.end()) {
     Backlog& backlog = position->second;
@@ -80,7 +85,16 @@ void Uploader::run_when_stopped(const Log& log, std::function<void()> action) {
 
 void Uploader::tick() {
   if (!unused_buffers_.empty() && environment_.get_time() >= buffer_expiry_time_) unused_buffers_.pop_back();
-  for (auto& [timeline, backlog] : backlogs_) answer_waiters(backlog);
+  const TimePoint now = environment_.get_time();
+  const double elapsed_seconds =
+      to_seconds(std::max<Duration>(now - std::exchange(tick_time_, now), kTickInterval));
+  for (auto& [timeline, backlog] : backlogs_) {
+    const Lsn lsn = backlog.log->readable_lsn;
+    const uint64_t growth_bytes = lsn - std::min(lsn, std::exchange(backlog.sampled_lsn, lsn));
+    backlog.write_rate_bytes =
+        (3 * backlog.write_rate_bytes + static_cast<uint64_t>(growth_bytes / elapsed_seconds)) / 4;
+    answer_waiters(backlog);
+  }
   std::erase_if(backlogs_, [](const auto& entry) {
     const Backlog& backlog = entry.second;
     return backlog.running_count == 0 && backlog.waiters.empty() &&
@@ -93,7 +107,11 @@ Uploader::Backlog& Uploader::get_backlog(Log& log) {
   const auto [position, is_new] = backlogs_.try_emplace(log.timeline);
   if (is_new) {
     const TimePoint now = environment_.get_time();
-    position->second = {.log = &log, .next_lsn = log.uploaded_lsn, .progress_time = now, .start_time = now};
+    position->second = {.log = &log,
+                        .next_lsn = log.uploaded_lsn,
+                        .progress_time = now,
+                        .start_time = now,
+                        .sampled_lsn = log.readable_lsn};
   }
   return position->second;
 }
@@ -120,10 +138,11 @@ bool Uploader::is_upload_due(const Backlog& backlog, TimePoint now) const {
     const TimePoint request_time = std::max(waiter.deadline - kWaiterTimeout, backlog.progress_time);
     if (waiter.lsn > backlog.next_lsn && now >= request_time + rank * kRequestedTakeoverDelay) return true;
   }
+  if (now < backlog.pacing_end_time) return false;
   // A keeper that stands by allows for the upload that the first one has in flight.
   const bool is_large = log.readable_lsn - backlog.next_lsn >= get_upload_bytes(log) * (rank == 0 ? 1 : 2);
   const TimePoint since = rank == 0 ? backlog.start_time : backlog.progress_time;
-  return now >= since + (is_large ? Duration::zero() : options_.upload_age) + rank * kTakeoverDelay;
+  return now >= since + (is_large ? Duration::zero() : get_upload_age(backlog)) + rank * kTakeoverDelay;
 }
 
 void Uploader::start_due_uploads() {
@@ -152,7 +171,11 @@ bool Uploader::start_upload(Backlog& backlog) {
                                                                    get_upload_bytes(log)) == range.end_lsn;
   const Duration last_rank_delay = log.acceptor.get_configuration().members_size() * kTakeoverDelay;
   if (ends_at_gap && environment_.get_time() < backlog.progress_time + last_rank_delay) return false;
-  const uint64_t rate_bytes = get_upload_rate(backlog, range);
+  const uint64_t rate_bytes = get_upload_rate(backlog);
+  if (rate_bytes != 0)
+    backlog.pacing_end_time =
+        environment_.get_time() + Duration(1s) * static_cast<int64_t>(range.end_lsn - range.start_lsn) /
+                                      static_cast<int64_t>(rate_bytes);
   log.has_taken_over_uploads = true;
   last_started_timeline_ = log.timeline;
   backlog.next_lsn = range.end_lsn;
@@ -171,15 +194,19 @@ bool Uploader::start_upload(Backlog& backlog) {
   return true;
 }
 
-uint64_t Uploader::get_upload_rate(const Backlog& backlog, LsnRange range) const {
+uint64_t Uploader::get_upload_rate(const Backlog& backlog) const {
+  if (!backlog.waiters.empty()) return 0;
   // At the speed of the link, an upload fills the queues that appends and acknowledgements pass through.
+  const size_t sharing_count = running_count_ - backlog.running_count + 1;
+  return backlog.write_rate_bytes * 5 / 4 + background_rate_.get_rate_bytes() / sharing_count;
+}
+
+Duration Uploader::get_upload_age(const Backlog& backlog) const {
   const Log& log = *backlog.log;
-  const double accumulation_seconds = to_seconds(environment_.get_time() - backlog.start_time);
-  const bool is_writer_fast = static_cast<double>(range.end_lsn - range.start_lsn) >
-                              accumulation_seconds * static_cast<double>(options_.upload_rate_bytes);
-  const bool is_urgent =
-      !backlog.waiters.empty() || log.readable_lsn - range.end_lsn >= get_upload_bytes(log);
-  return is_writer_fast || is_urgent ? 0 : options_.upload_rate_bytes;
+  const bool is_trickling = log.small_upload_count > 1 &&
+                            log.readable_lsn - backlog.next_lsn < kSmallUploadBytes &&
+                            !log.acceptor.is_idle() && backlog.last_error.ok();
+  return is_trickling ? options_.upload_age * (1 << (log.small_upload_count - 1)) : options_.upload_age;
 }
 
 void Uploader::upload_buffer(Backlog& backlog, LsnRange range, std::string buffer, uint64_t rate_bytes) {

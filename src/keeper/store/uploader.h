@@ -6,6 +6,7 @@
 #include <map>
 #include <vector>
 
+#include "common/background_rate.h"
 #include "keeper/store/wal_reader.h"
 
 namespace baton::keeper {
@@ -23,7 +24,7 @@ class Uploader {
 
   /// `handle_progress` runs when a log's uploaded_lsn has grown.
   Uploader(const Options& options, Environment& environment, WalReader& reader,
-           std::function<void(Log&)> handle_progress);
+           const BackgroundRate& background_rate, std::function<void(Log&)> handle_progress);
 
   /// The log may have committed WAL that is not uploaded.
   void add_log(Log& log);
@@ -54,6 +55,11 @@ class Uploader {
     /// When this keeper last started an upload.
     TimePoint start_time;
     TimePoint retry_time;
+    /// When the last upload has been sent at its rate.
+    TimePoint pacing_end_time;
+    /// The log's readable_lsn at the last tick, and the moving average of its growth per second.
+    Lsn sampled_lsn;
+    uint64_t write_rate_bytes = 0;
     size_t running_count = 0;
     /// Ends of the finished uploads that are not yet contiguous with uploaded_lsn, by their starts.
     absl::btree_map<Lsn, Lsn> finished_ranges;
@@ -69,8 +75,9 @@ class Uploader {
   void start_due_uploads();
   bool start_upload(Backlog& backlog);
   void upload_buffer(Backlog& backlog, LsnRange range, std::string buffer, uint64_t rate_bytes);
-  /// Returns 0, which is no limit, if the upload is urgent or the writer is faster than the limit.
-  [[nodiscard]] uint64_t get_upload_rate(const Backlog& backlog, LsnRange range) const;
+  /// Returns 0, which is no limit, if a request waits for the upload.
+  [[nodiscard]] uint64_t get_upload_rate(const Backlog& backlog) const;
+  [[nodiscard]] Duration get_upload_age(const Backlog& backlog) const;
   std::string take_buffer();
   void finish_upload(Backlog& backlog, LsnRange range, const Status& status);
   void answer_waiters(Backlog& backlog);
@@ -78,6 +85,7 @@ class Uploader {
   const Options& options_;
   Environment& environment_;
   WalReader& reader_;
+  const BackgroundRate& background_rate_;
   std::function<void(Log&)> handle_progress_;
   /// Running uploads refer to their entries, so the container keeps addresses stable.
   std::map<TimelineId, Backlog> backlogs_;
@@ -87,6 +95,7 @@ class Uploader {
   /// Of finished uploads. The page faults of a new buffer cost more than its upload.
   std::vector<std::string> unused_buffers_;
   TimePoint buffer_expiry_time_;
+  TimePoint tick_time_;
   TimePoint next_warning_time_;
   Statistics statistics_;
 };

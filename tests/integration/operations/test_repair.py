@@ -72,10 +72,15 @@ def test_keeper_replacement_resumes_after_crash_at_each_step(new_cluster):
 
 
 def test_keeper_change_is_undone_when_learner_dies(new_cluster):
-    new_cluster.start("--keepers=5", node_options={**SHORT_TIMEOUTS, "keeper.catch_up_rate": "3MB"})
+    new_cluster.start("--keepers=5", node_options=SHORT_TIMEOUTS)
     old_ids = new_cluster.get_tenant()["keepers"]
+    # The backlog exceeds the spare keepers' quotas, so no learner finishes during the outage.
+    spare_ids = {keeper["id"] for keeper in new_cluster.list_nodes("keeper")} - set(old_ids)
+    for keeper_id in spare_ids:
+        new_cluster.stop_node(keeper_id)
+    new_cluster.start(node_options={f"{keeper_id}.disk_quota": "128MB" for keeper_id in spare_ids})
     new_cluster.run("blob", "fault", "--outage")
-    new_cluster.query(f"{LOGGED_MEGABYTE} FROM generate_series(1, 24)")
+    new_cluster.query(f"{LOGGED_MEGABYTE} FROM generate_series(1, 140)")
 
     with WriteLoad(new_cluster.get_url()) as load:
         new_cluster.kill_node(old_ids[0])
@@ -83,6 +88,7 @@ def test_keeper_change_is_undone_when_learner_dies(new_cluster):
         planned_ids = new_cluster.read_log("controller-1").split(" to ")[-1].split(", because")[0].split(", ")
         (learner_id,) = set(planned_ids) - set(old_ids)
         new_cluster.kill_node(learner_id)
+        new_cluster.run("blob", "fault", "--clear")
 
         assert learner_id not in wait_until_replaced(new_cluster, "keepers", old_ids[0])
         assert "returns to its old keepers" in new_cluster.read_log("controller-1")
