@@ -150,10 +150,15 @@ bool DiskFaults::begin_loss(SimulatedHost& host) {
 }
 
 bool DiskFaults::has_recovered(SimulatedHost& host) {
-  if (is_corrupt(host)) return false;
-  const proto::TenantRecord& tenant = world_.get_tenant();
+  return !is_corrupt(host) && std::ranges::all_of(world_.catalog, [&](const auto& entry) {
+    return has_recovered_log(host, entry.second);
+  });
+}
+
+bool DiskFaults::has_recovered_log(SimulatedHost& host, const proto::TenantRecord& tenant) {
   if (!tenant.has_keeper_change() && !consensus::is_listed(tenant.keepers(), host.get_id())) return true;
-  const keeper::Log* log = host.is_running() ? host.get_keeper().find_log(kTimeline) : nullptr;
+  const keeper::Log* log =
+      host.is_running() ? host.get_keeper().find_log(TimelineId(tenant.timeline())) : nullptr;
   if (log == nullptr || !log->is_active() || log->verification != keeper::Verification::kComplete ||
       log->pending_checkpoint_count != 0 || host.get_keeper().is_recovering()) {
     return false;

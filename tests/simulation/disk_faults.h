@@ -50,6 +50,7 @@ class DiskFaults {
     return !may_lose_majority_ || (needs_witness_ && is_detectable);
   }
   bool has_recovered(SimulatedHost& host);
+  static bool has_recovered_log(SimulatedHost& host, const proto::TenantRecord& tenant);
   /// Whether a witness that was storing markers when `snapshot` was taken has stored none since.
   bool is_in_last_marker_interval(const SimulatedHost& host, const Snapshot& snapshot);
   /// Returns the name of the fault, or nothing if the journal is empty at the chosen position.

@@ -21,12 +21,14 @@ FaultInjector::FaultInjector(World& world, Nodes& nodes, TimePoint end_time, Sim
                             &Self::crash_keeper,    &Self::stop_keeper,    &Self::fail_sync,
                             &Self::wipe_disk,       &Self::roll_back_disk, &Self::corrupt_disk};
   if (single_keeper == nullptr) {
-    faults.insert(faults.end(),
-                  {&Self::degrade_network, &Self::split_network, &Self::block_link, &Self::cut_all_power,
-                   &Self::interrupt_witness, &Self::interrupt_object_store, &Self::pause_processes,
-                   &Self::crash_process, &Self::crash_compute, &Self::block_writers,
-                   &Self::swap_under_partition, &Self::swap_under_partition, &Self::request_swap,
-                   &Self::request_suspension, &Self::change_members, &Self::change_members});
+    faults.insert(faults.end(), {&Self::degrade_network, &Self::split_network, &Self::block_link,
+                                 &Self::cut_all_power, &Self::interrupt_witness,
+                                 &Self::interrupt_object_store, &Self::pause_processes, &Self::crash_process,
+                                 &Self::crash_compute, &Self::block_writers, &Self::swap_under_partition,
+                                 &Self::swap_under_partition, &Self::request_swap, &Self::request_suspension,
+                                 &Self::change_members, &Self::change_members, &Self::start_compound_fault});
+    // Other faults would interrupt most sequences.
+    if (world.pick_event(6)) enabled_faults_ = {&Self::start_compound_fault};
   }
   const uint64_t selection_period = 2 + world.pick_index(3);
   while (enabled_faults_.empty()) {
@@ -283,6 +285,17 @@ void FaultInjector::request_swap() {
 
 void FaultInjector::request_suspension() {
   for (Agent* agent : nodes_.agents) agent->request_suspension();
+}
+
+void FaultInjector::start_compound_fault() {
+  if (world_.get_time() < compound_fault_end_time_ || nodes_.list_computes().empty()) return;
+  const Duration duration =
+      std::min<Duration>(world_.pick_duration(500ms, 3s), end_time_ - world_.get_time());
+  compound_fault_end_time_ = world_.get_time() + duration;
+  constexpr std::array kFaults{&CompoundFaults::lose_data_beside_lagging_keeper,
+                               &CompoundFaults::create_rival_tails,
+                               &CompoundFaults::split_votes_during_membership_change};
+  (compound_faults_.*kFaults[world_.pick_index(kFaults.size())])(duration);
 }
 
 void FaultInjector::change_members() { Controller::request_change(world_); }

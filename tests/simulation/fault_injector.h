@@ -1,7 +1,6 @@
 #pragma once
 
-#include "simulation/disk_faults.h"
-#include "simulation/nodes.h"
+#include "simulation/compound_faults.h"
 
 namespace baton::simulation {
 
@@ -48,12 +47,15 @@ class FaultInjector {
   void request_swap();
   void request_suspension();
   void change_members();
+  void start_compound_fault();
 
   World& world_;
   Nodes& nodes_;
   TimePoint end_time_;
   SimulatedHost* single_keeper_;
   DiskFaults disks_;
+  CompoundFaults compound_faults_{world_, nodes_, disks_};
+  TimePoint compound_fault_end_time_;
   std::vector<Fault> enabled_faults_;
   Duration max_gap_;
   Duration min_duration_;

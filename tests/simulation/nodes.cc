@@ -14,10 +14,13 @@ Nodes::Nodes(World& world) : world_(world) {
     host.options.cache_bytes = world.pick_index(2) * 512 * kKiB;
     host.options.upload_bytes = upload_bytes;
     host.options.max_blocking_lag_bytes = kKiB << world.pick_index(8);
+    host.options.unverified_timeout = world.pick_duration(10ms, host.options.unverified_timeout);
     host.sync_latency = world.pick_duration(100us, 5ms);
     host.start();
   }
   create_log();
+  for (uint64_t index = world.pick_event(3) ? 1 + world.pick_index(3) : 0; index > 0; --index)
+    neighbor_logs.emplace_back(world, TimelineId(kTimeline.value + index));
   world.handle_catalog_change = [this] { publish_catalog(); };
   for (size_t index = Agent::kCount; index-- > 0;) start_processes(index);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "simulation/controller.h"
+#include "simulation/neighbor_log.h"
 #include "simulation/proxy.h"
 #include "simulation/reader.h"
 
@@ -13,7 +14,7 @@ class Nodes {
   static constexpr size_t kMachineCount = World::kKeeperCount + Agent::kCount;
   static constexpr size_t kReplicaCount = 2;
 
-  /// Starts everything, and creates the log on the first three keepers.
+  /// Starts everything, and creates the main log on the first three keepers and up to three further logs.
   explicit Nodes(World& world);
 
   /// Starts each process of the machine World::kKeeperCount + `index` that is not running.
@@ -29,6 +30,7 @@ class Nodes {
   /// The latest process of each machine.
   std::vector<Agent*> agents{Agent::kCount};
   std::vector<Proxy*> proxies{kReplicaCount};
+  std::list<NeighborLog> neighbor_logs;
 
  private:
   void create_log();

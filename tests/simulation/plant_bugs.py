@@ -7,6 +7,7 @@ command of `simulate`, so the linker never extracts the original.
 
 import argparse
 import json
+import os
 import shlex
 import subprocess
 import sys
@@ -69,9 +70,9 @@ def main() -> int:
     bugs = tomllib.loads(Path(__file__).with_name("planted_bugs.toml").read_text())
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="the bugs to plant; by default all")
-    parser.add_argument("--count", type=int, default=50000, help="the most schedules per bug")
+    parser.add_argument("--count", type=int, default=15000, help="the most schedules per bug")
     parser.add_argument("--seconds", type=int, default=3, help="simulated seconds of faults per schedule")
-    parser.add_argument("--jobs", type=int, default=8)
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
     options = parser.parse_args()
     if unknown_names := set(options.names) - set(bugs):
         parser.error(f"unknown bugs: {', '.join(sorted(unknown_names))}")

@@ -45,6 +45,9 @@ class Schedule {
     } else {
       recovery_time = wait_for_primary();
       check_repair();
+      for (NeighborLog& log : nodes_.neighbor_logs)
+        wait_until("a further log did not commit and serve its WAL", kRepairTimeout,
+                   [&] { return log.check_repair(); });
       wait_until("the lost keeper did not update the witness", kRepairTimeout,
                  [&] { return injector.is_witness_updated(); });
     }

@@ -31,6 +31,10 @@ TEST(SimulationTest, ShortSchedulesKeepEveryInvariantUnderEveryFault) {
                                       "fault_cluster_power_loss",
                                       "fault_compute_crash",
                                       "fault_flipped_bit",
+                                      "fault_loss_beside_lagging_keeper",
+                                      "fault_rival_tails",
+                                      "fault_split_votes",
+                                      "neighbor_term",
                                       "fault_missing_segment",
                                       "fault_overwritten_sectors",
                                       "fault_zeroed_sectors",
@@ -68,7 +72,7 @@ TEST(SimulationTest, ShortSchedulesKeepEveryInvariantUnderEveryFault) {
 
 TEST(SimulationTest, LongSchedulesKeepEveryInvariant) {
   Counters counters = run_seeds(150, 30s);
-  EXPECT_GT(counters["ready"], 500);
+  EXPECT_GT(counters["ready"], 750);
 }
 
 TEST(SimulationTest, SameSeedGivesSameTrace) {

@@ -1,0 +1,87 @@
+#include "simulation/compound_faults.h"
+
+namespace baton::simulation {
+
+void CompoundFaults::lose_data_beside_lagging_keeper(Duration duration) {
+  const std::vector<SimulatedHost*> hosts = shuffle_members();
+  SimulatedHost* faulty = hosts[0];
+  SimulatedHost* intact = hosts[1];
+  SimulatedHost* lagging = hosts[2];
+  world_.record_event("fault_loss_beside_lagging_keeper", faulty->get_machine_index());
+  const auto start_keeper = [](SimulatedHost* host) {
+    if (!host->is_running()) host->start();
+  };
+  const Duration step = duration / 4;
+  const bool has_etcd_outage = world_.pick_event(2) && !disks_.needs_witness() && !faulty->has_witness_outage;
+  faulty->has_witness_outage |= has_etcd_outage;
+  if (world_.pick_event(2)) faulty->cut_power();
+  disks_.take_snapshot(*faulty);
+  start_keeper(faulty);
+  world_.schedule(world_.pick_duration(1ms, step / 4), [=] { lagging->cut_power(); });
+  if (world_.pick_event(2)) world_.schedule(step, [=, this] { disks_.take_snapshot(*faulty); });
+  world_.schedule(2 * step, [=, this] {
+    write_frames(1);
+    world_.schedule(std::min(step, world_.pick_duration(500us, 20ms)), [=, this] {
+      intact->cut_power();
+      faulty->kill();
+      world_.pick_event(3) ? disks_.corrupt_journal(*faulty) : disks_.restore_snapshot(*faulty);
+      faulty->cut_power();
+      faulty->has_witness_outage &= !has_etcd_outage;
+      start_keeper(faulty);
+      start_keeper(lagging);
+    });
+  });
+  world_.schedule(duration, [=] { start_keeper(intact); });
+}
+
+void CompoundFaults::create_rival_tails(Duration duration) {
+  const std::vector<SimulatedHost*> hosts = shuffle_members();
+  world_.record_event("fault_rival_tails", hosts[0]->get_machine_index());
+  const Duration election_duration = std::min<Duration>(duration, 40ms);
+  block_agents(*hosts[1], election_duration);
+  block_agents(*hosts[2], duration);
+  for (const SimulatedHost* host : {hosts[0], hosts[1]})
+    world_.network.block_link(host->get_machine_index(), hosts[2]->get_machine_index(),
+                              world_.get_time() + duration);
+  write_frames(64);
+  candidates_.emplace_back(
+      world_, Candidate::Plan{{hosts[1]->get_id(), hosts[2]->get_id()}, hosts[2]->get_id(), duration});
+  world_.schedule(election_duration, [this] {
+    nodes_.agents[world_.pick_index(Agent::kCount)]->request_primary(world_.checker.get_latest_term());
+  });
+}
+
+void CompoundFaults::split_votes_during_membership_change(Duration duration) {
+  world_.record_event("fault_split_votes");
+  Controller::request_change(world_);
+  const Duration delay = std::min(duration / 2, world_.pick_duration(5ms, 200ms));
+  world_.schedule(delay, [this, lifetime = duration - delay] {
+    std::vector<Candidate::Plan> plans(2, {.lifetime = lifetime});
+    for (const SimulatedHost& host : world_.hosts)
+      plans[world_.pick_index(2)].voter_ids.insert(host.get_id());
+    for (const Candidate::Plan& plan : plans) candidates_.emplace_back(world_, plan);
+  });
+}
+
+std::vector<SimulatedHost*> CompoundFaults::shuffle_members() {
+  std::vector<SimulatedHost*> hosts;
+  for (const proto::NodeAddress& member : world_.get_tenant().keepers().members()) {
+    hosts.push_back(&world_.find_host(member.id()));
+    std::swap(hosts.back(), hosts[world_.pick_index(hosts.size())]);
+  }
+  return hosts;
+}
+
+void CompoundFaults::write_frames(int frame_count) {
+  for (Compute* compute : nodes_.list_computes()) {
+    for (int index = 0; index < frame_count; ++index) compute->write_frame();
+  }
+}
+
+void CompoundFaults::block_agents(const SimulatedHost& host, Duration duration) {
+  for (const Agent* agent : nodes_.agents)
+    world_.network.block_link(agent->get_machine_index(), host.get_machine_index(),
+                              world_.get_time() + duration);
+}
+
+}  // namespace baton::simulation
