@@ -107,13 +107,18 @@ list its disk's lineage, and a state stops counting once another keeper names an
 seeds failed on the commit before and pass with it. The cost is liveness in one rare case: a peer that knows only an
 incarnation of a lost disk disqualifies the keeper until the two have exchanged a poll.
 
-`plant_bugs.py` found all 22 of its bugs on `619bcf1`, each within 10,000 schedules. Three more were tried and are left to unit tests:
+`plant_bugs.py` found all 22 of its bugs on `619bcf1`, each within 10,000 schedules. Three more were tried and at first left to unit tests:
 
 | Bug | Result |
 | --- | --- |
 | Commit below the term's start | Not found in 15,000 schedules of 3 s and 8,000 of 20 s |
 | Witness marker ignored | Found once at seed 2,445 under an earlier fault mix, but not in over 4 minutes under this one; the peers' markers usually expose the rollback too |
 | Bug 1 above | Too rare for the default run |
+
+More schedules would not have fitted into CI. Each of the three needs four or five faults in one order, so a sixth of the schedules
+now run such sequences, with random targets and timing. The invariants are unchanged. The three bugs were then found at seeds 90, 98 and 210,
+and five new bugs in the rules for copies and damage within 2,800 schedules. A reader that takes other logs' records, which one log
+per keeper could never expose, is found at seed 0.
 
 ## A lost tail
 
