@@ -115,10 +115,11 @@ incarnation of a lost disk disqualifies the keeper until the two have exchanged 
 | Witness marker ignored | Found once at seed 2,445 under an earlier fault mix, but not in over 4 minutes under this one; the peers' markers usually expose the rollback too |
 | Bug 1 above | Too rare for the default run |
 
-More schedules would not have fitted into CI. Each of the three needs four or five faults in one order, so a sixth of the schedules
+More schedules would not have fitted into CI. Each of the three needs four or five faults in one order, so a share of the schedules
 now run such sequences, with random targets and timing. The invariants are unchanged. The three bugs were then found at seeds 90, 98 and 210,
 and five new bugs in the rules for copies and damage within 2,800 schedules. A reader that takes other logs' records, which one log
-per keeper could never expose, is found at seed 0.
+per keeper could never expose, is found at seed 0. Two older bugs, the donor chosen by `flush_lsn` and the superseded incarnation, then took
+minutes, and got sequences of their own.
 
 ## A lost tail
 

@@ -1,6 +1,13 @@
 #include "simulation/compound_faults.h"
 
 namespace baton::simulation {
+namespace {
+
+void start_keeper(SimulatedHost* host) {
+  if (!host->is_running()) host->start();
+}
+
+}  // namespace
 
 void CompoundFaults::lose_data_beside_lagging_keeper(Duration duration) {
   const std::vector<SimulatedHost*> hosts = shuffle_members();
@@ -8,9 +15,6 @@ void CompoundFaults::lose_data_beside_lagging_keeper(Duration duration) {
   SimulatedHost* intact = hosts[1];
   SimulatedHost* lagging = hosts[2];
   world_.record_event("fault_loss_beside_lagging_keeper", faulty->get_machine_index());
-  const auto start_keeper = [](SimulatedHost* host) {
-    if (!host->is_running()) host->start();
-  };
   const Duration step = duration / 4;
   const bool has_etcd_outage = world_.pick_event(2) && !disks_.needs_witness() && !faulty->has_witness_outage;
   faulty->has_witness_outage |= has_etcd_outage;
@@ -46,8 +50,39 @@ void CompoundFaults::create_rival_tails(Duration duration) {
   write_frames(64);
   candidates_.emplace_back(
       world_, Candidate::Plan{{hosts[1]->get_id(), hosts[2]->get_id()}, hosts[2]->get_id(), duration});
-  world_.schedule(election_duration, [this] {
-    nodes_.agents[world_.pick_index(Agent::kCount)]->request_primary(world_.checker.get_latest_term());
+  world_.schedule(election_duration, [this] { request_swap(); });
+}
+
+void CompoundFaults::elect_with_outdated_tail(Duration duration) {
+  const std::vector<SimulatedHost*> hosts = shuffle_members();
+  world_.record_event("fault_outdated_tail", hosts[0]->get_machine_index());
+  const Duration write_duration = std::min<Duration>(duration, 20ms);
+  for (const SimulatedHost* host : {hosts[1], hosts[2]}) {
+    block_agents(*host, write_duration);
+    world_.network.block_link(hosts[0]->get_machine_index(), host->get_machine_index(),
+                              world_.get_time() + duration);
+  }
+  write_frames(64);
+  // The promise makes the other keepers refuse the tail when their links return.
+  candidates_.emplace_back(world_,
+                           Candidate::Plan{{hosts[1]->get_id(), hosts[2]->get_id()}, "", write_duration});
+  world_.schedule(write_duration, [=, this] {
+    block_agents(*hosts[0], duration - write_duration);
+    request_swap();
+  });
+  world_.schedule(duration * 3 / 4, [=, this] {
+    candidates_.emplace_back(world_,
+                             Candidate::Plan{{hosts[0]->get_id(), hosts[1]->get_id()}, "", duration / 4});
+  });
+}
+
+void CompoundFaults::lose_vote_during_election(Duration duration) {
+  SimulatedHost* host = shuffle_members()[0];
+  world_.record_event("fault_lost_vote", host->get_machine_index());
+  candidates_.emplace_back(world_, Candidate::Plan{{host->get_id()}, "", duration});
+  world_.schedule(duration / 64, [this, host] {
+    disks_.wipe_disk(*host);
+    start_keeper(host);
   });
 }
 
@@ -70,6 +105,10 @@ std::vector<SimulatedHost*> CompoundFaults::shuffle_members() {
     std::swap(hosts.back(), hosts[world_.pick_index(hosts.size())]);
   }
   return hosts;
+}
+
+void CompoundFaults::request_swap() {
+  nodes_.agents[world_.pick_index(Agent::kCount)]->request_primary(world_.checker.get_latest_term());
 }
 
 void CompoundFaults::write_frames(int frame_count) {

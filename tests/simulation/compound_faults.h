@@ -17,12 +17,17 @@ class CompoundFaults {
   void lose_data_beside_lagging_keeper(Duration duration);
   /// One keeper gets a long uncommitted tail, and another the history of a later term without that tail.
   void create_rival_tails(Duration duration);
+  /// One keeper keeps a long uncommitted tail while the others commit in a later term, and then votes.
+  void elect_with_outdated_tail(Duration duration);
+  /// A keeper loses its disk after its vote, and recovers before the candidate reaches another keeper.
+  void lose_vote_during_election(Duration duration);
   /// Two candidates ask different keepers for the same term during a membership change.
   void split_votes_during_membership_change(Duration duration);
 
  private:
   /// Returns the members in a random order.
   std::vector<SimulatedHost*> shuffle_members();
+  void request_swap();
   void write_frames(int frame_count);
   void block_agents(const SimulatedHost& host, Duration duration);
 

@@ -28,7 +28,7 @@ FaultInjector::FaultInjector(World& world, Nodes& nodes, TimePoint end_time, Sim
                                  &Self::swap_under_partition, &Self::request_swap, &Self::request_suspension,
                                  &Self::change_members, &Self::change_members, &Self::start_compound_fault});
     // Other faults would interrupt most sequences.
-    if (world.pick_event(6)) enabled_faults_ = {&Self::start_compound_fault};
+    if (world.pick_event(4)) enabled_faults_ = {&Self::start_compound_fault};
   }
   const uint64_t selection_period = 2 + world.pick_index(3);
   while (enabled_faults_.empty()) {
@@ -293,7 +293,8 @@ void FaultInjector::start_compound_fault() {
       std::min<Duration>(world_.pick_duration(500ms, 3s), end_time_ - world_.get_time());
   compound_fault_end_time_ = world_.get_time() + duration;
   constexpr std::array kFaults{&CompoundFaults::lose_data_beside_lagging_keeper,
-                               &CompoundFaults::create_rival_tails,
+                               &CompoundFaults::create_rival_tails, &CompoundFaults::elect_with_outdated_tail,
+                               &CompoundFaults::lose_vote_during_election,
                                &CompoundFaults::split_votes_during_membership_change};
   (compound_faults_.*kFaults[world_.pick_index(kFaults.size())])(duration);
 }
