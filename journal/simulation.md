@@ -48,7 +48,7 @@ Each has a unit test of its scenario.
    supersede. `QuorumViewTest.LastStateOfARemovedKeeperSupersedesNoLaterDisk`
 7. **The same symptom** in a paused writer that learned of a keeper's removal and return in one batch. It had dropped that
    keeper's notification, and then preferred the one before it to the attach reply.
-   `ProposerTest.CountsKeepersThatLeaveAndReturnOnTheSameConnection`
+   `ProposerTest.KeepersThatLeaveAndReturnOnTheSameConnectionAreEligible`
 8. **A keeper that exits after every start,** once in 260,000 schedules of 10 s or more. A batch ended at a sector boundary, and a
    power loss kept all of it but its padding. Replay accepted it, and each later read across it took the recycled segment's old
    bytes for a damaged record. Such a batch now counts as torn. `JournalTest.BatchWithOldContentInPlaceOfItsPaddingIsTorn`
@@ -64,7 +64,7 @@ older disks. It now excludes a rollback that the witness cannot see, and half of
 back disks in every way that it can see. With every schedule in that mode, seed 26050 lost a commit: a rolled-back keeper
 answered its peers as intact before the witness's verdict arrived, and an empty and a lagging keeper recovered from it.
 A keeper now counts as stale in that rule until it has read the witness
-(`RecoveryTest.OlderCopyAndEmptyDiskRefuseToCountWhileWitnessIsSlow`). Waiting 2 s for an unreachable witness in every
+(`RecoveryTest.OlderCopyAndEmptyDiskStayInactiveWhileWitnessIsSlow`). Waiting 2 s for an unreachable witness in every
 case failed the test of a restart without etcd, so only a file-level copy waits for a retry. After the fix, 106,000
 schedules in that mode (17,693 with two lost keepers) had no safety violation, and 40,000 of the usual mix passed.
 

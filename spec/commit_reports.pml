@@ -47,7 +47,7 @@ proctype count_reports() {
 proctype deliver_report(byte keeper) {
   do
   :: d_step {
-       is_reply_held && is_in_reply_term && K.length >= R.length && counts_in(keeper, report_generation) &&
+       is_reply_held && is_in_reply_term && K.length >= R.length && is_eligible(keeper, report_generation) &&
        is_awaited(reports, keeper, report_generation) -> add_reply(reports, keeper, report_generation)
      }
   od

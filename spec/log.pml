@@ -87,9 +87,9 @@ hidden byte item, other, position, rank;
 #endif
 
 #ifdef WITHOUT_GENERATION_CHECK
-#define counts_in(keeper, expected) is_active(keeper)
+#define is_eligible(keeper, expected) is_active(keeper)
 #else
-#define counts_in(keeper, expected) (is_active(keeper) && keepers[keeper].generation <= expected)
+#define is_eligible(keeper, expected) (is_active(keeper) && keepers[keeper].generation <= expected)
 #endif
 
 #ifdef WITHOUT_INCARNATIONS

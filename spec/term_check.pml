@@ -29,6 +29,6 @@ proctype run_reader() {
 
 proctype deliver_ping(byte keeper) {
   do
-  :: d_step { can_ping && K.term <= writers[1].term && counts_in(keeper, ping_generation) && is_awaited(pongs, keeper, ping_generation) -> add_reply(pongs, keeper, ping_generation) }
+  :: d_step { can_ping && K.term <= writers[1].term && is_eligible(keeper, ping_generation) && is_awaited(pongs, keeper, ping_generation) -> add_reply(pongs, keeper, ping_generation) }
   od
 }

@@ -107,9 +107,9 @@ inline record_vote() {
 /* A request can take effect at any later time, or never. */
 proctype deliver_requests(byte writer; byte keeper) {
   do
-  :: d_step { W.phase == ELECTING && can_vote && counts_in(keeper, W.generation) && is_awaited(W.replies, keeper, W.generation) -> K.term = W.term; record_vote() }
+  :: d_step { W.phase == ELECTING && can_vote && is_eligible(keeper, W.generation) && is_awaited(W.replies, keeper, W.generation) -> K.term = W.term; record_vote() }
   :: d_step { has_term && is_unfenced && K.history != writer && is_active(keeper) -> install_history() }
   :: d_step { is_attached && K.length < W.length -> K.log[K.length] = W.log[K.length]; K.length++ }
-  :: d_step { is_attached && W.phase == WRITING && K.length >= W.target && counts_in(keeper, W.generation) && is_awaited(W.replies, keeper, W.generation) -> add_reply(W.replies, keeper, W.generation) }
+  :: d_step { is_attached && W.phase == WRITING && K.length >= W.target && is_eligible(keeper, W.generation) && is_awaited(W.replies, keeper, W.generation) -> add_reply(W.replies, keeper, W.generation) }
   od
 }

@@ -16,7 +16,7 @@ Task<StatusOr<proto::LogStateList>> list_logs(rpc::Client* client, std::string a
   co_return list;
 }
 
-/// Fills in what the keepers know. A term counts once its history is on a quorum.
+/// Fills in what the keepers know. A term is reported once its history is on a quorum.
 void describe_log(const proto::TenantRecord& record, const NodeReports& reports, Json& tenant) {
   consensus::QuorumView view(record.keepers());
   const auto [first, last] = reports.log_states.equal_range(record.timeline());
@@ -29,7 +29,7 @@ void describe_log(const proto::TenantRecord& record, const NodeReports& reports,
   for (const auto& keeper : view.get_configuration().members()) tenant["keepers"].push_back(keeper.id());
 
   const auto term = consensus::get_quorum_value(view.get_configuration(), [&](const std::string& keeper_id) {
-    const proto::LogState* state = view.find_counting_state(keeper_id);
+    const proto::LogState* state = view.find_eligible_state(keeper_id);
     return state == nullptr ? std::nullopt : std::optional(state->last_log_term());
   });
   tenant["state"] = term ? "no primary" : "no quorum";

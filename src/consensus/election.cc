@@ -53,10 +53,10 @@ void Election::handle_reply(const Request& request, const proto::VoteReply& repl
     start_round();
     return;
   }
-  // A keeper that does not count may do so later, so its answer is neither a grant nor a refusal.
-  const bool is_counting = view_.find_counting_state(state.keeper_id()) != nullptr;
+  // An ineligible keeper may become eligible later, so its answer is neither a grant nor a refusal.
+  const bool is_eligible = view_.find_eligible_state(state.keeper_id()) != nullptr;
   voters_.at(state.keeper_id()).answer =
-      !is_counting ? Answer::kNone : (reply.is_granted() ? Answer::kGranted : Answer::kRefused);
+      !is_eligible ? Answer::kNone : (reply.is_granted() ? Answer::kGranted : Answer::kRefused);
   count_answers();
 }
 
@@ -112,7 +112,7 @@ bool Election::is_current(const Request& request) const {
 }
 
 bool Election::has_granted(const std::string& keeper_id) const {
-  return voters_.at(keeper_id).answer == Answer::kGranted && view_.find_counting_state(keeper_id) != nullptr;
+  return voters_.at(keeper_id).answer == Answer::kGranted && view_.find_eligible_state(keeper_id) != nullptr;
 }
 
 void Election::start_round() {

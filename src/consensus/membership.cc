@@ -84,7 +84,7 @@ bool MembershipStep::is_outdated() const {
 std::optional<MembershipStep::SyncPoint> MembershipStep::find_sync_point() const {
   std::vector<SyncPoint> points;
   for (const proto::NodeAddress& member : stored_.members()) {
-    if (const proto::LogState* state = view_.find_counting_state(member.id())) {
+    if (const proto::LogState* state = view_.find_eligible_state(member.id())) {
       points.push_back({Term(state->term()), get_position(*state)});
     }
   }
@@ -102,7 +102,7 @@ bool MembershipStep::have_learners_caught_up() const {
   for (const auto& [keeper_id, state] : view_.get_states())
     commit_lsn = std::max(commit_lsn, state.commit_lsn());
   return std::ranges::all_of(stored_.learners(), [&](const proto::NodeAddress& learner) {
-    const proto::LogState* state = view_.find_counting_state(learner.id());
+    const proto::LogState* state = view_.find_eligible_state(learner.id());
     return state != nullptr && state->flush_lsn() + kMaxLearnerLagBytes >= commit_lsn;
   });
 }
@@ -110,7 +110,7 @@ bool MembershipStep::have_learners_caught_up() const {
 bool MembershipStep::have_new_members_caught_up() const {
   return sync_point_ &&
          has_quorum(make_successor(stored_, stored_.new_members()), [&](const std::string& keeper_id) {
-           const proto::LogState* state = view_.find_counting_state(keeper_id);
+           const proto::LogState* state = view_.find_eligible_state(keeper_id);
            return state != nullptr && Term(state->term()) >= sync_point_->term &&
                   get_position(*state) >= sync_point_->position;
          });

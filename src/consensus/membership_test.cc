@@ -114,7 +114,7 @@ TEST_F(MembershipTest, CommitOnLeavingKeeperMustReachNewMajority) {
   EXPECT_TRUE(step_->get_next_configuration());
 }
 
-TEST_F(MembershipTest, LongerLogOfEarlierTermDoesNotCount) {
+TEST_F(MembershipTest, LongerLogOfEarlierTermIsNotCaughtUp) {
   advance_to_joint();
   deliver_replies("AC");
   deliver_replies("D", {.last_log_term = 4, .flush_lsn = 2 * kCommitLsn});

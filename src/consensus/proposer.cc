@@ -178,7 +178,7 @@ TimePoint Proposer::get_next_deadline() const {
 bool Proposer::is_attached_to_quorum(TimePoint since) const {
   return has_quorum(attach_.configuration(), [&](const std::string& keeper_id) {
     const Stream& stream = find_keeper(keeper_id).stream;
-    return stream.is_attached && stream.is_counting && stream.receive_time >= since;
+    return stream.is_attached && stream.is_eligible && stream.receive_time >= since;
   });
 }
 
@@ -263,7 +263,7 @@ void Proposer::record_state(size_t index, const proto::LogState& state) {
   view_.update_state(state);
   if (view_.get_configuration().generation() != attach_.configuration().generation()) apply_configuration();
   for (Keeper& keeper : keepers_) {
-    keeper.stream.is_counting = view_.find_counting_state(keeper.node.id()) != nullptr;
+    keeper.stream.is_eligible = view_.find_eligible_state(keeper.node.id()) != nullptr;
   }
   update_fencing();
 }
@@ -278,7 +278,7 @@ void Proposer::apply_configuration() {
     });
     if (keeper == keepers_.end()) keeper = keepers_.insert(keepers_.end(), Keeper{.node = node});
     keeper->is_in_configuration = true;
-    keeper->stream.is_counting = view_.find_counting_state(node.id()) != nullptr;
+    keeper->stream.is_eligible = view_.find_eligible_state(node.id()) != nullptr;
   }
   detach_all_streams();
   update_fencing();
@@ -312,8 +312,8 @@ void Proposer::advance_commit_lsn() {
   const auto quorum_lsn = get_quorum_value(attach_.configuration(), [&](const std::string& keeper_id) {
     const Stream& stream = find_keeper(keeper_id).stream;
     // A keeper below the term's start still reports an older last_log_term in elections.
-    const bool counts = stream.is_attached && stream.is_counting && stream.flush_lsn >= term_start_lsn_;
-    return counts ? std::optional(stream.flush_lsn.value) : std::nullopt;
+    const bool can_commit = stream.is_attached && stream.is_eligible && stream.flush_lsn >= term_start_lsn_;
+    return can_commit ? std::optional(stream.flush_lsn.value) : std::nullopt;
   });
   if (quorum_lsn) commit_lsn_ = std::max(commit_lsn_, Lsn(*quorum_lsn));
 }

@@ -115,8 +115,8 @@ class Proposer {
     bool is_connected = false;
     bool is_attached = false;
     bool has_state_notification = false;
-    /// The cached result of QuorumView::find_counting_state.
-    bool is_counting = false;
+    /// The cached result of QuorumView::find_eligible_state.
+    bool is_eligible = false;
     TimePoint attach_time = TimePoint::min();
     TimePoint send_time = TimePoint::min();
     TimePoint receive_time = TimePoint::min();

@@ -195,7 +195,7 @@ TEST_F(ProposerTest, ForgetsAnIncarnationThatAPowerLossUndid) {
   EXPECT_EQ(proposer_.get_commit_lsn(), Lsn(1050));
 }
 
-TEST_F(ProposerTest, CountsKeepersThatLeaveAndReturnOnTheSameConnection) {
+TEST_F(ProposerTest, KeepersThatLeaveAndReturnOnTheSameConnectionAreEligible) {
   attach_all_keepers();
   for (const size_t index : {0, 1}) proposer_.handle_state_notification(index, make_attached_state(index));
   proposer_.update_configuration(make_configuration(2, {"c", "d", "e"}));

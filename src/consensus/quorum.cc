@@ -115,7 +115,7 @@ const proto::LogState* QuorumView::find_state(const std::string& keeper_id) cons
   return state == states_.end() ? nullptr : &state->second;
 }
 
-const proto::LogState* QuorumView::find_counting_state(const std::string& keeper_id) const {
+const proto::LogState* QuorumView::find_eligible_state(const std::string& keeper_id) const {
   const proto::LogState* state = find_state(keeper_id);
   if (state == nullptr || state->status() != proto::LogState::ACTIVE ||
       state->configuration().generation() != configuration_.generation()) {
@@ -126,7 +126,7 @@ const proto::LogState* QuorumView::find_counting_state(const std::string& keeper
 
 bool QuorumView::has_quorum(absl::FunctionRef<bool(const proto::LogState&)> predicate) const {
   return consensus::has_quorum(configuration_, [&](const std::string& keeper_id) {
-    const proto::LogState* state = find_counting_state(keeper_id);
+    const proto::LogState* state = find_eligible_state(keeper_id);
     return state != nullptr && predicate(*state);
   });
 }
@@ -138,7 +138,7 @@ std::string describe_missing_quorum(const QuorumView& view) {
   }
   std::vector<std::string> causes;
   for (const auto& keeper : list_keepers(view.get_configuration())) {
-    if (view.find_counting_state(keeper.id()) != nullptr) continue;
+    if (view.find_eligible_state(keeper.id()) != nullptr) continue;
     causes.push_back(keeper.id() +
                      (view.find_state(keeper.id()) == nullptr ? " is unreachable" : " is recovering"));
   }

@@ -30,7 +30,7 @@ std::optional<uint64_t> get_quorum_value(
     const proto::Configuration& configuration,
     absl::FunctionRef<std::optional<uint64_t>(const std::string& keeper_id)> get_value);
 
-/// The latest LogState of each keeper of one log, and the rule for which of them count toward a quorum.
+/// The latest LogState of each keeper of one log, and the rule for which of them are eligible for a quorum.
 class QuorumView {
  public:
   explicit QuorumView(proto::Configuration configuration) : configuration_(std::move(configuration)) {}
@@ -44,10 +44,10 @@ class QuorumView {
 
   /// Returns the keeper's latest state, or null.
   [[nodiscard]] const proto::LogState* find_state(const std::string& keeper_id) const;
-  /// Returns the keeper's latest state if it counts: ACTIVE, in the current generation, and not from
+  /// Returns the keeper's latest state if it is eligible: ACTIVE, in the current generation, and not from
   /// an incarnation that the latest state of another keeper of that generation supersedes. Otherwise null.
-  [[nodiscard]] const proto::LogState* find_counting_state(const std::string& keeper_id) const;
-  /// Returns whether the counting keepers whose state satisfies `predicate` form a quorum.
+  [[nodiscard]] const proto::LogState* find_eligible_state(const std::string& keeper_id) const;
+  /// Returns whether the eligible keepers whose state satisfies `predicate` form a quorum.
   [[nodiscard]] bool has_quorum(absl::FunctionRef<bool(const proto::LogState&)> predicate) const;
 
   [[nodiscard]] const proto::Configuration& get_configuration() const { return configuration_; }
@@ -66,7 +66,7 @@ class QuorumView {
 /// Returns the most advanced description of the writer of the highest term, or null.
 const proto::Writer* find_latest_writer(const QuorumView& view);
 
-/// Returns an error message that names each keeper that does not count, and why.
+/// Returns an error message that names each keeper that is ineligible, and why.
 std::string describe_missing_quorum(const QuorumView& view);
 
 }  // namespace baton::consensus

@@ -7,9 +7,9 @@
 namespace baton::consensus {
 namespace {
 
-/// Returns whether keeper a, in incarnation 50, counts beside a keeper b that knows it as
+/// Returns whether keeper a, in incarnation 50, is eligible beside a keeper b that knows it as
 /// `reported_incarnation`.
-bool counts_beside_peer(const std::vector<uint64_t>& lineage, uint64_t reported_incarnation) {
+bool is_eligible_beside_peer(const std::vector<uint64_t>& lineage, uint64_t reported_incarnation) {
   proto::LogState state = writer_testing::make_state("a", 1);
   (*state.mutable_incarnations())["a"] = 50;
   state.mutable_lineage()->Add(lineage.begin(), lineage.end());
@@ -18,19 +18,19 @@ bool counts_beside_peer(const std::vector<uint64_t>& lineage, uint64_t reported_
   QuorumView view(state.configuration());
   view.update_state(state);
   view.update_state(peer_state);
-  return view.find_counting_state("a") != nullptr;
+  return view.find_eligible_state("a") != nullptr;
 }
 
 TEST(QuorumViewTest, OnlyAGreaterIncarnationSupersedesOneThatPeersStored) {
-  EXPECT_TRUE(counts_beside_peer({}, 30));
-  EXPECT_TRUE(counts_beside_peer({}, 50));
-  EXPECT_FALSE(counts_beside_peer({}, 51));
+  EXPECT_TRUE(is_eligible_beside_peer({}, 30));
+  EXPECT_TRUE(is_eligible_beside_peer({}, 50));
+  EXPECT_FALSE(is_eligible_beside_peer({}, 51));
 }
 
 TEST(QuorumViewTest, LowerIncarnationOfAnotherDiskSupersedesOneThatNoPeerStored) {
-  EXPECT_TRUE(counts_beside_peer({20, 50}, 0));
-  EXPECT_TRUE(counts_beside_peer({20, 50}, 20));
-  EXPECT_FALSE(counts_beside_peer({20, 50}, 30));
+  EXPECT_TRUE(is_eligible_beside_peer({20, 50}, 0));
+  EXPECT_TRUE(is_eligible_beside_peer({20, 50}, 20));
+  EXPECT_FALSE(is_eligible_beside_peer({20, 50}, 30));
 }
 
 TEST(QuorumViewTest, LastStateOfARemovedKeeperSupersedesNoLaterDisk) {
@@ -47,7 +47,7 @@ TEST(QuorumViewTest, LastStateOfARemovedKeeperSupersedesNoLaterDisk) {
   QuorumView view(configuration);
   view.update_state(removed_state);
   view.update_state(state);
-  EXPECT_NE(view.find_counting_state("a"), nullptr);
+  EXPECT_NE(view.find_eligible_state("a"), nullptr);
 }
 
 }  // namespace

@@ -34,7 +34,7 @@ using DiskLineage = google::protobuf::RepeatedPtrField<proto::DiskMarker>;
 [[nodiscard]] DiskVerdict classify_disk(const DiskLineage& lineage,
                                         const std::optional<proto::DiskMarker>& witness_marker);
 
-/// A recovering keeper counts again once it has promised `term` and its log has reached `position`.
+/// A recovering keeper is eligible again once it has promised `term` and its log has reached `position`.
 struct RecoveryTarget {
   Term term;
   LogPosition position;

@@ -108,7 +108,7 @@ void SwapPolicy::observe_keepers(const QuorumView& view, TimePoint now) {
   track_condition(view.has_quorum(is_silent), now, silence_start_);
   track_condition(running_term_ && std::ranges::any_of(view.get_states(),
                                                        [&](const auto& entry) {
-                                                         return view.find_counting_state(entry.first) !=
+                                                         return view.find_eligible_state(entry.first) !=
                                                                     nullptr &&
                                                                 entry.second.term() > running_term_->value;
                                                        }),

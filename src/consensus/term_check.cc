@@ -25,7 +25,7 @@ constexpr Duration kAllPositionsInterval = 500ms;
 /// Returns the keeper's state if it allows the keeper to confirm `term`, or null.
 const proto::LogState* find_confirming_state(const QuorumView& view, const std::string& keeper_id,
                                              Term term) {
-  const proto::LogState* state = view.find_counting_state(keeper_id);
+  const proto::LogState* state = view.find_eligible_state(keeper_id);
   return state != nullptr && Term(state->term()) <= term ? state : nullptr;
 }
 

@@ -30,9 +30,9 @@ bool is_term_fenced(const QuorumView& view, Term term);
 /// poll after each batch of inputs and at the time that poll returns.
 ///
 /// Invariant: a ticket is confirmed only if each keeper of a quorum answered a ping sent after
-/// request_ticket, on a stream on which its latest earlier LogState counts and has no higher term.
+/// request_ticket, on a stream on which its latest earlier LogState is eligible and has no higher term.
 /// Invariant: a position is committed only if the compute reported it, or each keeper of a quorum reported it
-/// in the primary's term, on a stream on which its latest earlier LogState counts.
+/// in the primary's term, on a stream on which its latest earlier LogState is eligible.
 class TermCheck {
  public:
   /// The compute of one term of one timeline.

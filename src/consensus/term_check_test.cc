@@ -247,7 +247,7 @@ TEST_F(TermCheckTest, IgnoresThePositionOfASupersededIncarnation) {
   report_position("b", 300);
   EXPECT_EQ(primary_.get_commit_lsn(), Lsn());
 
-  // The new incarnation counts, but not with its predecessor's position.
+  // The new incarnation is eligible, but not with its predecessor's position.
   state.set_keeper_id("a");
   check_.handle_state("a", state);
   report_position("b", 310);

@@ -91,7 +91,7 @@ class TenantDocument {
     }
     for (const proto::NodeAddress& keeper : consensus::list_keepers(view.get_configuration())) {
       const proto::LogState* state = view.find_state(keeper.id());
-      const char* remark = view.find_counting_state(keeper.id()) != nullptr ? "" : "recovering";
+      const char* remark = view.find_eligible_state(keeper.id()) != nullptr ? "" : "recovering";
       add_position("keeper", keeper.id(), state ? remark : "unreachable", state ? state->flush_lsn() : 0);
     }
     add_position("object_storage", "WAL", "", uploaded_lsn);

@@ -74,7 +74,7 @@ class Keeper {
 
   /// Whether CreateLogRequest.is_new can succeed.
   [[nodiscard]] bool can_create_logs() const { return verifier_.has_all_logs(); }
-  /// Whether a log may be missing, does not count yet, or lacks WAL that is not in object storage.
+  /// Whether a log may be missing, is not active yet, or lacks WAL that is not in object storage.
   [[nodiscard]] bool is_recovering() const;
   [[nodiscard]] Statistics get_statistics();
   /// Visits each log that has a writer, WAL to upload or a fork.

@@ -28,7 +28,7 @@ void set_gauge(const std::string& name, const std::string& help, auto value) {
 
 void publish_metrics(const Keeper::Statistics& statistics) {
   set_gauge("logs", "Logs on this keeper.", statistics.log_count);
-  set_gauge("recovering_logs", "Logs that do not count yet or lack WAL.", statistics.incomplete_log_count);
+  set_gauge("recovering_logs", "Logs that are not active yet or lack WAL.", statistics.incomplete_log_count);
   set_gauge("unuploaded_bytes", "WAL that is not in object storage.", statistics.unuploaded_bytes);
   set_gauge("max_quota_usage", "The highest used fraction of a log's quota.", statistics.max_quota_usage);
   set_gauge("journal_bytes", "Size of the journal's files.", statistics.journal_bytes);

@@ -56,7 +56,7 @@ Task<StatusOr<std::vector<proto::LogState>>> read_quorum_states(rpc::Client* cli
   }
   std::vector<proto::LogState> states;
   for (const auto& [keeper_id, state] : query->view.get_states()) {
-    if (query->view.find_counting_state(keeper_id) != nullptr) states.push_back(state);
+    if (query->view.find_eligible_state(keeper_id) != nullptr) states.push_back(state);
   }
   co_return states;
 }

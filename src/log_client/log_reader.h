@@ -11,7 +11,7 @@
 
 namespace baton::log_client {
 
-/// Returns the states of the keepers of a log, as soon as those that count form a quorum in the newest
+/// Returns the states of the keepers of a log, as soon as the eligible ones form a quorum in the newest
 /// configuration that any of them reports; Unavailable, naming the missing keepers, after `timeout`.
 /// `client` must outlive `timeout`.
 Task<StatusOr<std::vector<proto::LogState>>> read_quorum_states(rpc::Client* client, TimelineId timeline,

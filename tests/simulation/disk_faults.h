@@ -44,7 +44,7 @@ class DiskFaults {
     bool was_running = false;
   };
 
-  /// Returns whether `host` may be damaged, and then counts it as lost.
+  /// Returns whether `host` may be damaged, and then records it as lost.
   bool begin_loss(SimulatedHost& host);
   [[nodiscard]] bool allows_rollback(bool is_detectable) const {
     return !may_lose_majority_ || (needs_witness_ && is_detectable);
@@ -62,7 +62,7 @@ class DiskFaults {
   bool needs_witness_;
   bool has_lost_majority_ = false;
   SimulatedHost* lost_host_ = nullptr;
-  /// Corruption can stay latent, so these keepers count as lost until their disk is wiped.
+  /// Corruption can stay latent, so these keepers are treated as lost until their disk is wiped.
   std::set<const SimulatedHost*> corrupt_hosts_;
   std::map<size_t, Snapshot> snapshots_;
 };

@@ -259,7 +259,7 @@ void Primary::republish_writer() {
   // A keeper that missed the publication learns the term from the compute, which says STARTING.
   const consensus::QuorumView& view = *context_.watcher.find_view(TimelineId(tenant_->timeline()));
   for (const proto::NodeAddress& keeper : consensus::list_keepers(view.get_configuration())) {
-    const proto::LogState* state = view.find_counting_state(keeper.id());
+    const proto::LogState* state = view.find_eligible_state(keeper.id());
     if (state == nullptr || state->term() != get_writer().term() || state->writer().term() != state->term() ||
         state->writer().phase() != proto::Writer::STARTING) {
       continue;

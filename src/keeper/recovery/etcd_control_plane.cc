@@ -29,7 +29,7 @@ Status EtcdControlPlane::write_marker(const proto::DiskMarker& marker) {
 
 StatusOr<std::vector<proto::TenantRecord>> EtcdControlPlane::list_tenants() {
   RETURN_IF_ERROR(catalog_->refresh());
-  // An etcd that lost its data lists no tenant. An empty disk that believed it would later count, as a
+  // An etcd that lost its data lists no tenant. An empty disk that believed it would later vote, as a
   // founding member, for logs that it has forgotten.
   if (catalog_->get_header().catalog_id() == 0) return absl::UnavailableError("etcd has no catalog yet");
   std::vector<proto::TenantRecord> tenants;

@@ -65,7 +65,7 @@ Log& Membership::create_log(TimelineId timeline, const proto::Configuration& con
     log.acceptor.mark_proven(store_.get_incarnation(options_.keeper_id));
   log.verification = Verification::kNone;
   store_.save_metadata(log);
-  // Until then flush_lsn is 0, which must not be reported by a keeper that counts.
+  // Until then flush_lsn is 0, which must not be reported by an active keeper.
   store_.get_journal().run_when_durable([this, &log, verification] {
     if (log.verification == Verification::kNone)
       log.verification =

@@ -32,7 +32,7 @@ TEST_F(RecoveryTest, ReportsActiveOnlyOnceRecoveryIsDurable) {
   EXPECT_TRUE(wait_until_active(0));
 }
 
-TEST_F(RecoveryTest, KilledKeeperCountsAtOnceWithBothPeers) {
+TEST_F(RecoveryTest, KilledKeeperIsActiveAtOnceWithBothPeers) {
   cluster.has_control_plane_outage = true;
   ASSERT_TRUE(commit_frames(writer, 5));
   hosts[0].start();
@@ -71,7 +71,7 @@ TEST_F(RecoveryTest, KilledKeeperNeedsWitnessOrBothPeers) {
   EXPECT_TRUE(wait_until_active(0, 1s));
 }
 
-TEST_F(RecoveryTest, EmptyDiskCountsOnlyAfterRecovery) {
+TEST_F(RecoveryTest, EmptyDiskIsActiveOnlyAfterRecovery) {
   roll_back_keeper_behind_commit({});
   hosts[0].wipe();
   expect_recovery_only_with_both_peers();
@@ -168,14 +168,14 @@ TEST_F(RecoveryTest, ForgottenVoteCompletesNoQuorum) {
   EXPECT_FALSE(view.has_quorum([](const proto::LogState& state) { return state.term() == 5; }));
 }
 
-TEST_F(RecoveryTest, TwoEmptyDisksRefuseToCount) {
+TEST_F(RecoveryTest, TwoEmptyDisksStayInactive) {
   ASSERT_TRUE(commit_frames(writer, 5));
   for (const size_t index : {0, 1}) hosts[index].wipe();
   for (const size_t index : {0, 1}) hosts[index].start();
   EXPECT_FALSE(commit_frames(writer, 1, 1000, 30s));
 }
 
-TEST_F(RecoveryTest, OlderCopyAndEmptyDiskRefuseToCountWhileWitnessIsSlow) {
+TEST_F(RecoveryTest, OlderCopyAndEmptyDiskStayInactiveWhileWitnessIsSlow) {
   ASSERT_TRUE(commit_frames(writer, 5));
   hosts[2].kill();
   roll_back_keeper_behind_commit(1s);
@@ -189,7 +189,7 @@ TEST_F(RecoveryTest, OlderCopyAndEmptyDiskRefuseToCountWhileWitnessIsSlow) {
   EXPECT_FALSE(wait_until_active(1, 1s));
 }
 
-TEST_F(RecoveryTest, KeeperThatMissedCreationCountsWithoutThirdKeeper) {
+TEST_F(RecoveryTest, KeeperThatMissedCreationIsActiveWithoutThirdKeeper) {
   hosts[2].kill();
   create_log(TimelineId(77));
   SimulatedWriter& new_writer = elect_writer(TimelineId(77));

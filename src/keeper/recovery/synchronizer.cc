@@ -30,7 +30,7 @@ Lsn find_common_lsn(const Log& log, const proto::PeerLogState& peer) {
   return consensus::find_divergence_lsn(log.acceptor.get_metadata().history(), peer.metadata().history());
 }
 
-/// After a vote, a keeper that counts leaves its log as it reported it, until that term attaches.
+/// After a vote, an active keeper leaves its log as it reported it, until that term attaches.
 bool can_extend(const Log& log) {
   return !log.is_active() || log.acceptor.is_attached(log.acceptor.get_term());
 }

@@ -29,7 +29,7 @@ class Synchronizer {
   void handle_damage(Log& log);
   void tick();
 
-  /// Returns the number of logs that do not count yet, are far behind, or lack WAL that is not uploaded.
+  /// Returns the number of logs that are not active yet, are far behind, or lack WAL that is not uploaded.
   [[nodiscard]] size_t count_incomplete_logs() const;
   [[nodiscard]] uint64_t get_fetched_bytes() const { return fetched_bytes_; }
 
