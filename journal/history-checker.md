@@ -186,3 +186,13 @@ Changes to the checker itself:
 | 4 | 9 | 142 | 818,000 | 6.5 s | Failed: finding 11 |
 | 5 | 25 | 373 | 2,622,000 | 12.8 s | Failed: findings 12 to 14 |
 | 6, with run 5's seeds | 30 | 454 | 2,724,000 | 7.8 s | Failed: findings 15 and 16 |
+
+## Sessions that outlive their compute
+
+New clients carry a setting, prepared statements, `currval()` and pinned state, and never repeat a request. Observers watch
+commits through absent rows, lock waits, constraint violations and notifications, because locks are now released before a
+commit is durable. Two faults kill a primary behind a frozen proxy, and its successor as that proxy resumes.
+
+As a control, the extended checker first ran against the previous request path. It reported `session.disconnected` ten
+times and no other rule. On the new path the scenario `sessions` passed at its first run. Its 11 errors `08007` all came
+from the workload's own calls of `pg_terminate_backend()`, and none from a fault.

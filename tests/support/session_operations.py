@@ -157,6 +157,7 @@ PORTABLE_WEIGHTS = {
     make_random_number_request: 3,
     lambda generator: generator.choice(OBSERVATIONS): 20,
     lambda generator: "DISCARD ALL": 0.5,
+    lambda generator: "SELECT pg_reload_conf()": 0.2,
 }
 # A crash skips sequence values, and disconnects pinned sessions.
 ALL_WEIGHTS = {**PORTABLE_WEIGHTS, make_sequence_request: 10, make_pinning_request: 10}

@@ -158,10 +158,11 @@ def test_shared_plans_keep_no_folded_setting_of_another_session(connect):
 
 def test_later_session_does_not_get_an_earlier_value_of_now(connect):
     connect().query(
-        "CREATE FUNCTION get_now() RETURNS timestamptz LANGUAGE plpgsql AS $$ BEGIN RETURN 'now'::timestamptz; END $$"
+        """CREATE FUNCTION get_now() RETURNS timestamptz LANGUAGE plpgsql AS $$ BEGIN RETURN 'now'::timestamptz; END $$;
+        CREATE FUNCTION inline_now() RETURNS timestamptz LANGUAGE sql AS $$ SELECT 'now'::timestamptz $$"""
     )
     for _ in range(5):
-        assert connect().query("SELECT get_now() = now()") == [("t",)]
+        assert connect().query("PREPARE s AS SELECT get_now() = now(), inline_now() = now(); EXECUTE s") == [("t", "t")]
 
 
 @pytest.mark.parametrize("schema", ["first", "pg_temp"])
