@@ -53,6 +53,8 @@ class Transport {
   enum class TlsProgress { kComplete, kNeedsInput, kNeedsOutput, kFailed };
   TlsProgress advance_handshake();
   [[nodiscard]] bool is_encrypted() const { return tls_ != nullptr; }
+  /// Returns null without TLS.
+  [[nodiscard]] const SSL* get_tls() const { return tls_.get(); }
   /// Returns the hash of this end's certificate to which SCRAM binds (tls-server-end-point of RFC 5929). It
   /// is empty without TLS, and for a signature algorithm that defines no hash.
   [[nodiscard]] std::string get_channel_binding() const;

@@ -122,7 +122,8 @@ void open_claimed_session() {
   session::check_login(request.role_oid());
   MemoryContextSwitchTo(MessageContext);
   session::open_session(claimed_session->handle, view_entries(request.parameters()),
-                        view_entries(request.state_entries()));
+                        view_entries(request.state_entries()),
+                        {request.tls_version(), request.tls_cipher(), request.tls_key_bits()});
   BeginReportingGUCOptions();
   StringInfoData message;
   pq_beginmessage(&message, PqMsg_BackendKeyData);

@@ -115,6 +115,15 @@ PgBackendStatus make_idle_status(StoredSession& session, MemoryContext context) 
   return status;
 }
 
+/// The caller holds the registry's lock.
+void add_tls_status(PgBackendStatus& status, MemoryContext context) {
+  const auto found = registry->sessions_by_pid.find(status.st_procpid);
+  if (found == registry->sessions_by_pid.end() || found->second->tls.ssl_version[0] == '\0') return;
+  status.st_ssl = true;
+  status.st_sslstatus =
+      new (MemoryContextAlloc(context, sizeof(PgBackendSSLStatus))) PgBackendSSLStatus(found->second->tls);
+}
+
 LocalPgBackendStatus* add_idle_sessions(LocalPgBackendStatus* table, int* count) {
   static absl::flat_hash_set<int> attached_pids;
   attached_pids.clear();
@@ -130,6 +139,8 @@ LocalPgBackendStatus* add_idle_sessions(LocalPgBackendStatus* table, int* count)
                      .proc_number = process_number++};
     ++*count;
   }
+  for (int index = 0; index < *count; ++index)
+    add_tls_status(table[index].backendStatus, GetMemoryChunkContext(table));
   LWLockRelease(&registry->lock);
   return table;
 }
@@ -155,7 +166,7 @@ void set_signal_sender(SignalSender send_signal) { signal_sender = send_signal; 
 
 uint64_t allocate_session_id() { return ++registry->last_session_id; }
 
-void register_session(std::string_view moved_entry) {
+void register_session(std::string_view moved_entry, const ClientTls& tls) {
   IdentityEntry entry = {.start_time = GetCurrentTimestamp()};
   if (!moved_entry.empty()) {
     if (moved_entry[0] != kEntryFormatVersion) {
@@ -173,6 +184,9 @@ void register_session(std::string_view moved_entry) {
               .start_time = entry.start_time,
               .session_key = identity.session_key};
   std::memcpy(&identity.client_address, &MyProcPort->raddr.addr, sizeof(identity.client_address));
+  tls.version.copy(attached_session->tls.ssl_version, NAMEDATALEN - 1);
+  tls.cipher.copy(attached_session->tls.ssl_cipher, NAMEDATALEN - 1);
+  attached_session->tls.ssl_bits = static_cast<int>(tls.key_bits);
 
   LWLockAcquire(&registry->lock, LW_EXCLUSIVE);
   int pid = entry.pid;

@@ -39,10 +39,10 @@ void begin_attachment(SessionHandle session) {
   if (PooledSessionId == 0) prepare_backend();
   attached_session = get_stored_session(session);
   // Another core has written these cache lines last. This overlaps the misses.
-  for (size_t offset = 0; offset < sizeof(StoredSession) - sizeof(IdleActivity::query) * 3 / 4;
-       offset += 64) {
-    __builtin_prefetch(reinterpret_cast<char*>(attached_session) + offset);
-  }
+  constexpr size_t kTypicalQueryBytes = 256;
+  const char* end = attached_session->activity.query + kTypicalQueryBytes;
+  for (const char* line = reinterpret_cast<char*>(attached_session); line < end; line += 64)
+    __builtin_prefetch(line);
   PooledSessionId = attached_session->id;
   SessionHadTempNamespace = attached_session->had_temporary_schema;
   attach_unnamed_statement();
@@ -162,9 +162,9 @@ void free_session(SessionHandle session) {
 }
 
 void open_session(SessionHandle session, std::span<const Entry> startup_parameters,
-                  std::span<const Entry> moved_entries) {
+                  std::span<const Entry> moved_entries, const ClientTls& tls) {
   begin_attachment(session);
-  register_session(find_entry(moved_entries, EntryKind::kIdentity));
+  register_session(find_entry(moved_entries, EntryKind::kIdentity), tls);
   std::ranges::for_each(moved_entries, restore_entry);
   install_stored_state();
   if (moved_entries.empty()) run_login(startup_parameters);

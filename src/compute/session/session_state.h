@@ -25,6 +25,13 @@ struct Entry {
   std::string_view value;
 };
 
+/// The encryption between the client and the proxy. `version` is empty without one.
+struct ClientTls {
+  std::string_view version;
+  std::string_view cipher;
+  uint32_t key_bits = 0;
+};
+
 /// Receives one changed state entry. An empty optional erases `key`.
 using ChangeVisitor = absl::FunctionRef<void(std::string_view key, std::optional<std::string_view> value)>;
 
@@ -67,7 +74,7 @@ void free_session(SessionHandle session);
 /// Afterwards the caller sends the ParameterStatus messages with BeginReportingGUCOptions() and calls
 /// collect_state_changes(). Can raise an error, which must end the session but not the backend.
 void open_session(SessionHandle session, std::span<const Entry> startup_parameters,
-                  std::span<const Entry> moved_entries);
+                  std::span<const Entry> moved_entries, const ClientTls& tls);
 
 /// Attaches an open session, outside a transaction. Sends ParameterStatus messages only if the server's
 /// configuration has changed. Can raise an error, which must end the session but not the backend.

@@ -15,6 +15,7 @@ extern "C" {
 #include "access/xact.h"
 #include "storage/proc.h"
 #include "storage/spin.h"
+#include "utils/backend_status.h"
 #include "utils/session_hooks.h"
 }
 
@@ -72,7 +73,7 @@ struct SessionIdentity {
 };
 
 /// A session's state, in the shared heap. Only the backend that has it attached may use it, except for
-/// `identity` and `activity`.
+/// `identity`, `activity` and `tls`.
 struct StoredSession {
   /// Unique on this compute, and never 0.
   uint64_t id = 0;
@@ -93,6 +94,8 @@ struct StoredSession {
 
   SessionIdentity identity;
   IdleActivity activity;
+  /// Constant while the session is in the registry. The version is empty without TLS.
+  PgBackendSSLStatus tls = {};
 };
 
 /// Null between attachments.

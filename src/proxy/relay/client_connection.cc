@@ -109,6 +109,11 @@ void ClientConnection::send_open(uint64_t next_request_number, const PortableSta
   copy_entries(state, *request.mutable_state_entries());
   request.set_client_host(identity_.client_address.host);
   request.set_client_port(identity_.client_address.port);
+  if (const SSL* tls = transport_->get_tls()) {
+    request.set_tls_version(SSL_get_version(tls));
+    request.set_tls_cipher(SSL_get_cipher_name(tls));
+    request.set_tls_key_bits(SSL_get_cipher_bits(tls, nullptr));
+  }
   request.set_role_oid(identity_.role_oid);
   request.set_next_request_number(next_request_number);
   request.set_backend_timeout_ms(to_milliseconds(identity_.wait_limit));

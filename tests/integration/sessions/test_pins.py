@@ -1,5 +1,6 @@
 """State that cannot move keeps a session on its backend, and a session that loses it is disconnected."""
 
+import concurrent.futures
 import contextlib
 
 import pytest
@@ -77,3 +78,39 @@ def test_idle_session_timeout_ends_only_its_session(connect):
 
     assert client.execute(b"")[0][:3] == ("E", "FATAL", "57P05")
     assert other.query("SHOW idle_session_timeout") == [("0",)]
+
+
+def test_listener_receives_each_notification_once_across_planned_swaps(shared_cluster, connect):
+    listener, notifier, sent_count = connect("LISTEN parcels"), connect(), 0
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        swaps = executor.submit(lambda: [shared_cluster.swap() for _ in range(3)])
+        while not swaps.done():
+            notifier.query(f"NOTIFY parcels, '{sent_count}'")
+            sent_count += 1
+        swaps.result()
+
+    messages = listener.execute("SELECT 1")
+    assert [message for message in messages if message[0] in "DE"] == [("D", "1")]
+    payloads = [message[2].split(b"\0")[1] for message in messages if message[0] == "A"]
+    assert list(map(int, payloads)) == list(range(sent_count))
+
+
+def test_library_that_the_operator_declares_stateless_does_not_pin(shared_cluster):
+    shared_cluster.create_tenant("declared", settings={"baton.stateless_libraries": "other,refint"})
+    with shared_cluster.connect("declared", admin=True) as connection:
+        connection.execute("LOAD 'refint'")
+        crash_primary(shared_cluster, "declared")
+        assert connection.execute("SELECT 1").fetchone() == (1,)
+
+
+def test_session_keeps_its_own_setting_and_gets_new_defaults(shared_cluster):
+    shared_cluster.create_tenant("changed")
+    with shared_cluster.connect("changed") as default, shared_cluster.connect("changed") as explicit:
+        explicit.execute("SET TimeZone = 'Europe/Oslo'")
+        shared_cluster.run("tenant", "set", "changed", "timezone=Asia/Tokyo")
+        wait_until(lambda: default.execute("SHOW TimeZone").fetchone() == ("Asia/Tokyo",), "the new default")
+
+        assert default.info.parameter_status("TimeZone") == "Asia/Tokyo"
+        assert explicit.execute("SHOW TimeZone").fetchone() == ("Europe/Oslo",)
+        explicit.execute("RESET TimeZone")
+        assert explicit.info.parameter_status("TimeZone") == "Asia/Tokyo"
