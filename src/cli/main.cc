@@ -36,6 +36,12 @@ int run_command(int argument_count, char** arguments) {
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
+    // CLI11 reports a missing subcommand before it reports the word that stood in its place.
+    const std::vector<std::string> unknown_words = app.remaining(/*recurse=*/true);
+    if (error.get_name() == "RequiredError" && !unknown_words.empty()) {
+      fmt::print(stderr, "baton: unknown command or option {:?}; see --help\n", unknown_words[0]);
+      return kUsageExitStatus;
+    }
     return app.exit(error) == 0 ? 0 : kUsageExitStatus;
   }
   const baton::Status status = command_line.selected_action();

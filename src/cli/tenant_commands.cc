@@ -26,6 +26,8 @@ struct Arguments {
   uint32_t shard_count = 0;
   bool keeps_passwords = false;
   bool is_json = false;
+  /// Whether a tenant that is already created, or already deleted, counts as success.
+  bool is_repeatable = false;
   bool skips_start = false;
   bool rotates_passwords = false;
 };
@@ -102,6 +104,19 @@ Status set_branch_point(ClusterClient& cluster, const std::string& text,
   return OkStatus();
 }
 
+Json describe_record(const proto::TenantRecord& tenant) {
+  return {
+      {"name", tenant.name()},
+      {"timeline", to_string(TimelineId(tenant.timeline()))},
+      {"replica_count", tenant.replica_agents_size()},
+      {"shard_count", tenant.shards_size()},
+      {"size_bytes", tenant.size_bytes()},
+      {"log_quota_bytes", tenant.log_quota_bytes()},
+      {"retention_seconds", tenant.retention_seconds()},
+      {"suspend_after_seconds", tenant.suspend_after_seconds()},
+      {"settings", std::map<std::string, std::string>(tenant.settings().begin(), tenant.settings().end())}};
+}
+
 Status create_tenant(ClusterClient& cluster, const Arguments& arguments) {
   RETURN_IF_ERROR(validate_tenant_name(arguments.name));
   proto::CreateTenantRequest request;
@@ -111,9 +126,15 @@ Status create_tenant(ClusterClient& cluster, const Arguments& arguments) {
   request.set_source_name(arguments.source_name);
   request.set_keep_passwords(arguments.keeps_passwords);
   if (arguments.branch_point) RETURN_IF_ERROR(set_branch_point(cluster, *arguments.branch_point, request));
-  ASSIGN_OR_RETURN(const auto tenant,
-                   cluster.call_role<proto::TenantRecord>("controller", request, kControllerTimeout));
-  return arguments.skips_start ? OkStatus() : wait_until_serving(cluster, tenant);
+  auto tenant = cluster.call_role<proto::TenantRecord>("controller", request, kControllerTimeout);
+  if (arguments.is_repeatable && absl::IsAlreadyExists(tenant.status())) {
+    if (auto existing_tenant = cluster.find_tenant(arguments.name); existing_tenant.ok())
+      tenant = existing_tenant;
+  }
+  RETURN_IF_ERROR(tenant.status());
+  if (!arguments.skips_start) RETURN_IF_ERROR(wait_until_serving(cluster, *tenant));
+  if (arguments.is_json) print_json(describe_record(*tenant));
+  return OkStatus();
 }
 
 Status update_tenant(ClusterClient& cluster, const Arguments& arguments) {
@@ -121,24 +142,17 @@ Status update_tenant(ClusterClient& cluster, const Arguments& arguments) {
   request.set_name(arguments.name);
   *request.mutable_options() = arguments.options;
   request.set_rotate_passwords(arguments.rotates_passwords);
-  return cluster.call_role<proto::TenantRecord>("controller", request, kControllerTimeout).status();
+  ASSIGN_OR_RETURN(const auto tenant,
+                   cluster.call_role<proto::TenantRecord>("controller", request, kControllerTimeout));
+  if (arguments.is_json) print_json(describe_record(tenant));
+  return OkStatus();
 }
 
 Status list_tenants(ClusterClient& cluster, const Arguments& arguments) {
   ASSIGN_OR_RETURN(const auto* catalog, cluster.get_catalog());
   Json tenants = Json::array();
   for (const auto& tenant : catalog->tenants()) {
-    if (tenant.state() != proto::TenantRecord::ACTIVE) continue;
-    tenants.push_back({{"name", tenant.name()},
-                       {"timeline", to_string(TimelineId(tenant.timeline()))},
-                       {"replica_count", tenant.replica_agents_size()},
-                       {"shard_count", tenant.shards_size()},
-                       {"size_bytes", tenant.size_bytes()},
-                       {"log_quota_bytes", tenant.log_quota_bytes()},
-                       {"retention_seconds", tenant.retention_seconds()},
-                       {"suspend_after_seconds", tenant.suspend_after_seconds()},
-                       {"settings", std::map<std::string, std::string>(tenant.settings().begin(),
-                                                                       tenant.settings().end())}});
+    if (tenant.state() == proto::TenantRecord::ACTIVE) tenants.push_back(describe_record(tenant));
   }
   arguments.is_json ? print_json(tenants)
                     : print_table(tenants, {"name", "timeline", "replica_count", "shard_count"});
@@ -192,7 +206,9 @@ Status swap_primary(ClusterClient& cluster, const Arguments& arguments) {
   request.set_reason("baton tenant swap");
   request.set_drain_timeout_ms(to_milliseconds(consensus::kForcedDrain.timeout));
   ASSIGN_OR_RETURN(const auto writer, request_primary(cluster, std::move(candidates), request));
-  fmt::print("{}: term {} on {}\n", tenant.name(), writer.term(), writer.agent_id());
+  arguments.is_json
+      ? print_json({{"name", tenant.name()}, {"term", writer.term()}, {"agent", writer.agent_id()}})
+      : fmt::print("{}: term {} on {}\n", tenant.name(), writer.term(), writer.agent_id());
   return OkStatus();
 }
 
@@ -200,7 +216,25 @@ template <class Request>
 Status send_named_request(ClusterClient& cluster, const Arguments& arguments) {
   Request request;
   request.set_name(arguments.name);
-  return cluster.call_role<proto::Empty>("controller", request, kFlushTimeout).status();
+  const Status status = cluster.call_role<proto::Empty>("controller", request, kFlushTimeout).status();
+  if (!arguments.is_repeatable || !absl::IsNotFound(status)) RETURN_IF_ERROR(status);
+  if (arguments.is_json) print_json({{"name", arguments.name}});
+  return OkStatus();
+}
+
+Status split_tenant(ClusterClient& cluster, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const auto tenant, cluster.find_tenant(arguments.name));
+  uint32_t count = tenant.shards_size();
+  const uint32_t target_count = arguments.shard_count == 0 ? 2 * count : arguments.shard_count;
+  if (target_count < count) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "cannot split tenant {} into {} shards: it already has {}", tenant.name(), target_count,
+                      count);
+  }
+  for (; count < target_count; count *= 2)
+    RETURN_IF_ERROR(send_named_request<proto::SplitTenantRequest>(cluster, {.name = arguments.name}));
+  if (arguments.is_json) print_json({{"name", arguments.name}, {"shard_count", count}});
+  return OkStatus();
 }
 
 }  // namespace
@@ -209,8 +243,10 @@ void add_tenant_commands(CLI::App& tenant, CommandLine& command_line) {
   const auto arguments = std::make_shared<Arguments>();
   const auto add_command = [&](const std::string& name, const std::string& description,
                                Status (*action)(ClusterClient&, const Arguments&)) {
-    return command_line.add_cluster_command(
+    CLI::App* command = command_line.add_cluster_command(
         tenant, name, description, [=](ClusterClient& cluster) { return action(cluster, *arguments); });
+    command->add_flag("--json", arguments->is_json, "Print the result as JSON");
+    return command;
   };
   const auto add_name = [&](CLI::App* command) {
     command->add_option("NAME", arguments->name)->required();
@@ -230,6 +266,8 @@ void add_tenant_commands(CLI::App& tenant, CommandLine& command_line) {
     add_tenant_options(add_name(command), arguments->options);
     add_settings_option(command, "--set", arguments->options)->allow_extra_args(false);
     command->add_flag("--no-start", arguments->skips_start, "Start the compute at the first connection");
+    command->add_flag("--if-not-exists", arguments->is_repeatable,
+                      "Accept an existing tenant of that name unchanged");
   }
 
   CLI::App* set = add_name(add_command("set", "Change a tenant's parameters or options", update_tenant));
@@ -246,13 +284,15 @@ void add_tenant_commands(CLI::App& tenant, CommandLine& command_line) {
   set->add_flag("--rotate-passwords", arguments->rotates_passwords,
                 "Generate new passwords, which changes the URLs");
 
-  add_command("list", "List tenants", list_tenants)->add_flag("--json", arguments->is_json, "Print JSON");
+  add_command("list", "List tenants", list_tenants);
   add_name(add_command("delete", "Delete a tenant and its history",
-                       send_named_request<proto::DeleteTenantRequest>));
+                       send_named_request<proto::DeleteTenantRequest>))
+      ->add_flag("--if-exists", arguments->is_repeatable, "Succeed if the tenant does not exist");
   add_name(add_command("flush", "Wait until all commits are in object storage",
                        send_named_request<proto::FlushTenantRequest>));
-  add_name(add_command("split", "Double the number of page server shards, online",
-                       send_named_request<proto::SplitTenantRequest>));
+  add_name(add_command("split", "Double the number of page server shards, online", split_tenant))
+      ->add_option("--shards", arguments->shard_count, "Double until the tenant has this many")
+      ->check(CLI::IsMember({1, 2, 4, 8, 16, 32, 64}));
   add_name(add_command("swap", "Replace the primary in a new term", swap_primary))
       ->add_option("--agent", arguments->agent_id, "The agent to start it on (default: another candidate)");
 }
