@@ -1,7 +1,7 @@
 # The cache after a swap
 
 Target: write p99 within twice its normal value 5 s after a compute is lost at the peak. The first design missed it;
-[the second pass](#the-second-pass) meets it after a crash, and misses it after a machine's loss.
+[the second pass](#the-second-pass) meets it after a crash, and misses it after a machine's loss. [Warm spares](#warm-spares) followed.
 Figures are from `bench/failover/run` on an idle 32-core virtual machine unless marked.
 
 ## Problem
@@ -88,3 +88,32 @@ more, for a second cache and 0.65 cores of replay at all times, so it stays unbu
 For 0.8 s after a crash, page servers use 2.2 of the 8 cores: about 30 µs per hot page, whose records lie in many runs. After a
 machine's loss the silence timeout alone builds 1.4 s of backlog, and the successor has no spare. A warm standby would not meet
 the target there either, unless the machine had at least 40% more capacity than the load.
+
+## Warm spares
+
+The next targets were 1 s after a crash, 3 s after a machine's loss, and no wait above 0.2 s in a planned swap. Prewarming cannot
+meet them: 130,000 pages at 30 µs are 4 CPU seconds on the page servers, all spent after clients return.
+
+| Option | Outcome |
+| --- | --- |
+| Promote a replica | Rejected: 0.65 cores of replay, and every hook would have to change roles in a running server |
+| Copy pages before a planned swap, and drop those that changed | Rejected: 11% of the hot set changes per second, and it does nothing for a crash |
+| The spare postmaster applies committed WAL to its own buffers at the start gate | Chosen |
+
+The page servers' native redo needs no PostgreSQL process, so a postmaster without children can run it on its shared buffers. A page
+with any other record is evicted. The spare still gets a fresh data directory and one term, and it discards everything unless its
+replay ends exactly at that term's start. A test compares each warm page with the page server's version byte for byte.
+
+In one pair of runs at about 3,000 transactions/s on 19,000 pages, the new primary read 12,205 pages in its first 8,000 transactions
+with a spare that had 2,766 warm pages, and 17,772 with prewarming alone. So few were warm because a page had to be used twice before
+one export to count as reused in the next; once is now enough. **The effect on p99 at the peak was not measured in this comparison**,
+because the machine was busy. `bench/failover/run planned_swap compute_crash machine_freeze --warmup 30 --pause 10` measures it.
+
+The spare's allocation of huge pages used half a core on slow machines. It now pauses four times as long as each step took.
+
+### Detection
+
+A shorter silence timeout would apply to every tenant, including those whose swap is expensive, and a starved proposer alone would
+trigger it. Instead, the successor that holds a spare probes the primary's agent every 50 ms. It takes over if two probes of 150 ms
+go unanswered and the log, which was growing by megabytes per second, stands still meanwhile. A frozen agent alone causes no swap.
+A pause of the whole machine above about 0.4 s now does.

@@ -27,6 +27,12 @@ void Replica::stop() {
   if (compute_) compute_->kill(absl::CancelledError("the replica is no longer needed"));
 }
 
+Task<> Replica::retire(std::shared_ptr<Replica> self) {
+  self->is_stopped_ = true;
+  co_await self->hand_over_sessions();
+  self->stop();
+}
+
 void Replica::update_tenant(catalog::TenantPtr tenant) {
   tenant_ = std::move(tenant);
   settings_fallback_.update_tenant(*tenant_);
@@ -124,10 +130,18 @@ Task<Status> Replica::supervise_compute() {
     CO_RETURN_IF_ERROR(follow_primary_limits());
     if (co_await probe_->run_once() && probe_->is_restart_needed() &&
         !settings_fallback_.select_settings(Clock::now())) {
+      co_await hand_over_sessions();
       co_return absl::UnavailableError("a changed parameter needs a restart");
     }
   }
   co_return compute_->get_end_cause();
+}
+
+Task<> Replica::hand_over_sessions() {
+  if (!is_ready_) co_return;
+  (co_await drain_sessions(compute_->get_gateway_address(), consensus::kForcedDrain.timeout,
+                           /*is_forced=*/true))
+      .IgnoreError();
 }
 
 Status Replica::follow_primary_limits() {

@@ -15,6 +15,8 @@ class Replica : public std::enable_shared_from_this<Replica> {
   void start();
   /// Kills the compute and starts no other.
   void stop();
+  /// The same, after its open transactions have ended and its sessions have returned to their proxies.
+  static Task<> retire(std::shared_ptr<Replica> self);
   void update_tenant(catalog::TenantPtr tenant);
 
   /// Returns the compute while its postmaster runs.
@@ -26,6 +28,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   static Task<> run(std::shared_ptr<Replica> self);
   Task<Status> start_compute(FallbackSettings fallback_settings);
   Task<Status> supervise_compute();
+  Task<> hand_over_sessions();
   Status follow_primary_limits();
 
   Context& context_;

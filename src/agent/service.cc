@@ -114,8 +114,7 @@ Task<> AgentService::stop() {
   for (const auto& [timeline, supervisor] : supervisors_) {
     spawn(context_->node.executor, stop_tenant(supervisor, cause));
   }
-  const auto has_primary = [](const auto& entry) { return entry.second->get_primary() != nullptr; };
-  co_await poll_until([&] { return std::ranges::none_of(supervisors_, has_primary); }, kHandoverTimeout);
+  co_await poll_until([&] { return list_computes(TimelineId()).computes().empty(); }, kHandoverTimeout);
   for (const auto& [timeline, supervisor] : supervisors_) supervisor->shut_down(cause);
 
   co_await poll_until(ProcessReaper::is_idle, kExitTimeout);
@@ -128,6 +127,7 @@ Task<> AgentService::stop_tenant(SupervisorPtr supervisor, Status cause) {
     co_await hand_over_primary(&context_->node, std::move(primary), std::string(cause.message()),
                                consensus::kForcedDrain);
   }
+  co_await supervisor->retire_replicas();
   supervisor->shut_down(cause);
 }
 

@@ -71,6 +71,10 @@ void TenantSupervisor::shut_down(const Status& cause) {
   changed_.notify_all();
 }
 
+Task<> TenantSupervisor::retire_replicas() {
+  for (const auto& replica : std::vector(replicas_)) co_await Replica::retire(replica);
+}
+
 void TenantSupervisor::handle_view_change() {
   if (!shutdown_cause_.ok()) return;
   for (const auto& [keeper_id, state] : get_view().get_states()) {
@@ -294,7 +298,8 @@ void TenantSupervisor::request_restart(Term term) {
 void TenantSupervisor::update_replicas() {
   const auto replica_count =
       static_cast<size_t>(std::ranges::count(tenant_->replica_agents(), context_.node.get_id()));
-  for (; replicas_.size() > replica_count; replicas_.pop_back()) replicas_.back()->stop();
+  for (; replicas_.size() > replica_count; replicas_.pop_back())
+    spawn(context_.node.executor, Replica::retire(replicas_.back()));
   for (const auto& replica : replicas_) replica->update_tenant(tenant_);
   while (replicas_.size() < replica_count)
     replicas_.emplace_back(std::make_shared<Replica>(context_, tenant_))->start();

@@ -21,6 +21,7 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   void update_tenant(catalog::TenantPtr tenant);
   /// Kills all computes and stops watching the log, for good.
   void shut_down(const Status& cause);
+  Task<> retire_replicas();
   void handle_view_change();
   static Task<> handle_degradation_report(std::shared_ptr<TenantSupervisor> self,
                                           proto::DegradationReport report);

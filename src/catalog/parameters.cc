@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kMaxNameLength = 127;
 constexpr size_t kMaxValueLength = 4096;
+constexpr int kMinConnectionCount = 5;
 constexpr const char* kPreloadParameter = "shared_preload_libraries";
 
 struct Refusal {
@@ -140,6 +141,10 @@ Status check_parameter(std::string_view name, std::string_view value) {
     if (fixed->second == value) return OkStatus();
     return make_refusal(name, fmt::format("Baton requires the value \"{}\"", fixed->second));
   }
+  if (lower_name == "max_connections" &&
+      std::strtod(std::string(value).c_str(), nullptr) < kMinConnectionCount)
+    return make_refusal(
+        name, fmt::format("the minimum is {}, which leaves one backend to clients", kMinConnectionCount));
   for (const Refusal& refusal : kRefusals) {
     if (matches_pattern(lower_name, refusal.pattern)) return make_refusal(name, refusal.reason);
   }

@@ -93,11 +93,12 @@ std::span<Extent> list_hot_pages() {
   for (int index = 0; index < NBuffers; ++index) {
     BufferDesc* buffer = GetBufferDescriptor(index);
     const uint32_t state = pg_atomic_read_u32(&buffer->state);
-    if ((state & BM_PERMANENT) == 0 || BUF_STATE_GET_USAGECOUNT(state) < kMinUsageCount) continue;
+    if ((state & BM_PERMANENT) == 0) continue;
     BufferTag tag = buffer->tag;
     if (tag.dbOid == InvalidOid) continue;
     const uint32_t hash = BufTableHashCode(&tag);
     const uint32_t previous_hash = std::exchange(previous_hashes[index], hash);
+    if (BUF_STATE_GET_USAGECOUNT(state) < kMinUsageCount) continue;
     // Running backends cache the catalogs, but the next primary's new ones read them again.
     const bool is_reused = tag.relNumber < FirstNormalObjectId ||
                            (previous_hash == hash && BUF_STATE_GET_USAGECOUNT(state) > kAgedUsageCount);

@@ -45,7 +45,30 @@ std::string make_placeholder_control_file() {
 }  // namespace
 
 Status write_placeholder_files(const std::filesystem::path& data_directory) {
-  for (const char* name : {"global", "pg_dynshmem", "pg_notify"}) {
+  // The postmaster needs the first three. Creating the others now shortens the extraction during a swap.
+  for (const char* name : {"global",
+                           "pg_dynshmem",
+                           "pg_notify",
+                           "base",
+                           "pg_commit_ts",
+                           "pg_logical",
+                           "pg_logical/mappings",
+                           "pg_logical/snapshots",
+                           "pg_multixact",
+                           "pg_multixact/members",
+                           "pg_multixact/offsets",
+                           "pg_replslot",
+                           "pg_serial",
+                           "pg_snapshots",
+                           "pg_stat",
+                           "pg_stat_tmp",
+                           "pg_subtrans",
+                           "pg_tblspc",
+                           "pg_twophase",
+                           "pg_wal",
+                           "pg_wal/archive_status",
+                           "pg_wal/summaries",
+                           "pg_xact"}) {
     if (mkdir((data_directory / name).c_str(), S_IRWXU) != 0) {
       return make_errno_error(errno, "cannot create " + (data_directory / name).string());
     }

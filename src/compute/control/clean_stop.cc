@@ -8,6 +8,7 @@
 #include "common/ids.h"
 #include "compute/control/sequence_values.h"
 #include "compute/control/unlogged_pages.h"
+#include "compute/gateway/pooled_backend.h"
 #include "compute/shared_memory.h"
 #include "protocol/compute_control.pb.h"
 #include "wal/baton_records.h"
@@ -53,6 +54,8 @@ void hold_commit(XactEvent event, void* /*argument*/) {
 
 bool absorb_stop_barrier() {
   if (!can_modify_tenant() || IsInitProcessingMode()) return true;
+  // A drained backend has no session, so its termination is not worth a message.
+  if (gateway::is_pooled_backend()) log_min_messages = PANIC;
   // The exit reports the statistics and absorbs the barrier.
   ProcDiePending = InterruptPending = true;
   SetLatch(MyLatch);

@@ -146,7 +146,6 @@ std::string run_command(proto::ControlCommand command) {
 
 [[noreturn]] void run_control_session(const Port* port) {
   ClientAuthInProgress = false;
-  SetConfigOption("transaction_timeout", "0", PGC_USERSET, PGC_S_OVERRIDE);
   SetConfigOption("default_transaction_isolation", "read committed", PGC_USERSET, PGC_S_OVERRIDE);
   set_ps_display("control");
   MemoryContext context = AllocSetContextCreateInternal(TopMemoryContext, "control", ALLOCSET_SMALL_SIZES);
@@ -171,9 +170,10 @@ void init_control_sessions() {
 }
 
 void admit_agent(Port* port, std::string_view control_password) {
+  // The start-up options take effect only at the end of the login's transaction.
+  SetConfigOption("transaction_timeout", "0", PGC_USERSET, PGC_S_CLIENT);
   if (control_password.empty()) {
     IsPrivilegedSession = true;
-    // The start-up options take effect only after the login has waited for its catalog locks.
     SetConfigOption("lock_timeout", "1s", PGC_USERSET, PGC_S_CLIENT);
     return;
   }

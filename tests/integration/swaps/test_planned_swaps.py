@@ -52,6 +52,18 @@ def test_long_transaction_delays_only_the_swap_until_it_is_rolled_back(cluster):
     assert load.errors == []
 
 
+def test_slow_autocommit_write_is_applied_once(cluster):
+    cluster.query("CREATE TABLE item (term bigint)")
+    # It outlasts the drain in the first term only.
+    statement = "INSERT INTO item SELECT baton.get_term() FROM pg_sleep(CASE baton.get_term() WHEN 1 THEN 60 END)"
+    with ThreadPoolExecutor() as pool:
+        write = pool.submit(cluster.query, statement)
+        wait_until(lambda: cluster.query("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'"), "the write")
+        cluster.swap()
+        write.result()
+    assert cluster.query("TABLE item") == [(2,)]
+
+
 def test_drain_waits_for_a_session_that_cannot_move(cluster):
     tenant = cluster.wait_for_primary()
     with cluster.connect() as connection, ThreadPoolExecutor() as pool:
@@ -61,3 +73,13 @@ def test_drain_waits_for_a_session_that_cannot_move(cluster):
         assert connection.execute("SELECT pg_advisory_unlock(1)").fetchall() == [(True,)]
         drain.result()
         assert connection.execute("SELECT baton.get_term()").fetchall() == [(tenant["term"] + 1,)]
+
+
+def test_replica_restarts_after_its_open_transaction(cluster):
+    cluster.create_tenant("replicated", "--replicas=1")
+    with cluster.connect("replicated", replica=True) as connection, ThreadPoolExecutor() as pool:
+        connection.execute("BEGIN; SELECT 1")
+        change = pool.submit(cluster.run, "tenant", "set", "replicated", "shared_buffers=40MB")
+        connection.execute("SELECT pg_sleep(3); COMMIT")
+        change.result()
+        assert connection.execute("SHOW shared_buffers").fetchall() == [("40MB",)]

@@ -39,6 +39,16 @@ def test_parameter_that_the_machine_cannot_provide_is_refused(shared_cluster):
     assert cluster.query("SHOW huge_pages", name="huge") == [("try",)]
 
 
+@pytest.mark.parametrize("setting", ["max_files_per_process=64", "max_connections=4"])
+def test_setting_that_fails_after_the_trial_does_not_stay(shared_cluster, setting):
+    name = setting.split("=")[0]
+    shared_cluster.create_tenant(name)
+    expected = shared_cluster.query(f"SHOW {name}", name=name)
+    assert shared_cluster.run("tenant", "set", name, setting, check=False).returncode == 1
+    assert f'"{name}":' not in shared_cluster.run("tenant", "list", "--json").stdout
+    assert shared_cluster.query(f"SHOW {name}", name=name) == expected
+
+
 def test_set_returns_once_the_change_is_in_effect(shared_cluster):
     cluster = shared_cluster
     cluster.create_tenant("prompt", "--replicas=1")
@@ -58,8 +68,9 @@ def test_computes_use_the_previous_settings_when_the_current_ones_stop_working(s
     library.symlink_to((BUILD_DIRECTORY / "postgres/lib/auto_explain.so").resolve())
     cluster.create_tenant("reverted", "--replicas=1", settings={"shared_buffers": "24MB"})
     cluster.run("tenant", "set", "reverted", f"shared_preload_libraries={library}", "work_mem=21MB")
+    (replica,) = wait_until(lambda: cluster.get_tenant("reverted")["replicas"], "the restarted replica")
     library.unlink()
-    cluster.kill_node(cluster.get_tenant("reverted")["replicas"][0]["agent"])
+    cluster.kill_node(replica["agent"])
     crash_primary(cluster, "reverted")
     statement = "SELECT current_setting('shared_buffers'), current_setting('work_mem')"
     for replica in (False, True):

@@ -274,12 +274,10 @@ def test_proposer_without_cpu_time_causes_no_swap(cluster):
     spin = "DO $$ BEGIN WHILE clock_timestamp() < statement_timestamp() + '4 s' LOOP END LOOP; END $$"
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(8) as pool:
         connections = [stack.enter_context(cluster.connect()) for _ in range(8)]
-        pids = [connection.execute("SELECT pg_backend_pid()").fetchone()[0] for connection in connections]
-        for pid in [proposer.pid, *pids]:
-            os.sched_setaffinity(pid, {sorted(cpus)[os.getpid() % len(cpus)]})
+        for process in list_process_tree(tenant["primary"]["pid"]):
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(process.pid, {sorted(cpus)[os.getpid() % len(cpus)]})
         os.sched_setscheduler(proposer.pid, os.SCHED_IDLE, os.sched_param(0))
-        for pid in pids:
-            os.sched_setscheduler(pid, os.SCHED_BATCH, os.sched_param(0))
         list(pool.map(lambda connection: connection.execute(spin), connections))
     assert cluster.query("SELECT baton.get_term()") == [(tenant["term"],)]
 
