@@ -32,6 +32,7 @@ size_t unread_message_bytes = 0;
 
 void wait_until(absl::FunctionRef<bool()> is_ready, uint32_t wait_event, void (*process_interrupts)(bool)) {
   while (!is_ready()) {
+    wake_queued_backends();
     ResetLatch(MyLatch);
     process_interrupts(/*blocked=*/true);
     own_backend->is_sleeping = true;

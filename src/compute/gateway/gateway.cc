@@ -37,7 +37,7 @@ std::span<const epoll_event> Gateway::wait_for_events() {
   Duration timeout = std::max(wake_time_ - Clock::now(), Duration());
   if (is_polling) {
     // New requests would only queue, so the wait lets requests and replies accumulate to larger batches.
-    wait_for_poll_interval(Scheduler::kWakeDelay);
+    wait_for_poll_interval(Scheduler::kPollInterval);
   }
   if (is_polling || sessions_.has_backend_events() || ShutdownRequestPending) timeout = {};
   const std::span<const epoll_event> events = poller_.wait_for_events(timeout);
@@ -64,6 +64,7 @@ void Gateway::run_iteration() {
   if (drain_) advance_drain();
   wake_time_ = sessions_.get_scheduler().dispatch_sessions(now_);
   if (drain_) wake_by(now_ + kRecheckInterval);
+  if (BackendTable::flush_wakeups()) wake_by(now_ + Scheduler::kPollInterval);
   flush_links();
 }
 
@@ -82,7 +83,7 @@ void Gateway::accept_link(FileDescriptor socket) {
   sockaddr_storage address{};
   socklen_t address_bytes = sizeof(address);
   if (getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &address_bytes) != 0) return;
-  sessions_.set_postmaster_address(address);
+  sessions_.get_backends().set_postmaster_address(address);
   reload_spec();
   auto connection = link::Connection::accept(std::move(socket),
                                              {get_spec().proxy_token(), get_spec().second_proxy_token()});

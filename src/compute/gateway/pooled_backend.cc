@@ -37,7 +37,7 @@ int transaction_count = 0;
 /// An error in an interrupt handler can unwind that wait, which must then continue.
 bool is_awaiting_command = false;
 
-RunQueue& get_run_queue() { return shared_state.pools[own_backend->pool_index].run_queue; }
+IndexQueue& get_run_queue() { return shared_state.pools[own_backend->pool_index].run_queue; }
 
 bool is_request_canceled(const SessionSlot& session) {
   return session.task == SessionTask::kServe && session.canceled_request_number == session.request_number;

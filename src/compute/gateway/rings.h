@@ -61,12 +61,14 @@ class ByteRing {
   char bytes_[kCapacityBytes];
 };
 
-/// A queue of session indexes with one writer and any number of readers.
-class RunQueue {
+/// A queue of indexes with one writer and any number of readers.
+class IndexQueue {
  public:
   static constexpr size_t kCapacity = 512;
 
   [[nodiscard]] uint64_t get_pop_count() const { return pop_count_.load(); }
+  /// For the writer.
+  [[nodiscard]] size_t get_size() const { return push_count_.load() - pop_count_.load(); }
   [[nodiscard]] bool is_empty() const { return pop_count_.load() == push_count_.load(); }
 
   /// The queue must have fewer than kCapacity entries.

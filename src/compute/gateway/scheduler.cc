@@ -3,9 +3,6 @@
 namespace baton::compute::gateway {
 namespace {
 
-/// Once a quarter of the cores are in use, a woken backend is expected to serve this many sessions.
-constexpr size_t kSessionsPerWakeup = 3;
-
 Name make_name(std::string_view text) {
   Name name = {};
   text.copy(name.data(), name.size() - 1);
@@ -107,7 +104,7 @@ void Scheduler::remove_claimed_sessions(Pool& pool) {
 
 void Scheduler::publish_sessions(Pool& pool) {
   remove_claimed_sessions(pool);
-  while (pool.published_count < std::min(pool.queue.size(), RunQueue::kCapacity)) {
+  while (pool.published_count < std::min(pool.queue.size(), IndexQueue::kCapacity)) {
     const uint32_t index = pool.queue[pool.published_count++].index;
     is_withdrawn_[index] = false;
     state_.pools[pool.index].run_queue.push_index(index);
@@ -115,7 +112,7 @@ void Scheduler::publish_sessions(Pool& pool) {
 }
 
 void Scheduler::withdraw_sessions(Pool& pool) {
-  RunQueue& run_queue = state_.pools[pool.index].run_queue;
+  IndexQueue& run_queue = state_.pools[pool.index].run_queue;
   auto next_session = pool.queue.begin();
   auto withdrawn_end = pool.queue.begin();
   // Backends claim the sessions that this loop skips.
@@ -177,10 +174,7 @@ TimePoint Scheduler::adjust_backends(Pool& pool, TimePoint now) {
   Load load = measure_load(pool, now);
   const Duration wait_time = now - pool.queue.front().enqueue_time;
   const auto needs_backend = [&](size_t pending_count) {
-    const size_t active_count = load.running_count + pending_count;
-    const bool should_batch = wait_time < kWakeDelay && 4 * active_count > limits_.core_count;
-    return active_count < limits_.core_count &&
-           pool.queue.size() >= (should_batch ? kSessionsPerWakeup : 1) * (pending_count + 1);
+    return load.running_count + pending_count < limits_.core_count && pending_count < pool.queue.size();
   };
   for (; !pool.idle_backend_indexes.empty() && needs_backend(load.waking_count); ++load.waking_count) {
     const uint32_t index = pool.idle_backend_indexes.back();
@@ -198,7 +192,7 @@ TimePoint Scheduler::adjust_backends(Pool& pool, TimePoint now) {
   is_saturated_ |= load.running_count > 0 && pool.queue.size() >= 2 * limits_.core_count;
   if (load.waking_count >= pool.queue.size()) return now + kLongRequestTime;
   // Backends do not report that they block, so the load is sampled. A stalled pool is sampled less often.
-  return now + (load.running_count > 0 ? kWakeDelay : std::clamp<Duration>(wait_time / 4, 1ms, 20ms));
+  return now + (load.running_count > 0 ? kPollInterval : std::clamp<Duration>(wait_time / 4, 1ms, 20ms));
 }
 
 bool Scheduler::start_backend(Pool& pool, TimePoint now) {

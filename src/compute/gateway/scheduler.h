@@ -42,8 +42,8 @@ class Scheduler {
     size_t max_backend_count = 0;
   };
 
-  /// After this wait, each queued session gets an idle backend of its own.
-  static constexpr Duration kWakeDelay = 150us;
+  /// How often the load of a pool with queued sessions is sampled.
+  static constexpr Duration kPollInterval = 150us;
   /// After this wait, a pool that has a running backend starts more.
   static constexpr Duration kStartDelay = 500us;
   static constexpr Duration kLongRequestTime = 20ms;

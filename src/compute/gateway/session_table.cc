@@ -2,14 +2,14 @@
 
 #include <arpa/inet.h>
 
+#include <functional>
+
 #include "common/bytes.h"
-#include "compute/gateway/connection_routing.h"
 
 #include "compute/postgres_api.h"
 
 extern "C" {
 #include "catalog/pg_authid_d.h"
-#include "storage/proc.h"
 }
 
 namespace baton::compute::gateway {
@@ -47,7 +47,9 @@ void send_session_end(Origin origin, uint64_t session_key, bool is_login, std::s
 }  // namespace
 
 SessionTable::SessionTable(Poller& poller, Scheduler::Limits limits)
-    : poller_(poller), scheduler_(*this, shared_state, limits), backends_(limits.max_backend_count) {}
+    : backends_(poller),
+      scheduler_(*this, shared_state, limits),
+      sessions_by_backend_(limits.max_backend_count) {}
 
 Status SessionTable::handle_message(Origin origin, const link::Message& message) {
   if (message.type == MessageType::kOpenSession) return open_session(origin, message);
@@ -77,7 +79,7 @@ Status SessionTable::handle_message(Origin origin, const link::Message& message)
       ASSIGN_OR_RETURN(const uint64_t credit_bytes, link::parse_number(message.body));
       slot.send_limit_bytes += credit_bytes;
       // An idle listener may be waiting to send a notification.
-      if (session.backend_index) wake_backend(shared_state.backends[*session.backend_index]);
+      if (session.backend_index) BackendTable::request_wakeup(*session.backend_index);
       break;
     }
     case MessageType::kCloseSession:
@@ -204,7 +206,7 @@ void SessionTable::return_credit(Session& session, size_t size_bytes) {
 void SessionTable::schedule_session(Session& session) {
   if (!session.backlog.empty()) write_backlog(session);
   if (session.phase != Phase::kIdle) {
-    if (session.backend_index) wake_backend(shared_state.backends[*session.backend_index]);
+    if (session.backend_index) BackendTable::request_wakeup(*session.backend_index);
     session.is_wakeup_pending = !session.backend_index;
     return;
   }
@@ -233,8 +235,7 @@ void SessionTable::resume_pinned_session(Session& session) {
 }
 
 void SessionTable::interrupt_backend(Session& session) {
-  const pid_t pid = session.backend_index ? shared_state.backends[*session.backend_index].pid : 0;
-  if (pid != 0) kill(pid, SIGUSR2);
+  if (session.backend_index) BackendTable::interrupt_backend(*session.backend_index);
   session.is_interrupt_pending = session.phase == Phase::kQueued;
 }
 
@@ -331,13 +332,13 @@ void SessionTable::set_paused(bool is_paused) {
   scheduler_.set_paused(is_paused);
   if (is_paused) return;
   for (const uint32_t index : scheduler_.get_backend_indexes()) {
-    if (Session* session = backends_[index].session) schedule_session(*session);
+    if (Session* session = sessions_by_backend_[index]) schedule_session(*session);
   }
 }
 
 void SessionTable::flush_notifications() {
   for (const uint32_t index : scheduler_.get_backend_indexes()) {
-    Session* session = backends_[index].session;
+    Session* session = sessions_by_backend_[index];
     if (session != nullptr && session->phase == Phase::kIdle && session->pin == Pin::kMovableAtHandover &&
         session->origin.connection != nullptr) {
       resume_pinned_session(*session);
@@ -345,45 +346,9 @@ void SessionTable::flush_notifications() {
   }
 }
 
-bool SessionTable::start_backend(uint32_t backend_index) {
-  BackendSlot& slot = shared_state.backends[backend_index];
-  slot.command = Command::kNone;
-  slot.is_sleeping = slot.is_event_ring_full = false;
-  slot.events.reset_positions();
-  StatusOr<FileDescriptor> connection = start_backend_process(postmaster_address_, backend_index);
-  if (!connection.ok()) {
-    ereport(LOG,
-            errmsg("cannot start a pooled backend: %s", std::string(connection.status().message()).c_str()));
-    return false;
-  }
-  poller_.add_descriptor(connection->get(), {Poller::Kind::kBackend, backend_index}, EPOLLRDHUP);
-  backends_[backend_index].connection = *std::move(connection);
-  return true;
-}
-
-void SessionTable::send_command(uint32_t backend_index, Command command) {
-  BackendSlot& slot = shared_state.backends[backend_index];
-  if (command == Command::kYield) {
-    Command no_command = Command::kNone;
-    slot.command.compare_exchange_strong(no_command, command);
-    return;
-  }
-  slot.command = command;
-  wake_backend(slot);
-}
-
-bool SessionTable::is_backend_blocked(uint32_t backend_index) {
-  const BackendSlot& slot = shared_state.backends[backend_index];
-  if (slot.is_sleeping) return true;
-  const uint32_t wait_event = std::atomic_ref(GetPGProcByNumber(slot.process_number)->wait_event_info).load();
-  // More backends would only add to the contention for a lightweight lock. A client's input has arrived.
-  return wait_event != 0 && (wait_event & 0xFF000000) != PG_WAIT_LWLOCK &&
-         wait_event != WAIT_EVENT_CLIENT_READ;
-}
-
 bool SessionTable::has_backend_events() const {
   return std::ranges::any_of(scheduler_.get_backend_indexes(), [&](uint32_t index) {
-    const Session* session = backends_[index].session;
+    const Session* session = sessions_by_backend_[index];
     return shared_state.backends[index].events.get_size() > 0 ||
            (session != nullptr && !session->backlog.empty() &&
             shared_state.sessions[session->index].input.is_half_empty());
@@ -392,51 +357,29 @@ bool SessionTable::has_backend_events() const {
 
 void SessionTable::read_backend_events() {
   for (const uint32_t index : scheduler_.get_backend_indexes()) {
-    read_events(index);
-    Session* session = backends_[index].session;
+    backends_.read_events(index, std::bind_front(&SessionTable::handle_event, this, index));
+    Session* session = sessions_by_backend_[index];
     if (session != nullptr && !session->backlog.empty()) schedule_session(*session);
   }
 }
 
-void SessionTable::read_events(uint32_t backend_index) {
-  BackendSlot& slot = shared_state.backends[backend_index];
-  const size_t size_bytes = slot.events.get_size();
-  if (size_bytes == 0) return;
-  std::string& events = backends_[backend_index].events;
-  events.resize(events.size() + size_bytes);
-  slot.events.read_bytes(std::span(events).last(size_bytes));
-  if (slot.is_event_ring_full) wake_backend(slot);
-
-  std::string_view rest = events;
-  while (rest.size() >= sizeof(EventHeader)) {
-    const auto header = load_value<EventHeader>(rest.data());
-    if (rest.size() - sizeof(header) < header.body_bytes) break;
-    handle_event(backend_index, header, rest.substr(sizeof(header), header.body_bytes));
-    rest.remove_prefix(sizeof(header) + header.body_bytes);
-  }
-  events.erase(0, events.size() - rest.size());
-}
-
 void SessionTable::handle_event(uint32_t backend_index, const EventHeader& header, std::string_view body) {
-  Backend& backend = backends_[backend_index];
-  Session* session = backend.session;
+  Session* session = sessions_by_backend_[backend_index];
   switch (header.kind) {
     case EventKind::kStarted:
       return scheduler_.handle_progress(backend_index, now_);
     case EventKind::kIdle:
       return scheduler_.handle_idle(backend_index, now_);
     case EventKind::kFailed:
-      backend.error_response = body;
       return;
     case EventKind::kClaimed: {
-      session = backend.session = sessions_[header.argument].get();
+      session = sessions_by_backend_[backend_index] = sessions_[header.argument].get();
       session->backend_index = backend_index;
       session->phase = Phase::kActive;
       session->transaction_start_time = now_;
       if (std::exchange(session->is_interrupt_pending, false)) interrupt_backend(*session);
       // Input or credit that arrived since the claim has woken no backend.
-      if (std::exchange(session->is_wakeup_pending, false))
-        wake_backend(shared_state.backends[backend_index]);
+      if (std::exchange(session->is_wakeup_pending, false)) BackendTable::request_wakeup(backend_index);
       return scheduler_.handle_progress(backend_index, now_);
     }
     case EventKind::kOutput:
@@ -448,7 +391,7 @@ void SessionTable::handle_event(uint32_t backend_index, const EventHeader& heade
       session->pin = static_cast<Pin>(header.argument);
       if (session->pin == Pin::kNone) {
         session->backend_index.reset();
-        backend.session = nullptr;
+        sessions_by_backend_[backend_index] = nullptr;
       }
       if (session->backlog.empty()) session->backlog.shrink_to_fit();
       return session->is_login ? destroy_session(*session) : schedule_session(*session);
@@ -456,20 +399,16 @@ void SessionTable::handle_event(uint32_t backend_index, const EventHeader& heade
 }
 
 void SessionTable::handle_backend_exit(uint32_t backend_index) {
-  shared_state.backends[backend_index].is_sleeping = false;
-  shared_state.backends[backend_index].pid = 0;
-  read_events(backend_index);
-  const Backend backend = std::exchange(backends_[backend_index], {});
-  if (backend.session != nullptr) {
-    report_session_end(*backend.session, backend.session->is_login ? backend.error_response : "");
-    destroy_session(*backend.session);
+  const std::string error = backends_.remove_backend(
+      backend_index, std::bind_front(&SessionTable::handle_event, this, backend_index));
+  if (Session* session = std::exchange(sessions_by_backend_[backend_index], nullptr)) {
+    report_session_end(*session, session->is_login ? error : "");
+    destroy_session(*session);
   }
-  const auto has_sqlstate = [&](std::string_view field) {
-    return backend.error_response.find(field) != std::string::npos;
-  };
   // The connection limit, and a SIGTERM that removes unused backends from a database, are temporary.
-  const bool is_temporary = has_sqlstate("\0C53300\0"sv) || has_sqlstate("\0C57P01\0"sv);
-  scheduler_.handle_exit(backend_index, is_temporary ? "" : backend.error_response, now_);
+  const bool is_temporary =
+      error.find("\0C53300\0"sv) != std::string::npos || error.find("\0C57P01\0"sv) != std::string::npos;
+  scheduler_.handle_exit(backend_index, is_temporary ? "" : error, now_);
 }
 
 }  // namespace baton::compute::gateway

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "compute/gateway/poller.h"
+#include "compute/gateway/backend_table.h"
 #include "compute/gateway/scheduler.h"
 #include "link/connection.h"
 
@@ -18,7 +18,7 @@ struct Origin {
   uint64_t link_id = 0;
 };
 
-/// Owns the sessions and the pooled backends, and moves bytes between them and the links.
+/// Owns the sessions, and moves their bytes between the links and the pooled backends.
 class SessionTable final : Scheduler::Host {
  public:
   struct Activity {
@@ -28,10 +28,10 @@ class SessionTable final : Scheduler::Host {
 
   SessionTable(Poller& poller, Scheduler::Limits limits);
 
+  BackendTable& get_backends() { return backends_; }
   Scheduler& get_scheduler() { return scheduler_; }
   /// Sets the time of the following calls.
   void set_time(TimePoint now) { now_ = now; }
-  void set_postmaster_address(const sockaddr_storage& address) { postmaster_address_ = address; }
 
   /// Handles a message that concerns one session. An error means that the message is invalid.
   Status handle_message(Origin origin, const link::Message& message);
@@ -82,17 +82,13 @@ class SessionTable final : Scheduler::Host {
     int64_t owed_credit_bytes = 0;
   };
 
-  struct Backend {
-    FileDescriptor connection;
-    /// The beginning of an event that has not been written completely.
-    std::string events;
-    Session* session = nullptr;
-    std::string error_response;
-  };
-
-  bool start_backend(uint32_t backend_index) override;
-  void send_command(uint32_t backend_index, Command command) override;
-  bool is_backend_blocked(uint32_t backend_index) override;
+  bool start_backend(uint32_t backend_index) override { return backends_.start_backend(backend_index); }
+  void send_command(uint32_t backend_index, Command command) override {
+    BackendTable::send_command(backend_index, command);
+  }
+  bool is_backend_blocked(uint32_t backend_index) override {
+    return BackendTable::is_backend_blocked(backend_index);
+  }
   void reject_session(uint32_t session_index, std::string_view error_response) override;
 
   Status open_session(Origin origin, const link::Message& message);
@@ -111,17 +107,15 @@ class SessionTable final : Scheduler::Host {
   void disconnect_session(Session& session);
   void destroy_session(Session& session);
 
-  void read_events(uint32_t backend_index);
   void handle_event(uint32_t backend_index, const EventHeader& header, std::string_view body);
 
-  Poller& poller_;
+  BackendTable backends_;
   Scheduler scheduler_;
   std::vector<std::unique_ptr<Session>> sessions_;
   /// Omits logins, and sessions that have ended for their client.
   absl::flat_hash_map<uint64_t, Session*> sessions_by_key_;
   IndexAllocator session_allocator_;
-  std::vector<Backend> backends_;
-  sockaddr_storage postmaster_address_{};
+  std::vector<Session*> sessions_by_backend_;
   TimePoint now_;
   uint64_t opened_session_count_ = 0;
   bool is_paused_ = false;

@@ -16,6 +16,8 @@ extern "C" {
 namespace baton::compute::gateway {
 namespace {
 
+constexpr int kWakeFanOut = 2;
+
 template <class Slot>
 std::span<Slot> map_slots(size_t count) {
   void* memory = mmap(nullptr, count * sizeof(Slot), PROT_READ | PROT_WRITE,
@@ -66,16 +68,23 @@ void wait_for_poll_interval(Duration timeout) {
 // The futex is the latch's own flag. Signal handlers set that too, so no interrupt is missed, and a wake-up
 // takes two system calls instead of the latch's signal, epoll_wait and read.
 
-void wake_backend(BackendSlot& backend) {
-  if (!backend.is_sleeping.load() || !backend.is_sleeping.exchange(false)) return;
-  Latch* latch = &GetPGProcByNumber(backend.process_number)->procLatch;
-  SetLatch(latch);
-  wake_futex(&latch->is_set);
+void wake_queued_backends() {
+  for (int woken_count = 0; woken_count < kWakeFanOut;) {
+    const std::optional<uint32_t> index = shared_state.gateway->wake_queue.pop_index();
+    if (!index) return;
+    BackendSlot& backend = shared_state.backends[*index];
+    if (!backend.is_sleeping.exchange(false)) continue;
+    Latch* latch = &GetPGProcByNumber(backend.process_number)->procLatch;
+    SetLatch(latch);
+    wake_futex(&latch->is_set);
+    ++woken_count;
+  }
 }
 
 void wait_for_wakeup() {
   // With a timeout, the kernel does not restart the call after the signal of the postmaster's death.
   wait_on_futex(&MyLatch->is_set, 0, 3600s);
+  wake_queued_backends();
   if (!PostmasterIsAlive()) proc_exit(1);
 }
 

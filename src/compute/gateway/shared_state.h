@@ -53,7 +53,7 @@ struct PoolSlot {
   Name database_name;
   Name role_name;
   uint32_t role_oid;
-  RunQueue run_queue;
+  IndexQueue run_queue;
 };
 
 enum class EventKind : uint8_t {
@@ -106,6 +106,8 @@ struct GatewaySlot {
   /// During a drain, a backend releases its session after each transaction.
   alignas(kCacheLineBytes) std::atomic<bool> is_dispatch_paused;
   std::atomic<bool> has_exited;
+  /// The backends to wake. A wake-up takes about 10 us in a virtual machine, so backends share that work.
+  IndexQueue wake_queue;
 };
 
 struct SharedState {
@@ -130,8 +132,9 @@ void wake_gateway(Urgency urgency);
 /// Blocks the gateway while its mode is kPolling, for at most `timeout`.
 void wait_for_poll_interval(Duration timeout);
 
-/// Ends wait_for_wakeup() in a backend that has set `is_sleeping`.
-void wake_backend(BackendSlot& backend);
+/// Ends wait_for_wakeup() in the first few sleeping backends of the wake queue. Each of them continues with
+/// the next ones.
+void wake_queued_backends();
 /// Blocks a backend until wake_backend() or a signal. The caller resets its latch, sets `is_sleeping` and
 /// checks its condition first.
 void wait_for_wakeup();

@@ -46,9 +46,6 @@ StatusOr<uint64_t> ParameterValidator::validate_settings(const proto::TenantReco
 
 StatusOr<uint64_t> ParameterValidator::check_parameters(catalog::Parameters parameters) {
   if (!has_data_directory_) RETURN_IF_ERROR(add_context(create_data_directory(), "cannot validate settings"));
-  // The extension opens its Unix socket while it loads, which would collide with other controllers'
-  // validations.
-  parameters["listen_addresses"] = "";
 
   // A library only warns about an invalid value, and -C would suppress that warning.
   const std::string libraries = parameters["shared_preload_libraries"] + "," + kSentinelLibrary;

@@ -47,8 +47,8 @@ def wait_for_event_count(connection, wait_event, expected_count):
 
 @pytest.fixture(scope="module")
 def small_tenant(shared_cluster):
-    # PostgreSQL reserves 3 connections for superusers.
-    shared_cluster.create_tenant("small", settings={"max_connections": BACKEND_LIMIT + 3, "baton.max_sessions": 30})
+    # Two connections are reserved for the agent.
+    shared_cluster.create_tenant("small", settings={"max_connections": BACKEND_LIMIT + 2, "baton.max_sessions": 30})
     return "small"
 
 

@@ -1,0 +1,94 @@
+#include "compute/gateway/backend_table.h"
+
+#include "common/bytes.h"
+#include "compute/gateway/connection_routing.h"
+
+#include "compute/postgres_api.h"
+
+extern "C" {
+#include "storage/proc.h"
+}
+
+namespace baton::compute::gateway {
+
+bool BackendTable::start_backend(uint32_t backend_index) {
+  BackendSlot& slot = shared_state.backends[backend_index];
+  slot.command = Command::kNone;
+  slot.is_sleeping = slot.is_event_ring_full = false;
+  slot.events.reset_positions();
+  StatusOr<FileDescriptor> connection = start_backend_process(postmaster_address_, backend_index);
+  if (!connection.ok()) {
+    ereport(LOG,
+            errmsg("cannot start a pooled backend: %s", std::string(connection.status().message()).c_str()));
+    return false;
+  }
+  poller_.add_descriptor(connection->get(), {Poller::Kind::kBackend, backend_index}, EPOLLRDHUP);
+  backends_[backend_index].connection = *std::move(connection);
+  return true;
+}
+
+void BackendTable::send_command(uint32_t backend_index, Command command) {
+  BackendSlot& slot = shared_state.backends[backend_index];
+  if (command == Command::kYield) {
+    Command no_command = Command::kNone;
+    slot.command.compare_exchange_strong(no_command, command);
+    return;
+  }
+  slot.command = command;
+  request_wakeup(backend_index);
+}
+
+bool BackendTable::is_backend_blocked(uint32_t backend_index) {
+  const BackendSlot& slot = shared_state.backends[backend_index];
+  if (slot.is_sleeping) return true;
+  const uint32_t wait_event = std::atomic_ref(GetPGProcByNumber(slot.process_number)->wait_event_info).load();
+  // More backends would only add to the contention for a lightweight lock. A client's input has arrived.
+  return wait_event != 0 && (wait_event & 0xFF000000) != PG_WAIT_LWLOCK &&
+         wait_event != WAIT_EVENT_CLIENT_READ;
+}
+
+void BackendTable::read_events(uint32_t backend_index, EventHandler handle_event) {
+  BackendSlot& slot = shared_state.backends[backend_index];
+  const size_t size_bytes = slot.events.get_size();
+  if (size_bytes == 0) return;
+  std::string& events = backends_[backend_index].events;
+  events.resize(events.size() + size_bytes);
+  slot.events.read_bytes(std::span(events).last(size_bytes));
+  if (slot.is_event_ring_full) request_wakeup(backend_index);
+
+  std::string_view rest = events;
+  while (rest.size() >= sizeof(EventHeader)) {
+    const auto header = load_value<EventHeader>(rest.data());
+    if (rest.size() - sizeof(header) < header.body_bytes) break;
+    const std::string_view body = rest.substr(sizeof(header), header.body_bytes);
+    if (header.kind == EventKind::kFailed) backends_[backend_index].error_response = body;
+    handle_event(header, body);
+    rest.remove_prefix(sizeof(header) + header.body_bytes);
+  }
+  events.erase(0, events.size() - rest.size());
+}
+
+std::string BackendTable::remove_backend(uint32_t backend_index, EventHandler handle_event) {
+  shared_state.backends[backend_index].is_sleeping = false;
+  shared_state.backends[backend_index].pid = 0;
+  read_events(backend_index, handle_event);
+  return std::exchange(backends_[backend_index], {}).error_response;
+}
+
+void BackendTable::interrupt_backend(uint32_t backend_index) {
+  if (const pid_t pid = shared_state.backends[backend_index].pid; pid != 0) kill(pid, SIGUSR2);
+}
+
+void BackendTable::request_wakeup(uint32_t backend_index) {
+  if (!shared_state.backends[backend_index].is_sleeping) return;
+  IndexQueue& queue = shared_state.gateway->wake_queue;
+  while (queue.get_size() == IndexQueue::kCapacity) wake_queued_backends();
+  queue.push_index(backend_index);
+}
+
+bool BackendTable::flush_wakeups() {
+  wake_queued_backends();
+  return !shared_state.gateway->wake_queue.is_empty();
+}
+
+}  // namespace baton::compute::gateway
