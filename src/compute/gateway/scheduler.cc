@@ -78,7 +78,9 @@ void Scheduler::handle_exit(uint32_t backend_index, std::string_view start_error
   if (backend.state == BackendState::kExiting) --exiting_count_;
   if (backend.state != BackendState::kStarting) {
     next_start_time_ = now;
-  } else if (start_error.empty()) {
+  } else if (start_error.empty() || std::ranges::any_of(pool.backend_indexes, [&](uint32_t index) {
+               return backends_[index].state != BackendState::kStarting;
+             })) {
     next_start_time_ = now + kStartRetryDelay;
   } else {
     withdraw_sessions(pool);

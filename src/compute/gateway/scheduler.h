@@ -61,7 +61,8 @@ class Scheduler {
   /// Call it when a backend starts a request, or has started up.
   void handle_progress(uint32_t backend_index, TimePoint now);
   void handle_idle(uint32_t backend_index, TimePoint now);
-  /// `start_error` is the ErrorResponse of a start-up that must not be retried, or empty.
+  /// `start_error` is the ErrorResponse of a start-up that must not be retried, or empty. It ends the queued
+  /// sessions unless another backend can serve them.
   void handle_exit(uint32_t backend_index, std::string_view start_error, TimePoint now);
 
   /// While paused, no backend claims a session.

@@ -157,6 +157,15 @@ TEST_F(SchedulerTest, RetriesTemporaryStartFailureAndReportsPermanentOne) {
   EXPECT_THAT(rejections, ElementsAre(Pair(0, "the database does not exist")));
 }
 
+TEST_F(SchedulerTest, FailedGrowthEndsNoSession) {
+  enqueue_sessions(pool, 5);
+  scheduler.dispatch_sessions(now);
+  claim_session(0);
+  scheduler.handle_exit(1, "out of memory", now);
+  EXPECT_THAT(rejections, IsEmpty());
+  EXPECT_EQ(claim_session(0), 1);
+}
+
 TEST_F(SchedulerTest, PauseWithdrawsExactlyTheUnclaimedSessions) {
   enqueue_sessions(pool, 4);
   advance_time();

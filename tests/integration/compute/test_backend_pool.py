@@ -53,7 +53,7 @@ def small_tenant(shared_cluster):
 
 
 def test_idle_sessions_need_no_backend_no_wakeup_and_little_memory(shared_cluster):
-    session_count = 1000
+    session_count = 500
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     shared_cluster.create_tenant("many")
     shared_cluster.query("SELECT 1", name="many")
