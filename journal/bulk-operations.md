@@ -31,6 +31,13 @@ differing byte, which looked like a missing command id. Requests now hold each b
 | Set hint bits on all-visible pages as they arrive | `ANALYZE` would save under a fifth of its time (estimated from its profile) |
 | A readahead of 2 MB | No gain on loopback: 0.16 to 0.17 against 0.14 to 0.15 |
 
+## Scans across a network
+
+The readahead of 128 blocks limited a backend to 340 MB/s at a round trip of 3 ms (calculated), and a parallel scan drained its
+pipeline at each chunk of 512 blocks. The readahead is now 512 blocks, and a chunk is an eighth of the remaining table, from 512
+to 8,192 blocks. Requests keep the bounds of their blocks, because searching the queue took about 5% of a backend's samples.
+The gains of these changes have not been measured.
+
 ## What remains
 
 A scan after a restart uses as much CPU time in the page server as in the backends. Of the server's, 15% is LZ4, 20% copies and

@@ -58,6 +58,24 @@ I had expected the planner's order to be the executor's. But the plan was parall
 Guessing the next partitions from neighboring relation numbers would need no hook, but fails for partitions that were created
 days apart.
 
+## Results
+
+Seconds from a crash to the first write, on one machine that ran other work. The rows with a delay are from `bench/first-write`.
+
+| Tenant | Network | Before | After |
+| --- | --- | --- | --- |
+| Young | 3 ms | 0.40 to 0.42 | 0.23 to 0.25; 0.40 at a load average of 120 |
+| Young | 20 ms, 10% loss to and from agents | 5.8 to 6.9 | 1.8 to 2.7 |
+| Young | 20 ms, 10% loss of what any node sends | | 4.6, one run at a load average of 120 |
+| A prepared transaction 80 million ids old; 1,000 unlogged tables; 110 MB | 3 ms | | 0.50; 0.36; 0.42, one run each at a load average of 130 |
+| 10,000 partitions | 3 ms | | 0.24 to 0.33 |
+| 280 million multixact members | Loopback | No start | 0.13, one run |
+| 16 GiB; 256 GiB | Loopback | | 0.10 and 0.14; 0.13 and 0.12 |
+
+`bench/storage/large_tenant.py` loaded the 256 GiB in 127 s, on one page server. A swap took 0.14 s, a branch 0.38 s and a split
+0.06 s. `pg_amcheck --heapallindexed` then passed in 451 s, and the branch's rows had the right count and sum. The run used
+20 CPU minutes and 5.6 GB, with `deletion_delay=5s` and `reader_retention=256MB`.
+
 ## What still grows
 
 The archive has three entries per database and the state of each prepared transaction. At its start, PostgreSQL reads the status
