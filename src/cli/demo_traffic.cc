@@ -22,7 +22,7 @@ bool execute_statement(PGconn* connection, const std::string& statement) {
 StatusOr<size_t> count_stored_scans(const std::string& url, const std::vector<int64_t>& scan_ids) {
   ASSIGN_OR_RETURN(
       const std::string count,
-      run_query(url, "SELECT count(*) FROM scan_event JOIN unnest($1::bigint[]) AS id USING (id)",
+      run_query(url, "SELECT count(*) FROM public.scan_event JOIN unnest($1::bigint[]) AS id USING (id)",
                 {fmt::format("{{{}}}", fmt::join(scan_ids, ","))}));
   return std::stoull(count);
 }
@@ -31,10 +31,12 @@ StatusOr<size_t> count_stored_scans(const std::string& url, const std::vector<in
 
 Status DemoTraffic::start_couriers() {
   for (const std::string& statement : std::vector<std::string>{
-           "CREATE TABLE parcel (id int PRIMARY KEY, scan_count int NOT NULL, address text NOT NULL)",
-           "CREATE TABLE scan_event (id bigint PRIMARY KEY, parcel_id int NOT NULL, courier_id int NOT NULL)",
-           fmt::format("INSERT INTO parcel SELECT id, 0, md5(id::text) FROM generate_series(1, {}) AS id",
-                       kParcelCount)}) {
+           "CREATE TABLE public.parcel (id int PRIMARY KEY, scan_count int NOT NULL, address text NOT NULL)",
+           "CREATE TABLE public.scan_event (id bigint PRIMARY KEY, parcel_id int NOT NULL, courier_id int "
+           "NOT NULL)",
+           fmt::format(
+               "INSERT INTO public.parcel SELECT id, 0, md5(id::text) FROM generate_series(1, {}) AS id",
+               kParcelCount)}) {
     RETURN_IF_ERROR(run_query(url_, statement).status());
   }
   acknowledgement_time_ = Clock::now();
@@ -50,9 +52,10 @@ StatusOr<DemoTraffic::Verdict> DemoTraffic::verify_scans() {
   ASSIGN_OR_RETURN(verdict.committed_unknown_count, count_stored_scans(url_, unknown_ids_));
   ASSIGN_OR_RETURN(
       const std::string mismatch_count,
-      run_query(url_,
-                "SELECT count(*) FROM parcel LEFT JOIN (SELECT parcel_id, count(*) FROM scan_event "
-                "GROUP BY 1) AS scans ON parcel_id = id WHERE scan_count <> coalesce(scans.count, 0)"));
+      run_query(
+          url_,
+          "SELECT count(*) FROM public.parcel LEFT JOIN (SELECT parcel_id, count(*) FROM public.scan_event "
+          "GROUP BY 1) AS scans ON parcel_id = id WHERE scan_count <> coalesce(scans.count, 0)"));
   verdict.is_consistent = mismatch_count == "0";
   return verdict;
 }
