@@ -196,3 +196,7 @@ commit is durable. Two faults kill a primary behind a frozen proxy, and its succ
 As a control, the extended checker first ran against the previous request path. It reported `session.disconnected` ten
 times and no other rule. On the new path the scenario `sessions` passed at its first run. Its 11 errors `08007` all came
 from the workload's own calls of `pg_terminate_backend()`, and none from a fault.
+
+The scenario `races` then reported one `session.disconnected`, 0.3 s after a partition had ended. The partition had delayed the
+previous reply by 3.2 s, and the compute's log showed the workload's own `idle_in_transaction_session_timeout` of 2 s. The rule
+was wrong: it looked for a fault only after the previous reply, and now does so from the previous request's start.

@@ -362,7 +362,9 @@ def roll_back_cluster(injector):
     deployment.wait_until_repaired()
     time.sleep(3)
     injector.kill_nodes([node_id for node_id in node_ids if node_id not in copy_directories], wipe=True)
-    injector.kill_nodes(list(copy_directories))
+    # A killed keeper leaves its position in shared memory, and would notice the rollback.
+    injector.stop_nodes(deployment.list_node_ids("keeper"))
+    injector.kill_nodes(deployment.list_node_ids("etcd", "blob"))
     for node_id, copy_directory in copy_directories.items():
         injector.restore_disk(node_id, copy_directory)
 

@@ -63,6 +63,7 @@ def check_connections(history, transactions):
         for previous, request in zip(requests, requests[1:]):
             if not request.is_portable or request.error not in DISCONNECT_ERRORS:
                 continue
-            silence = dataclasses.replace(request, start=previous.end)
-            if silence.end - silence.start < WAIT_LIMIT_SECONDS and not get_overlap(silence, excuses):
+            # A fault that delays a reply lets the server's idle timeouts run out before the next request.
+            interval = dataclasses.replace(request, start=previous.start)
+            if request.end - previous.end < WAIT_LIMIT_SECONDS and not get_overlap(interval, excuses):
                 yield Violation("session.disconnected", request.describe())
