@@ -9,6 +9,7 @@
 #include "log_client/log_reader.h"
 #include "protocol/agent.pb.h"
 #include "protocol/controller.pb.h"
+#include "protocol/disaster_recovery.pb.h"
 
 namespace baton::cli {
 namespace {
@@ -28,6 +29,8 @@ struct Arguments {
   bool is_json = false;
   /// Whether a tenant that is already created, or already deleted, counts as success.
   bool is_repeatable = false;
+  bool is_undeletion = false;
+  bool purges_history = false;
   bool skips_start = false;
   bool rotates_passwords = false;
 };
@@ -96,7 +99,10 @@ Status set_branch_point(ClusterClient& cluster, const std::string& text,
     request.set_source_lsn(lsn->value);
     return OkStatus();
   }
-  ASSIGN_OR_RETURN(const auto source, cluster.find_tenant(request.source_name()));
+  proto::TenantRecord source;
+  if (!request.is_undeletion()) {
+    ASSIGN_OR_RETURN(source, cluster.find_tenant(request.source_name()));
+  }
   const StatusOr<int64_t> time_us = parse_time_us(cluster, source, text);
   RETURN_IF_ERROR(
       add_context(time_us.status(), fmt::format("cannot read --at {:?} as an LSN or a time", text)));
@@ -124,6 +130,7 @@ Status create_tenant(ClusterClient& cluster, const Arguments& arguments) {
   *request.mutable_options() = arguments.options;
   request.set_shard_count(arguments.shard_count);
   request.set_source_name(arguments.source_name);
+  request.set_is_undeletion(arguments.is_undeletion);
   request.set_keep_passwords(arguments.keeps_passwords);
   if (arguments.branch_point) RETURN_IF_ERROR(set_branch_point(cluster, *arguments.branch_point, request));
   auto tenant = cluster.call_role<proto::TenantRecord>("controller", request, kControllerTimeout);
@@ -134,6 +141,24 @@ Status create_tenant(ClusterClient& cluster, const Arguments& arguments) {
   RETURN_IF_ERROR(tenant.status());
   if (!arguments.skips_start) RETURN_IF_ERROR(wait_until_serving(cluster, *tenant));
   if (arguments.is_json) print_json(describe_record(*tenant));
+  return OkStatus();
+}
+
+Status restore_tenant(ClusterClient& cluster, const Arguments& arguments) {
+  proto::RestoreTenantRequest request;
+  request.mutable_point()->set_source_name(arguments.name);
+  if (arguments.branch_point)
+    RETURN_IF_ERROR(set_branch_point(cluster, *arguments.branch_point, *request.mutable_point()));
+  ASSIGN_OR_RETURN(const auto result,
+                   cluster.call_role<proto::TenantRecovery>("controller", request, kFlushTimeout));
+  if (!result.unconfirmed_nodes().empty())
+    fmt::print(stderr, "baton: these nodes have not confirmed the restore: {}\n",
+               fmt::join(result.unconfirmed_nodes(), ", "));
+  ASSIGN_OR_RETURN(const auto tenant, cluster.find_tenant(arguments.name));
+  RETURN_IF_ERROR(wait_until_serving(cluster, tenant));
+  const std::string start_lsn = to_string(Lsn(result.end_lsn()));
+  arguments.is_json ? print_json({{"name", tenant.name()}, {"start_lsn", start_lsn}})
+                    : fmt::print("{}: restored to {}\n", tenant.name(), start_lsn);
   return OkStatus();
 }
 
@@ -216,6 +241,8 @@ template <class Request>
 Status send_named_request(ClusterClient& cluster, const Arguments& arguments) {
   Request request;
   request.set_name(arguments.name);
+  if constexpr (std::is_same_v<Request, proto::DeleteTenantRequest>)
+    request.set_purges_history(arguments.purges_history);
   const Status status = cluster.call_role<proto::Empty>("controller", request, kFlushTimeout).status();
   if (!arguments.is_repeatable || !absl::IsNotFound(status)) RETURN_IF_ERROR(status);
   if (arguments.is_json) print_json({{"name", arguments.name}});
@@ -285,9 +312,22 @@ void add_tenant_commands(CLI::App& tenant, CommandLine& command_line) {
                 "Generate new passwords, which changes the URLs");
 
   add_command("list", "List tenants", list_tenants);
-  add_name(add_command("delete", "Delete a tenant and its history",
-                       send_named_request<proto::DeleteTenantRequest>))
-      ->add_flag("--if-exists", arguments->is_repeatable, "Succeed if the tenant does not exist");
+  CLI::App* deletion = add_name(add_command("delete", "Delete a tenant; its history stays for its retention",
+                                            send_named_request<proto::DeleteTenantRequest>));
+  deletion->add_flag("--if-exists", arguments->is_repeatable, "Succeed if the tenant does not exist");
+  deletion->add_flag("--purge", arguments->purges_history, "Delete every history of this name now");
+  CLI::App* undeletion =
+      add_name(add_command("undelete", "Recreate a deleted tenant with its data and URL", create_tenant));
+  undeletion->preparse_callback([arguments](size_t) { arguments->is_undeletion = true; });
+  undeletion->add_option("--at", arguments->branch_point, "An earlier point than the deletion")
+      ->type_name("TIME|LSN");
+  CLI::App* restore_point =
+      add_name(
+          add_command("restore", "Return a tenant to an earlier point, under the same URL", restore_tenant))
+          ->add_option_group("Point")
+          ->require_option(1);
+  restore_point->add_option("--at", arguments->branch_point, "The point to return to")->type_name("TIME|LSN");
+  restore_point->add_flag("--undo")->description("Return to the state before the latest restore");
   add_name(add_command("flush", "Wait until all commits are in object storage",
                        send_named_request<proto::FlushTenantRequest>));
   add_name(add_command("split", "Double the number of page server shards, online", split_tenant))

@@ -84,6 +84,7 @@ class ControllerService : public node::Service {
     add_operation(back_up_catalog_now);
     add_operation(restore_catalog);
     add_operation(recover_tenant);
+    add_operation(restore_tenant);
     console::add_console_routes(node);
     election_ = std::make_unique<LeaderElection>(*cluster_);
     repairer_ = std::make_unique<Repairer>(*cluster_, *election_, repair_options_);

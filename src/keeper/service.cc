@@ -177,8 +177,9 @@ class KeeperService : public node::Service {
 
   void apply_tenant_change(const catalog::TenantPtr& previous, const catalog::TenantPtr& current) {
     if (current != nullptr) return keeper_->handle_tenant(*current);
-    // The controller finishes a deletion without a keeper that it cannot reach.
-    if (previous->state() == proto::TenantRecord::DELETING &&
+    // The controller finishes a deletion without a keeper that it cannot reach. A retained history is
+    // uploaded first.
+    if (previous->state() == proto::TenantRecord::DELETING && !previous->has_history_end() &&
         keeper_->find_log(TimelineId(previous->timeline())) != nullptr) {
       proto::DeleteLogRequest request;
       request.set_timeline(previous->timeline());

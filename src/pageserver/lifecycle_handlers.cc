@@ -106,6 +106,8 @@ class LifecycleHandlers {
   /// Returns null for a tenant that starts from the template.
   Task<StatusOr<catalog::TenantPtr>> find_source(proto::CreateTimelineRequest request) {
     if (request.source_timeline() == 0) co_return nullptr;
+    if (request.has_retained_source())
+      co_return std::make_shared<proto::TenantRecord>(request.retained_source());
     co_return co_await registry_.get_tenant(
         TimelineId(request.source_timeline()),
         [](const proto::TenantRecord& tenant) { return tenant.state() == proto::TenantRecord::ACTIVE; });

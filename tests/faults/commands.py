@@ -57,4 +57,4 @@ class CommandRecorder:
             with connect_to_schema(url) as connection:
                 connection.execute("INSERT INTO entry VALUES (0, 0, %s, 0, 0, '')", [branch])
         finally:
-            self.run_command("tenant", "delete", branch)
+            self.run_command("tenant", "delete", branch, "--purge")

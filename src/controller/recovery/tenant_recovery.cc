@@ -5,6 +5,7 @@
 #include "consensus/quorum.h"
 #include "controller/placement/placement.h"
 #include "controller/recovery/surviving_wal.h"
+#include "controller/tenant/branch_point.h"
 #include "controller/tenant/tenant_creation.h"
 #include "controller/tenant/tenant_deletion.h"
 #include "protocol/pageserver.pb.h"
@@ -93,14 +94,10 @@ void adopt_successor(TenantRecord& tenant, const TenantRecord& successor) {
 }
 
 /// Creates the timeline and the log of `successor`, and sets its start_lsn.
-Task<Status> create_successor(Cluster* cluster, TenantRecord tenant, SurvivingWal wal,
+Task<Status> create_successor(Cluster* cluster, TenantRecord tenant, proto::CreateTimelineRequest request,
                               TenantRecord* successor) {
-  proto::CreateTimelineRequest request;
   request.set_timeline(successor->timeline());
   request.set_shard_count(successor->shards_size());
-  request.set_source_timeline(tenant.timeline());
-  request.set_source_lsn(wal.committed_lsn.value);
-  request.set_source_tail_wal(std::move(wal.tail));
   CO_ASSIGN_OR_RETURN(const auto branch, co_await cluster->call_any_pageserver<proto::TimelineCreated>(
                                              tenant, request, kBranchTimeout));
   successor->set_start_lsn(branch.start_lsn());
@@ -109,21 +106,27 @@ Task<Status> create_successor(Cluster* cluster, TenantRecord tenant, SurvivingWa
       kMissingKeepersAdvice);
 }
 
-Task<StatusOr<TenantRecord>> switch_timeline(Cluster* cluster, TenantRecord tenant, SurvivingWal wal) {
+/// A restore retains the replaced history. A forced recovery requires that its quorum is still lost.
+Task<StatusOr<TenantRecord>> switch_timeline(Cluster* cluster, TenantRecord tenant,
+                                             proto::CreateTimelineRequest source, bool is_restore) {
+  if (tenant.has_abandoned_record()) CO_RETURN_IF_ERROR(co_await delete_abandoned_timeline(cluster, tenant));
   const TimePoint deadline = Clock::now() + kPlacementTimeout;
   while (!place_successor(*cluster, tenant).ok() && Clock::now() < deadline) co_await sleep_for(100ms);
   CO_ASSIGN_OR_RETURN(TenantRecord successor, place_successor(*cluster, tenant));
-  Status status = co_await create_successor(cluster, tenant, std::move(wal), &successor);
-  if (status.ok()) status = co_await check_quorum_is_lost(cluster, tenant);
+  Status status = co_await create_successor(cluster, tenant, std::move(source), &successor);
+  if (status.ok() && !is_restore) status = co_await check_quorum_is_lost(cluster, tenant);
   if (!status.ok()) {
     (co_await abandon_tenant(cluster, successor)).IgnoreError();
     co_return status;
   }
+  proto::HistoryEnd history_end;
+  if (is_restore) history_end = co_await find_history_end(cluster, tenant);
   const auto replace_record = [&](OptionalTenant& current) {
     if (current && current->timeline() == successor.timeline()) return OkStatus();
     if (!current || current->timeline() != tenant.timeline() || current->state() != TenantRecord::ACTIVE)
       return absl::CancelledError("another request has recovered or deleted the tenant");
     adopt_successor(*current, successor);
+    if (is_restore) *current->mutable_abandoned_record()->mutable_history_end() = history_end;
     return OkStatus();
   };
   const auto result = co_await cluster->modify_tenant(tenant.name(), replace_record);
@@ -131,6 +134,29 @@ Task<StatusOr<TenantRecord>> switch_timeline(Cluster* cluster, TenantRecord tena
   if (absl::IsCancelled(result.status())) (co_await abandon_tenant(cluster, successor)).IgnoreError();
   CO_RETURN_IF_ERROR(result.status());
   co_return **result;
+}
+
+Task<Status> replace_timeline(Cluster* cluster, TenantRecord tenant, proto::CreateTimelineRequest source,
+                              bool is_restore, proto::TenantRecovery* recovery) {
+  CO_ASSIGN_OR_RETURN(const TenantRecord result,
+                      co_await switch_timeline(cluster, tenant, std::move(source), is_restore));
+  const std::string description =
+      fmt::format("timeline {} {}; timeline {} continues from {}", TimelineId(tenant.timeline()),
+                  is_restore ? "was replaced by a restore" : "lost its keeper quorum",
+                  TimelineId(result.timeline()), Lsn(result.start_lsn()));
+  spdlog::warn("tenant {}: {}", tenant.name(), description);
+  cluster->node.events->record_event(TimelineId(result.timeline()), is_restore ? "restore" : "recovery",
+                                     description);
+  // The repairer repeats this after a failure.
+  (co_await delete_abandoned_timeline(cluster, result)).IgnoreError();
+  // Deleting the replaced log fences a writer whose agent and proxies have an outdated catalog.
+  if (is_restore) (co_await resume_deletions(cluster)).IgnoreError();
+  recovery->set_old_timeline(tenant.timeline());
+  recovery->set_new_timeline(result.timeline());
+  recovery->set_end_lsn(result.start_lsn());
+  for (const std::string& node_id : co_await list_unconfirmed_nodes(cluster, tenant))
+    recovery->add_unconfirmed_nodes(node_id);
+  co_return OkStatus();
 }
 
 }  // namespace
@@ -154,20 +180,33 @@ Task<StatusOr<proto::TenantRecovery>> recover_tenant(Cluster* cluster, proto::Re
   if (request.abandoned_timeline() != tenant.timeline())
     co_return absl::FailedPreconditionError("the tenant has changed its timeline since the plan was made");
 
-  if (tenant.has_abandoned_record()) CO_RETURN_IF_ERROR(co_await delete_abandoned_timeline(cluster, tenant));
-  CO_ASSIGN_OR_RETURN(const TenantRecord result, co_await switch_timeline(cluster, tenant, std::move(wal)));
-  const std::string description =
-      fmt::format("timeline {} lost its keeper quorum; timeline {} continues from {}",
-                  TimelineId(tenant.timeline()), TimelineId(result.timeline()), Lsn(result.start_lsn()));
-  spdlog::warn("tenant {}: {}", tenant.name(), description);
-  cluster->node.events->record_event(TimelineId(result.timeline()), "recovery", description);
-  // The repairer repeats this after a failure.
-  (co_await delete_abandoned_timeline(cluster, result)).IgnoreError();
+  proto::CreateTimelineRequest source;
+  source.set_source_timeline(tenant.timeline());
+  source.set_source_lsn(wal.committed_lsn.value);
+  source.set_source_tail_wal(std::move(wal.tail));
+  CO_RETURN_IF_ERROR(
+      co_await replace_timeline(cluster, tenant, std::move(source), /*is_restore=*/false, &recovery));
+  co_return recovery;
+}
 
-  recovery.set_new_timeline(result.timeline());
-  recovery.set_end_lsn(result.start_lsn());
-  for (const std::string& node_id : co_await list_unconfirmed_nodes(cluster, tenant))
-    recovery.add_unconfirmed_nodes(node_id);
+Task<StatusOr<proto::TenantRecovery>> restore_tenant(Cluster* cluster, proto::RestoreTenantRequest request) {
+  const proto::CreateTenantRequest& point = request.point();
+  CO_RETURN_IF_ERROR(co_await cluster->refresh_catalog());
+  CO_ASSIGN_OR_RETURN(const TenantRecord tenant, co_await cluster->read_active_tenant(point.source_name()));
+  TenantRecord history = tenant;
+  if (!point.has_source_lsn() && !point.has_source_time_us()) {
+    CO_ASSIGN_OR_RETURN(const auto records, co_await list_retained_records(cluster, tenant.name()));
+    if (records.empty() || tenant.former_timelines().empty() ||
+        records[0].timeline() != *tenant.former_timelines().rbegin()) {
+      co_return make_error(StatusCode::kNotFound, "tenant {:?} has no restore to undo within its retention",
+                           tenant.name());
+    }
+    history = records[0];
+  }
+  CO_ASSIGN_OR_RETURN(auto source, co_await select_branch_point(cluster, history, point));
+  proto::TenantRecovery recovery;
+  CO_RETURN_IF_ERROR(
+      co_await replace_timeline(cluster, tenant, std::move(source), /*is_restore=*/true, &recovery));
   co_return recovery;
 }
 

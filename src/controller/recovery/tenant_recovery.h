@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/cluster.h"
+#include "protocol/controller.pb.h"
 #include "protocol/disaster_recovery.pb.h"
 
 namespace baton::controller {
@@ -8,6 +9,9 @@ namespace baton::controller {
 /// Branches a tenant without a keeper quorum at the end of its surviving WAL, gives the branch a new log,
 /// and replaces the record in one write. A failure before that write leaves the tenant as it was.
 Task<StatusOr<proto::TenantRecovery>> recover_tenant(Cluster* cluster, proto::RecoverTenantRequest request);
+
+/// Does the same from an earlier point, and retains the replaced timeline as it was just before that write.
+Task<StatusOr<proto::TenantRecovery>> restore_tenant(Cluster* cluster, proto::RestoreTenantRequest request);
 
 /// Stores the deletion of `tenant.abandoned_record()`, whose tombstones fence keepers that return.
 Task<Status> delete_abandoned_timeline(Cluster* cluster, proto::TenantRecord tenant);

@@ -7,9 +7,9 @@
 #include "common/crypto.h"
 #include "consensus/quorum.h"
 #include "controller/placement/placement.h"
+#include "controller/tenant/branch_point.h"
 #include "controller/tenant/tenant_deletion.h"
 #include "controller/tenant/tenant_options.h"
-#include "log_client/log_reader.h"
 #include "protocol/pageserver.pb.h"
 #include "runtime/metrics.h"
 
@@ -22,7 +22,6 @@ constexpr uint64_t kDefaultRetentionSeconds = 7 * 24 * 3600;
 constexpr uint64_t kDefaultSuspendAfterSeconds = 5 * 60;
 /// How long each step repeats after transient errors.
 constexpr Duration kRetryTimeout = 10s;
-constexpr Duration kOptionalCommitTimeout = 3s;
 /// The first creation runs initdb.
 constexpr Duration kCreateTimelineTimeout = 90s;
 constexpr Duration kCreateLogTimeout = 5s;
@@ -48,28 +47,6 @@ StatusOr<uint32_t> get_shard_count(const proto::CreateTenantRequest& request, co
                     count, min_count, kMaxShardCount);
 }
 
-Task<Status> select_branch_point(Cluster* cluster, proto::CreateTenantRequest request, Creation* creation) {
-  const TenantRecord& source = *creation->source;
-  // A page server reads only committed WAL, also from object storage. So an earlier point needs neither the
-  // source's keeper quorum nor a writer that commits its tail.
-  const bool has_point = request.has_source_lsn() || request.has_source_time_us();
-  const StatusOr<Lsn> current_lsn = co_await log_client::find_current_commit_lsn(
-      cluster->node.client.get(), TimelineId(source.timeline()), source.keepers(),
-      has_point ? kOptionalCommitTimeout : kRetryTimeout);
-  if (!has_point) CO_RETURN_IF_ERROR(current_lsn.status());
-  const Lsn commit_lsn = current_lsn.value_or(Lsn(UINT64_MAX));
-  if (request.source_lsn() > commit_lsn.value) {
-    co_return make_error(StatusCode::kInvalidArgument,
-                         "LSN {} is beyond the commit position {} of tenant {:?}", Lsn(request.source_lsn()),
-                         commit_lsn, source.name());
-  }
-  proto::CreateTimelineRequest& timeline_request = creation->timeline_request;
-  timeline_request.set_source_timeline(source.timeline());
-  timeline_request.set_source_lsn(request.has_source_lsn() ? request.source_lsn() : commit_lsn.value);
-  if (request.has_source_time_us()) timeline_request.set_source_time_us(request.source_time_us());
-  co_return OkStatus();
-}
-
 void inherit_passwords(const TenantRecord& source, TenantRecord& branch) {
   branch.set_owner_password(source.owner_password());
   branch.set_admin_password(source.admin_password());
@@ -89,12 +66,28 @@ Task<StatusOr<Creation>> plan_creation(Cluster* cluster, proto::CreateTenantRequ
         "etcd has no catalog yet; if it lost its data, run `baton catalog restore`");
   }));
   Creation creation;
-  if (!request.source_name().empty()) {
+  if (request.is_undeletion()) {
+    CO_ASSIGN_OR_RETURN(const auto records, co_await list_retained_records(cluster, request.name()));
+    if (records.empty())
+      co_return make_error(StatusCode::kNotFound, "no deleted tenant {:?} is within its retention",
+                           request.name());
+    creation.source = records.front();
+    request.set_keep_passwords(true);
+    request.mutable_options()->set_replica_count(creation.source->replica_agents_size());
+  } else if (!request.source_name().empty()) {
     CO_ASSIGN_OR_RETURN(creation.source, co_await cluster->read_active_tenant(request.source_name()));
-    CO_RETURN_IF_ERROR(co_await select_branch_point(cluster, request, &creation));
+  }
+  if (creation.source) {
+    CO_ASSIGN_OR_RETURN(creation.timeline_request,
+                        co_await select_branch_point(cluster, *creation.source, request));
   }
   TenantRecord& tenant = creation.tenant = make_initial_record(request.name(), creation.source);
   if (creation.source && request.keep_passwords()) inherit_passwords(*creation.source, tenant);
+  if (creation.source && request.is_undeletion()) {
+    tenant.set_source_name(creation.source->source_name());
+    *tenant.mutable_former_timelines() = creation.source->former_timelines();
+    tenant.add_former_timelines(creation.source->timeline());
+  }
   tenant.set_controller_id(cluster->node.get_id());
   CO_ASSIGN_OR_RETURN(const uint32_t shard_count, get_shard_count(request, creation.source));
   creation.timeline_request.set_timeline(tenant.timeline());

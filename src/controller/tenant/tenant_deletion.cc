@@ -1,6 +1,8 @@
 #include "controller/tenant/tenant_deletion.h"
 
 #include "consensus/quorum.h"
+#include "controller/tenant/branch_point.h"
+#include "controller/tenant/tenant_flush.h"
 #include "protocol/pageserver.pb.h"
 
 namespace baton::controller {
@@ -21,6 +23,21 @@ Task<Status> store_deletion(Cluster* cluster, proto::Deletion deletion) {
   });
 }
 
+bool is_retained(const TenantRecord& tenant) {
+  const std::chrono::microseconds age(get_unix_time_us() - tenant.history_end().time_us());
+  return tenant.has_history_end() && std::cmp_less(age / 1s, tenant.retention_seconds());
+}
+
+Task<StatusOr<std::vector<proto::Deletion>>> list_deletions(Cluster* cluster) {
+  CO_ASSIGN_OR_RETURN(const catalog::KeyRange range,
+                      co_await cluster->call_etcd(
+                          [](catalog::EtcdClient& etcd) { return etcd.get_prefix(kDeletionPrefix); }));
+  std::vector<proto::Deletion> deletions;
+  for (const catalog::KeyValue& entry : range.entries)
+    CO_RETURN_IF_ERROR(decode_stored_message(entry.value, deletions.emplace_back()));
+  co_return deletions;
+}
+
 /// Moves the record of `tenant`'s timeline out of the catalog. An ACTIVE one is an error unless
 /// `may_be_active` is set.
 Task<StatusOr<proto::Deletion>> begin_deletion(Cluster* cluster, TenantRecord tenant, bool may_be_active) {
@@ -33,13 +50,16 @@ Task<StatusOr<proto::Deletion>> begin_deletion(Cluster* cluster, TenantRecord te
                         if (current->state() == TenantRecord::ACTIVE && !may_be_active)
                           return absl::AlreadyExistsError("the tenant is active");
                         current->set_state(TenantRecord::DELETING);
+                        if (tenant.has_history_end()) *current->mutable_history_end() = tenant.history_end();
                         return OkStatus();
                       }));
 
   proto::Deletion deletion;
   TenantRecord& record = *deletion.mutable_tenant() = is_same_timeline(marked) ? *marked : tenant;
-  record.clear_owner_password();
-  record.clear_admin_password();
+  if (!is_retained(record)) {
+    record.clear_owner_password();
+    record.clear_admin_password();
+  }
   if (record.has_abandoned_record())
     CO_RETURN_IF_ERROR(co_await abandon_tenant(cluster, record.abandoned_record()));
   record.clear_abandoned_record();
@@ -74,8 +94,21 @@ Task<bool> delete_logs(Cluster* cluster, proto::Deletion* deletion) {
   co_return std::cmp_less(deletion->pending_keepers_size(), keeper_ids.size());
 }
 
+/// Deletes the logs once object storage has their WAL.
+Task<Status> archive_history(Cluster* cluster, proto::Deletion deletion) {
+  const bool was_uploaded = deletion.is_history_uploaded();
+  if (!was_uploaded)
+    CO_RETURN_IF_ERROR(
+        co_await upload_log(cluster, deletion.tenant(), Lsn(deletion.tenant().history_end().lsn())));
+  deletion.set_is_history_uploaded(true);
+  if (!was_uploaded) CO_RETURN_IF_ERROR(co_await store_deletion(cluster, deletion));
+  if (!co_await delete_logs(cluster, &deletion)) co_return OkStatus();
+  co_return co_await store_deletion(cluster, deletion);
+}
+
 Task<Status> delete_data(Cluster* cluster, proto::Deletion deletion) {
   const TenantRecord& tenant = deletion.tenant();
+  if (is_retained(tenant)) co_return co_await archive_history(cluster, deletion);
   // A keeper may upload WAL until it learns of the deletion, so objects are deleted after each one.
   if (!co_await delete_logs(cluster, &deletion) && !deletion.has_objects()) co_return OkStatus();
   proto::DeleteTimelineRequest request;
@@ -95,13 +128,24 @@ Task<Status> delete_data(Cluster* cluster, proto::Deletion deletion) {
 }  // namespace
 
 Task<StatusOr<proto::Empty>> delete_tenant(Cluster* cluster, proto::DeleteTenantRequest request) {
-  CO_ASSIGN_OR_RETURN(const TenantRecord tenant, co_await cluster->read_active_tenant(request.name()));
-  const TimelineId timeline(tenant.timeline());
-  const BusyTimeline busy_timeline(*cluster, timeline);
-  CO_ASSIGN_OR_RETURN(const proto::Deletion deletion,
-                      co_await begin_deletion(cluster, tenant, /*may_be_active=*/true));
-  if (const Status status = co_await delete_data(cluster, deletion); !status.ok()) {
-    spdlog::warn("the data of tenant {} will be deleted later: {}", tenant.name(), status);
+  std::vector<TenantRecord> records;
+  if (request.purges_history()) {
+    CO_ASSIGN_OR_RETURN(records, co_await list_retained_records(cluster, request.name()));
+    for (TenantRecord& record : records) record.clear_history_end();
+  }
+  StatusOr<TenantRecord> tenant = co_await cluster->read_active_tenant(request.name());
+  if (records.empty() || !absl::IsNotFound(tenant.status())) {
+    CO_RETURN_IF_ERROR(tenant.status());
+    if (!request.purges_history())
+      *tenant->mutable_history_end() = co_await find_history_end(cluster, *tenant);
+    records.insert(records.begin(), *tenant);
+  }
+  for (const TenantRecord& record : records) {
+    const BusyTimeline busy_timeline(*cluster, TimelineId(record.timeline()));
+    CO_ASSIGN_OR_RETURN(const proto::Deletion deletion,
+                        co_await begin_deletion(cluster, record, /*may_be_active=*/true));
+    if (const Status status = co_await delete_data(cluster, deletion); !status.ok())
+      spdlog::warn("the data of tenant {} will be deleted later: {}", record.name(), status);
   }
   co_return proto::Empty();
 }
@@ -112,14 +156,22 @@ Task<Status> abandon_tenant(Cluster* cluster, TenantRecord tenant) {
   co_return absl::IsAlreadyExists(status) ? OkStatus() : status;
 }
 
+Task<StatusOr<std::vector<TenantRecord>>> list_retained_records(Cluster* cluster, std::string name) {
+  CO_ASSIGN_OR_RETURN(const auto deletions, co_await list_deletions(cluster));
+  std::vector<TenantRecord> records;
+  for (const proto::Deletion& deletion : deletions) {
+    if (deletion.tenant().name() == name && is_retained(deletion.tenant()))
+      records.push_back(deletion.tenant());
+  }
+  std::ranges::sort(records, std::greater(),
+                    [](const TenantRecord& record) { return record.history_end().time_us(); });
+  co_return records;
+}
+
 Task<Status> resume_deletions(Cluster* cluster) {
-  CO_ASSIGN_OR_RETURN(const catalog::KeyRange range,
-                      co_await cluster->call_etcd(
-                          [](catalog::EtcdClient& etcd) { return etcd.get_prefix(kDeletionPrefix); }));
+  CO_ASSIGN_OR_RETURN(const auto deletions, co_await list_deletions(cluster));
   Status status;
-  for (const catalog::KeyValue& entry : range.entries) {
-    proto::Deletion deletion;
-    CO_RETURN_IF_ERROR(decode_stored_message(entry.value, deletion));
+  for (const proto::Deletion& deletion : deletions) {
     if (cluster->is_busy(TimelineId(deletion.tenant().timeline()))) continue;
     status.Update(co_await delete_data(cluster, deletion));
   }

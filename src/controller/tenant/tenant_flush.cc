@@ -11,20 +11,6 @@ constexpr Duration kFlushTimeout = 30min;
 /// Each attempt rereads the placement, so a flush follows a failover.
 constexpr Duration kAttemptTimeout = 15s;
 
-/// One upload suffices. All keepers are asked so that each learns at once that it may trim.
-Task<Status> upload_log(Cluster* cluster, proto::TenantRecord tenant, Lsn lsn) {
-  proto::UploadLogRequest request;
-  request.set_timeline(tenant.timeline());
-  request.set_lsn(lsn.value);
-  std::vector<Status> errors;
-  for (const auto& state : co_await cluster->call_live_nodes<proto::LogState>(
-           list_ids(tenant.keepers().members()), request, kAttemptTimeout)) {
-    if (state.ok()) co_return OkStatus();
-    errors.push_back(state.status());
-  }
-  co_return make_error(StatusCode::kUnavailable, "no keeper uploaded the WAL: {}", fmt::join(errors, "; "));
-}
-
 Task<Status> upload_shard(Cluster* cluster, proto::TenantRecord tenant, int shard_index, Lsn lsn) {
   proto::FlushTimelineRequest request;
   request.set_timeline(tenant.timeline());
@@ -49,6 +35,19 @@ Task<Status> attempt_flush(Cluster* cluster, proto::TenantRecord original, Lsn l
 }
 
 }  // namespace
+
+Task<Status> upload_log(Cluster* cluster, proto::TenantRecord tenant, Lsn lsn) {
+  proto::UploadLogRequest request;
+  request.set_timeline(tenant.timeline());
+  request.set_lsn(lsn.value);
+  std::vector<Status> errors;
+  for (const auto& state : co_await cluster->call_live_nodes<proto::LogState>(
+           list_ids(tenant.keepers().members()), request, kAttemptTimeout)) {
+    if (state.ok()) co_return OkStatus();
+    errors.push_back(state.status());
+  }
+  co_return make_error(StatusCode::kUnavailable, "no keeper uploaded the WAL: {}", fmt::join(errors, "; "));
+}
 
 Task<StatusOr<proto::Empty>> flush_tenant(Cluster* cluster, proto::FlushTenantRequest request) {
   CO_ASSIGN_OR_RETURN(const proto::TenantRecord tenant, co_await cluster->read_active_tenant(request.name()));

@@ -188,7 +188,7 @@ def test_tenant_without_a_keeper_majority_waits_for_an_explicit_recovery(cluster
     cluster.kill_primary("depot")
     load.check_durability()
     if lost_keeper_count == 2:
-        cluster.run("tenant", "delete", "depot")
+        cluster.run("tenant", "delete", "depot", "--purge")
         wait_until(lambda: old_timeline not in list_stored_timelines(cluster), "the deletion of the old timeline")
 
 

@@ -177,7 +177,7 @@ def test_deletion_frees_everything_even_on_a_node_that_is_down(new_cluster):
     cluster.stop_node(cluster.get_tenant(TENANT)["pageservers"][1])
     update_items(cluster, TENANT)
 
-    cluster.run("tenant", "delete", TENANT)
+    cluster.run("tenant", "delete", TENANT, "--purge")
     cluster.start()
 
     wait_until(lambda: not list_objects(cluster, timeline), "the deletion of all objects")

@@ -175,11 +175,11 @@ def test_branches_survive_expiry_and_deletion_of_their_ancestors(cluster):
         result = cluster.run("tenant", "branch", SOURCE, "expired", "--at", point, check=False)
         assert result.returncode == 1 and "retained history" in result.stderr
     for name in (SOURCE, "child"):
-        cluster.run("tenant", "delete", name)
+        cluster.run("tenant", "delete", name, "--purge")
     wipe_compute_and_pageservers(cluster, "grandchild")
     assert get_digest(cluster, "grandchild") == expected
 
-    cluster.run("tenant", "delete", "grandchild")
+    cluster.run("tenant", "delete", "grandchild", "--purge")
     main_timeline = get_timeline(cluster, "main")
     wait_until(
         lambda: all(key.startswith((main_timeline, "template-", "catalog.backup")) for key in list_objects(cluster)),
@@ -207,7 +207,7 @@ def test_branches_from_history_objects(new_cluster):
 
     for index, (expected, lsn, time) in enumerate(positions):
         cluster.run("tenant", "branch", SOURCE, f"copy{index}", "--at", lsn if index == 1 else time)
-    cluster.run("tenant", "delete", SOURCE)
+    cluster.run("tenant", "delete", SOURCE, "--purge")
 
     wait_until(lambda: not list_objects(cluster, history_prefix), "the deletion of the history objects")
     wipe_compute_and_pageservers(cluster, "copy0")

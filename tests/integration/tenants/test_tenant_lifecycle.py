@@ -50,7 +50,7 @@ def test_deletion_resumes_after_crash_at_each_step(new_cluster, crasher):
         new_cluster.create_tenant("depot")
         new_cluster.run("tenant", "flush", "depot")
         crasher.arm(write_count)
-        new_cluster.run("tenant", "delete", "depot", check=False)
+        new_cluster.run("tenant", "delete", "depot", "--purge", check=False)
         assert crasher.has_crashed.wait(10)
         crasher.restart_controller()
 
@@ -97,7 +97,7 @@ def test_deletion_frees_name_during_outages_and_data_afterwards(cluster):
     cluster.kill_node("keeper-3")
     cluster.run("blob", "fault", "--outage")
 
-    cluster.run("tenant", "delete", "depot")
+    cluster.run("tenant", "delete", "depot", "--purge")
 
     cluster.run("blob", "fault", "--clear")
     cluster.create_tenant("depot")
