@@ -9,7 +9,8 @@ namespace {
 
 const std::map<std::string, UrlFormat> kUrlFormats = {{"plain", UrlFormat::kPlain},
                                                       {"libpq", UrlFormat::kLibpq},
-                                                      {"rails", UrlFormat::kRails}, {"jdbc", UrlFormat::kJdbc},
+                                                      {"rails", UrlFormat::kRails},
+                                                      {"jdbc", UrlFormat::kJdbc},
                                                       {"list", UrlFormat::kList}};
 
 struct Options {

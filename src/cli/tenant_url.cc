@@ -79,8 +79,8 @@ std::string make_plain_url(const std::vector<std::string>& addresses, const prot
 }
 
 /// Returns the database and the query of a URL.
-std::string make_libpq_parameters(const std::vector<std::string>& addresses, const proto::TenantRecord& tenant,
-                           UrlOptions options) {
+std::string make_libpq_parameters(const std::vector<std::string>& addresses,
+                                  const proto::TenantRecord& tenant, UrlOptions options) {
   // The list repeats until its timeouts add up to the 10 s for which a swap may hold a connection.
   constexpr int kTimeoutSeconds = 2;
   constexpr size_t kMinAttemptCount = 6;

@@ -193,10 +193,15 @@ class ProxyService final : public node::Service {
 
   /// A pool never closes its idle connections, so a drain would not finish without this.
   Task<> follow_drain_requests() {
-    for (bool was_draining = false; !is_stopping_; co_await sleep_for(kDrainRequestPollInterval)) {
-      if (was_draining == is_draining()) continue;
-      was_draining = !was_draining;
-      const auto phase = was_draining ? RelayLoop::DrainPhase::kIdleSessions : RelayLoop::DrainPhase::kNone;
+    using enum RelayLoop::DrainPhase;
+    TimePoint deadline = Clock::now() + options_.drain_timeout;
+    for (auto phase = kNone; !is_stopping_; co_await sleep_for(kDrainRequestPollInterval)) {
+      auto next_phase = Clock::now() < deadline ? kUnusedSessions : kIdleSessions;
+      if (!is_draining()) {
+        next_phase = kNone;
+        deadline = Clock::now() + options_.drain_timeout;
+      }
+      if (std::exchange(phase, next_phase) == next_phase) continue;
       for (const auto& loop : relay_loops_) loop->set_drain_phase(phase, kDrainingMessage);
     }
   }

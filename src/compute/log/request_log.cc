@@ -99,8 +99,9 @@ void log_no_repeat_record() {
   if (!request || !no_repeat_record.empty()) return;
   if (RecoveryInProgress()) {
     if (request->request_number >= kFirstNewReplicaRequestNumber || request->request_number == 0) return;
-    ereport(FATAL, errcode(ERRCODE_TRANSACTION_RESOLUTION_UNKNOWN),
-            errmsg("a replica was lost during this request, which may have had an effect outside the database"));
+    ereport(
+        FATAL, errcode(ERRCODE_TRANSACTION_RESOLUTION_UNKNOWN),
+        errmsg("a replica was lost during this request, which may have had an effect outside the database"));
   }
   wal::append_request_record(make_record(), no_repeat_record);
   XLogBeginInsert();

@@ -58,6 +58,7 @@ void ClientConnection::handle_input(std::string_view bytes) {
 
 void ClientConnection::write_output() {
   is_scheduled_ = false;
+  inactive_time_ = {};
   if (session_.is_established() && !std::exchange(is_cancel_key_registered_, true))
     registry_.set_location(session_.get_cancel_key(), {loop_, id_});
   if (const std::string_view output = session_.get_client_output(); !output.empty()) {
@@ -80,6 +81,7 @@ bool ClientConnection::is_finished() const {
 }
 
 void ClientConnection::handle_tick(Duration elapsed) {
+  inactive_time_ += elapsed;
   if (session_.get_phase() == ClientSession::Phase::kClosed) {
     closing_time_ += elapsed;
     is_abandoned_ |= closing_time_ > (is_output_closed_ ? kCloseTimeout : kFlushTimeout);

@@ -53,6 +53,8 @@ class ClientConnection final : public Poller::Listener, private ClientSession::O
   [[nodiscard]] bool is_finished() const;
   /// Advances the timeouts of an interrupted or closed session.
   void handle_tick(Duration elapsed);
+  /// Returns the time since the connection's last turn.
+  [[nodiscard]] Duration get_inactive_time() const { return inactive_time_; }
   void terminate(std::string_view cause);
 
   [[nodiscard]] uint64_t get_id() const { return id_; }
@@ -92,6 +94,7 @@ class ClientConnection final : public Poller::Listener, private ClientSession::O
   bool is_abandoned_ = false;
   Duration interruption_time_{};
   Duration closing_time_{};
+  Duration inactive_time_{};
 };
 
 }  // namespace baton::proxy

@@ -12,6 +12,7 @@ constexpr size_t kScratchBytes = 128 * kKiB;
 constexpr Duration kTickInterval = 100ms;
 /// A tick counts for at most this long, so that a pause of this process expires no timeout.
 constexpr Duration kMaxTickTime = 500ms;
+constexpr Duration kUnusedSessionTime = 1s;
 constexpr Duration kTransferTimeout = 100ms;
 /// A thread with less work than this sleeps at once.
 constexpr double kPollingUtilization = 0.05;
@@ -196,7 +197,15 @@ void RelayLoop::run_tick() {
   const Duration elapsed = std::min(interval, kMaxTickTime);
   router_.handle_tick(elapsed);
   keepers_.probe_keepers();
-  for (const auto& [id, connection] : connections_) connection->handle_tick(elapsed);
+  for (const auto& [id, connection] : connections_) {
+    connection->handle_tick(elapsed);
+    if (drain_phase_ == DrainPhase::kUnusedSessions && connection->get_session().is_idle() &&
+        connection->get_inactive_time() >= kUnusedSessionTime) {
+      connection->terminate(drain_cause_);
+    }
+    if (connection->get_session().can_attach() && connection->get_link() == nullptr)
+      router_.reopen_session(*connection);
+  }
   absl::erase_if(transfers_, [&](const auto& entry) { return now_ >= entry.second.deadline; });
 }
 

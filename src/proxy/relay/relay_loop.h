@@ -22,6 +22,8 @@ class RelayLoop {
  public:
   enum class DrainPhase {
     kNone,
+    /// Sessions end once they have been idle for a while, when no request is likely to be on its way.
+    kUnusedSessions,
     /// Sessions end as soon as they are outside a transaction with no outstanding request.
     kIdleSessions,
     kAllSessions,

@@ -14,6 +14,8 @@ using Phase = ClientSession::Phase;
 constexpr Duration kSuspicionTime = 700ms;
 /// A link without sessions stays open for a while, because short sessions would keep reopening it.
 constexpr Duration kUnusedLinkTimeout = 30s;
+/// Idle sessions must not delay the requests that have waited for a new compute.
+constexpr size_t kMaxReopenCountPerTick = 200;
 
 }  // namespace
 
@@ -47,12 +49,21 @@ void SessionRouter::update_connection(ClientConnection& connection) {
   if (session.needs_compute()) request_compute(connection);
 }
 
+void SessionRouter::reopen_session(ClientConnection& connection) {
+  const auto list = wait_lists_.find(connection.get_identity().route);
+  const size_t waiting_count = list == wait_lists_.end() ? 0 : list->second.connections.size();
+  if (waits_.contains(connection.get_id()) || waiting_count + reopened_count_ >= kMaxReopenCountPerTick)
+    return;
+  ++reopened_count_;
+  request_compute(connection);
+}
+
 void SessionRouter::request_compute(ClientConnection& connection) {
   const ComputeFinder::Route& route = connection.get_identity().route;
   if (const auto links = primary_links_.find(route.timeline);
       !route.is_replica && links != primary_links_.end() && !waits_.contains(connection.get_id())) {
     attach_connection(connection, {links->second.back()->get_handle()}, generate_random_id());
-    if (!connection.get_session().needs_compute()) return;
+    if (!connection.get_session().can_attach()) return;
   }
   if (std::exchange(waits_[connection.get_id()].is_listed, true)) return;
   const auto [list, is_new] = wait_lists_.try_emplace(route);
@@ -74,7 +85,7 @@ void SessionRouter::handle_destination(const ComputeFinder::Route& route,
   const bool is_final_error = get_sqlstate(destination.status()).has_value();
   std::erase_if(connections, [&](const WaitingConnection& waiting) {
     ClientConnection* connection = loop_.find_connection(waiting.id);
-    if (connection == nullptr || !connection->get_session().needs_compute()) {
+    if (connection == nullptr || !connection->get_session().can_attach()) {
       waits_.erase(waiting.id);
       return true;
     }
@@ -86,7 +97,7 @@ void SessionRouter::handle_destination(const ComputeFinder::Route& route,
     } else if ((waiting.is_in_search || !route.is_replica) && wait.elapsed < options_.wait_limit) {
       attach_connection(*connection, *destination, generate_random_id());
     }
-    wait.is_listed = connection->get_session().needs_compute();
+    wait.is_listed = connection->get_session().can_attach();
     return !wait.is_listed;
   });
   if (connections.empty()) {
@@ -102,8 +113,9 @@ void SessionRouter::enforce_wait_limit(Duration elapsed) {
     if (connection == nullptr) return true;
     ClientSession& session = connection->get_session();
     Wait& wait = entry.second;
-    wait.elapsed += elapsed;
-    if (!session.needs_compute()) return !session.is_opening();
+    const bool is_awaited = session.needs_compute() || session.has_outstanding_request();
+    wait.elapsed = is_awaited ? wait.elapsed + elapsed : Duration::zero();
+    if (!session.needs_compute()) return !wait.is_listed && !session.is_opening();
     if (wait.elapsed < options_.wait_limit) return false;
     const ComputeFinder::Route& route = connection->get_identity().route;
     session.refuse_service(describe_missing_compute(route, options_.wait_limit, wait.cause));
@@ -151,18 +163,21 @@ void SessionRouter::move_sessions(ComputeLink& link) {
   }
   if (connection_ids.empty()) return;
   query.configuration = link.get_primary()->get_view().get_configuration();
-  finder_.find_outcome(handle, std::move(query), [this, connection_ids](StatusOr<TermOutcome> outcome) {
-    loop_.post([=, this] { handle_outcome(connection_ids, outcome); });
+  const TimePoint start_time = query.deadline - options_.wait_limit;
+  finder_.find_outcome(handle, std::move(query), [=, this](StatusOr<TermOutcome> outcome) {
+    loop_.post([=, this] { handle_outcome(connection_ids, Clock::now() - start_time, outcome); });
   });
 }
 
-void SessionRouter::handle_outcome(const std::vector<uint64_t>& connection_ids,
+void SessionRouter::handle_outcome(const std::vector<uint64_t>& connection_ids, Duration elapsed,
                                    const StatusOr<TermOutcome>& outcome) {
   for (const uint64_t connection_id : connection_ids) {
     ClientConnection* connection = loop_.find_connection(connection_id);
     if (connection == nullptr) continue;
     if (outcome.ok()) {
       connection->get_session().handle_outcome(*outcome);
+      // The wait for the outcome and that for the next compute share one limit.
+      if (connection->get_session().needs_compute()) waits_[connection_id].elapsed = elapsed;
       connection->schedule();
     } else {
       connection->terminate(fmt::format("the connection to the primary of tenant \"{}\" was lost: {}",
@@ -172,6 +187,7 @@ void SessionRouter::handle_outcome(const std::vector<uint64_t>& connection_ids,
 }
 
 void SessionRouter::handle_tick(Duration elapsed) {
+  reopened_count_ = 0;
   enforce_wait_limit(elapsed);
   absl::erase_if(links_, [&](auto& entry) {
     ComputeLink& link = *entry.second;

@@ -27,6 +27,9 @@ class SessionRouter {
   void attach_connection(ClientConnection& connection, const Destination& destination, uint64_t session_key);
   /// Acts on the session's phase, after each turn of the connection.
   void update_connection(ClientConnection& connection);
+  /// Attaches a session that has no request, at a limited rate, so that its compute counts it and
+  /// pg_terminate_backend can end it. Call it in every tick.
+  void reopen_session(ClientConnection& connection);
 
   void schedule_links(const consensus::TermCheck::Primary& primary);
   [[nodiscard]] bool has_scheduled_links() const { return !queues_.scheduled_links.empty(); }
@@ -60,7 +63,8 @@ class SessionRouter {
 
   void check_link(ComputeLink& link, Duration elapsed);
   void move_sessions(ComputeLink& link);
-  void handle_outcome(const std::vector<uint64_t>& connection_ids, const StatusOr<TermOutcome>& outcome);
+  void handle_outcome(const std::vector<uint64_t>& connection_ids, Duration elapsed,
+                      const StatusOr<TermOutcome>& outcome);
   void remove_link(ComputeLink& link);
 
   RelayLoop& loop_;
@@ -74,6 +78,7 @@ class SessionRouter {
   absl::flat_hash_map<TimelineId, std::vector<ComputeLink*>> primary_links_;
   std::map<ComputeFinder::Route, WaitList> wait_lists_;
   absl::flat_hash_map<uint64_t, Wait> waits_;
+  size_t reopened_count_ = 0;
 };
 
 }  // namespace baton::proxy

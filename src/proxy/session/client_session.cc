@@ -83,13 +83,12 @@ void ClientSession::return_credit() {
 }
 
 bool ClientSession::needs_compute() const {
-  return phase_ == Phase::kDetached && !is_discarding_request_ &&
-         (has_outstanding_request() || portability_ == Portability::kPortableAtHandover);
+  return can_attach() && (has_outstanding_request() || portability_ == Portability::kPortableAtHandover);
 }
 
 void ClientSession::attach(uint64_t session_key, consensus::TermCheck* term_check,
                            consensus::TermCheck::Primary* primary) {
-  BATON_CHECK(phase_ == Phase::kDetached && !is_discarding_request_);
+  BATON_CHECK(can_attach());
   phase_ = Phase::kAttached;
   session_key_ = session_key;
   term_check_ = term_check;

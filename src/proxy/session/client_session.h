@@ -40,7 +40,7 @@ struct ReplyChunk {
 class ClientSession {
  public:
   enum class Phase {
-    /// No compute has the session. The driver calls attach once needs_compute is true.
+    /// No compute has the session. The driver calls attach, at once if needs_compute is true.
     kDetached,
     kAttached,
     /// The compute has handed over, and its last replies wait for their term check.
@@ -96,6 +96,7 @@ class ClientSession {
 
   // The compute's side.
 
+  [[nodiscard]] bool can_attach() const { return phase_ == Phase::kDetached && !is_discarding_request_; }
   [[nodiscard]] bool needs_compute() const;
   /// Opens the session under `session_key`, in kDetached. `term_check` and `primary` are null for a replica;
   /// otherwise they stay valid while the phase is kAttached or kHandedOver.
@@ -178,6 +179,7 @@ class ClientSession {
   [[nodiscard]] std::string_view get_closing_sqlstate() const;
 
   // reply_release.cc
+  [[nodiscard]] bool is_result_ahead_of_its_commit() const;
   void release_first_chunk();
   void discard_first_chunk();
   /// Returns how many of `bytes` it has consumed. The rest is an incomplete message.

@@ -88,6 +88,15 @@ TEST_F(RecoveryTest, LoggedReplyOmitsWhatTheClientHas) {
   EXPECT_EQ(read_client(), "2 C Z:I");
 }
 
+TEST_F(RecoveryTest, FlushBeforeSyncDoesNotPreventRepetition) {
+  send_request("P B E H S");
+  EXPECT_EQ(deliver_reply("1 2 D C:INSERT"), "");
+  crash_compute();
+  EXPECT_EQ(move_session(), "P B E H S");
+  send_reply("1 2 D C:INSERT");
+  EXPECT_EQ(deliver_reply("Z:I"), "1 2 D C:INSERT Z:I");
+}
+
 TEST_F(RecoveryTest, CrashWarningIsWithheldAndTheLogDecides) {
   send_request("B E S");
   session_.handle_reply({.bytes = encode_words("2") + encode_message('N', "VWARNING\0Rquickdie\0\0"s)});

@@ -34,7 +34,7 @@ void ClientSession::handle_session_closed() {
 
 void ClientSession::release_replies() {
   if (phase_ != Phase::kAttached && phase_ != Phase::kHandedOver) return;
-  while (has_held_replies() &&
+  while (has_held_replies() && !is_result_ahead_of_its_commit() &&
          (primary_ == nullptr || (primary_->is_confirmed(held_chunks_.front().ticket) &&
                                   primary_->is_committed(held_chunks_.front().dependency_lsn)))) {
     release_first_chunk();
@@ -46,6 +46,24 @@ void ClientSession::release_replies() {
   }
   return_credit();
   close_if_client_is_done();
+}
+
+/// Some drivers put a Flush between Execute and Sync. Their result is held until its ReadyForQuery, because
+/// showing it would rule out a repetition during the commit.
+bool ClientSession::is_result_ahead_of_its_commit() const {
+  if (held_chunks_.size() > 1 || held_chunks_.front().consumed_input_bytes) return false;
+  const RequestQueue::Request* request = requests_.find_current_request();
+  if (request == nullptr || !request->has_flush || request->terminator != frontend::kSync ||
+      request->statement_count != 1 || phase_ != Phase::kAttached || is_closed_by_compute_ ||
+      remaining_message_bytes_ > 0) {
+    return false;
+  }
+  char last_type = 0;
+  for (size_t offset = held_start_; offset + kMessageHeaderBytes <= held_bytes_.size();
+       offset += size_t{1} + load_uint32(&held_bytes_[offset + 1])) {
+    last_type = held_bytes_[offset];
+  }
+  return last_type == backend::kCommandComplete;
 }
 
 void ClientSession::release_first_chunk() {

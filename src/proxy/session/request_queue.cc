@@ -34,7 +34,10 @@ bool RequestQueue::scan_message() {
 }
 
 void RequestQueue::add_message(char type, uint64_t start_offset, bool is_named_parse) {
-  if (type == frontend::kFlush) return;
+  if (type == frontend::kFlush) {
+    if (get_unanswered_count() > 0) requests_.back().has_flush = true;
+    return;
+  }
   if (type == frontend::kCopyData || type == frontend::kCopyDone || type == frontend::kCopyFail) {
     has_copy_end_ = type != frontend::kCopyData;
     // PostgreSQL ignores a Sync between the Execute of a COPY FROM and the end of its data.

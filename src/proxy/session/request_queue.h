@@ -26,6 +26,7 @@ class RequestQueue {
     /// The type of the last message; 0 while the request is incomplete.
     char terminator = 0;
     bool has_named_parse = false;
+    bool has_flush = false;
     bool was_sent = false;
     bool was_complete_when_sent = false;
   };

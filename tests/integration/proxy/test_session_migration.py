@@ -169,6 +169,14 @@ def test_role_that_was_barred_or_replaced_gets_no_new_backend(shared_cluster):
         assert read_error(connection)[0] == "28000", role
 
 
+def test_idle_session_can_be_terminated_after_a_swap(shared_cluster):
+    cluster, connection = shared_cluster, shared_cluster.connect(application_name="unused")
+    cluster.kill_primary()
+    statement = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'unused'"
+    wait_until(lambda: cluster.query(statement), "the session to appear on the successor", timeout=5)
+    assert read_idle_error(connection)[0] == "57P01"
+
+
 def test_listener_loses_no_notification_in_planned_swaps(shared_cluster):
     cluster, payloads = shared_cluster, []
     with cluster.connect() as listener, cluster.connect() as sender, ThreadPoolExecutor(1) as executor:
