@@ -14,6 +14,10 @@ inline constexpr std::string_view kLostTransactionParameter = "baton.lost_transa
 inline constexpr char kLostTransactionMessage[] =
     "the transaction was rolled back because its compute was replaced; it can be repeated";
 
+/// A swap usually follows this fatal error, and the proxy then continues the session on the successor.
+inline constexpr char kFullDiskMessage[] =
+    "terminating connection because the disk of the compute's machine is full";
+
 /// A replica cannot log that a request has had an effect outside the database. A proxy therefore gives the
 /// requests that it repeats there numbers below this one, and the replica allows them no such effect.
 inline constexpr uint64_t kFirstNewReplicaRequestNumber = uint64_t{1} << 32;

@@ -4,6 +4,8 @@
 #include <array>
 #include <string_view>
 
+#include "common/lost_transaction.h"
+
 #include "compute/postgres_api.h"
 
 namespace baton::compute {
@@ -23,8 +25,7 @@ bool is_own_file_error(const ErrorData& error) {
 
 void handle_message(ErrorData* error) {
   if (MyBackendType == B_BACKEND && !proc_exit_inprogress && is_own_file_error(*error)) {
-    ereport(FATAL, errcode(ERRCODE_ADMIN_SHUTDOWN),
-            errmsg("terminating connection because the disk of the compute's machine is full"),
+    ereport(FATAL, errcode(ERRCODE_ADMIN_SHUTDOWN), errmsg("%s", kFullDiskMessage),
             errdetail_internal("%s", error->message), errhint("Reconnect and repeat the transaction."));
   }
   if (next_emit_log_hook != nullptr) next_emit_log_hook(error);

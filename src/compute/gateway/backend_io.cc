@@ -83,6 +83,8 @@ void queue_reply(bool is_ready_for_query) {
 }
 
 void send_partial_reply() {
+  // These bytes may show that the request has taken an advisory lock.
+  reported_pin = std::max(reported_pin, session::get_pin());
   queue_reply(/*is_ready_for_query=*/false);
   publish_events(Urgency::kWithinPollInterval);
 }

@@ -11,6 +11,7 @@ constexpr Duration kFlushTimeout = 60s;
 constexpr Duration kCloseTimeout = 1s;
 /// A compute that ends its sessions because it is exiting closes its links within this time.
 constexpr Duration kInterruptionTimeout = 200ms;
+constexpr Duration kSwapTimeout = 3s;
 
 }  // namespace
 
@@ -62,7 +63,11 @@ void ClientConnection::write_output() {
   if (session_.is_established() && !std::exchange(is_cancel_key_registered_, true))
     registry_.set_location(session_.get_cancel_key(), {loop_, id_});
   if (const std::string_view output = session_.get_client_output(); !output.empty()) {
-    const size_t written_bytes = transport_->write(output);
+    // libpq takes a fatal error that it reads together with a reply for a notice, and drops its SQLSTATE.
+    const size_t reply_bytes = output.size() - std::min(output.size(), session_.get_fatal_error_bytes());
+    size_t written_bytes = reply_bytes > 0 ? transport_->write(output.substr(0, reply_bytes)) : 0;
+    if (written_bytes == reply_bytes && reply_bytes < output.size())
+      written_bytes += transport_->write(output.substr(reply_bytes));
     session_.consume_client_output(transport_->has_failed() ? output.size() : written_bytes);
   }
   if (transport_->has_failed() && !has_readable_input()) session_.close();
@@ -89,8 +94,11 @@ void ClientConnection::handle_tick(Duration elapsed) {
     return;
   }
   interruption_time_ = session_.is_interrupted() ? interruption_time_ + elapsed : Duration::zero();
-  if (interruption_time_ >= kInterruptionTimeout)
-    terminate(fmt::format("the compute of tenant \"{}\" has ended the session", identity_.route.tenant_name));
+}
+
+bool ClientConnection::has_interruption_expired() const {
+  return session_.is_interrupted() &&
+         interruption_time_ >= (session_.expects_swap() ? kSwapTimeout : kInterruptionTimeout);
 }
 
 void ClientConnection::terminate(std::string_view cause) {

@@ -53,6 +53,8 @@ class ClientConnection final : public Poller::Listener, private ClientSession::O
   [[nodiscard]] bool is_finished() const;
   /// Advances the timeouts of an interrupted or closed session.
   void handle_tick(Duration elapsed);
+  /// Whether the compute has outlived the session's interruption, which is therefore final.
+  [[nodiscard]] bool has_interruption_expired() const;
   /// Returns the time since the connection's last turn.
   [[nodiscard]] Duration get_inactive_time() const { return inactive_time_; }
   void terminate(std::string_view cause);

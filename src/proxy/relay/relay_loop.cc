@@ -160,8 +160,6 @@ void RelayLoop::finish_turn(ClientConnection& connection) {
   ClientSession& session = connection.get_session();
   if (drain_phase_ == DrainPhase::kAllSessions ||
       (drain_phase_ == DrainPhase::kIdleSessions && session.is_idle())) {
-    // libpq takes an error that it reads together with a reply for a notice.
-    connection.write_output();
     session.terminate(drain_cause_);
   }
   connection.write_output();
@@ -199,6 +197,7 @@ void RelayLoop::run_tick() {
   keepers_.probe_keepers();
   for (const auto& [id, connection] : connections_) {
     connection->handle_tick(elapsed);
+    if (connection->has_interruption_expired()) router_.end_interrupted_session(*connection);
     if (drain_phase_ == DrainPhase::kUnusedSessions && connection->get_session().is_idle() &&
         connection->get_inactive_time() >= kUnusedSessionTime) {
       connection->terminate(drain_cause_);

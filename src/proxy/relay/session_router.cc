@@ -136,7 +136,7 @@ void SessionRouter::serve_links() {
   for (ptrdiff_t index = 0; index < link_count; ++index) {
     ComputeLink& link = *queues_.scheduled_links[index];
     link.serve();
-    if (!link.get_handle()->is_open) move_sessions(link);
+    if (!link.get_handle()->is_open) resolve_sessions(link, link.get_handle(), link.take_lost_connections());
   }
   queues_.scheduled_links.erase(queues_.scheduled_links.begin(),
                                 queues_.scheduled_links.begin() + link_count);
@@ -147,14 +147,27 @@ void SessionRouter::flush_links() {
   queues_.unflushed_links.clear();
 }
 
-void SessionRouter::move_sessions(ComputeLink& link) {
-  const LinkPtr& handle = link.get_handle();
+void SessionRouter::end_interrupted_session(ClientConnection& connection) {
+  ComputeLink& link = *connection.get_link();
+  connection.get_session().confirm_interruption();
+  link.remove_connection(connection);
+  connection.schedule();
+  // The backend has already ended. Retiring an unused id yields a position above its records, and leaves the
+  // link's other sessions alone.
+  const LinkHandle& handle = *link.get_handle();
+  resolve_sessions(link,
+                   std::make_shared<LinkHandle>(generate_random_id(), &loop_, handle.tenant, handle.compute),
+                   {&connection});
+}
+
+void SessionRouter::resolve_sessions(const ComputeLink& link, const LinkPtr& handle,
+                                     const std::vector<ClientConnection*>& connections) {
   OutcomeQuery query{.timeline = handle->compute.timeline,
                      .term = handle->compute.term,
                      .start_lsn = Lsn(UINT64_MAX),
                      .deadline = Clock::now() + options_.wait_limit - link.get_unresponsive_time()};
   std::vector<uint64_t> connection_ids;
-  for (ClientConnection* connection : link.take_lost_connections()) {
+  for (ClientConnection* connection : connections) {
     ClientSession& session = connection->get_session();
     if (session.get_phase() != Phase::kUnresolved) continue;
     query.start_lsn = std::min(query.start_lsn, session.get_unresolved_start_lsn());

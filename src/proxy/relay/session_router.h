@@ -30,6 +30,7 @@ class SessionRouter {
   /// Attaches a session that has no request, at a limited rate, so that its compute counts it and
   /// pg_terminate_backend can end it. Call it in every tick.
   void reopen_session(ClientConnection& connection);
+  void end_interrupted_session(ClientConnection& connection);
 
   void schedule_links(const consensus::TermCheck::Primary& primary);
   [[nodiscard]] bool has_scheduled_links() const { return !queues_.scheduled_links.empty(); }
@@ -62,7 +63,9 @@ class SessionRouter {
   void enforce_wait_limit(Duration elapsed);
 
   void check_link(ComputeLink& link, Duration elapsed);
-  void move_sessions(ComputeLink& link);
+  /// Finds the outcomes of those `connections` that need one, once the compute has retired `handle`.
+  void resolve_sessions(const ComputeLink& link, const LinkPtr& handle,
+                        const std::vector<ClientConnection*>& connections);
   void handle_outcome(const std::vector<uint64_t>& connection_ids, Duration elapsed,
                       const StatusOr<TermOutcome>& outcome);
   void remove_link(ComputeLink& link);

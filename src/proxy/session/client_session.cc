@@ -139,6 +139,11 @@ void ClientSession::close() {
   held_chunks_.clear();
 }
 
+void ClientSession::send_fatal_error(std::string_view message) {
+  client_output_.append(message);
+  fatal_error_bytes_ = message.size();
+}
+
 void ClientSession::close_with_error(std::string_view code, std::string_view cause) {
   if (phase_ == Phase::kClosed) return;
   close();
@@ -147,13 +152,12 @@ void ClientSession::close_with_error(std::string_view code, std::string_view cau
     const std::string_view body = std::string_view(interruption_error_).substr(kMessageHeaderBytes);
     if (const std::string_view field = find_error_field(body, error_field::kSqlState); !field.empty())
       code.copy(&interruption_error_[field.data() - interruption_error_.data()], field.size());
-    client_output_ += interruption_error_;
-    return;
+    return send_fatal_error(interruption_error_);
   }
   const bool is_unknown = code == sqlstate::kOutcomeUnknown;
-  client_output_ += encode_error(
+  send_fatal_error(encode_error(
       "FATAL", code,
-      fmt::format("{}{}", cause, is_unknown ? "; the outcome of the outstanding request is unknown" : ""));
+      fmt::format("{}{}", cause, is_unknown ? "; the outcome of the outstanding request is unknown" : "")));
   output_.report_error(code);
 }
 

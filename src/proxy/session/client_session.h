@@ -92,6 +92,8 @@ class ClientSession {
   [[nodiscard]] std::string_view get_client_output() const {
     return std::string_view(client_output_).substr(client_output_start_);
   }
+  /// Returns the size of the fatal error that ends the output, or 0.
+  [[nodiscard]] size_t get_fatal_error_bytes() const { return fatal_error_bytes_; }
   void consume_client_output(size_t size_bytes);
 
   // The compute's side.
@@ -118,8 +120,13 @@ class ClientSession {
   void handle_outcome(const TermOutcome& outcome);
 
   /// Whether the compute has ended the session in a way that can also precede its own exit. If no
-  /// handle_compute_loss follows shortly, the driver calls terminate.
+  /// handle_compute_loss follows shortly, the driver calls confirm_interruption.
   [[nodiscard]] bool is_interrupted() const { return phase_ == Phase::kAttached && is_interrupted_; }
+  /// Whether the cause of the interruption also makes the agent replace the compute.
+  [[nodiscard]] bool expects_swap() const;
+  /// Ends the session. With a request outstanding, that waits in kUnresolved, so that the client learns
+  /// whether the request took effect.
+  void confirm_interruption();
   /// Returns why the compute cannot open the session yet, if it has refused since the last call.
   std::optional<std::string> take_refusal() { return std::exchange(refusal_, std::nullopt); }
 
@@ -175,6 +182,7 @@ class ClientSession {
   void send_data(std::string_view bytes);
   void return_credit();
   void close_if_client_is_done();
+  void send_fatal_error(std::string_view message);
   void close_with_error(std::string_view code, std::string_view cause);
   [[nodiscard]] std::string_view get_closing_sqlstate() const;
 
@@ -189,7 +197,8 @@ class ClientSession {
   bool accept_match(ClientView::Match match);
   void forward_parameter_status(std::string_view message);
   void forward_setup_message(std::string_view message);
-  void handle_fatal_error(std::string_view message);
+  /// Takes the last message of a chunk.
+  void detect_interruption(std::string_view message);
   void send_lost_transaction_error();
   void finish_setup_step();
   void finish_request(uint64_t consumed_offset);
@@ -215,6 +224,7 @@ class ClientSession {
   Portability portability_ = Portability::kPortable;
   std::string client_output_;
   size_t client_output_start_ = 0;
+  size_t fatal_error_bytes_ = 0;
   absl::btree_map<std::string, std::string> reported_parameters_;
   /// The number of the oldest request whose reply is not yet released.
   uint64_t request_number_ = 1;
@@ -257,6 +267,7 @@ class ClientSession {
   uint32_t partial_reply_checksum_ = 0;
   bool is_closed_by_compute_ = false;
   bool is_interrupted_ = false;
+  bool is_interruption_confirmed_ = false;
   /// The compute's fatal error that caused is_interrupted_, if any.
   std::string interruption_error_;
 };

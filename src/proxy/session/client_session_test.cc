@@ -86,11 +86,20 @@ TEST_F(ClientSessionTest, InvalidMessageLengthIsNotForwarded) {
   EXPECT_EQ(read_client(), "F:08P01");
 }
 
-TEST_F(ClientSessionTest, BackendTerminatedDuringRequestHasUnknownOutcome) {
+TEST_F(ClientSessionTest, TerminatedRequestWithoutRecordHadNoEffectAndIsNotRepeated) {
   send_request("Q:write");
   EXPECT_EQ(deliver_reply("F:57P01"), "");
   ASSERT_TRUE(session_.is_interrupted());
-  session_.terminate("cause");
+  session_.confirm_interruption();
+  session_.handle_outcome({});
+  EXPECT_EQ(read_client(), "F:57P01");
+}
+
+TEST_F(ClientSessionTest, TerminatedRequestThatCommittedInPartHasUnknownOutcome) {
+  send_request("Q:call");
+  deliver_reply("F:57P01");
+  session_.confirm_interruption();
+  crash_compute({{0, {.has_commit = true}}});
   EXPECT_EQ(read_client(), "F:08007");
 }
 

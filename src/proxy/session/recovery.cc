@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "common/checksum.h"
+#include "common/lost_transaction.h"
 #include "proxy/session/client_session.h"
 
 namespace baton::proxy {
@@ -27,17 +28,33 @@ auto list_records(const TermOutcome& outcome, RequestId first) {
 
 void ClientSession::handle_handover() {
   if (phase_ != Phase::kAttached) return;
-  // A backend that was terminated before the handover may have committed without a reply.
-  if (is_interrupted_ || is_closed_by_compute_) return terminate("the compute has ended the session");
+  release_replies();
+  // A backend that was terminated before the handover may have committed without a reply, so the session
+  // stays attached until handle_compute_loss.
+  if (phase_ != Phase::kAttached || is_interrupted_ || is_closed_by_compute_) {
+    is_interruption_confirmed_ = phase_ == Phase::kAttached && !expects_swap();
+    return;
+  }
   phase_ = Phase::kHandedOver;
   release_replies();
+}
+
+bool ClientSession::expects_swap() const {
+  return !interruption_error_.empty() &&
+         find_error_field(std::string_view(interruption_error_).substr(kMessageHeaderBytes),
+                          error_field::kMessage) == kFullDiskMessage;
+}
+
+void ClientSession::confirm_interruption() {
+  is_interruption_confirmed_ = true;
+  handle_compute_loss();
 }
 
 void ClientSession::handle_compute_loss() {
   release_replies();
   if (phase_ != Phase::kAttached && phase_ != Phase::kHandedOver) return;
   is_interrupted_ = false;
-  interruption_error_.clear();
+  if (!is_interruption_confirmed_) interruption_error_.clear();
   phase_ = Phase::kUnresolved;
   for (const HeldChunk& chunk : held_chunks_) {
     if (primary_->is_confirmed(chunk.ticket)) confirmed_ticket_ = chunk.ticket;
@@ -67,6 +84,7 @@ void ClientSession::recover(const TermOutcome& outcome, bool is_handover) {
                             "reply cannot be reproduced");
   }
   detach();
+  if (is_interruption_confirmed_) return terminate("the compute has ended the session");
   if (portability_ == Portability::kNotPortable ||
       (portability_ == Portability::kPortableAtHandover && !is_handover)) {
     return close_with_error(sqlstate::kAdminShutdown, kLostStateCause);

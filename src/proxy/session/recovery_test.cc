@@ -97,6 +97,30 @@ TEST_F(RecoveryTest, FlushBeforeSyncDoesNotPreventRepetition) {
   EXPECT_EQ(deliver_reply("Z:I"), "1 2 D C:INSERT Z:I");
 }
 
+TEST_F(RecoveryTest, RowsThatAnExitingBackendFlushesDoNotPreventRepetition) {
+  send_request("Q:read");
+  EXPECT_EQ(deliver_reply("T D F:57P01"), "");
+  crash_compute();
+  EXPECT_EQ(move_session(), "Q:read");
+}
+
+TEST_F(RecoveryTest, RequestThatAFullDiskEndedIsRepeatedAfterTheHandover) {
+  send_request("Q:write");
+  session_.handle_reply({.bytes = encode_error("FATAL", "57P01", kFullDiskMessage)});
+  session_.handle_session_closed();
+  confirm_tickets();
+  session_.handle_handover();
+  crash_compute();
+  EXPECT_EQ(move_session(), "Q:write");
+}
+
+TEST_F(RecoveryTest, HandoverDoesNotReviveTerminatedSession) {
+  deliver_reply("F:57P01");
+  session_.handle_handover();
+  crash_compute();
+  EXPECT_EQ(read_client(), "F:57P01");
+}
+
 TEST_F(RecoveryTest, CrashWarningIsWithheldAndTheLogDecides) {
   send_request("B E S");
   session_.handle_reply({.bytes = encode_words("2") + encode_message('N', "VWARNING\0Rquickdie\0\0"s)});

@@ -5,6 +5,20 @@
 #include "proxy/session/client_session.h"
 
 namespace baton::proxy {
+namespace {
+
+/// Returns the last whole message of `bytes` that starts at or after `offset`, or an empty string.
+std::string_view find_last_message(std::string_view bytes, uint64_t offset) {
+  std::string_view message;
+  for (; offset + kMessageHeaderBytes <= bytes.size(); offset += message.size()) {
+    const size_t size_bytes = size_t{1} + load_uint32(&bytes[offset + 1]);
+    if (size_bytes < kMessageHeaderBytes || offset + size_bytes > bytes.size()) break;
+    message = bytes.substr(offset, size_bytes);
+  }
+  return message;
+}
+
+}  // namespace
 
 void ClientSession::handle_state_change(StateChange change) {
   if (phase_ == Phase::kAttached) next_state_changes_.push_back(std::move(change));
@@ -58,18 +72,16 @@ bool ClientSession::is_result_ahead_of_its_commit() const {
       remaining_message_bytes_ > 0) {
     return false;
   }
-  char last_type = 0;
-  for (size_t offset = held_start_; offset + kMessageHeaderBytes <= held_bytes_.size();
-       offset += size_t{1} + load_uint32(&held_bytes_[offset + 1])) {
-    last_type = held_bytes_[offset];
-  }
-  return last_type == backend::kCommandComplete;
+  return find_last_message(held_bytes_, held_start_).starts_with(backend::kCommandComplete);
 }
 
 void ClientSession::release_first_chunk() {
   HeldChunk chunk = std::move(held_chunks_.front());
   held_chunks_.pop_front();
   const std::string_view bytes(held_bytes_.data() + held_start_, released_bytes_ + chunk.size_bytes);
+  // An interruption flushes the rows that the backend had buffered, and showing them would rule out a
+  // repetition. It therefore withholds its whole chunk.
+  if (!chunk.consumed_input_bytes) detect_interruption(find_last_message(bytes, remaining_message_bytes_));
   const size_t consumed_bytes = forward_messages(bytes);
   if (!chunk.consumed_input_bytes && setup_step_ == SetupStep::kDone && requests_.has_sent_request()) {
     partial_reply_bytes_ += consumed_bytes;
@@ -118,7 +130,7 @@ size_t ClientSession::forward_messages(std::string_view bytes) {
         remaining_message_bytes_ = message_bytes;
     } else if (rest.size() >= message_bytes) {
       forward_message(rest.substr(0, message_bytes));
-      if (!is_interrupted_) rest.remove_prefix(message_bytes);
+      rest.remove_prefix(message_bytes);
     } else {
       break;
     }
@@ -134,14 +146,11 @@ void ClientSession::forward_message(std::string_view message) {
     case backend::kNotification:
       client_output_.append(message);
       return;
-    case backend::kNotice:
-      // PostgreSQL's crash warning claims a rollback, which only the log can establish.
-      is_interrupted_ = find_error_field(body, error_field::kRoutine) == "quickdie";
-      if (is_interrupted_) return;
-      break;
     case backend::kError:
-      if (const auto severity = find_error_field(body, error_field::kSeverity); severity != "ERROR")
-        return handle_fatal_error(message);
+      if (find_error_field(body, error_field::kSeverity) != "ERROR") {
+        send_fatal_error(message);
+        return close();
+      }
       if (has_unreported_rollback_ && setup_step_ == SetupStep::kDone) return send_lost_transaction_error();
       break;
     case backend::kCommandComplete:
@@ -185,8 +194,13 @@ void ClientSession::forward_setup_message(std::string_view message) {
   client_output_.append(message);
 }
 
-void ClientSession::handle_fatal_error(std::string_view message) {
+void ClientSession::detect_interruption(std::string_view message) {
+  if (message.empty()) return;
   const std::string_view body = message.substr(kMessageHeaderBytes);
+  // PostgreSQL's crash warning claims a rollback, which only the log can establish.
+  if (message[0] == backend::kNotice)
+    is_interrupted_ = find_error_field(body, error_field::kRoutine) == "quickdie";
+  if (message[0] != backend::kError || find_error_field(body, error_field::kSeverity) == "ERROR") return;
   const std::string_view code = find_error_field(body, error_field::kSqlState);
   if (code == sqlstate::kCannotConnectNow && setup_step_ == SetupStep::kOpen) {
     is_interrupted_ = true;
@@ -197,9 +211,6 @@ void ClientSession::handle_fatal_error(std::string_view message) {
     // These can interrupt a backend at any point, also between a commit and its acknowledgement.
     is_interrupted_ = true;
     interruption_error_ = message;
-  } else {
-    client_output_.append(message);
-    close();
   }
 }
 

@@ -12,21 +12,25 @@ from psycopg_pool import ConnectionPool
 
 from support.libpq_requests import read_error, read_idle_error, send_query, start_sleeping_query
 from support.processes import freeze_tree, kill_tree, resume_processes
+from support.waiting import wait_until
 from support.wire import request_session
 
 SHORT_WAIT_LIMIT = {"proxy.wait_limit": "3s"}
 
 
-def test_only_outstanding_request_of_terminated_session_has_unknown_outcome(shared_cluster):
+def test_terminated_request_has_unknown_outcome_only_if_it_committed_in_part(shared_cluster):
     cluster = shared_cluster
-    idle, in_transaction, busy = (cluster.connect() for _ in range(3))
+    idle, in_transaction, busy, partial = (cluster.connect() for _ in range(4))
+    send_query(partial, "BEGIN; CREATE TABLE part (); COMMIT; SELECT pg_sleep(600)")
+    wait_until(lambda: cluster.query("SELECT 1 FROM pg_class WHERE relname = 'part'"), "the commit")
     in_transaction.execute("BEGIN; SELECT pg_current_xact_id()")
     start_sleeping_query(cluster, busy)
 
-    pids = [connection.info.backend_pid for connection in (idle, in_transaction, busy)]
+    pids = [connection.info.backend_pid for connection in (idle, in_transaction, busy, partial)]
     cluster.query("SELECT pg_terminate_backend(unnest(%s::int[]))", (pids,))
 
-    assert read_error(busy)[0] == "08007"
+    assert read_error(partial)[0] == "08007"
+    assert read_error(busy)[0] == "57P01"
     assert read_idle_error(idle)[0] == "57P01"
     assert read_idle_error(in_transaction)[0] == "57P01"
 
