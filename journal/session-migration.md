@@ -19,7 +19,10 @@ now owns the session; `src/proxy/README.md` has the rules. This entry has the ch
   and thread.
 - **An autocommit write shows nothing before its commit.** node-postgres 8.8 sends Flush between Execute and Sync, so it had
   the row of `RETURNING` when the compute died, and got `40001` in two of three runs of four crashes. Such a result is now held
-  until its ReadyForQuery.
+  until its ReadyForQuery. The same Flush then gave `08007`, because a commit record carried only a reply that had not been
+  flushed. It now also carries the flushed part and the state changes that were reported with it.
+- **A crash shows the client nothing.** An exiting backend flushes its buffered rows together with its last error. The history
+  checker saw one autocommit statement in a million get `40001`, probably for that reason. That chunk is now withheld whole.
 - **The rest of a failed `COPY` needs no handling,** because backends ignore it. Without a compute it filled the input buffer, and
   psycopg hung in its write.
 - **A drain can end a session as soon as it is idle.** The error then crossed the next request of every busy client, including

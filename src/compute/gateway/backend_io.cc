@@ -6,6 +6,7 @@
 
 #include "common/bytes.h"
 #include "compute/log/reply_dependency.h"
+#include "wal/request_record.h"
 
 #include "compute/postgres_api.h"
 
@@ -24,7 +25,8 @@ constexpr size_t kMessageHeaderBytes = 5;
 
 std::string pending_events;
 std::string reply_bytes;
-bool is_reply_partly_sent = false;
+/// The request's output that has been sent, unless it is too long for a commit record.
+std::optional<std::string> sent_reply;
 session::Pin reported_pin = session::Pin::kNone;
 /// Set while output is in an intermediate state. A FATAL error that interrupts it is not sent.
 bool is_writing = false;
@@ -65,7 +67,6 @@ bool wait_for_credit(SessionSlot& session) {
 
 void queue_reply(bool is_ready_for_query) {
   SessionSlot& session = *claimed_session;
-  is_reply_partly_sent = true;
   if (pq_send_hook != nullptr) pq_send_hook();
   if (ClientConnectionLost || !wait_for_credit(session)) {
     ClientConnectionLost = InterruptPending = true;
@@ -83,6 +84,9 @@ void queue_reply(bool is_ready_for_query) {
 }
 
 void send_partial_reply() {
+  if (sent_reply && sent_reply->size() + reply_bytes.size() > wal::RequestRecord::kMaxFieldBytes)
+    sent_reply.reset();
+  if (sent_reply) *sent_reply += reply_bytes;
   // These bytes may show that the request has taken an advisory lock.
   reported_pin = std::max(reported_pin, session::get_pin());
   queue_reply(/*is_ready_for_query=*/false);
@@ -211,10 +215,14 @@ void set_reported_pin(session::Pin pin) { reported_pin = pin; }
 
 session::Pin get_reported_pin() { return reported_pin; }
 
-void begin_reply() { is_reply_partly_sent = false; }
+void begin_reply() { sent_reply.emplace(); }
 
 std::optional<std::string_view> get_retained_reply() {
-  return is_reply_partly_sent ? std::nullopt : std::optional<std::string_view>(reply_bytes);
+  if (!sent_reply) return std::nullopt;
+  if (sent_reply->empty()) return reply_bytes;
+  static std::string whole_reply;
+  whole_reply = *sent_reply + reply_bytes;
+  return whole_reply;
 }
 
 void wait_for_client(absl::FunctionRef<bool()> is_ready) {

@@ -32,7 +32,7 @@ void publish_events(Urgency urgency);
 void set_reported_pin(session::Pin pin);
 session::Pin get_reported_pin();
 
-/// Starts a request. get_retained_reply() returns its output so far, unless a part has been sent.
+/// Starts a request. get_retained_reply() returns its output so far, unless a long part has been sent.
 void begin_reply();
 std::optional<std::string_view> get_retained_reply();
 

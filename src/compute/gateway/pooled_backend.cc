@@ -239,7 +239,11 @@ bool prepare_command() {
 void start_command(int type) {
   switch (type) {
     case PqMsg_Flush:
-      return report_state();
+      session::collect_state_changes([](std::string_view key, std::optional<std::string_view> value) {
+        retain_state_change(key, value);
+        queue_state_update(key, value);
+      });
+      return set_reported_pin(session::get_pin());
     case PqMsg_CopyData:
     case PqMsg_CopyDone:
     case PqMsg_CopyFail:

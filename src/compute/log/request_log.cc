@@ -31,6 +31,8 @@ std::optional<RequestContext> request;
 // These buffers are reused, and no error unwinds them.
 std::string reply;
 std::string state_changes;
+std::string retained_changes;
+bool has_all_retained_changes = true;
 std::string commit_trailer;
 std::string no_repeat_record;
 
@@ -57,8 +59,8 @@ std::optional<std::string_view> predict_reply() {
 }
 
 std::optional<std::string_view> encode_state_changes() {
-  state_changes.clear();
-  bool is_within_limit = true;
+  state_changes = retained_changes;
+  bool is_within_limit = has_all_retained_changes;
   const bool is_complete =
       session::peek_state_changes([&](std::string_view key, std::optional<std::string_view> value) {
         is_within_limit &= wal::append_state_change(key, value, state_changes);
@@ -87,8 +89,14 @@ void init_request_log() { pre_commit_record_hook = build_commit_trailer; }
 void begin_request(const RequestContext& context) {
   request = context;
   no_repeat_record.clear();
+  retained_changes.clear();
+  has_all_retained_changes = true;
   reset_reply_dependency();
   continue_outside_effects();
+}
+
+void retain_state_change(std::string_view key, std::optional<std::string_view> value) {
+  has_all_retained_changes &= wal::append_state_change(key, value, retained_changes);
 }
 
 void register_request_record() {

@@ -25,6 +25,10 @@ void init_request_log();
 /// wait, so each chunk of its output must carry get_reply_dependency_lsn.
 void begin_request(const RequestContext& context);
 
+/// Adds a change that is reported in the middle of a request to its commit record, since the report can be
+/// lost.
+void retain_state_change(std::string_view key, std::optional<std::string_view> value);
+
 /// Adds the current request's record to the commit record that is being assembled.
 void register_request_record();
 

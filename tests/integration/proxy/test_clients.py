@@ -100,13 +100,17 @@ def test_courier_app_records_each_scan_once(shared_cluster):
                 return
             parcels.append(parcel)
 
+    def restart_proxy():
+        cluster.kill_node("proxy-1")
+        cluster.start_node("proxy-1")
+
     with start_client(*command, stderr=subprocess.PIPE) as client:
         feeder = threading.Thread(target=feed_scans, args=[client], daemon=True)
         feeder.start()
-        for replace_primary in [cluster.kill_primary, cluster.swap] * 4 + [should_stop.set]:
+        for inject_fault in [cluster.kill_primary, cluster.swap, restart_proxy] * 4 + [should_stop.set]:
             expected_count = len(parcels) + 20
             wait_until(lambda: len(parcels) >= expected_count, "further scans")
-            replace_primary()
+            inject_fault()
         feeder.join()
         assert "retrying" in client.communicate(timeout=60)[1]
         assert client.returncode == 0

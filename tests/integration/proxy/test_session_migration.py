@@ -9,6 +9,7 @@ import pytest
 from psycopg.pq import ExecStatus, TransactionStatus
 
 from faults.network import run_command
+from support import wire
 from support.libpq_requests import has_result, read_error, read_idle_error, read_result, send_query
 from support.namespaces import needs_namespaces, run_in_namespaces
 from support.processes import find_processes, freeze_tree, resume_processes, send_signal
@@ -121,6 +122,11 @@ def test_commits_whose_replies_died_with_the_compute_are_acknowledged_from_the_l
     committing.execute("BEGIN; SET work_mem = '9MB'; INSERT INTO item VALUES ('committing')")
     pinning.execute("BEGIN; CREATE TEMPORARY TABLE scratch (id int); INSERT INTO item VALUES ('pinning')")
     send_query(autocommit, "INSERT INTO item VALUES ('autocommit') RETURNING baton.get_term(), id")
+    flushing = wire.connect_to_proxy(cluster)
+    wire.log_in(flushing, cluster.get_url())
+    parse = (b"P", b"add\0INSERT INTO item VALUES ('flushing')\0\0\0")
+    execution = [(b"B", b"\0add\0" + bytes(6)), (b"E", bytes(5)), (b"H", b""), (b"S", b"")]
+    flushing.sendall(b"".join(wire.encode_message(*message) for message in [parse, *execution]))
     for connection in (committing, pinning):
         send_query(connection, "COMMIT")
     for connection in (autocommit, committing, pinning):
@@ -137,7 +143,10 @@ def test_commits_whose_replies_died_with_the_compute_are_acknowledged_from_the_l
     assert read_only_result(pinning).command_status == b"COMMIT"
     with pytest.raises(psycopg.OperationalError):
         pinning.execute("SELECT 1")
-    assert cluster.query("SELECT name FROM item ORDER BY name") == [("autocommit",), ("committing",), ("pinning",)]
+    flushing.sendall(wire.encode_message(b"D", b"Sadd\0") + wire.encode_message(b"S", b""))
+    assert b"".join(wire.read_message(flushing)[0] for _ in range(6)) == b"12CZtn"
+    names = [name for (name,) in cluster.query("SELECT name FROM item ORDER BY name")]
+    assert names == ["autocommit", "committing", "flushing", "pinning"]
 
 
 def test_write_is_applied_once_although_the_proxy_is_frozen_through_two_crashes(item_cluster):
