@@ -4,7 +4,7 @@ namespace baton::simulation {
 namespace {
 
 constexpr Duration kDiscoveryInterval = 500ms;
-constexpr int kSessionCount = 3;
+constexpr int kSessionCount = 4;
 
 }  // namespace
 
@@ -17,7 +17,7 @@ Proxy::Proxy(World& world, size_t machine_index, const std::vector<Agent*>& agen
       term_check_(static_cast<Output&>(*this)),
       timer_(*this, [this] { poll_term_check(); }) {
   for (int index = 0; index < kSessionCount; ++index)
-    sessions_.emplace_back(*this, term_check_, [this] { poll_term_check(); });
+    sessions_.emplace_back(*this, term_check_, /*waits_for_swaps=*/index == 0, [this] { poll_term_check(); });
   schedule({}, [this] {
     run_reads();
     run_discovery();
@@ -67,8 +67,9 @@ void Proxy::poll_term_check() {
   std::vector<Link*> open_links;
   for (auto& [term, link] : links_) {
     world_.checker.record_commit(term, link.primary->get_commit_lsn());
-    // The end of a compute is noticed after a random delay.
-    link.is_lost |= link.primary->is_fenced() || (!link.compute->is_running() && world_.pick_event(8));
+    // The end of a compute is noticed after a random delay. One proxy uses a fenced compute until then.
+    const bool is_fencing_handled = link.primary->is_fenced() && get_machine_index() % 2 == 0;
+    link.is_lost |= is_fencing_handled || (!link.compute->is_running() && world_.pick_event(8));
     if (!link.is_lost) {
       open_links.push_back(&link);
       continue;

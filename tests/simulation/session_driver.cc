@@ -11,8 +11,13 @@ constexpr Duration kStateTimeout = 200ms;
 
 }  // namespace
 
-SessionDriver::SessionDriver(Process& proxy, consensus::TermCheck& term_check, std::function<void()> poll)
-    : world_(proxy.get_world()), proxy_(proxy), term_check_(term_check), poll_(std::move(poll)) {
+SessionDriver::SessionDriver(Process& proxy, consensus::TermCheck& term_check, bool waits_for_swaps,
+                             std::function<void()> poll)
+    : world_(proxy.get_world()),
+      proxy_(proxy),
+      term_check_(term_check),
+      waits_for_swaps_(waits_for_swaps),
+      poll_(std::move(poll)) {
   start_session();
   proxy_.schedule({}, [this] { run_client(); });
 }
@@ -23,7 +28,11 @@ void SessionDriver::start_session() {
 }
 
 void SessionDriver::run_client() {
-  session_->handle_client_bytes(client_->take_requests());
+  // A busy client would already be waiting for an earlier reply when its primary is replaced.
+  if (world_.checker.get_commit_term() > idle_term_) {
+    session_->handle_client_bytes(client_->take_requests());
+    if (waits_for_swaps_) idle_term_ = world_.checker.get_commit_term();
+  }
   poll_();
   proxy_.schedule(world_.pick_duration(5ms, 400ms), [this] { run_client(); });
 }

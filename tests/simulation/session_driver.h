@@ -9,8 +9,10 @@ namespace baton::simulation {
 /// closes, it starts another one.
 class SessionDriver : private proxy::ClientSession::Output {
  public:
-  /// `poll` runs after each event of this session, and calls `advance` and TermCheck::poll.
-  SessionDriver(Process& proxy, consensus::TermCheck& term_check, std::function<void()> poll);
+  /// `poll` runs after each event of this session, and calls `advance` and TermCheck::poll. With
+  /// `waits_for_swaps`, the client sends requests only when a new term has committed WAL.
+  SessionDriver(Process& proxy, consensus::TermCheck& term_check, bool waits_for_swaps,
+                std::function<void()> poll);
 
   [[nodiscard]] bool needs_compute() const { return session_->needs_compute(); }
   /// Does nothing if the session has learned that the term of `primary` has ended.
@@ -39,6 +41,8 @@ class SessionDriver : private proxy::ClientSession::Output {
   World& world_;
   Process& proxy_;
   consensus::TermCheck& term_check_;
+  bool waits_for_swaps_;
+  Term idle_term_;
   std::function<void()> poll_;
   std::optional<Client> client_;
   std::optional<proxy::ClientSession> session_;
