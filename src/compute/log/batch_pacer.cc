@@ -5,10 +5,8 @@
 namespace baton::compute {
 namespace {
 
-/// Pacing adds half an interval, a sixteenth of the latency, to the mean commit.
-constexpr int kBatchesPerLatency = 8;
-constexpr Duration kMinBatchInterval = 100us;
-constexpr Duration kMaxBatchInterval = 400us;
+/// Bounds the message rate of a busy tenant. A longer interval delays commits and saves little.
+constexpr Duration kBatchInterval = 100us;
 constexpr int kSmoothingFactor = 16;
 constexpr Duration kSmallTransactionTimeout = 1s;
 /// The queueing delay that bulk writers may cause while no small transaction commits.
@@ -50,7 +48,7 @@ void BatchPacer::adapt_bulk_window(const Sample& sample, TimePoint now) {
 
 TimePoint BatchPacer::get_next_batch_time() const {
   if (commit_lsn_ >= end_lsn_) return TimePoint::min();
-  return batch_time_ + std::clamp(base_latency_ / kBatchesPerLatency, kMinBatchInterval, kMaxBatchInterval);
+  return batch_time_ + kBatchInterval;
 }
 
 }  // namespace baton::compute

@@ -7,8 +7,8 @@
 
 namespace baton::compute {
 
-/// Derives from the measured flush latency how often the proposer sends a batch, and how much unflushed WAL a
-/// bulk writer may have. It affects only latency and cost. Performs no I/O and reads no clock.
+/// Decides when the proposer sends a batch, and derives from the flush latency how much unflushed WAL a bulk
+/// writer may have. It affects only latency and cost. Performs no I/O and reads no clock.
 class BatchPacer {
  public:
   static constexpr uint64_t kMinBulkWindowBytes = 128 * kKiB;

@@ -27,7 +27,7 @@ TEST_F(BatchPacerTest, DelaysABatchOnlyWhileAnotherIsInFlight) {
   flush_batch(0);
   EXPECT_LE(pacer_.get_next_batch_time(), now_);
   pacer_.record_batch(end_lsn_ + 100, now_);
-  EXPECT_EQ(pacer_.get_next_batch_time(), now_ + kBaseLatency / 8);
+  EXPECT_EQ(pacer_.get_next_batch_time(), now_ + 100us);
 }
 
 TEST_F(BatchPacerTest, BulkWindowYieldsToSmallTransactions) {
