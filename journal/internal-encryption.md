@@ -61,3 +61,19 @@ Both now share one server, whose certificate derives from the secret like etcd's
 | One port; the first byte selects TLS | One Prometheus configuration fits a local cluster and a fleet, `baton up`'s console opens without a certificate warning, and plain HTTP off loopback gets a 400 that says why |
 | Nodes trust this authority beside the system's, unless `object_store.ca_file` is set | No setting has to say whether the endpoint is the blob role. Only holders of the secret can use the authority |
 | `allow_unencrypted` remains, on both ends | For a store without TLS on a trusted network. TLS costs the blob role its `sendfile` |
+
+## What encryption cost in 0.1.0
+
+The parcel workload with clients and all nodes on one otherwise idle 8-core virtual machine (AMD EPYC), over TCP. Each
+figure is the median and range of five alternating runs of
+`bench/security/run --parcels 200000 --rate RATE --seconds 15 --clients 32 --rounds 5`.
+
+| Variant | Server CPU per transaction at 10,000/s, µs | Write p99 at 10,000/s, ms | Saturated, thousands/s |
+| --- | --- | --- | --- |
+| No TLS | 421 (416 to 427) | 9.3 (7.1 to 13.5) | 22.0 (21.3 to 23.6) |
+| Client TLS only | 419 (412 to 436) | 11.2 (8.2 to 15.8) | 20.8 (19.6 to 23.8) |
+| TLS on every connection | 461 (452 to 467) | 16.3 (12.1 to 203) | 17.3 (15.3 to 21.2) |
+| No TLS, computes unconfined | 417 (399 to 430) | 8.0 (7.4 to 12.6) | 24.0 (20.1 to 24.8) |
+
+TLS on every connection thus costs 10% more CPU time, and 21% of the throughput when every node shares these 8 cores.
+

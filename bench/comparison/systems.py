@@ -8,6 +8,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from bench.support.commands import run_command, run_server, wait_until
+from bench.support.launcher import run_local_cluster
 from bench.support.machines import Machines
 
 BLOB_KEYS = 'access_key = "benchmark"\nsecret_key = "{key}"\n'
@@ -46,11 +47,9 @@ class BatonSystem:
     def start_system(self) -> str:
         """Returns the URL for this machine's clients."""
         if len(self.machines.hosts) == 1:
-            self.deployment.cleanup.callback(self.run_cli, "down")
             flags = [f"--node-option={key}={value}" for key, value in self.node_settings.items()]
-            self.run_cli(
-                "up", "--host", self.machines.own_host, "--base-port", self.deployment.options.base_port, *flags
-            )
+            address = self.machines.own_host, self.deployment.options.base_port
+            self.deployment.cleanup.enter_context(run_local_cluster(self.program, self.directory, *address, *flags))
         else:
             self.distribute_credentials()
             self.start_nodes()

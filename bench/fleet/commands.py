@@ -3,7 +3,6 @@
 import argparse
 import contextlib
 import json
-import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -12,7 +11,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-DEFAULT_BIN_DIRECTORY = Path(__file__).resolve().parents[2] / "build/release/bin"
+from bench.support.commands import DEFAULT_INSTALLATION, run_command
+from bench.support.statistics import get_quantile
+
+DEFAULT_BIN_DIRECTORY = DEFAULT_INSTALLATION / "bin"
 Report = dict[str, Any]
 
 
@@ -21,10 +23,6 @@ def make_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--dir", type=Path, required=True, help="a running cluster's directory, as for the CLI")
     parser.add_argument("--bin-dir", type=Path, default=DEFAULT_BIN_DIRECTORY, help="holds baton and fleet_load")
     return parser
-
-
-def run_program(*arguments: object) -> str:
-    return subprocess.run(list(map(str, arguments)), check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
 
 
 def measure_seconds(action: Callable[[], object]) -> float:
@@ -36,7 +34,7 @@ def measure_seconds(action: Callable[[], object]) -> float:
 def summarize_values(values: Sequence[float]) -> Report:
     ordered = sorted(values)
     quantiles = {"min": 0.0, "p50": 0.5, "p99": 0.99, "max": 1.0}
-    return {name: round(ordered[round(q * (len(ordered) - 1))], 3) for name, q in quantiles.items() if ordered}
+    return {name: round(get_quantile(ordered, q), 3) for name, q in quantiles.items() if ordered}
 
 
 @contextlib.contextmanager
@@ -53,7 +51,7 @@ class Fleet:
     bin_directory: Path
 
     def run_cli(self, *arguments: object) -> str:
-        return run_program(self.bin_directory / "baton", "--dir", self.directory, *arguments)
+        return run_command(self.bin_directory / "baton", "--dir", self.directory, *arguments)
 
     def get_status(self) -> Report:
         return dict(json.loads(self.run_cli("status", "--json")))
@@ -74,6 +72,6 @@ class Fleet:
     def run_load(self, urls: Sequence[str], *options: object) -> Report:
         """Raises CalledProcessError if an acknowledged write is missing afterwards."""
         with write_url_file(urls) as path:
-            report = dict(json.loads(run_program(self.bin_directory / "fleet_load", path, *options)))
+            report = dict(json.loads(run_command(self.bin_directory / "fleet_load", path, *options)))
         report["longest_outage_s"] = round(max(outage["seconds"] for outage in report.pop("outages")), 3)
         return report

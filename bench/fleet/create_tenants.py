@@ -1,10 +1,9 @@
-#!/usr/bin/env python3
 """Creates tenants PREFIX0, PREFIX1, ... and prints one URL per line. Further options go to `tenant create`."""
 
 import json
 import sys
 
-from commands import Fleet, make_parser, summarize_values
+from bench.fleet.commands import Fleet, make_parser, summarize_values
 
 
 def main() -> None:

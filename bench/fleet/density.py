@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Fills a local cluster with tenants, writes and reads each one, and times operations at that size.
 
 Prints one JSON object per step.
@@ -11,7 +10,7 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from commands import Fleet, Report, make_parser, measure_seconds, summarize_values
+from bench.fleet.commands import Fleet, Report, make_parser, measure_seconds, summarize_values
 
 REPETITION_COUNT = 3
 SETTLING_TIMEOUT_SECONDS = 600

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Prints what this machine spends per second in a time window: packets, context switches, syncs and CPU time."""
 
 import argparse

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Measures a small tenant's write latency alone and beside a tenant that bulk-loads without pause."""
 
 import contextlib
@@ -7,7 +6,8 @@ import subprocess
 import time
 from collections.abc import Iterator
 
-from commands import Fleet, make_parser, run_program
+from bench.fleet.commands import Fleet, make_parser
+from bench.support.commands import run_command
 
 # Truncation bounds the space that the page servers' current data takes.
 BULK_SCRIPT = """
@@ -48,7 +48,7 @@ def main() -> None:
     options = ("--create-tables", "--clients=4", f"--tenant-rate={arguments.rate}", "--warmup=2")
 
     def get_bulk_lsn() -> int:
-        return int(run_program(f"{bin_directory}/psql", "-XAtc", "SELECT pg_current_wal_lsn() - '0/0'", bulk_url))
+        return int(run_command(f"{bin_directory}/psql", "-XAtc", "SELECT pg_current_wal_lsn() - '0/0'", bulk_url))
 
     try:
         for _ in range(arguments.rounds):

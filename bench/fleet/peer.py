@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Runs stock PostgreSQL clusters, each a primary and two standbys (ANY 1), on several machines.
 
 Run each step on every machine of --hosts before the next one; run `proxy` wherever HAProxy should be.
@@ -32,7 +31,7 @@ HAPROXY_HEADER = (
 class Peer:
     options: argparse.Namespace
 
-    def run_program(self, name: str, *arguments: object) -> None:
+    def run_command(self, name: str, *arguments: object) -> None:
         command = [str(self.options.bin_dir / name), *map(str, arguments)]
         user = "nobody" if os.geteuid() == 0 else None
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL, cwd=self.options.dir, user=user)
@@ -50,12 +49,12 @@ class Peer:
             list(pool.map(action, clusters))
 
     def start_server(self, cluster: int) -> None:
-        self.run_program(
+        self.run_command(
             "pg_ctl", "-D", cluster, "-l", f"{cluster}.log", "-o", f"-h {self.options.host}", "-w", "start"
         )
 
     def start_primary(self, cluster: int) -> None:
-        self.run_program("initdb", "-D", cluster, "-U", "postgres", "-A", "trust", "--no-sync")
+        self.run_command("initdb", "-D", cluster, "-U", "postgres", "-A", "trust", "--no-sync")
         durability = ["synchronous_standby_names='ANY 1 (*)'"]
         if self.options.ceiling:
             durability = ["fsync=off", "full_page_writes=off"]
@@ -68,15 +67,15 @@ class Peer:
 
     def start_standby(self, cluster: int) -> None:
         slot_options = ("--create-slot", f"--slot=standby{self.options.hosts.index(self.options.host)}")
-        self.run_program("pg_basebackup", "-d", self.get_url(cluster, 0), "-D", cluster, "-R", "-cfast", *slot_options)
+        self.run_command("pg_basebackup", "-d", self.get_url(cluster, 0), "-D", cluster, "-R", "-cfast", *slot_options)
         self.start_server(cluster)
 
     def recycle_wal(self, cluster: int) -> None:
         """Leaves preallocated WAL segments, as in steady state. Set min_wal_size to at least --wal-mb."""
         statement = "SELECT pg_logical_emit_message(true, 'fill', repeat('x', 64 << 20))"
-        self.run_program("psql", "-X", self.get_url(cluster, 0), *[f"-c{statement}"] * (self.options.wal_mb // 64))
+        self.run_command("psql", "-X", self.get_url(cluster, 0), *[f"-c{statement}"] * (self.options.wal_mb // 64))
         for member in range(1 if self.options.ceiling else 3):
-            self.run_program("psql", "-X", self.get_url(cluster, member), "-cCHECKPOINT")
+            self.run_command("psql", "-X", self.get_url(cluster, member), "-cCHECKPOINT")
             time.sleep(2)  # A standby recycles segments only after it has replayed the checkpoint.
 
     def start_proxy(self) -> None:
@@ -94,7 +93,7 @@ class Peer:
         for path in self.options.dir.glob("haproxy.pid"):
             subprocess.run(["kill", *path.read_text().split()], check=True)
         for path in self.options.dir.glob("*/postmaster.pid"):
-            self.run_program("pg_ctl", "-D", path.parent.name, "-m", "immediate", "stop")
+            self.run_command("pg_ctl", "-D", path.parent.name, "-m", "immediate", "stop")
         shutil.rmtree(self.options.dir)
 
 

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Writes to every listed tenant while the caller disconnects or powers off one zone, and reports the outages.
 
 Prints "loaded" once all tenants have a primary; cause the fault afterwards. Clients use the other zones' proxies.
@@ -11,7 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from commands import Fleet, Report, make_parser, run_program, summarize_values, write_url_file
+from bench.fleet.commands import Fleet, Report, make_parser, summarize_values, write_url_file
+from bench.support.commands import run_command
 
 WARMUP_SECONDS = 8
 SETUP_OPTIONS = ("--warmup=0", "--setup-concurrency=64")
@@ -59,7 +59,7 @@ def main() -> None:
     ]
 
     with write_url_file(urls) as path, ThreadPoolExecutor(1) as pool:
-        load = pool.submit(run_program, fleet.bin_directory / "fleet_load", path, *SETUP_OPTIONS, *options)
+        load = pool.submit(run_command, fleet.bin_directory / "fleet_load", path, *SETUP_OPTIONS, *options)
         time.sleep(WARMUP_SECONDS)
         before = fleet.get_status()
         print("loaded", flush=True)

@@ -1,9 +1,9 @@
-#!/usr/bin/python3
 """Loads one page server with the single-page requests of many tenants, a third at positions not yet replayed."""
 
 from concurrent.futures import ThreadPoolExecutor
 
-from storage_cluster import PROGRAM_DIRECTORY, TENANT, make_parser, run_parcel_workload, run_program, start_cluster
+from bench.support.cluster import PROGRAM_DIRECTORY, TENANT, make_parser, run_parcel_workload, start_cluster
+from bench.support.commands import run_command
 
 PARCEL_COUNT = 1_000_000
 PAGESERVER = "pageserver-1"
@@ -36,7 +36,7 @@ def main() -> None:
         flags = [f"--address={node['address']}", f"--pid={node['pid']}", f"--secret_file={cluster.directory}/secret"]
         for rate in arguments.rates:
             load_flags = [*flags, f"--rate={rate}", f"--seconds={arguments.seconds}"]
-            result = run_program(PROGRAM_DIRECTORY / "pageserver_load_bench", *load_flags, input=tenant_lines)
+            result = run_command(PROGRAM_DIRECTORY / "pageserver_load_bench", *load_flags, input=tenant_lines)
             print(f"{result}; server RSS {cluster.get_node_usage(node)['memory_bytes'] // 10**6} MB", flush=True)
 
 

@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Runs a long storage scenario under load with the history checker. See README.md."""
 
 import argparse
@@ -8,11 +7,11 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-import scenarios
-from recording import Recording, check_history
-from report import print_report
-from storage_cluster import TENANT, Deployment, LocalCluster, make_parser, start_cluster
-from update_load import UpdateLoad
+from bench.storage import scenarios
+from bench.storage.recording import Recording, check_history
+from bench.storage.report import print_report
+from bench.support.cluster import TENANT, Deployment, LocalCluster, make_parser, start_cluster
+from bench.storage.update_load import UpdateLoad
 
 MIB = 2**20
 

@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Loads a large tenant with one row per page, then swaps, branches and splits it and checks it with pg_amcheck."""
 
 import contextlib
@@ -8,16 +7,9 @@ import subprocess
 import sys
 import time
 
-from maintenance import print_duration
-from storage_cluster import (
-    POSTGRES_DIRECTORY,
-    TENANT,
-    LocalCluster,
-    make_parser,
-    run_program,
-    run_psql,
-    start_cluster,
-)
+from bench.storage.maintenance import print_duration
+from bench.support.cluster import POSTGRES_DIRECTORY, TENANT, LocalCluster, make_parser, run_psql, start_cluster
+from bench.support.commands import run_command
 
 PAGES_PER_GIB = 2**17
 BRANCH = "branch"
@@ -70,7 +62,7 @@ def main() -> None:
             cluster.run("tenant", "split", TENANT)
         write_after_crash(cluster, url)
         with print_duration("amcheck_after_split"):
-            run_program(POSTGRES_DIRECTORY / "pg_amcheck", "--install-missing", "--heapallindexed", "--jobs=2", url)
+            run_command(POSTGRES_DIRECTORY / "pg_amcheck", "--install-missing", "--heapallindexed", "--jobs=2", url)
         with print_duration("scan_of_branch"):
             check_rows(cluster.run("tenant", "url", BRANCH, "--admin"), row_count)
         print()

@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Times bulk operations on one table, in seconds, and checks their results."""
 
 import contextlib
@@ -7,8 +6,9 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from storage_cluster import POSTGRES_DIRECTORY, make_data_directory, make_parser, run_program, run_psql
-from systems import System, start_system
+from bench.support.cluster import POSTGRES_DIRECTORY, make_data_directory, make_parser, run_psql
+from bench.storage.systems import System, start_system
+from bench.support.commands import run_command
 
 CREATE_TABLE = "CREATE TABLE parcel (id bigint, depot_id int, courier_id int, updated_at timestamptz, address text)"
 SELECT_ROWS = """SELECT id, random(1, 400), random(1, 1000), now(), concat(gen_random_uuid(), ' ', gen_random_uuid(),
@@ -46,10 +46,10 @@ def time_operations(system: System, row_count: int, file_directory: Path) -> Non
     system.evict_files()
     scan_table(system, "scan_cold", all_ids)
     with print_duration("dump"):
-        run_program(POSTGRES_DIRECTORY / "pg_dump", "-Fc", "-Z0", "-t", "parcel", "-f", dump_file, url)
+        run_command(POSTGRES_DIRECTORY / "pg_dump", "-Fc", "-Z0", "-t", "parcel", "-f", dump_file, url)
     run_psql(url, "-c", "DROP TABLE parcel")
     with print_duration("restore"):
-        run_program(POSTGRES_DIRECTORY / "pg_restore", "-j2", "-d", url, dump_file)
+        run_command(POSTGRES_DIRECTORY / "pg_restore", "-j2", "-d", url, dump_file)
     with print_duration("delete"):
         run_psql(url, "-c", "DELETE FROM parcel WHERE id % 2 = 0")
     with print_duration("vacuum"):

@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Compares write p99 under the parcel workload before and while a keeper with an empty disk catches up.
 
 The keeper is rebuilt twice: with its WAL in object storage, then during an object storage outage, when it copies the
@@ -18,8 +17,8 @@ from pathlib import Path
 
 import psutil
 
-from recording import CHECKER_COMMAND, CHECKER_ENVIRONMENT, append_record, check_history
-from storage_cluster import (
+from bench.storage.recording import CHECKER_COMMAND, CHECKER_ENVIRONMENT, append_record, check_history
+from bench.support.cluster import (
     POSTGRES_DIRECTORY,
     PROGRAM_DIRECTORY,
     WORKLOAD_DIRECTORY,
@@ -29,6 +28,7 @@ from storage_cluster import (
     make_parser,
     start_cluster,
 )
+from bench.support.statistics import get_quantile
 
 WARMUP_SECONDS, BASELINE_SECONDS, DOWN_SECONDS = 5, 10, 3
 # A shorter rebuild is observed for this long, so that its p99 has enough samples.
@@ -83,7 +83,7 @@ def print_latencies(name: str, interval: Interval, writes: list[list[float]]) ->
     latencies = sorted((end - start) * 1000 for start, end in writes if interval[0] <= start < interval[1])
     if not latencies or latencies[0] < 0:
         sys.exit(f"{name}: a write was not started or not acknowledged; is --rate above the cluster's capacity?")
-    p50, p99 = (latencies[int(len(latencies) * rank)] for rank in (0.5, 0.99))
+    p50, p99 = (get_quantile(latencies, rank) for rank in (0.5, 0.99))
     print(f"{name}: {len(latencies) / (interval[1] - interval[0]):.0f} writes/s, p50 {p50:.2f} ms, p99 {p99:.2f} ms")
 
 

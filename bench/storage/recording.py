@@ -13,8 +13,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
 
-from storage_cluster import REPOSITORY, TENANT, LocalCluster
-from update_load import UpdateLoad
+from bench.support.cluster import TENANT, LocalCluster
+from bench.storage.update_load import UpdateLoad
+from bench.support.commands import REPOSITORY
 
 SAMPLE_INTERVAL_SECONDS = 5
 POLL_INTERVAL_SECONDS = 0.1

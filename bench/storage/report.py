@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Summarizes the output directory of endurance.py, also while it runs. Fails after a wrong result."""
 
 import collections
@@ -8,6 +7,8 @@ import statistics
 import sys
 from pathlib import Path
 from typing import Any
+
+from bench.support.statistics import get_quantile
 
 INTERVAL_COUNT = 6
 ROLES = ("keeper", "pageserver", "blob")
@@ -19,7 +20,7 @@ def read_records(path: Path) -> list[Any]:
 
 def format_latencies(samples: list[Any], kind: str) -> str:
     latencies = sorted(latency for sample in samples for latency in sample[f"{kind}_ms"]) or [0]
-    return " / ".join(f"{latencies[int((len(latencies) - 1) * rank)]:.1f}" for rank in (0.5, 0.99, 1))
+    return " / ".join(f"{get_quantile(latencies, rank):.1f}" for rank in (0.5, 0.99, 1))
 
 
 def get_peak(samples: list[Any], role: str, field: str) -> int:

@@ -6,8 +6,8 @@ import time
 import psutil
 import psycopg
 
-from storage_cluster import TENANT, get_directory_usage
-from recording import Recording
+from bench.support.cluster import TENANT, get_directory_usage
+from bench.storage.recording import Recording
 
 SWAP_COUNT = 6
 DOWNLOAD_PAUSE_SECONDS = 0.25

@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Runs the keeper benchmark beside the disk's own bandwidth, or the page read benchmark."""
 
 import argparse
@@ -6,15 +5,8 @@ import json
 import tempfile
 import time
 
-from storage_cluster import (
-    PROGRAM_DIRECTORY,
-    REPOSITORY,
-    LocalCluster,
-    make_parser,
-    run_parcel_workload,
-    run_program,
-    start_cluster,
-)
+from bench.support.cluster import PROGRAM_DIRECTORY, LocalCluster, make_parser, run_parcel_workload, start_cluster
+from bench.support.commands import REPOSITORY, run_command
 
 DD_BLOCK_BYTES, DD_BLOCK_COUNT = 8 * 2**20, 128
 
@@ -25,7 +17,7 @@ def measure_disk_bandwidth(cluster: LocalCluster) -> float:
     flags = [f"of={path}", f"bs={DD_BLOCK_BYTES}", f"count={DD_BLOCK_COUNT}", "oflag=direct,dsync", "conv=notrunc"]
     for _ in range(2):
         start_time = time.monotonic()
-        run_program("dd", "if=/dev/zero", *flags, "status=none")
+        run_command("dd", "if=/dev/zero", *flags, "status=none")
     seconds = time.monotonic() - start_time
     path.unlink()
     return DD_BLOCK_BYTES * DD_BLOCK_COUNT / seconds / 1e6
@@ -43,7 +35,7 @@ def measure_keeper(arguments: argparse.Namespace) -> None:
             ]
 
             def run_appends(*load_flags: str) -> dict[str, float]:
-                return dict(json.loads(run_program(PROGRAM_DIRECTORY / "keeper_bench", *flags, *load_flags)))
+                return dict(json.loads(run_command(PROGRAM_DIRECTORY / "keeper_bench", *flags, *load_flags)))
 
             # The latencies come first, because the files of the bulk run are deleted in the background.
             run_appends("--seconds=3")
@@ -61,7 +53,7 @@ def measure_page_reads(arguments: argparse.Namespace) -> None:
         # Many clients would extend scan_event by pages that stay empty, and are cheap to serve.
         run_parcel_workload(cluster.run("tenant", "url", "main"), *flags, "--clients=8")
         for relation in ("parcel", "parcel_pkey", "scan_event"):
-            output = run_program(REPOSITORY / "bench/pageserver/read", cluster.directory, relation)
+            output = run_command(REPOSITORY / "bench/pageserver/read", cluster.directory, relation)
             print(f"{relation}: {output.splitlines()[-1]}")
 
 

@@ -1,8 +1,7 @@
-#!/usr/bin/python3
 """Runs the parcel workload on each system, on initial data four times its shared_buffers."""
 
-from storage_cluster import load_parcels, make_parser, run_parcel_workload
-from systems import start_system
+from bench.support.cluster import load_parcels, make_parser, run_parcel_workload
+from bench.storage.systems import start_system
 
 # A parcel's row and index entry.
 PARCEL_BYTES = 190

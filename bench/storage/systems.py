@@ -8,15 +8,8 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from storage_cluster import (
-    REPOSITORY,
-    TENANT,
-    WORKLOAD_DIRECTORY,
-    make_data_directory,
-    run_program,
-    run_psql,
-    start_cluster,
-)
+from bench.support.cluster import TENANT, WORKLOAD_DIRECTORY, make_data_directory, run_psql, start_cluster
+from bench.support.commands import REPOSITORY, run_command
 
 STOCK_DIRECTORY = REPOSITORY / "build/postgres-stock/install/bin"
 
@@ -62,17 +55,17 @@ def start_stock(arguments: argparse.Namespace, settings: list[str], mode: str) -
 
         def restart() -> None:
             files = ["-D", directory / "primary", "-l", directory / "primary.log"]
-            run_program(*as_postgres, "pg_ctl", *files, "-w", "restart", env=environment, cwd=directory)
+            run_command(*as_postgres, "pg_ctl", *files, "-w", "restart", env=environment, cwd=directory)
             run_psql(url, "-c", "SELECT pg_current_xact_id()")
 
         try:
-            url = run_program(WORKLOAD_DIRECTORY / "peer", "start", directory, mode, env=environment)
+            url = run_command(WORKLOAD_DIRECTORY / "peer", "start", directory, mode, env=environment)
             for setting in settings:
                 run_psql(url, "-c", re.sub("(.*?)=(.*)", r"ALTER SYSTEM SET \1 = '\2'", setting))
             restart()
             yield System(url, directory, restart)
         finally:
-            run_program(WORKLOAD_DIRECTORY / "peer", "stop", directory, env=environment)
+            run_command(WORKLOAD_DIRECTORY / "peer", "stop", directory, env=environment)
 
 
 def start_system(

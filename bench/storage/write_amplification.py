@@ -1,12 +1,11 @@
-#!/usr/bin/python3
 """Runs the parcel workload, and prints what each role writes and keeps on the disk per byte of WAL."""
 
 import collections
 
 import psutil
 
-from recording import parse_lsn
-from storage_cluster import LocalCluster, load_parcels, make_parser, run_parcel_workload, start_cluster
+from bench.storage.recording import parse_lsn
+from bench.support.cluster import LocalCluster, load_parcels, make_parser, run_parcel_workload, start_cluster
 
 ROLES = ("keeper", "pageserver", "blob")
 

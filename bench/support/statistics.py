@@ -2,7 +2,7 @@
 
 import os
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 QUANTILES = {"p50_ms": 0.5, "p99_ms": 0.99, "p999_ms": 0.999, "max_ms": 1.0}
@@ -12,10 +12,14 @@ IDLE_CORE_COUNT = 1.5
 Counters = dict[str, float]
 
 
+def get_quantile(sorted_values: Sequence[float], quantile: float) -> float:
+    return sorted_values[round(quantile * (len(sorted_values) - 1))]
+
+
 def summarize_latencies(latencies_ms: Iterable[float]) -> dict[str, float]:
     """Returns the QUANTILES, or nothing without latencies."""
     ordered = sorted(latencies_ms)
-    return {name: ordered[round(quantile * (len(ordered) - 1))] for name, quantile in QUANTILES.items() if ordered}
+    return {name: get_quantile(ordered, quantile) for name, quantile in QUANTILES.items() if ordered}
 
 
 def read_machine_counters() -> Counters:

@@ -11,14 +11,15 @@ def run_parcel_workload(url, parcel_count, seconds, load=False, rate=0, client_c
     """Returns the workload's report; the workload itself fails on a wrong answer."""
     result = run_program(
         "/usr/bin/python3",
-        WORKLOAD_DIRECTORY / "run",
+        "-mbench",
+        "workload.run",
         url,
         *(["--load"] if load else []),
         f"--parcels={parcel_count}",
         f"--seconds={seconds}",
         f"--rate={rate}",
         f"--clients={client_count}",
-        "--threads=2",
         "--warmup=0",
+        cwd=REPOSITORY,
     )
     return json.loads(result.stdout.splitlines()[-1])

@@ -27,8 +27,8 @@ MACHINE_ROLES = ["keeper", "pageserver", "agent", "proxy"]
 
 
 def make_command(name, cluster, *arguments):
-    script = REPOSITORY / "bench/fleet" / name
-    return list(map(str, [sys.executable, script, "--dir", cluster.directory, "--bin-dir", BATON.parent, *arguments]))
+    command = ["env", f"PYTHONPATH={REPOSITORY}", sys.executable, "-m", "bench", f"fleet.{name}"]
+    return list(map(str, [*command, "--dir", cluster.directory, "--bin-dir", BATON.parent, *arguments]))
 
 
 @pytest.fixture
@@ -62,9 +62,9 @@ def machines(suite_directory, request):
 def test_configured_fleet_replaces_exactly_the_computes_of_a_lost_zone(machines):
     cli, processes = machines
     url_path = cli.directory / "urls"
-    url_path.write_text(run_program(*make_command("create_tenants.py", cli, "--count=12", "--concurrency=1")).stdout)
+    url_path.write_text(run_program(*make_command("create_tenants", cli, "--count=12", "--concurrency=1")).stdout)
 
-    command = make_command("zone_loss.py", cli, url_path, "--zone=c", "--seconds=15", "--zipf-rate=100")
+    command = make_command("zone_loss", cli, url_path, "--zone=c", "--seconds=15", "--zipf-rate=100")
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as benchmark:
         assert benchmark.stdout.readline() == "loaded\n"
         frozen_processes = [child for process in processes["c"] for child in freeze_tree(process.pid)]
@@ -80,7 +80,7 @@ def test_configured_fleet_replaces_exactly_the_computes_of_a_lost_zone(machines)
 @pytest.mark.parametrize("machines", [6], indirect=True)
 def test_tenants_form_cells_and_urls_begin_with_the_primarys_machine(machines):
     cli, _ = machines
-    urls = run_program(*make_command("create_tenants.py", cli, "--count=12")).stdout.split()
+    urls = run_program(*make_command("create_tenants", cli, "--count=12")).stdout.split()
     for index in range(len(urls)):
         cli.query("SELECT 1", name=f"tenant{index}")
 
@@ -135,7 +135,7 @@ def test_suspended_tenants_hold_no_descriptor_or_thread(new_cluster):
     sizes = (f"--tenants={tenant_count}", "--active=15", "--zipf-rate=100", "--seconds=10", "--settle-seconds=5")
     rounds = []
     for prefix in ("first", "second"):
-        output = run_program(*make_command("density.py", new_cluster, f"--prefix={prefix}", *sizes)).stdout
+        output = run_program(*make_command("density", new_cluster, f"--prefix={prefix}", *sizes)).stdout
         steps = {name: result for line in output.splitlines() for name, result in json.loads(line).items()}
         assert steps["write_error_count"] == 0
         assert steps["load"]["is_correct"] and steps["load"]["error_count"] == 0

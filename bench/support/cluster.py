@@ -5,7 +5,6 @@ import contextlib
 import json
 import os
 import signal
-import subprocess
 import sys
 import tempfile
 from collections.abc import Iterator
@@ -15,20 +14,17 @@ from typing import Any
 
 import psutil
 
+from bench.support.commands import REPOSITORY, run_command
+from bench.support.launcher import run_local_cluster
+
 TENANT = "storage"
-REPOSITORY = Path(__file__).resolve().parents[2]
 PROGRAM_DIRECTORY = REPOSITORY / "build/release/bin"
 WORKLOAD_DIRECTORY = REPOSITORY / "bench/workload"
 POSTGRES_DIRECTORY = REPOSITORY / "build/postgres/install/bin"
 
 
-def run_program(*arguments: object, **options: Any) -> str:
-    command = [str(argument) for argument in arguments]
-    return str(subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, **options).stdout).strip()
-
-
 def run_psql(url: str, *arguments: object) -> str:
-    return run_program(POSTGRES_DIRECTORY / "psql", "-XqAt", "-v", "ON_ERROR_STOP=1", *arguments, url)
+    return run_command(POSTGRES_DIRECTORY / "psql", "-XqAt", "-v", "ON_ERROR_STOP=1", *arguments, url)
 
 
 def load_parcels(url: str, parcel_count: int) -> None:
@@ -37,7 +33,7 @@ def load_parcels(url: str, parcel_count: int) -> None:
 
 def run_parcel_workload(url: str, *flags: str) -> Any:
     environment = {**os.environ, "PATH": f"{POSTGRES_DIRECTORY}:{os.environ['PATH']}"}
-    return json.loads(run_program(WORKLOAD_DIRECTORY / "run", url, *flags, env=environment))
+    return json.loads(run_command(sys.executable, "-m", "bench", "workload.run", url, *flags, env=environment))
 
 
 def get_directory_usage(directory: Path, excluded_names: frozenset[str] = frozenset()) -> tuple[int, int]:
@@ -57,7 +53,7 @@ class LocalCluster:
     directory: Path
 
     def run(self, *arguments: object) -> str:
-        return run_program(self.baton, "--dir", self.directory, *arguments)
+        return run_command(self.baton, "--dir", self.directory, *arguments)
 
     def get_status(self) -> Any:
         return json.loads(self.run("status", "--json"))
@@ -120,10 +116,7 @@ def start_cluster(arguments: argparse.Namespace, *up_arguments: str) -> Iterator
     with make_data_directory(arguments) as directory:
         cluster = LocalCluster(arguments.baton, directory / "cluster")
         node_options = [f"--node-option={option}" for option in arguments.node_option]
-        try:
-            cluster.run(
-                "up", "--host", arguments.host, "--base-port", arguments.base_port, *up_arguments, *node_options
-            )
+        with run_local_cluster(
+            cluster.baton, cluster.directory, arguments.host, arguments.base_port, *up_arguments, *node_options
+        ):
             yield cluster
-        finally:
-            cluster.run("down")

@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Injects faults into a local cluster under the parcel workload, and reports what its clients see.
 
 For each fault: the longest time without an acknowledged write, the longest wait of a write, and the time until
@@ -20,9 +19,20 @@ from pathlib import Path
 from typing import Any
 
 import psutil
-from local_cluster import BUILD_DIRECTORY, REPOSITORY, Cluster, add_cluster_arguments, start_cluster
 
-WORKLOAD_DIRECTORY = REPOSITORY / "bench/workload"
+from bench.support.cluster import (
+    PROGRAM_DIRECTORY,
+    TENANT,
+    WORKLOAD_DIRECTORY,
+    LocalCluster,
+    load_parcels,
+    make_parser,
+    run_psql,
+    start_cluster,
+)
+from bench.support.launcher import NAMESPACE_HOST, restart_in_network_namespace
+from bench.support.statistics import get_quantile
+
 WINDOW_SECONDS = 0.5
 # Latency counts as normal again once this many consecutive windows are.
 NORMAL_WINDOW_COUNT = 4
@@ -44,35 +54,34 @@ def send_signal(pids: list[int], signal_number: int) -> None:
 
 # A fault has three steps: finding its processes, the injection, and the repair when it is closed.
 Steps = Generator[None, None, None]
-Fault = Callable[[Cluster], Steps]
+Fault = Callable[[LocalCluster], Steps]
 
 
-def crash_compute(cluster: Cluster) -> Steps:
-    processes = list_process_tree(cluster.get_status()[1]["primary"]["pid"])
+def crash_compute(cluster: LocalCluster) -> Steps:
+    processes = list_process_tree(cluster.get_tenant()["primary"]["pid"])
     yield
     send_signal(processes, signal.SIGKILL)
     yield
 
 
-def swap_primary(cluster: Cluster) -> Steps:
+def swap_primary(cluster: LocalCluster) -> Steps:
     yield
-    cluster.run("tenant", "swap", "main")
+    cluster.run("tenant", "swap", TENANT)
     yield
 
 
-def drop_connections(cluster: Cluster) -> Steps:
+def drop_connections(cluster: LocalCluster) -> Steps:
     """Keeps the cache and needs no election: the best that any warm standby could do."""
     yield
     sessions = "pg_stat_activity WHERE usename = user AND pid <> pg_backend_pid()"
-    cluster.run_psql("-c", f"SELECT pg_terminate_backend(pid) FROM {sessions}")
+    run_psql(cluster.get_url(), "-c", f"SELECT pg_terminate_backend(pid) FROM {sessions}")
     yield
 
 
 def make_node_fault(choose_node: Callable[[Any], str], signal_number: int) -> Fault:
-    def fail_node(cluster: Cluster) -> Steps:
-        pids, tenant = cluster.get_status()
-        node_id = choose_node(tenant)
-        processes = list_process_tree(pids[node_id])
+    def fail_node(cluster: LocalCluster) -> Steps:
+        node_id = choose_node(cluster.get_tenant())
+        processes = list_process_tree(cluster.get_node(node_id)["pid"])
         yield
         send_signal(processes, signal_number)
         try:
@@ -99,9 +108,9 @@ FAULTS: dict[str, Fault] = {
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = make_parser(__doc__)
     parser.add_argument("faults", nargs="+", choices=FAULTS, help="injected in this order")
-    add_cluster_arguments(parser)
+    parser.set_defaults(host=None)
     parser.add_argument("--parcels", type=int, default=5_000_000)
     parser.add_argument("--rate", type=int, default=75_000, help="transactions/s, a fifth of them writes")
     parser.add_argument("--clients", type=int, default=128)
@@ -113,12 +122,12 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def inject_faults(cluster: Cluster, options: argparse.Namespace) -> tuple[list[float], list[Write]]:
+def inject_faults(cluster: LocalCluster, options: argparse.Namespace) -> tuple[list[float], list[Write]]:
     """Returns the time of each fault, and the writes in scheduled order."""
-    url = cluster.run("tenant", "url", "main")
+    url = cluster.get_url()
     count = options.processes
     values = (url, WORKLOAD_DIRECTORY, options.parcels, options.rate / count, options.clients // count)
-    command = [str(BUILD_DIRECTORY / "bin/parcel_load"), *map(str, values)]
+    command = [str(PROGRAM_DIRECTORY / "parcel_load"), *map(str, values)]
     fault_times = []
     with contextlib.ExitStack() as stack:
         loads = [
@@ -146,7 +155,7 @@ def compute_window_p99s(writes: list[Write], start_time: float, seconds: float) 
     for index in range(int(seconds / WINDOW_SECONDS)):
         first, end = (bisect.bisect(writes, (start_time + step * WINDOW_SECONDS, 0.0)) for step in (index, index + 1))
         latencies = sorted(acknowledged - scheduled for scheduled, acknowledged in writes[first:end] if acknowledged)
-        p99s.append(latencies[int(0.99 * len(latencies))] * 1000 if latencies else float("inf"))
+        p99s.append(get_quantile(latencies, 0.99) * 1000 if latencies else float("inf"))
     return p99s
 
 
@@ -182,7 +191,7 @@ def print_report(options: argparse.Namespace, fault_times: list[float], writes: 
             print(f"  at {fault_time:.1f}:", *(f"{p99:.0f}" for p99 in p99s))
 
 
-def print_swap_steps(cluster: Cluster, swap_count: int) -> None:
+def print_swap_steps(cluster: LocalCluster, swap_count: int) -> None:
     logs = [path.read_text(errors="replace") for path in Path(cluster.directory).glob("logs/agent-*.log")]
     for pattern in (r"starting with (\d+ warm pages)", r"(term \d+) is ready.*steps in ms: (.*)"):
         matches = sorted(match for log in logs for match in re.findall(f"^(.{{23}}).*{pattern}", log, re.MULTILINE))
@@ -190,9 +199,9 @@ def print_swap_steps(cluster: Cluster, swap_count: int) -> None:
             print(*fields)
 
 
-def check_stored_writes(cluster: Cluster, writes: list[Write]) -> None:
+def check_stored_writes(cluster: LocalCluster, writes: list[Write]) -> None:
     query = "SELECT (SELECT count(*) FROM scan_event), (SELECT sum(scan_count) FROM parcel)"
-    event_count, scan_count = map(int, cluster.run_psql("-c", query).split("|"))
+    event_count, scan_count = map(int, run_psql(cluster.get_url(), "-c", query).split("|"))
     acknowledged_count = sum(acknowledged != 0 for _, acknowledged in writes)
     if not acknowledged_count <= event_count == scan_count <= len(writes):
         sys.exit(f"wrong result: {acknowledged_count=} {event_count=} {scan_count=} sent={len(writes)}")
@@ -201,10 +210,11 @@ def check_stored_writes(cluster: Cluster, writes: list[Write]) -> None:
 
 def main() -> None:
     options = parse_arguments()
+    if not options.host:
+        restart_in_network_namespace("--host", NAMESPACE_HOST)
     with start_cluster(options) as cluster:
-        cluster.run_psql(
-            "-v", f"parcel_count={options.parcels}", "-v", "seed=0.5", "-f", f"{WORKLOAD_DIRECTORY}/schema.sql"
-        )
+        cluster.create_tenant(options.set)
+        load_parcels(cluster.get_url(), options.parcels)
         fault_times, writes = inject_faults(cluster, options)
         if options.verbose:
             print_swap_steps(cluster, len(options.faults))

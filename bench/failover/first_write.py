@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Measures the time from a compute crash to the first write, for tenants of different ages and sizes.
 
 Each node runs in a network namespace, which needs root. The delay applies to what agents send, and the loss to what
@@ -9,19 +8,17 @@ import argparse
 import contextlib
 import os
 import signal
-import sys
 import tempfile
 import time
 from pathlib import Path
 
 import psycopg
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
-from faults.degradation import add_delay, add_loss  # noqa: E402
-from faults.deployment import Deployment  # noqa: E402
-from faults.network import NamespaceNetwork  # noqa: E402
-from faults.schedule import DEFAULT_NODE_COUNTS  # noqa: E402
-from support.wal_injector import install_wal_injector, skip_to_xid  # noqa: E402
+from faults.degradation import add_delay, add_loss
+from faults.deployment import Deployment
+from faults.network import NamespaceNetwork
+from faults.schedule import DEFAULT_NODE_COUNTS
+from support.wal_injector import install_wal_injector, skip_to_xid
 
 SCHEMA = """CREATE TABLE depot (id int PRIMARY KEY);
     INSERT INTO depot SELECT generate_series(1, 10);

@@ -14,10 +14,9 @@ from bench.comparison.peer import PeerSystem
 from bench.comparison.report import format_table, render_plot
 from bench.comparison.systems import BatonSystem, Deployment
 from bench.support.commands import DEFAULT_INSTALLATION, REPOSITORY
+from bench.support.launcher import NAMESPACE_HOST, restart_in_network_namespace
 from bench.support.machines import ZONE_COUNT, Machines
 
-# Nodes encrypt their connections only off loopback. This address exists only in a private network namespace.
-NAMESPACE_HOST = "198.51.100.1"
 MAX_OPEN_FILE_COUNT = 16_384
 
 
@@ -85,9 +84,7 @@ def measure_system(machines: Machines, text: str, options: argparse.Namespace) -
 def main() -> int:
     options = parse_arguments()
     if not options.hosts:
-        script = f'ip link set lo up && ip address add {NAMESPACE_HOST} dev lo && exec "$@"'
-        command = [*sys.orig_argv, "--hosts", NAMESPACE_HOST, "--own-host", NAMESPACE_HOST]
-        os.execvp("unshare", ["unshare", "--net", "sh", "-c", script, "sh", *command])
+        restart_in_network_namespace("--hosts", NAMESPACE_HOST, "--own-host", NAMESPACE_HOST)
     os.environ["PATH"] = f"{options.installation.resolve()}/postgres/bin:{os.environ['PATH']}:/usr/sbin"
     resource.setrlimit(resource.RLIMIT_NOFILE, (MAX_OPEN_FILE_COUNT, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
     options.output.mkdir(parents=True, exist_ok=True)
