@@ -13,7 +13,8 @@ REQUEST_ALLOWANCE_SECONDS = 2
 MIN_SUCCESSES_PER_SECOND = 2
 
 # Caused by the cancel requests and timeouts of the workload.
-WORKLOAD_ERRORS = {"57014", "55P03", "25P03", "25P02"}
+WORKLOAD_ERRORS = {"57014", "55P03"}
+TRANSACTION_BLOCK_ERRORS = {"25P02", "25P03"}
 EXPECTED_ERRORS = {"57P01", "57P03", *UNKNOWN_OUTCOME_ERRORS, *WORKLOAD_ERRORS}
 
 
@@ -36,8 +37,7 @@ def may_have_lost_transaction(request, history):
     """A write outside a transaction block is repeated instead. A read may already have shown part of its result."""
     if not request.is_in_transaction and request.kind != "read":
         return False
-    has_later_term = any((other.term or 0) > request.session_term for other in history.requests)
-    return has_later_term or get_overlap(request, history.faults) > 0
+    return history.last_term > request.session_term or get_overlap(request, history.faults) > 0
 
 
 def is_expected_error(request, history, transactions):
@@ -47,7 +47,10 @@ def is_expected_error(request, history, transactions):
     if request.kind == "reuse_token" and request.error in ("23505", "55000"):
         return True
     if request.error == "58030":
-        return get_overlap(request, [f for f in history.faults if may_lack_pages(request, f) or f.stalls_replicas]) > 0
+        faults = [f for f in history.faults if may_lack_pages(request, f) or f.stalls_replicas and request.is_replica]
+        return get_overlap(request, faults) > 0
+    if request.error in TRANSACTION_BLOCK_ERRORS:
+        return request.is_in_transaction
     if request.kind == "observe" and request.error in ("23505", "22012"):
         return True
     if request.error == "40001":  # On a replica, this is also a recovery conflict.
@@ -103,13 +106,12 @@ def get_load_interval(history):
 
 
 def find_longest_gap(history, is_success, outages):
-    """Returns the duration and start of the longest time outside outages without a success or a new fault."""
+    """Returns the duration and start of the longest time outside outages without a success or a compute's failure."""
     outages = outages + [request for request in history.requests if request.kind == "pause"]
     start, end = get_load_interval(history)
     times = [request.end for request in history.requests if is_success(request)]
-    times += [fault.start for fault in history.faults] + [
-        time for outage in outages for time in (outage.start, outage.end)
-    ]
+    times += [f.start for f in history.faults if f.may_stop_compute or history.tenant in f.fenced_tenants]
+    times += [time for outage in outages for time in (outage.start, outage.end)]
     times = sorted([start, end, *(time for time in times if start < time < end)])
     gaps = sorted(((later - earlier, earlier) for earlier, later in zip(times, times[1:])), reverse=True)
     return next((gap for gap in gaps if not any(f.start <= gap[1] < f.end for f in outages)), (0, start))
@@ -128,9 +130,10 @@ def check_availability(history, transactions):
             faults = [fault.name for fault in history.faults if fault.start <= start + duration and fault.end >= start]
             yield Violation("P4.unavailable", f"no {name} for {duration:.1f} s from time={start:.3f}, faults={faults}")
     for fault in history.faults:
-        for request in history.requests if fault.has_no_quorum else ():
-            is_inside = fault.active_start < request.start and request.end < fault.active_end
-            if is_inside and request.session_term and not request.error:
+        for request in (
+            history.list_requests_within(fault.active_start, fault.active_end) if fault.has_no_quorum else ()
+        ):
+            if request.session_term and not request.error:
                 yield Violation("P4.no_quorum", f"{request.describe()} succeeded during {fault.name}")
 
 
@@ -138,7 +141,7 @@ def check_stable_terms(history, transactions):
     """P4: a fault that leaves a compute its keeper quorum and a page server replaces no primary."""
     for fault in history.faults:
         if history.tenant in fault.stable_tenants:
-            terms = {r.term for r in history.requests if r.term and fault.start < r.start and r.end < fault.end}
+            terms = {request.term for request in history.list_requests_within(fault.start, fault.end) if request.term}
             if len(terms) > 1:
                 yield Violation("P4.needless_swap", f"{fault.name} at time={fault.start:.3f} had terms={sorted(terms)}")
 

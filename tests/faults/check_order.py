@@ -77,6 +77,16 @@ def check_primary_order(history, transactions):
                 yield Violation("P3.stale_read", f"key={key} in {request.describe()} follows {witness_text}")
 
 
+def check_observation_order(history, transactions):
+    """P3: after a commit's acknowledgement, its deleted row is absent, its key conflicts and its id has ended."""
+    for request in history.requests:
+        is_unchanged = request.kind == "observe" and request.error in (None, "22012") and not request.value
+        if is_unchanged or request.value == "in progress":
+            writer = transactions[request.token]
+            if writer.is_acknowledged() and writer.commit.kind != "prepare" and writer.commit.end < request.start:
+                yield Violation("P3.stale_read", f"{request.describe()} follows {writer.describe()}")
+
+
 def check_sessions(history, transactions):
     """P3: no session goes backward, and a new replica connection sees what any connection saw before it."""
     versions = index_versions(history.requests, transactions)

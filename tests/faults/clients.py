@@ -3,6 +3,7 @@
 import collections
 import itertools
 import random
+import time
 
 from faults import schema
 from faults.session import Session, SessionClosed
@@ -13,7 +14,8 @@ HOT_KEYS = list(range(schema.HOT_KEY_COUNT))
 class SharedState:
     """What the clients of one process tell each other."""
 
-    def __init__(self, writer, stop_event, think_seconds):
+    def __init__(self, writer, stop_event, think_seconds, schema_name):
+        self.schema_name = schema_name
         self.writer, self.stop_event, self.think_seconds = writer, stop_event, think_seconds
         self.is_paused = False  # The clients disconnect, so that the tenant is suspended.
         self.has_written = False
@@ -49,8 +51,9 @@ class Client:
             synchronous_commit = self.random.choice(["on", "off"])
             options = f"-c synchronous_commit={synchronous_commit} {self.settings}"
             application_name = "history_check_" + type(self).__name__.removesuffix("Client").lower()
+            conninfo = f"{self.conninfo} application_name={application_name} options='{options}'"
             try:
-                self.session.connect(f"{self.conninfo} application_name={application_name} options='{options}'")
+                self.session.connect(conninfo, self.shared.schema_name)
                 self.shared.latest_term = max(self.shared.latest_term, self.session.term or 0)
                 self.use_session()
             except SessionClosed:
@@ -147,6 +150,23 @@ class ProbeClient(Client):
 
     def use_session(self):
         self.repeat_actions({lambda: self.write(self.choose_write_keys(0)): 1, self.read: 1}, 10_000)
+
+
+class LoadClient(Client):
+    """Writes a random row once per think time, however long the write takes, and sometimes reads a recent one."""
+
+    MAX_BACKLOG_SECONDS = 5
+
+    def use_session(self):
+        self.session.is_portable = True
+        due_time = time.monotonic()
+        while not self.shared.sleep(max(due_time - time.monotonic(), 0)):
+            due_time = max(due_time + self.shared.think_seconds, time.monotonic() - self.MAX_BACKLOG_SECONDS)
+            keys = [self.random.randrange(schema.KEY_COUNT)]
+            self.write(keys)
+            if self.random.random() < 0.1:
+                self.read([self.shared.recent_keys[-1]])
+            self.shared.recent_keys += keys
 
 
 class MixedClient(Client):

@@ -6,7 +6,7 @@ import time
 
 from faults.configuration import get_role, write_configuration
 from faults.recorder import Target
-from support.cluster import BATON, Cluster
+from support.cluster import BATON, Cluster, run_program
 from support.processes import kill_trees
 from support.waiting import wait_until
 
@@ -33,8 +33,14 @@ class Deployment(Cluster):
         self.processes = {}  # The nodes that should be running.
         self.replica_counts = {}
 
+    def get_program(self, node_id=None):
+        return BATON
+
+    def run(self, *arguments, **options):
+        return run_program(self.get_program(), "--dir", self.directory, *arguments, **options)
+
     def start_nodes(self, node_options):
-        write_configuration(self.directory, self.hosts, node_options)
+        write_configuration(self.directory, self.hosts, node_options, self.get_program())
         (self.directory / "logs").mkdir()
         for node_id in self.hosts:
             self.start_node(node_id)
@@ -63,7 +69,7 @@ class Deployment(Cluster):
         return self.directory / "data" / node_id
 
     def start_node(self, node_id):
-        command = [BATON, "serve", get_role(node_id), "--config", f"nodes/{node_id}.toml"]
+        command = [self.get_program(node_id), "serve", get_role(node_id), "--config", f"nodes/{node_id}.toml"]
         with open(self.directory / "logs" / f"{node_id}.log", "a") as log:
             options = {"cwd": self.directory, "stdout": log, "stderr": log, "start_new_session": True}
             self.processes[node_id] = subprocess.Popen([*self.network.get_command_prefix(node_id), *command], **options)

@@ -1,9 +1,12 @@
-"""The files of a history: TENANT.*.requests.jsonl, TENANT.final.json and faults.jsonl.
+"""The files of a history: NAME.*.requests.jsonl, NAME.final.json and faults.jsonl.
 
+NAME is a tenant, or TENANT+N for one of its load partitions, which has a schema of its own.
 All times are CLOCK_MONOTONIC seconds of the one machine that runs the clients.
 """
 
+import bisect
 import collections
+import functools
 import json
 import threading
 from dataclasses import dataclass, field
@@ -28,6 +31,7 @@ class Request:
     is_in_transaction: bool = False
     transaction_term: int = None  # The term that an earlier reply of the open transaction reported.
     is_portable: bool = False  # The session has no state that a swap loses, and no client terminates it.
+    sends_cancel: bool = False
     error: str = None  # A SQLSTATE, CONNECTION_LOST or CLIENT_TIMEOUT.
     message: str = None
     token: str = None  # Names the transaction that the request belongs to or asks about.
@@ -36,6 +40,7 @@ class Request:
     has_old_snapshot: bool = False  # A later statement of a REPEATABLE READ transaction.
     term: int = None
     postmaster: str = None  # pg_postmaster_start_time()
+    pid: int = None  # pg_backend_pid()
     xid: int = None
     rows: list = None  # [key, version, token, is_intact] of each register read or written.
     value: object = None
@@ -62,12 +67,15 @@ class Fault:
     evidence: str = None  # The observed effect. A fault without one fails the run.
     fenced_tenants: list = field(default_factory=list)  # The clients must see a later term of each.
     stable_tenants: list = field(default_factory=list)  # No primary of these may be replaced.
+    may_stop_compute: bool = False  # It can end the primary of any tenant, which starts P4's limit again.
     is_outage: bool = False  # The preconditions of P4 do not hold.
     has_no_quorum: bool = False
     has_no_pageserver: bool = False
     stalled_proxies: list = field(default_factory=list)  # These cannot answer their clients.
     stalls_replicas: bool = False
     may_disconnect: bool = False  # It affects a proxy or its connections, so portable sessions may end.
+    fills_agent_disk: bool = False
+    affected_proxies: list = field(default_factory=list)  # If not empty, may_disconnect applies only to these.
     over_quota_tenants: list = field(default_factory=list)
     failure: str = None  # A CLI command failed, a node exited or the cluster did not recover.
 
@@ -85,6 +93,14 @@ class History:
     requests: list
     faults: list
     final: dict
+
+    @functools.cached_property
+    def last_term(self):
+        return max((request.term or 0 for request in self.requests), default=0)
+
+    def list_requests_within(self, start, end):
+        first, last = (bisect.bisect(self.requests, time, key=lambda request: request.start) for time in (start, end))
+        return [request for request in self.requests[first:last] if request.end < end]
 
 
 @dataclass(frozen=True)
@@ -126,19 +142,23 @@ def read_records(paths, record_type):
     return sorted(records, key=lambda record: record.start)
 
 
-def read_requests(directory, tenant):
-    return read_records(directory.glob(f"{tenant}.*.requests.jsonl"), Request)
+def read_requests(directory, name):
+    return read_records(directory.glob(f"{name}.*.requests.jsonl"), Request)
 
 
 def read_faults(directory):
     return read_records(directory.glob("faults.jsonl"), Fault)
 
 
-def list_tenants(directory):
+def list_history_names(directory):
     return sorted({path.name.split(".")[0] for path in directory.glob("*.requests.jsonl")})
 
 
-def read_history(directory, tenant):
-    final_path = directory / f"{tenant}.final.json"
+def get_tenant(name):
+    return name.partition("+")[0]
+
+
+def read_history(directory, name):
+    final_path = directory / f"{name}.final.json"
     final = json.loads(final_path.read_text()) if final_path.exists() else None
-    return History(tenant, read_requests(directory, tenant), read_faults(directory), final)
+    return History(get_tenant(name), read_requests(directory, name), read_faults(directory), final)

@@ -32,6 +32,7 @@ class Injector:
     def add_targets(self, node_ids, is_stalled=False):
         self.fault.targets += node_ids
         self.fault.may_disconnect |= any(get_role(node_id) == "proxy" for node_id in node_ids)
+        self.fault.may_stop_compute |= any(get_role(node_id) == "agent" for node_id in node_ids)
         if is_stalled:
             self.fault.stalled_proxies += [self.deployment.hosts[i] for i in node_ids if get_role(i) == "proxy"]
             self.fault.stalls_replicas |= any(get_role(node_id) == "agent" for node_id in node_ids)

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import gc
 import json
 import multiprocessing
 import random
@@ -13,7 +14,7 @@ import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from faults import schema
-from faults.clients import BulkClient, IdleClient, MixedClient, ProbeClient, ReplicaClient, SharedState
+from faults.clients import BulkClient, IdleClient, LoadClient, MixedClient, ProbeClient, ReplicaClient, SharedState
 from faults.history import RecordWriter, Request, read_requests
 from faults.session import KEEPALIVE_OPTIONS
 from faults.session_clients import ObserverClient, PinnedClient, PortableClient
@@ -24,6 +25,7 @@ KEYS_PER_RANGE, PARALLEL_RANGE_COUNT = 1000, 12
 PAUSE_RANGE_SECONDS = (3, 6)  # Around the moment of suspension, so that some reconnects race with it.
 CLIENT_TYPES = [ProbeClient, MixedClient, MixedClient, IdleClient, IdleClient, IdleClient]
 CLIENT_TYPES += [PortableClient, PinnedClient, ObserverClient]
+LOAD_PARTITION_COUNT, LOAD_CLIENTS_PER_PROXY = 16, 4
 
 
 @dataclass
@@ -33,6 +35,8 @@ class Target:
     url: str
     replica_url: str = None
     is_intermittent: bool = False
+    partition: int = 0  # Above 0, a load partition: only LoadClients use it.
+    write_rate: float = 0  # Of a load partition, per second.
 
     def __post_init__(self):
         for url in [self.url] if self.replica_url is None else [self.url, self.replica_url]:
@@ -41,6 +45,18 @@ class Target:
 
     def get_tenant(self):
         return conninfo_to_dict(self.url)["dbname"]
+
+    def get_name(self):
+        return f"{self.get_tenant()}+{self.partition}" if self.partition else self.get_tenant()
+
+    def get_schema_name(self):
+        return f"{schema.NAME}_{self.partition}" if self.partition else schema.NAME
+
+
+def make_load_partitions(url, write_rate):
+    """Returns targets that share write_rate. They have no register in common, so they are checked in parallel."""
+    partition_rate = write_rate / LOAD_PARTITION_COUNT
+    return [Target(url, partition=index + 1, write_rate=partition_rate) for index in range(LOAD_PARTITION_COUNT)]
 
 
 def split_url(url):
@@ -58,15 +74,24 @@ def pause_clients(shared, seconds):
     shared.writer.append(Request("pause", "pause", start, time.monotonic()))
 
 
-def run_clients(target, directory, process_index, seed, think_seconds, stop_connection):
-    stop_event = threading.Event()
-    run_id = int(time.time())  # A tenant keeps the tokens of earlier runs.
-    writer = RecordWriter(directory / f"{target.get_tenant()}.{process_index}.requests.jsonl")
-    shared = SharedState(writer, stop_event, think_seconds)
+def list_placements(target, seed):
+    """Returns the type and the proxy of each client."""
+    if target.partition:
+        return [(LoadClient, proxy) for proxy in split_url(target.url)] * LOAD_CLIENTS_PER_PROXY
     placements = [(client_type, proxy) for client_type in CLIENT_TYPES for proxy in split_url(target.url)]
     placements.append((BulkClient, random.Random(f"{seed}-{target.get_tenant()}").choice(split_url(target.url))))
     if target.replica_url:
         placements += [(ReplicaClient, proxy) for proxy in split_url(target.replica_url)]
+    return placements
+
+
+def run_clients(target, directory, process_index, seed, think_seconds, stop_connection):
+    stop_event = threading.Event()
+    run_id = int(time.time())  # A tenant keeps the tokens of earlier runs.
+    writer = RecordWriter(directory / f"{target.get_name()}.{process_index}.requests.jsonl")
+    placements = list_placements(target, seed)
+    think_seconds = len(placements) / target.write_rate if target.partition else think_seconds
+    shared = SharedState(writer, stop_event, think_seconds, target.get_schema_name())
     with concurrent.futures.ThreadPoolExecutor(len(placements)) as executor:
         futures = [
             executor.submit(client_type(f"{run_id}.{process_index}.{index}", shared, *proxy, seed).run)
@@ -81,18 +106,22 @@ def run_clients(target, directory, process_index, seed, think_seconds, stop_conn
         future.result()
 
 
+def create_schema(target):
+    with psycopg.connect(target.url, autocommit=True) as connection:
+        connection.execute(schema.format_creation(target.get_schema_name()))
+
+
 @contextlib.contextmanager
 def record_clients(targets, directory, seed, process_count, think_seconds):
     """Creates the schema, and runs process_count client processes per tenant for the duration of the block."""
-    for target in targets:
-        with psycopg.connect(target.url, autocommit=True) as connection:
-            connection.execute(schema.CREATE_SCHEMA)
+    with concurrent.futures.ThreadPoolExecutor(4) as executor:
+        list(executor.map(create_schema, targets))
+    targets = [t for t in targets for _ in range(1 if t.is_intermittent or t.partition else process_count)]
     context = multiprocessing.get_context("spawn")
     receiver, sender = context.Pipe(duplex=False)
     processes = [
         context.Process(target=run_clients, args=(target, directory, index, seed, think_seconds, receiver))
-        for target in targets
-        for index in range(1 if target.is_intermittent else process_count)
+        for index, target in enumerate(targets)
     ]
     for process in processes:
         process.start()
@@ -106,8 +135,8 @@ def record_clients(targets, directory, seed, process_count, think_seconds):
         raise RuntimeError(f"client processes failed, so the history is incomplete: exit_codes={exit_codes}")
 
 
-def connect_to_schema(url):
-    options = "-c search_path=history_check -c statement_timeout=60s"
+def connect_to_schema(url, schema_name=schema.NAME):
+    options = f"-c search_path={schema_name} -c statement_timeout=60s"
     return psycopg.connect(url, autocommit=True, options=options, **conninfo_to_dict(KEEPALIVE_OPTIONS))
 
 
@@ -119,16 +148,26 @@ def record_outcomes(connection, tokens, writer):
             writer.append(Request("get_outcome", "final", start, time.monotonic(), token=token, value=outcome))
 
 
-def read_registers(url):
+def read_registers(url, schema_name=schema.NAME):
     """Reads the updated registers of a tenant without writers. Each costs random reads, so ranges run in parallel."""
 
     def read_range(first_key):
-        with connect_to_schema(url) as connection:
+        with connect_to_schema(url, schema_name) as connection:
             return connection.execute(schema.SELECT_REGISTERS, [first_key, first_key + KEYS_PER_RANGE]).fetchall()
 
     with concurrent.futures.ThreadPoolExecutor(PARALLEL_RANGE_COUNT) as executor:
         ranges = executor.map(read_range, range(0, schema.BULK_KEY + 1, KEYS_PER_RANGE))
         return [row[0] for rows in ranges for row in rows]
+
+
+def end_transactions(target):
+    """Terminates the clients' sessions that remain, and commits their prepared transactions."""
+    with connect_to_schema(target.url) as connection:
+        backends = "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE application_name LIKE %s"
+        connection.execute(backends, ["history_check%"])
+        prepared = "SELECT gid FROM pg_prepared_xacts WHERE gid ~ '^(tagged|plain)-[0-9.-]+$' AND database = %s"
+        for (token,) in [] if target.partition else connection.execute(prepared, [target.get_tenant()]).fetchall():
+            connection.execute(f"COMMIT PREPARED '{token}'")
 
 
 def read_final_state(target, requests, writer):
@@ -139,12 +178,8 @@ def read_final_state(target, requests, writer):
         for index, request in enumerate(requests)
         if (request.token or "").startswith("tagged-") and (request.error or request.value or index % 100 == 0)
     }
-    with connect_to_schema(target.url) as connection:
-        backends = "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE application_name LIKE %s"
-        connection.execute(backends, ["history_check%"])
-        prepared = "SELECT gid FROM pg_prepared_xacts WHERE gid ~ '^(tagged|plain)-[0-9.-]+$' AND database = %s"
-        for (token,) in connection.execute(prepared, [target.get_tenant()]).fetchall():
-            connection.execute(f"COMMIT PREPARED '{token}'")
+    end_transactions(target)
+    with connect_to_schema(target.url, target.get_schema_name()) as connection:
         record_outcomes(connection, sorted(tokens), writer)
         request = Request("read", "final", time.monotonic(), keys=[schema.BULK_KEY])
         request.rows, request.end = connection.execute("SELECT read_bulk()").fetchone()[0], time.monotonic()
@@ -152,28 +187,28 @@ def read_final_state(target, requests, writer):
         statuses = "SELECT xid, pg_xact_status(xid::text::xid8) FROM unnest(%s::bigint[]) xid"
         return {
             "entries": connection.execute(schema.SELECT_ENTRIES).fetchall(),
-            "registers": read_registers(target.url),
-            "xact_statuses": connection.execute(statuses, [xids]).fetchall(),
+            "registers": read_registers(target.url, target.get_schema_name()),
+            "xact_statuses": connection.execute(statuses, ["{" + ",".join(map(str, xids)) + "}"]).fetchall(),
         }
 
 
 def save_final_state(target, directory):
     """Saves the tenant's content, or leaves no file if it cannot be read, which fails the check."""
-    tenant = target.get_tenant()
-    requests = read_requests(directory, tenant)
-    writer = RecordWriter(directory / f"{tenant}.final.requests.jsonl")
+    name = target.get_name()
+    requests = read_requests(directory, name)
+    writer = RecordWriter(directory / f"{name}.final.requests.jsonl")
     deadline = time.monotonic() + FINAL_READ_TIMEOUT_SECONDS
     while time.monotonic() < deadline:
         try:
-            (directory / f"{tenant}.final.json").write_text(json.dumps(read_final_state(target, requests, writer)))
+            (directory / f"{name}.final.json").write_text(json.dumps(read_final_state(target, requests, writer)))
             return
         except psycopg.Error as error:
-            print(f"cannot read the final state of tenant={tenant}: {error}", flush=True)
+            print(f"cannot read the final state of {name}: {error}", flush=True)
             if not isinstance(error, psycopg.OperationalError):
                 return
             time.sleep(1)
 
 
 def save_final_states(targets, directory):
-    with multiprocessing.get_context("spawn").Pool(len(targets)) as pool:
+    with multiprocessing.get_context("spawn").Pool(len(targets), gc.disable) as pool:
         pool.starmap(save_final_state, [(target, directory) for target in targets])

@@ -10,10 +10,8 @@ BULK_KEY = KEY_COUNT  # Its writes also replace the content of the table bulk.
 BULK_METHODS = ["truncate", "recreate", "delete"]
 MAINTENANCE_STATEMENTS = ["VACUUM bulk", "VACUUM (FREEZE) bulk", "VACUUM FULL bulk", "LOCK bulk; REINDEX TABLE bulk"]
 
-CREATE_SCHEMA = f"""
-DROP SCHEMA IF EXISTS history_check CASCADE;
-CREATE SCHEMA history_check;
-SET search_path = history_check;
+NAME = "history_check"
+CREATE_OBJECTS = f"""
 CREATE SEQUENCE counter;
 CREATE TABLE register (key int PRIMARY KEY, version int NOT NULL, token text NOT NULL, payload text NOT NULL);
 CREATE TABLE entry (key int, version int, token text, term bigint, sequence_value bigint, payload text);
@@ -122,7 +120,8 @@ CREATE FUNCTION get_session_state() RETURNS json LANGUAGE sql RETURN json_build_
 ANALYZE register;
 """
 
-IDENTIFY = "SELECT json_build_object('term', baton.get_term(), 'postmaster', pg_postmaster_start_time())"
+IDENTITY_FIELDS = "'term', baton.get_term(), 'postmaster', pg_postmaster_start_time(), 'pid', pg_backend_pid()"
+IDENTIFY = f"SELECT json_build_object({IDENTITY_FIELDS})"
 AUDIT = """SELECT json_build_object('value', json_build_array(
   (SELECT sum(version) FROM register), (SELECT count(*) FROM entry)))"""
 TERMINATE_BACKEND = """SELECT FROM (
@@ -131,11 +130,14 @@ TERMINATE_BACKEND = """SELECT FROM (
     WHERE application_name = 'history_check_mixed' AND pid <> pg_backend_pid()
     ORDER BY wait_event = 'WalSync' DESC NULLS LAST, state = 'active' DESC LIMIT 1) victim) result"""
 SELECT_POSITION = "SELECT json_build_object('value', baton.get_session_lsn())"
-GET_STATE = """SELECT json_build_object(
-  'term', baton.get_term(), 'postmaster', pg_postmaster_start_time(), 'value', get_session_state())"""
+GET_STATE = f"SELECT json_build_object({IDENTITY_FIELDS}, 'value', get_session_state())"
 STATEFUL_WRITE = "SELECT apply_stateful_write($1, $2, $3, $4)"
 SELECT_ENTRIES = "SELECT key, version, token, term, sequence_value FROM entry"
 SELECT_REGISTERS = "SELECT content FROM register_row WHERE version > 0 AND key >= %s AND key < %s"
+
+
+def format_creation(name):
+    return f"DROP SCHEMA IF EXISTS {name} CASCADE; CREATE SCHEMA {name}; SET search_path = {name}; {CREATE_OBJECTS}"
 
 
 def format_keys(keys):

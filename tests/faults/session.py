@@ -54,7 +54,7 @@ class Session:
             token = notification.extra.decode()
             self.writer.append(Request("notification", self.name, request.end, request.end, token=token))
 
-    def connect(self, conninfo):
+    def connect(self, conninfo, schema_name):
         request = self.make_request("connect")
         self.pgconn = PGconn.connect(
             f"{conninfo} {KEEPALIVE_OPTIONS} connect_timeout={CLIENT_TIMEOUT_SECONDS}".encode()
@@ -66,7 +66,7 @@ class Session:
             raise SessionClosed()
         self.pgconn.nonblocking = 1
         # Every later statement fails with an undocumented error if the session loses this setting.
-        if self.execute("configure", "SET search_path = history_check").error:
+        if self.execute("configure", f"SET search_path = {schema_name}").error:
             raise SessionClosed()
         if not self.is_replica and self.execute("identify", schema.IDENTIFY).error:
             raise SessionClosed()
@@ -82,7 +82,7 @@ class Session:
 
         statement is SQL text, or a function that sends the request on a PGconn.
         """
-        request = self.make_request(kind, **fields)
+        request = self.make_request(kind, sends_cancel=cancel_delay is not None, **fields)
         has_result = False
         try:
             with self.translate_errors():

@@ -3,6 +3,7 @@
 import pytest
 
 from faults.check_liveness import check_faults
+from faults.check_partitions import check_digests, make_digest
 from faults.checker import check_directory, find_violations
 from faults.history import CLIENT_TIMEOUT, COMMAND_KINDS, Fault, History, RecordWriter, Request, read_requests
 
@@ -114,7 +115,7 @@ def test_unknown_outcome_may_go_either_way(history, error, is_applied):
 @pytest.mark.parametrize("error", ["57P01", "53100", "57014"])
 def test_reports_applied_write_after_definite_error(history, error):
     history.add_fault(2.5, 3.5, over_quota_tenants=["main"])
-    history.write(3, "c", {0: 3}, error=error)
+    history.write(3, "c", {0: 3}, error=error, sends_cancel=True)
     assert history.get_rules() == {"P5.failed_write_applied"}
 
 
@@ -489,3 +490,64 @@ def test_directory_without_final_content_fails(history, tmp_path):
     RecordWriter(tmp_path / "faults.jsonl").append(Fault("a", 1, 2, evidence="observed"))
     assert read_requests(tmp_path, "main") == [history.first_write]
     assert check_directory(tmp_path) == 1
+
+
+@pytest.mark.parametrize(
+    "kind, fields", [("observe", {}), ("observe", {"error": "22012"}), ("xact_status", {"value": "in progress"})]
+)
+def test_reports_observation_that_misses_an_acknowledged_commit(history, kind, fields):
+    history.add(kind, 2.005, token="b", **fields)
+    assert history.get_rules() == set()
+    history.add(kind, 3, token="b", **fields)
+    assert history.get_rules() == {"P3.stale_read"}
+
+
+def test_reports_changed_process_id(history):
+    history.add("identify", 3, "session", pid=7)
+    history.add("identify", 4, "session", pid=8)
+    assert history.get_rules() == {"session.wrong_state"}
+
+
+@pytest.mark.parametrize("session, rules", [("sender", set()), ("other", {"session.foreign_cancel"})])
+def test_cancel_request_may_affect_only_its_own_session(history, session, rules):
+    history.write(3, "c", {0: 3}, session="sender", sends_cancel=True)
+    history.add("read", 3.1, session, error="57014")
+    assert history.get_rules() == rules
+
+
+@pytest.mark.parametrize("error", ["25P02", "25P03"])
+def test_reports_transaction_error_outside_a_transaction(history, error):
+    history.add("read", 3, error=error, is_in_transaction=True)
+    assert history.get_rules() == set()
+    history.add("read", 3, error=error)
+    assert history.get_rules() == {"errors.undocumented"}
+
+
+@pytest.mark.parametrize("proxy, rules", [("proxy", set()), ("other", {"P4.refused_connection"})])
+def test_only_a_fault_of_its_own_proxy_excuses_a_refused_connection(history, proxy, rules):
+    history.add_fault(2.5, 3.5, may_disconnect=True, affected_proxies=[proxy])
+    history.add("connect", 3, error="lost")
+    assert history.get_rules() == rules
+
+
+@pytest.mark.parametrize("may_stop_compute, rules", [(True, set()), (False, {"P4.unavailable"})])
+def test_only_the_loss_of_a_compute_restarts_the_recovery_limit(history, may_stop_compute, rules):
+    history.add_fault(9, 10, may_stop_compute=may_stop_compute)
+    history.probe(15, 20)
+    assert history.get_rules() == rules
+
+
+@pytest.mark.parametrize(
+    "fields, rules",
+    [
+        ({}, set()),
+        ({"xid": 1}, {"P5.reused_xid"}),
+        ({"postmaster": "second"}, {"P2.two_computes"}),
+        ({"term": 1}, {"P2.stale_term"}),
+    ],
+)
+def test_load_partitions_share_terms_and_transaction_ids(fields, rules):
+    first = Request("write", "a", 1, 2, term=2, xid=1, postmaster="first")
+    second = Request("write", "b", 3, 4, **{"term": 2, "xid": 2, "postmaster": "first", **fields})
+    digests = [make_digest(History("main", [request], [], {})) for request in (first, second)]
+    assert {violation.rule for violation in check_digests(digests)} == rules
