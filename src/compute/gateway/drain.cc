@@ -1,5 +1,6 @@
 #include "compute/gateway/drain.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace baton::compute::gateway {
@@ -14,10 +15,11 @@ Drain::Action Drain::choose_action(TimePoint now, std::optional<TimePoint> oldes
     const bool was_paused = std::exchange(is_paused_, true);
     return was_paused && now >= deadline_ + kLongTransactionTime ? Action::kHandOver : Action::kPause;
   }
-  const bool has_long_transaction = oldest_start_time && now - *oldest_start_time >= kLongTransactionTime;
+  const Duration age_limit = std::clamp((now - start_time_) / 3, kLongTransactionTime, kMaxPauseTime);
+  const bool has_long_transaction = oldest_start_time && now - *oldest_start_time >= age_limit;
   const bool should_pause = !is_obstructed && !has_long_transaction && now >= next_pause_time_;
-  // Failed pauses take a fifth of the time at most.
-  if (is_paused_ && !should_pause) next_pause_time_ = now + 4 * kLongTransactionTime;
+  // Failed pauses take a third of the time at most.
+  if (is_paused_ && !should_pause) next_pause_time_ = now + 2 * age_limit;
   is_paused_ = should_pause;
   return is_paused_ ? Action::kPause : Action::kDispatch;
 }

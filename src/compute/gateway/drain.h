@@ -20,15 +20,19 @@ class Drain {
     kAbandon,
   };
 
-  /// A transaction of this age ends a pause, and prevents the next one.
+  /// A transaction of this age ends a pause, and prevents the next one. The limit grows up to the second
+  /// value while the drain finds no moment, because overlapping longer transactions would never leave one.
   static constexpr Duration kLongTransactionTime = 100ms;
+  static constexpr Duration kMaxPauseTime = 1s;
 
-  Drain(TimePoint deadline, bool is_forced) : deadline_(deadline), is_forced_(is_forced) {}
+  Drain(TimePoint now, Duration timeout, bool is_forced)
+      : start_time_(now), deadline_(now + timeout), is_forced_(is_forced) {}
 
   /// `oldest_start_time` is the start of the oldest open transaction, if there is one.
   Action choose_action(TimePoint now, std::optional<TimePoint> oldest_start_time, bool has_immovable_session);
 
  private:
+  TimePoint start_time_;
   TimePoint deadline_;
   bool is_forced_;
   bool is_paused_ = false;

@@ -109,7 +109,7 @@ Status Gateway::handle_message(Link& link, const link::Message& message) {
       proto::link::Drain request;
       RETURN_IF_ERROR(link::parse_protobuf(message.body, request));
       link.is_awaiting_drain = true;
-      drain_.emplace(now_ + request.timeout_ms() * 1ms, request.is_forced());
+      drain_.emplace(now_, request.timeout_ms() * 1ms, request.is_forced());
       return OkStatus();
     }
     case MessageType::kResume:

@@ -165,3 +165,24 @@ def test_terminated_session_gets_57p01_and_others_continue(shared_cluster, state
             target.execute("SELECT 1")
         assert "administrator command" in str([error.value, *messages])
         assert observer.execute("SELECT 1").fetchone() == (1,)
+
+
+def test_planned_swap_finds_a_moment_between_overlapping_transactions(shared_cluster):
+    def run_transactions(session):
+        while not is_swapped:
+            with session.transaction():
+                session.execute("SELECT 1")
+                session.execute("SELECT pg_sleep(0.3 + random() / 10)")
+
+    shared_cluster.create_tenant("overlapping")
+    is_swapped = False
+    with open_sessions(shared_cluster, 8, "overlapping") as sessions, ThreadPoolExecutor(len(sessions)) as pool:
+        futures = []
+        for session in sessions:
+            futures.append(pool.submit(run_transactions, session))
+            time.sleep(0.05)
+        try:
+            shared_cluster.swap("overlapping")
+        finally:
+            is_swapped = True
+        assert [future.exception() for future in futures] == [None] * len(sessions)
