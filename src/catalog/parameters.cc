@@ -1,6 +1,7 @@
 #include "catalog/parameters.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
@@ -137,6 +138,10 @@ Status check_parameter(std::string_view name, std::string_view value) {
         name, fmt::format("a value has at most {} bytes and no control character", kMaxValueLength));
   }
   const std::string lower_name = absl::AsciiStrToLower(std::string(name));
+  if (lower_name == "wal_level") {
+    if (value == "replica" || value == "logical") return OkStatus();
+    return make_refusal(name, R"(Baton requires the value "replica" or "logical")");
+  }
   if (const auto fixed = get_fixed_parameters().find(lower_name); fixed != get_fixed_parameters().end()) {
     if (fixed->second == value) return OkStatus();
     return make_refusal(name, fmt::format("Baton requires the value \"{}\"", fixed->second));
@@ -151,10 +156,29 @@ Status check_parameter(std::string_view name, std::string_view value) {
   return OkStatus();
 }
 
+bool has_logical_wal(const proto::TenantRecord& tenant) {
+  return std::any_of(tenant.settings().begin(), tenant.settings().end(), [](const auto& setting) {
+    return absl::EqualsIgnoreCase(setting.first, "wal_level") && setting.second == "logical";
+  });
+}
+
 Parameters get_effective_parameters(const proto::TenantRecord& tenant) {
   Parameters parameters = get_default_parameters();
+  const bool is_logical = has_logical_wal(tenant);
+  if (is_logical) {
+    parameters["max_logical_replication_workers"] = "8";
+    parameters["max_slot_wal_keep_size"] = "256GB";
+    // The default, those workers and their launcher.
+    parameters["max_worker_processes"] = "22";
+    parameters["wal_retrieve_retry_interval"] = "1s";
+  }
   for (const auto& [name, value] : tenant.settings()) parameters[absl::AsciiStrToLower(name)] = value;
   for (const auto& [name, value] : get_fixed_parameters()) parameters[name] = value;
+  if (is_logical) {
+    // These are fixed because a compute does not start with a limit below the number of stored slots.
+    parameters["max_replication_slots"] = parameters["max_wal_senders"] = "32";
+    parameters["wal_level"] = "logical";
+  }
   std::string& libraries = parameters[kPreloadParameter];
   libraries = libraries.empty() ? "baton" : "baton," + libraries;
   return parameters;

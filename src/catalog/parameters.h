@@ -27,6 +27,9 @@ Status check_parameter(std::string_view name, std::string_view value);
 /// parameters of its machine, such as port.
 Parameters get_effective_parameters(const proto::TenantRecord& tenant);
 
+/// Returns whether the tenant sets wal_level=logical.
+bool has_logical_wal(const proto::TenantRecord& tenant);
+
 /// Returns `parameters` in the syntax of postgresql.conf.
 std::string render_configuration(const Parameters& parameters);
 

@@ -17,6 +17,8 @@ extern "C" {
 #include "libpq/auth.h"
 #include "nodes/pg_list.h"
 #include "postmaster/postmaster.h"
+#include "replication/external_state.h"
+#include "replication/walsender.h"
 #include "utils/builtins.h"
 #include "utils/pg_lsn.h"
 }
@@ -82,6 +84,8 @@ void admit_client(Port* port) {
     admit_agent(port, find_option(port, "baton.control_password"));
   } else {
     register_direct_client();
+    // A proxy starts a WAL sender only for a client that it has authenticated.
+    walsender_is_authenticated = am_db_walsender;
   }
   adopt_channel_binding(port);
   const char* lsn_text = take_parameter(port, "baton.min_replay_lsn");

@@ -15,6 +15,7 @@
 #include "compute/log/replica_feedback.h"
 #include "compute/log/reply_dependency.h"
 #include "compute/log/request_log.h"
+#include "compute/logical/logical_replication.h"
 #include "compute/replica/replay_progress.h"
 #include "compute/replica/wal_receiver.h"
 #include "compute/sandbox.h"
@@ -81,6 +82,7 @@ void init_compute() {
   init_request_log();
   init_commit_visibility();
   init_clean_stop();
+  init_logical_replication();
   register_proposer_worker();
   // Only a primary defines every parameter. The controller relies on this to refuse a misspelled name.
   MarkGUCPrefixReserved("baton");

@@ -86,6 +86,12 @@ Task<Status> AsyncSocket::accept_tls(TlsContext context, Deadline deadline) {
   co_return co_await complete_handshake(deadline);
 }
 
+Task<StatusOr<std::string>> AsyncSocket::connect_tls(Deadline deadline) {
+  transport_->start_tls(get_compute_tls_context(), /*is_server=*/false);
+  CO_RETURN_IF_ERROR(co_await complete_handshake(deadline));
+  co_return transport_->get_peer_public_key();
+}
+
 Task<Status> AsyncSocket::complete_handshake(Deadline deadline) {
   static std::atomic<size_t> handshake_count = 0;
   ++handshake_count;

@@ -23,6 +23,8 @@ class AsyncSocket {
   Task<StatusOr<Message>> read_message(Deadline deadline);
   Task<Status> write_bytes(std::string data, Deadline deadline);
   Task<Status> accept_tls(TlsContext context, Deadline deadline);
+  /// Starts TLS as the client of a compute, and returns the public key that the caller must check.
+  Task<StatusOr<std::string>> connect_tls(Deadline deadline);
   /// Ends the output and discards input until the peer closes, so that no reset destroys sent data.
   Task<> close_gracefully(Deadline deadline);
 

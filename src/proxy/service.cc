@@ -6,12 +6,14 @@
 #include <algorithm>
 #include <thread>
 
+#include "catalog/parameters.h"
 #include "common/address.h"
 #include "protocol/proxy.pb.h"
 #include "proxy/login/cancel_forwarder.h"
 #include "proxy/login/client_handshake.h"
 #include "proxy/login/client_login.h"
 #include "proxy/relay/relay_loop.h"
+#include "proxy/relay/replication_relay.h"
 #include "rpc/server.h"
 
 namespace baton::proxy {
@@ -165,11 +167,33 @@ class ProxyService final : public node::Service {
     }
     CO_ASSIGN_OR_RETURN(ClientLogin::Result login,
                         co_await login_->log_in(client, std::move(packet), is_replica));
+    if (!is_replica && requests_logical_replication(login.identity.packet)) {
+      const catalog::TenantPtr tenant = node_->catalog->find_tenant(tenant_name);
+      if (tenant != nullptr && catalog::has_logical_wal(*tenant))
+        co_return co_await start_replication(client, std::move(login));
+    }
     login.identity.client_address = {peer.address().to_string(), peer.port()};
     login.destination.link->loop->add_connection(
         std::make_unique<ClientConnection>(client->release_transport(), std::move(login.identity), registry_),
         login.destination);
     setup_histogram_.Observe(to_seconds(Clock::now() - start_time));
+    co_return OkStatus();
+  }
+
+  Task<Status> start_replication(AsyncSocket* client, ClientLogin::Result login) {
+    const ComputeAddress compute = login.destination.link->compute;
+    auto wal_sender = co_await start_wal_sender(compute, login.identity.packet.parameters, &node_->secret,
+                                                {Clock::now() + options_.startup_timeout});
+    if (!wal_sender.ok()) {
+      co_return make_client_error(sqlstate::kCannotConnectNow,
+                                  fmt::format("cannot start a WAL sender: {}", wal_sender.status()));
+    }
+    const auto should_close = [this, compute] {
+      return is_stopping_ || is_draining() || partition_monitor_->should_refuse_clients() ||
+             primaries_->is_replaced(compute.timeline, compute.term);
+    };
+    spawn(node_->executor,
+          relay_replication(client->release_transport(), *std::move(wal_sender), &registry_, should_close));
     co_return OkStatus();
   }
 

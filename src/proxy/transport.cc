@@ -72,6 +72,16 @@ StatusOr<TlsContext> load_tls_context(const std::filesystem::path& certificate_f
   return context;
 }
 
+const TlsContext& get_compute_tls_context() {
+  static const TlsContext context = [] {
+    TlsContext created = make_tls_context();
+    BATON_CHECK(SSL_CTX_set_min_proto_version(created.get(), TLS1_3_VERSION) == 1 &&
+                SSL_CTX_set_alpn_protos(created.get(), kProtocols, sizeof(kProtocols) - 1) == 0);
+    return created;
+  }();
+  return context;
+}
+
 // TCP_USER_TIMEOUT is not set: it would also end a healthy peer that does not read for a while.
 void enable_keepalive(int socket, int idle_seconds) {
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
@@ -189,14 +199,14 @@ const BIO_METHOD* Transport::get_bio_method() {
   return method;
 }
 
-void Transport::start_tls(const TlsContext& context) {
+void Transport::start_tls(const TlsContext& context, bool is_server) {
   tls_.reset(SSL_new(context.get()));
   BIO* bio = BIO_new(get_bio_method());
   BATON_CHECK(tls_ != nullptr && bio != nullptr);
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(tls_.get(), bio, bio);
-  SSL_set_accept_state(tls_.get());
+  is_server ? SSL_set_accept_state(tls_.get()) : SSL_set_connect_state(tls_.get());
 }
 
 Transport::TlsProgress Transport::advance_handshake() {
@@ -207,6 +217,14 @@ Transport::TlsProgress Transport::advance_handshake() {
   }
   if (!check_tls_retry(result)) return TlsProgress::kFailed;
   return SSL_want_read(tls_.get()) ? TlsProgress::kNeedsInput : TlsProgress::kNeedsOutput;
+}
+
+std::string Transport::get_peer_public_key() const {
+  const X509* certificate = SSL_get0_peer_certificate(tls_.get());
+  const ASN1_BIT_STRING* key = certificate == nullptr ? nullptr : X509_get0_pubkey_bitstr(certificate);
+  if (key == nullptr || EVP_PKEY_get_id(X509_get0_pubkey(certificate)) != EVP_PKEY_ED25519) return {};
+  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(key)),
+          static_cast<size_t>(ASN1_STRING_length(key))};
 }
 
 std::string Transport::get_channel_binding() const {

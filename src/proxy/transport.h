@@ -18,6 +18,9 @@ using TlsContext = std::shared_ptr<SSL_CTX>;
 StatusOr<TlsContext> load_tls_context(const std::filesystem::path& certificate_file,
                                       const std::filesystem::path& key_file);
 
+/// Returns the client context for computes. It accepts any certificate: the caller checks the public key.
+const TlsContext& get_compute_tls_context();
+
 /// Sends keepalive probes after `idle_seconds`, and fails the socket after 2.5 times that.
 void enable_keepalive(int socket, int idle_seconds);
 
@@ -49,12 +52,14 @@ class Transport {
   void shutdown_output();
 
   /// Starts a TLS connection, whose handshake advance_handshake then performs.
-  void start_tls(const TlsContext& context);
+  void start_tls(const TlsContext& context, bool is_server = true);
   enum class TlsProgress { kComplete, kNeedsInput, kNeedsOutput, kFailed };
   TlsProgress advance_handshake();
   [[nodiscard]] bool is_encrypted() const { return tls_ != nullptr; }
   /// Returns null without TLS.
   [[nodiscard]] const SSL* get_tls() const { return tls_.get(); }
+  /// Returns the raw Ed25519 key that the peer has proved to own, or an empty string.
+  [[nodiscard]] std::string get_peer_public_key() const;
   /// Returns the hash of this end's certificate to which SCRAM binds (tls-server-end-point of RFC 5929). It
   /// is empty without TLS, and for a signature algorithm that defines no hash.
   [[nodiscard]] std::string get_channel_binding() const;

@@ -11,7 +11,7 @@ from support.cluster import POSTGRES_BIN_DIRECTORY, run_program
 
 
 @contextlib.contextmanager
-def run_plain_postgres(superuser):
+def run_plain_postgres(superuser, **settings):
     """Yields the connection string of the superuser. No role needs a password."""
     host, user = reserve_loopback_host(), "nobody" if os.geteuid() == 0 else None
     with tempfile.TemporaryDirectory(prefix="baton-plain-") as directory:
@@ -25,7 +25,8 @@ def run_plain_postgres(superuser):
 
         locale = ["--locale=C.UTF-8", "--locale-provider=builtin"]
         run_server_program("initdb", "-U", superuser, "-A", "trust", "--no-sync", "-c", "timezone=UTC", *locale)
-        run_server_program("pg_ctl", "-l", "log", "-o", f"-h {host} -p {BASE_PORT} -k '' -F", "start")
+        options = f"-h {host} -p {BASE_PORT} -k '' -F" + "".join(f" --{k}={v}" for k, v in settings.items())
+        run_server_program("pg_ctl", "-l", "log", "-o", options, "start")
         try:
             yield f"host={host} port={BASE_PORT} user={superuser} dbname=postgres"
         finally:

@@ -87,6 +87,7 @@ StatusOr<PrimaryLimits> read_primary_limits(const std::filesystem::path& data_di
                               "pg_control"));
   return PrimaryLimits{{"max_connections", control.MaxConnections},
                        {"max_worker_processes", control.max_worker_processes},
+                       {"max_wal_senders", control.max_wal_senders},
                        {"max_prepared_transactions", control.max_prepared_xacts},
                        {"max_locks_per_transaction", control.max_locks_per_xact}};
 }

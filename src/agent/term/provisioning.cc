@@ -14,6 +14,11 @@ constexpr std::string_view kRemovePasswords =
     "LOCK TABLE pg_authid IN SHARE ROW EXCLUSIVE MODE;"
     "UPDATE pg_authid SET rolpassword = NULL WHERE rolpassword IS NOT NULL;";
 
+/// An inherited subscription would consume, or drop, the slot of the source's subscription.
+constexpr std::string_view kDetachSubscriptions =
+    "UPDATE pg_subscription SET subenabled = false, subslotname = NULL "
+    "WHERE subenabled OR current_setting('wal_level') = 'logical';";
+
 StatusOr<std::string> make_password_statement(const SqlConnection& connection,
                                               const proto::TenantRecord& tenant, std::string_view role) {
   ASSIGN_OR_RETURN(
@@ -43,6 +48,7 @@ Task<Status> apply_changes(SqlConnection* connection, catalog::TenantPtr tenant,
   if (is_new_timeline || tenant->name().ends_with(to_string(timeline))) {
     CO_ASSIGN_OR_RETURN(script, co_await make_rename_script(connection, tenant, marker));
   }
+  if (is_new_timeline) script += kDetachSubscriptions;
   if (is_new_timeline && has_foreign_passwords(*tenant, marker)) script += kRemovePasswords;
   CO_ASSIGN_OR_RETURN(const auto roles,
                       co_await connection->execute(

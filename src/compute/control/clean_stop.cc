@@ -9,6 +9,8 @@
 #include "compute/control/sequence_values.h"
 #include "compute/control/unlogged_pages.h"
 #include "compute/gateway/pooled_backend.h"
+#include "compute/logical/stored_state.h"
+#include "compute/logical/subscriptions.h"
 #include "compute/shared_memory.h"
 #include "protocol/compute_control.pb.h"
 #include "wal/baton_records.h"
@@ -149,13 +151,15 @@ void stop_cleanly() {
   log_exact_sequence_values();
   save_unlogged_relations(saved);
   CommitTransactionCommand();
+  save_all_slots();
   saved.set_archive(archive_statistics());
   commit_record(encode_stored_message(saved));
 }
 
 void stop_cleanly_if_idle() {
   if (state->is_stopped.exchange(true)) return;
-  if (state->direct_client_count == 0 && !is_autovacuum_running()) return stop_cleanly();
+  if (state->direct_client_count == 0 && !is_autovacuum_running() && !has_active_subscription())
+    return stop_cleanly();
   state->is_stopped = false;
 }
 

@@ -110,11 +110,31 @@ void handle_function_event(FmgrHookEventType event, FmgrInfo* function, Datum* a
   if (previous_function_hook != nullptr) previous_function_hook(event, function, argument);
 }
 
+/// These changes take effect without a commit. A repeated request would skip the changes that the first
+/// attempt has consumed.
+bool changes_replication_state(Oid function_id) {
+  switch (function_id) {
+    case F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME:
+    case F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME_BOOL:
+    case F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME_BOOL_NAME:
+    case F_PG_CREATE_LOGICAL_REPLICATION_SLOT:
+    case F_PG_DROP_REPLICATION_SLOT:
+    case F_PG_LOGICAL_SLOT_GET_BINARY_CHANGES:
+    case F_PG_LOGICAL_SLOT_GET_CHANGES:
+    case F_PG_REPLICATION_ORIGIN_ADVANCE:
+    case F_PG_REPLICATION_SLOT_ADVANCE:
+      return XLogLogicalInfoActive();
+    default:
+      return false;
+  }
+}
+
 /// Built-in functions bypass the function hook. A logical message stays in the WAL if its transaction aborts.
 void handle_object_access(ObjectAccessType access, Oid class_id, Oid object_id, int subobject_id,
                           void* argument) {
   if (previous_access_hook != nullptr)
     previous_access_hook(access, class_id, object_id, subobject_id, argument);
+  if (access == OAT_FUNCTION_EXECUTE && changes_replication_state(object_id)) prepare_outside_effect();
   if (access == OAT_FUNCTION_EXECUTE && (object_id == F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT_BOOL ||
                                          object_id == F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA_BOOL)) {
     log_no_repeat_record();

@@ -10,6 +10,7 @@
 #include "compute/postgres_api.h"
 
 extern "C" {
+#include "replication/walsender.h"
 #include "storage/pmsignal.h"
 }
 
@@ -89,6 +90,7 @@ void publish_batch(Lsn end_lsn) {
 void publish_commit_lsn(Lsn lsn) {
   XLogSetFlushResult(lsn.value);
   state->commits.advance(lsn);
+  if (max_wal_senders > 0) WalSndWakeup(/*physical=*/false, /*logical=*/true);
 }
 
 }  // namespace baton::compute

@@ -8,7 +8,7 @@
 extern "C" {
 #include "access/transam.h"
 #include "catalog/pg_control.h"
-#include "storage/procarray.h"
+#include "replication/external_state.h"
 }
 
 namespace baton::compute {
@@ -29,7 +29,7 @@ void keep_all_row_versions() {
   const auto* control =
       static_cast<ControlFileData*>(ShmemInitStruct("Control File", sizeof(ControlFileData), &is_found));
   applied_xmin = control->checkPointCopy.oldestXid;
-  ProcArraySetReplicationSlotXmin(applied_xmin, InvalidTransactionId, /*already_locked=*/true);
+  ProcArraySetExternalXmin(applied_xmin);
 }
 
 }  // namespace
@@ -50,7 +50,7 @@ void apply_replica_xmin(uint64_t reported_xmin) {
   const bool is_usable = full_xmin != 0 && full_xmin <= next_xid && next_xid - full_xmin < kMaxXminAge;
   const TransactionId xmin = is_usable ? static_cast<TransactionId>(full_xmin) : InvalidTransactionId;
   if (xmin == applied_xmin || !LWLockConditionalAcquire(ProcArrayLock, LW_EXCLUSIVE)) return;
-  ProcArraySetReplicationSlotXmin(xmin, InvalidTransactionId, /*already_locked=*/true);
+  ProcArraySetExternalXmin(xmin);
   LWLockRelease(ProcArrayLock);
   applied_xmin = xmin;
 }

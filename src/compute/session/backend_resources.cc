@@ -8,6 +8,7 @@ extern "C" {
 #include "catalog/pg_depend.h"
 #include "catalog/pg_namespace_d.h"
 #include "replication/origin.h"
+#include "replication/slot.h"
 #include "storage/proc.h"
 #include "utils/fmgroids.h"
 }
@@ -48,6 +49,14 @@ bool check_advisory_locks() {
   return has_advisory_locks;
 }
 
+/// Between statements, a backend owns only its temporary slots.
+bool has_temporary_slot() {
+  for (int index = 0; index < max_replication_slots; ++index) {
+    if (ReplicationSlotCtl->replication_slots[index].active_pid == MyProcPid) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 void install_resource_hooks() { RegisterXactCallback(handle_transaction_event, nullptr); }
@@ -65,7 +74,7 @@ void release_empty_temporary_schema() {
 }
 
 bool has_backend_resources() {
-  return has_temporary_schema || check_advisory_locks() || HasHeldPortals() ||
+  return has_temporary_schema || check_advisory_locks() || HasHeldPortals() || has_temporary_slot() ||
          replorigin_session_origin != InvalidRepOriginId;
 }
 

@@ -30,6 +30,13 @@ object_access_hook_type previous_access_hook = nullptr;
   pg_unreachable();
 }
 
+void require_logical_wal(const char* feature) {
+  if (RecoveryInProgress()) reject_feature(psprintf("%s on a replica", feature), "Connect to the primary.");
+  if (XLogLogicalInfoActive()) return;
+  reject_feature(psprintf("%s with wal_level=replica", feature),
+                 "Run \"baton tenant set NAME wal_level=logical\".");
+}
+
 bool get_boolean_option(const List* options, std::string_view name, bool default_value) {
   for (int index = 0; index < list_length(options); ++index) {
     auto* option = static_cast<DefElem*>(list_nth(options, index));
@@ -53,7 +60,7 @@ void check_statement(const Node* node) {
     reject_feature("ALTER SYSTEM: use \"baton tenant set NAME PARAMETER=VALUE\"",
                    "A compute's configuration files are discarded at every swap.");
   }
-  if (starts_subscription(node)) reject_feature("logical replication", kReplicationHint);
+  if (starts_subscription(node)) require_logical_wal("logical replication");
   if (IsA(node, CreateExtensionStmt) &&
       reinterpret_cast<const CreateExtensionStmt*>(node)->extname == std::string_view("pg_walinspect")) {
     reject_feature("pg_walinspect", "A primary has no WAL files.");
@@ -63,8 +70,9 @@ void check_statement(const Node* node) {
 void check_function(Oid function_id) {
   switch (function_id) {
     case F_PG_CREATE_PHYSICAL_REPLICATION_SLOT:
+      reject_feature("physical replication slots", kReplicationHint);
     case F_PG_CREATE_LOGICAL_REPLICATION_SLOT:
-      reject_feature("replication slots", kReplicationHint);
+      return require_logical_wal("logical replication slots");
     case F_PG_BACKUP_START:
       reject_feature("file system backups", "Use \"baton tenant branch\" or pg_dump.");
     case F_PG_PROMOTE:

@@ -10,7 +10,10 @@ namespace baton::compute {
 /// Reads committed WAL from one keeper at a time. Unlike a replica, it makes the keepers retain nothing.
 class WalPoller final : KeeperListener {
  public:
-  WalPoller() : connections_(this, get_credential, Duration::max()) {}
+  enum class Source { kKeepers, kKeepersAndObjectStorage };
+
+  explicit WalPoller(Source source = Source::kKeepers)
+      : connections_(this, get_credential, Duration::max()), source_(source) {}
 
   /// Returns the WAL from `start_lsn` that arrives within `timeout`, possibly none. It is valid until the
   /// next call. An unanswered request stays open for that call, and also goes to the next keeper after
@@ -27,6 +30,7 @@ class WalPoller final : KeeperListener {
   void send_request();
 
   rpc::ChannelSet connections_;
+  Source source_;
   size_t keeper_index_ = 0;
   /// Also the request id.
   Lsn requested_lsn_;

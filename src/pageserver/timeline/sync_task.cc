@@ -253,8 +253,10 @@ class SyncTask {
     proto::Manifest manifest = stored_.manifest;
     expire_history(manifest, get_unix_time_us(), retention_us, *oldest_reader_lsn);
     CO_RETURN_IF_ERROR(co_await commit(std::move(manifest)));
-    log_postponed_deletion(co_await run_remote([this]() -> Status {
-      ASSIGN_OR_RETURN(const Lsn lsn, find_reclaimed_lsn(*context_.objects, get_family(), key_.timeline));
+    const Lsn slot_lsn = timeline_->find_oldest_slot_lsn();
+    log_postponed_deletion(co_await run_remote([this, slot_lsn]() -> Status {
+      ASSIGN_OR_RETURN(Lsn lsn, find_reclaimed_lsn(*context_.objects, get_family(), key_.timeline));
+      lsn = std::min(lsn, slot_lsn);
       return log_client::WalArchive(context_.objects, key_.timeline)
           .remove_below(Lsn(lsn.value - lsn.value % kWalSegmentBytes));
     }));

@@ -1,6 +1,7 @@
 #include "pageserver/timeline/timeline.h"
 
 #include <spdlog/spdlog.h>
+#include "catalog/parameters.h"
 
 #include <algorithm>
 
@@ -71,6 +72,11 @@ bool Timeline::has_pending_work() const {
 Lsn Timeline::get_replica_start_lsn(bool is_suspended) const {
   if (is_suspended && tenant->replica_agents().empty()) return Lsn(UINT64_MAX);
   return ingester ? ingester->get_checkpoint_redo_lsn() : Lsn();
+}
+
+Lsn Timeline::find_oldest_slot_lsn() const {
+  if (ingester) return ingester->find_oldest_slot_lsn(key.timeline);
+  return catalog::has_logical_wal(*tenant) ? Lsn() : Lsn(UINT64_MAX);
 }
 
 bool Timeline::should_offload_history(Lsn oldest_reader_lsn) const {

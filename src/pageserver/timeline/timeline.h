@@ -64,6 +64,8 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
   /// Returns the position from which a new replica would start. One that is added to a suspended tenant
   /// starts from the checkpoint that resumes it.
   [[nodiscard]] Lsn get_replica_start_lsn(bool is_suspended) const;
+  /// Returns the position from which replication slots may need the WAL objects.
+  [[nodiscard]] Lsn find_oldest_slot_lsn() const;
   [[nodiscard]] bool should_offload_history(Lsn oldest_reader_lsn) const;
   /// Returns when the owner next expires or offloads history, deletes objects or resumes a compaction.
   [[nodiscard]] int64_t get_next_maintenance_us() const;

@@ -45,6 +45,8 @@ struct ClusterState {
   /// `xid` has been observed.
   [[nodiscard]] std::string get_two_phase_path(uint32_t xid) const;
   void remove_directory(const std::string& path);
+  /// Returns the lowest restart position among the slots of `timeline`, or the maximum LSN.
+  [[nodiscard]] Lsn find_oldest_slot_lsn(TimelineId timeline) const;
 
   void save(proto::ClusterState& message) const;
   static StatusOr<ClusterState> load(const proto::ClusterState& message);

@@ -1,5 +1,6 @@
 #include "wal/baton_records.h"
 #include "wal/ingest/record_effects.h"
+#include "wal/replication_files.h"
 #include "wal/request_record.h"
 
 namespace baton::wal {
@@ -25,6 +26,7 @@ void RecordEffects::apply_xlog_record() {
       return apply_online_checkpoint();
     case XLOG_NOOP:
       if (const auto payload = parse_clean_stop(record_.main_data)) return apply_clean_stop(*payload);
+      if (record_.main_data.starts_with(view_bytes(ReplicationFileHeader()))) return apply_replication_file();
       if (find_session_key(record_)) return;
       return apply_xid_reservation();
     case XLOG_NEXTOID:
@@ -45,6 +47,7 @@ void RecordEffects::apply_shutdown_checkpoint() {
   is_malformed_ = get_counters().redo != record_.start_lsn.value;
   state_.cluster.control.checkPoint = record_.start_lsn.value;
   state_.cluster.files.erase(kCleanStopFile);
+  drop_temporary_slots();
   state_.pending_checkpoint.reset();
   state_.latest_checkpoint = state_.cluster;
   // Only prepared transactions outlive a term.
@@ -79,6 +82,8 @@ void RecordEffects::apply_parameter_change() {
   control.max_prepared_xacts = change.max_prepared_xacts;
   control.max_locks_per_xact = change.max_locks_per_xact;
   control.wal_level = control.checkPointCopy.wal_level = change.wal_level;
+  // No slot can decode the WAL that follows.
+  if (change.wal_level < WAL_LEVEL_LOGICAL) drop_all_slots();
   control.wal_log_hints = reader_.read_value<uint8_t>() != 0;
   control.track_commit_timestamp = reader_.read_value<uint8_t>() != 0;
 }

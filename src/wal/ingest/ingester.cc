@@ -84,6 +84,10 @@ Lsn Ingester::get_checkpoint_redo_lsn() const {
   return Lsn(implementation_->state.latest_checkpoint.control.checkPointCopy.redo);
 }
 
+Lsn Ingester::find_oldest_slot_lsn(TimelineId timeline) const {
+  return std::min(get_record_end_lsn(), implementation_->state.cluster.find_oldest_slot_lsn(timeline));
+}
+
 int64_t Ingester::get_last_commit_time_us() const { return implementation_->state.last_commit_time_us; }
 
 Lsn Ingester::get_last_transaction_end_lsn() const { return implementation_->state.last_transaction_end_lsn; }

@@ -37,6 +37,8 @@ class Ingester {
   [[nodiscard]] Lsn get_record_end_lsn() const;
   /// The start_lsn of get_replica_state, at which build_startup reads pages for a replica.
   [[nodiscard]] Lsn get_checkpoint_redo_lsn() const;
+  /// Returns a position below which no current or later replication slot of `timeline` reads WAL.
+  [[nodiscard]] Lsn find_oldest_slot_lsn(TimelineId timeline) const;
   /// The greatest timestamp of a commit, abort or prepare record, as Unix time; 0 without one.
   [[nodiscard]] int64_t get_last_commit_time_us() const;
   /// The end of the last such record, or the position of a snapshot that does not have it.

@@ -29,6 +29,9 @@ Status RecordEffects::apply_all() {
     case RM_RELMAP_ID:
       update_relation_map();
       break;
+    case RM_REPLORIGIN_ID:
+      apply_origin_record();
+      break;
     default:
       // The others change only the blocks that they reference, or serve standbys and logical decoding.
       break;

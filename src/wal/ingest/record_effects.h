@@ -46,6 +46,13 @@ class RecordEffects {
   void advance_oldest_multixact(uint32_t multixact, uint32_t database);
   void advance_next_multixact(uint32_t multixact, uint32_t member_offset);
 
+  // replication_effects.cc
+  void apply_replication_file();
+  void drop_temporary_slots();
+  void drop_all_slots();
+  void apply_origin_record();
+  void advance_origin(uint16_t origin, uint64_t remote_lsn);
+
   // storage_effects.cc
   void create_fork();
   void truncate_relation();

@@ -55,6 +55,10 @@ void RecordEffects::finish_transaction(uint8_t status) {
   read_array_part(XACT_XINFO_HAS_INVALS, sizeof(SharedInvalidationMessage));
   const bool is_prepared = (parts & XACT_XINFO_HAS_TWOPHASE) != 0;
   const uint32_t xid = is_prepared ? reader_.read_value<TransactionId>() : record_.xid;
+  if ((parts & XACT_XINFO_HAS_ORIGIN) != 0) [[unlikely]] {
+    if ((parts & XACT_XINFO_HAS_GID) != 0) reader_.read_terminated_string();
+    advance_origin(record_.origin, reader_.read_value<xl_xact_origin>().origin_lsn);
+  }
   is_malformed_ = reader_.has_overrun() || !TransactionIdIsNormal(xid);
   if (is_malformed_) return;
 
@@ -83,6 +87,7 @@ void RecordEffects::prepare_transaction() {
   observe_xids(subtransactions);
   keep_created_relations(header.xid, subtransactions);
   state_.cluster.observe_xid(header.xid);
+  advance_origin(record_.origin, header.origin_lsn);
   std::string content(record_.main_data);
   append_value(content, compute_crc32c(record_.main_data));
   state_.cluster.files[state_.cluster.get_two_phase_path(header.xid)] = std::move(content);

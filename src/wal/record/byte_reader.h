@@ -39,6 +39,13 @@ class ByteReader {
     return read_bytes(read_value<uint32_t>() * element_size_bytes);
   }
 
+  /// Reads up to and including a zero byte, which the result omits.
+  std::string_view read_terminated_string() {
+    const std::string_view text = read_bytes(remaining_.find('\0'));
+    read_bytes(1);
+    return text;
+  }
+
   [[nodiscard]] std::string_view get_remaining() const { return remaining_; }
   [[nodiscard]] bool has_overrun() const { return has_overrun_; }
 

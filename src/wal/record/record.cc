@@ -70,8 +70,10 @@ bool parse_body(ByteReader reader, Record& record) {
       main_data_size =
           id == XLR_BLOCK_ID_DATA_SHORT ? reader.read_value<uint8_t>() : reader.read_value<uint32_t>();
       break;
-    } else if (id == XLR_BLOCK_ID_ORIGIN || id == XLR_BLOCK_ID_TOPLEVEL_XID) {
-      reader.read_bytes(id == XLR_BLOCK_ID_ORIGIN ? sizeof(RepOriginId) : sizeof(TransactionId));
+    } else if (id == XLR_BLOCK_ID_ORIGIN) {
+      record.origin = reader.read_value<RepOriginId>();
+    } else if (id == XLR_BLOCK_ID_TOPLEVEL_XID) {
+      reader.read_value<TransactionId>();
     } else {
       return false;
     }
@@ -92,6 +94,7 @@ void parse_record_header(std::string_view bytes, Record& record) {
   record.xid = header.xl_xid;
   record.resource_manager = header.xl_rmid;
   record.info = header.xl_info & XLR_RMGR_INFO_MASK;
+  record.origin = InvalidRepOriginId;
   record.main_data = {};
   record.block_count = 0;
 }

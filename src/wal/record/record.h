@@ -44,6 +44,8 @@ struct Record {
   uint8_t resource_manager = 0;
   /// The four bits of xl_info that the resource manager defines.
   uint8_t info = 0;
+  /// The replication origin, or 0.
+  uint16_t origin = 0;
   std::string_view main_data;
   size_t block_count = 0;
   std::array<BlockReference, kMaxBlockReferenceCount> block_storage;

@@ -80,6 +80,14 @@ def test_no_data_or_credential_crosses_the_network_in_the_clear(deployment):
         assert len(packets) > 1000 and not any(text.encode() in packet for packet in packets), text
 
 
+def test_replication_connection_is_encrypted(deployment):
+    deployment.create_tenant("publisher", "--set=wal_level=logical")
+    with record_packets() as packets, deployment.connect("publisher", admin=True, replication="database") as connection:
+        assert connection.execute("IDENTIFY_SYSTEM").fetchone()[3] == "publisher"
+    for text in (b"IDENTIFY_SYSTEM", b"baton.proxy_token"):
+        assert packets and not any(text in packet for packet in packets), text
+
+
 def test_http_listeners_need_tls_and_the_monitoring_token(deployment):
     context, timeline = make_monitoring_context(deployment), int(deployment.get_tenant("large")["timeline"], 16)
     token = deployment.run("monitoring", "token").stdout.strip()

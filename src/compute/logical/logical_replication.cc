@@ -1,0 +1,73 @@
+#include "compute/logical/logical_replication.h"
+
+#include "compute/log/reply_dependency.h"
+#include "compute/logical/slot_reader.h"
+#include "compute/logical/stored_state.h"
+#include "compute/logical/subscriptions.h"
+
+#include "compute/postgres_api.h"
+
+extern "C" {
+#include "catalog/objectaccess.h"
+#include "nodes/replnodes.h"
+#include "replication/external_state.h"
+#include "utils/fmgroids.h"
+}
+
+namespace baton::compute {
+namespace {
+
+object_access_hook_type previous_access_hook = nullptr;
+
+/// These functions end at the flush position. A proxy can acknowledge a commit before this compute has
+/// learned that it is flushed.
+void flush_before_decoding(ObjectAccessType access, Oid class_id, Oid object_id, int sub_id, void* argument) {
+  if (previous_access_hook != nullptr) previous_access_hook(access, class_id, object_id, sub_id, argument);
+  if (access != OAT_FUNCTION_EXECUTE) return;
+  switch (object_id) {
+    case F_PG_CURRENT_WAL_FLUSH_LSN:
+    case F_PG_CURRENT_WAL_LSN:
+    case F_PG_LOGICAL_SLOT_GET_BINARY_CHANGES:
+    case F_PG_LOGICAL_SLOT_GET_CHANGES:
+    case F_PG_LOGICAL_SLOT_PEEK_BINARY_CHANGES:
+    case F_PG_LOGICAL_SLOT_PEEK_CHANGES:
+    case F_PG_REPLICATION_SLOT_ADVANCE:
+      return XLogFlush(get_latest_commit_lsn().value);
+    default:
+      return;
+  }
+}
+
+bool is_physical_command(const Node* command) {
+  if (IsA(command, CreateReplicationSlotCmd))
+    return reinterpret_cast<const CreateReplicationSlotCmd*>(command)->kind == REPLICATION_KIND_PHYSICAL;
+  if (IsA(command, StartReplicationCmd))
+    return reinterpret_cast<const StartReplicationCmd*>(command)->kind == REPLICATION_KIND_PHYSICAL;
+  return IsA(command, BaseBackupCmd) || IsA(command, UploadManifestCmd);
+}
+
+void check_command(const Node* command) {
+  if (!is_physical_command(command)) return;
+  ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+          errmsg("Baton does not support physical replication"),
+          errhint("Use a logical slot, read replicas or \"baton tenant branch\"."));
+}
+
+constexpr ReplicationHooks kHooks = {.read_wal = read_slot_wal,
+                                     .save_slot = save_slot,
+                                     .remove_slot = remove_slot,
+                                     .save_mapping = save_mapping,
+                                     .remove_mapping = remove_mapping,
+                                     .check_command = check_command};
+
+}  // namespace
+
+void init_logical_replication() {
+  if (!XLogLogicalInfoActive()) return;
+  replication_hooks = &kHooks;
+  previous_access_hook = std::exchange(object_access_hook, flush_before_decoding);
+  init_stored_replication_state();
+  init_subscriptions();
+}
+
+}  // namespace baton::compute

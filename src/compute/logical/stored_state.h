@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstddef>
+
+struct ReplicationSlotPersistentData;
+
+// Stores slots and rewrite mappings in the WAL, as wal/replication_files.h describes.
+
+namespace baton::compute {
+
+/// Makes the postmaster turn the start-up archive's slots, mappings and origins into PostgreSQL's files.
+void init_stored_replication_state();
+
+/// These two return when a quorum has the change.
+void save_slot(const ReplicationSlotPersistentData* slot, const char* state, size_t state_bytes);
+void remove_slot(const char* name);
+/// Saves the current position of every slot.
+void save_all_slots();
+
+void save_mapping(const char* path);
+void remove_mapping(const char* name);
+
+}  // namespace baton::compute
