@@ -187,6 +187,7 @@ class ClientSession {
   [[nodiscard]] std::string_view get_closing_sqlstate() const;
 
   // reply_release.cc
+  [[nodiscard]] bool can_release_first_chunk() const;
   [[nodiscard]] bool is_result_ahead_of_its_commit() const;
   void release_first_chunk();
   void discard_first_chunk();

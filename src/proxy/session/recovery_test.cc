@@ -91,6 +91,7 @@ TEST_F(RecoveryTest, LoggedReplyOmitsWhatTheClientHas) {
 TEST_F(RecoveryTest, FlushBeforeSyncDoesNotPreventRepetition) {
   send_request("P B E H S");
   EXPECT_EQ(deliver_reply("1 2 D C:INSERT"), "");
+  send_reply("Z:I", kEndLsn + 1);
   crash_compute();
   EXPECT_EQ(move_session(), "P B E H S");
   send_reply("1 2 D C:INSERT");

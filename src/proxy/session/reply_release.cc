@@ -48,11 +48,7 @@ void ClientSession::handle_session_closed() {
 
 void ClientSession::release_replies() {
   if (phase_ != Phase::kAttached && phase_ != Phase::kHandedOver) return;
-  while (has_held_replies() && !is_result_ahead_of_its_commit() &&
-         (primary_ == nullptr || (primary_->is_confirmed(held_chunks_.front().ticket) &&
-                                  primary_->is_committed(held_chunks_.front().dependency_lsn)))) {
-    release_first_chunk();
-  }
+  while (has_held_replies() && can_release_first_chunk()) release_first_chunk();
   if (phase_ != Phase::kClosed && !has_held_replies()) {
     is_interrupted_ |= is_closed_by_compute_;
     // A compute that refuses to open the session executes none of its requests.
@@ -62,10 +58,20 @@ void ClientSession::release_replies() {
   close_if_client_is_done();
 }
 
-/// Some drivers put a Flush between Execute and Sync. Their result is held until its ReadyForQuery, because
-/// showing it would rule out a repetition during the commit.
+bool ClientSession::can_release_first_chunk() const {
+  const auto is_valid = [this](const HeldChunk& chunk) {
+    return primary_ == nullptr ||
+           (primary_->is_confirmed(chunk.ticket) && primary_->is_committed(chunk.dependency_lsn));
+  };
+  if (!is_valid(held_chunks_.front())) return false;
+  if (held_chunks_.front().consumed_input_bytes) return true;
+  if (held_chunks_.size() == 1) return !is_result_ahead_of_its_commit();
+  return !held_chunks_[1].consumed_input_bytes || is_valid(held_chunks_[1]);
+}
+
+/// Some drivers put a Flush between Execute and Sync. Their result is released with its ReadyForQuery,
+/// because showing it would rule out a repetition during the commit.
 bool ClientSession::is_result_ahead_of_its_commit() const {
-  if (held_chunks_.size() > 1 || held_chunks_.front().consumed_input_bytes) return false;
   const RequestQueue::Request* request = requests_.find_current_request();
   if (request == nullptr || !request->has_flush || request->terminator != frontend::kSync ||
       request->statement_count != 1 || phase_ != Phase::kAttached || is_closed_by_compute_ ||
