@@ -10,9 +10,10 @@ from psycopg.pq import ExecStatus, TransactionStatus
 
 from faults.network import run_command
 from support import wire
+from support.computes import pin_backend
 from support.libpq_requests import has_result, read_error, read_idle_error, read_result, send_query
 from support.namespaces import needs_namespaces, run_in_namespaces
-from support.processes import find_processes, freeze_tree, resume_processes, send_signal
+from support.processes import find_processes, freeze_tree, kill_tree, resume_processes, send_signal
 from support.waiting import wait_until
 
 
@@ -109,31 +110,35 @@ def test_no_session_continues_without_state_that_a_crash_destroyed(shared_cluste
         assert read_idle_error(connection)[0] == "57P01", statement
 
 
-def test_commits_whose_replies_died_with_the_compute_are_acknowledged_from_the_log(item_cluster):
-    cluster = item_cluster
-    cluster.query(
-        """CREATE OR REPLACE FUNCTION delay_commit() RETURNS trigger LANGUAGE plpgsql
-             AS 'BEGIN PERFORM pg_sleep(2); RETURN NULL; END';
+def test_commits_whose_replies_died_with_the_compute_are_acknowledged_from_the_log(shared_cluster):
+    cluster = shared_cluster
+    cluster.create_tenant("depot", "--replicas", 1)
+    blocker, autocommit, committing, pinning = (cluster.connect("depot") for _ in range(4))
+    blocker.execute(
+        """CREATE TABLE item (name text, id serial);
+           CREATE FUNCTION delay_commit() RETURNS trigger LANGUAGE plpgsql
+             AS 'BEGIN PERFORM pg_advisory_xact_lock(0); RETURN NULL; END';
            CREATE CONSTRAINT TRIGGER delay_commit AFTER INSERT ON item INITIALLY DEFERRED
              FOR EACH ROW EXECUTE FUNCTION delay_commit()"""
     )
-    tenant, gateway = cluster.wait_for_primary(), find_compute_processes(cluster, "gateway")
-    autocommit, committing, pinning = (cluster.connect() for _ in range(3))
+    tenant, blocker_pid = cluster.wait_for_primary("depot"), pin_backend(cluster, blocker, "depot")
+    replica = cluster.connect("depot", replica=True)
     committing.execute("BEGIN; SET work_mem = '9MB'; INSERT INTO item VALUES ('committing')")
     pinning.execute("BEGIN; CREATE TEMPORARY TABLE scratch (id int); INSERT INTO item VALUES ('pinning')")
     send_query(autocommit, "INSERT INTO item VALUES ('autocommit') RETURNING baton.get_term(), id")
     flushing = wire.connect_to_proxy(cluster)
-    wire.log_in(flushing, cluster.get_url())
+    wire.log_in(flushing, cluster.get_url("depot"))
     parse = (b"P", b"add\0INSERT INTO item VALUES ('flushing')\0\0\0")
     execution = [(b"B", b"\0add\0" + bytes(6)), (b"E", bytes(5)), (b"H", b""), (b"S", b"")]
     flushing.sendall(b"".join(wire.encode_message(*message) for message in [parse, *execution]))
     for connection in (committing, pinning):
         send_query(connection, "COMMIT")
-    for connection in (autocommit, committing, pinning):
-        wait_for_event(cluster, connection, "PgSleep")
-    send_signal(gateway, signal.SIGSTOP)
-    assert not has_result(autocommit, timeout=2.5)
-    cluster.kill_primary()
+    statement = "SELECT count(*) FROM pg_locks WHERE NOT granted"
+    wait_until(lambda: blocker.execute(statement).fetchone() == (4,), "each commit to wait for the blocker's lock")
+    send_signal(find_processes(tenant["primary"]["pid"], "gateway"), signal.SIGSTOP)
+    os.kill(blocker_pid, signal.SIGTERM)
+    wait_until(lambda: replica.execute("SELECT count(*) FROM item").fetchone() == (4,), "each commit to be durable")
+    kill_tree(tenant["primary"]["pid"])
 
     result = read_only_result(autocommit)
     assert int(result.get_value(0, 0)) == tenant["term"]
@@ -145,7 +150,7 @@ def test_commits_whose_replies_died_with_the_compute_are_acknowledged_from_the_l
         pinning.execute("SELECT 1")
     flushing.sendall(wire.encode_message(b"D", b"Sadd\0") + wire.encode_message(b"S", b""))
     assert b"".join(wire.read_message(flushing)[0] for _ in range(6)) == b"12CZtn"
-    names = [name for (name,) in cluster.query("SELECT name FROM item ORDER BY name")]
+    names = [name for (name,) in cluster.query("SELECT name FROM item ORDER BY name", name="depot")]
     assert names == ["autocommit", "committing", "flushing", "pinning"]
 
 
