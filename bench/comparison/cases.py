@@ -4,6 +4,7 @@ import argparse
 import itertools
 import random
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -11,8 +12,9 @@ from typing import Any
 
 from bench.support.commands import REPOSITORY, run_sql
 from bench.support.machines import Machines
-from bench.support.pgbench import Load, run_load
+from bench.support.pgbench import Load, LoadResult, run_load
 from bench.support.statistics import Counters, measure_machine_usage, summarize_latencies, wait_until_machine_is_idle
+from bench.support.sysbench import create_sysbench_tables, run_sysbench_load
 
 SQL_DIRECTORY = Path(__file__).resolve().parent / "sql"
 WORKLOAD_DIRECTORY = REPOSITORY / "bench/workload"
@@ -33,6 +35,7 @@ class Case:
     count_query: str = "SELECT 0"
     # Another connection repeats these during the run.
     background_statements: tuple[str, ...] = ()
+    generate_load: Callable[[str, Load, int, int], LoadResult] = run_load
 
 
 def make_load(script_name: str, client_count: int, kind: str = "write", *pgbench_options: str) -> Load:
@@ -63,6 +66,7 @@ CASES = {
     "hot-row": Case(make_load("increment_counter.sql", 32), "SELECT value FROM counter"),
     "job-queue": Case(make_load("process_job.sql", 32), "SELECT count(*) FROM finished_job"),
     "wide-json": Case(make_load("revise_document.sql", 32), "SELECT sum((body -> 'revision')::int) FROM document"),
+    "sysbench": Case(Load({"write": "oltp_read_write"}, 64), generate_load=run_sysbench_load),
 }
 
 
@@ -87,9 +91,11 @@ def parse_case(text: str) -> Case:
     return replace(CASES[name], load=replace(CASES[name].load, **changes))
 
 
-def load_data(url: str, parcel_count: int) -> None:
+def load_data(url: str, parcel_count: int, case_names: list[str]) -> None:
     variables = ["-v", f"parcel_count={parcel_count}", "-v", f"seed={random.random()}"]
     run_sql(url, *variables, "-f", WORKLOAD_DIRECTORY / "schema.sql", "-f", SQL_DIRECTORY / "schema.sql")
+    if any(name.startswith("sysbench") for name in case_names):
+        create_sysbench_tables(url)
 
 
 def run_zone_load(machines: Machines, url: str, case: Case, options: argparse.Namespace) -> dict[str, Any] | None:
@@ -103,7 +109,7 @@ def run_zone_load(machines: Machines, url: str, case: Case, options: argparse.Na
         case.load.scripts, client_count, case.load.rate * client_count / case.load.client_count, pgbench_options
     )
     with ThreadPoolExecutor(1) as pool:
-        future = pool.submit(run_load, url, load, options.warmup, options.seconds)
+        future = pool.submit(case.generate_load, url, load, options.warmup, options.seconds)
         for statement in itertools.cycle(case.background_statements if machines.is_first_client else ()):
             if future.done():
                 break

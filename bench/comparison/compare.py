@@ -74,7 +74,7 @@ def measure_system(machines: Machines, text: str, options: argparse.Namespace) -
         else:
             url = BatonSystem(deployment, settings).start_system()
         if machines.is_first_client:
-            load_data(url, options.parcels)
+            load_data(url, options.parcels, options.cases)
         for case_name in options.cases:
             measurements.append(measure_case(machines, url, name, case_name, options))
             print(format_table(measurements[-1:]).split("\n", 2)[2], file=sys.stderr, flush=True)
