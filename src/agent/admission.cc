@@ -7,16 +7,13 @@
 #include <fstream>
 
 #include "agent/process/memory_limit.h"
+#include "catalog/tenant_size.h"
 #include "common/address.h"
 #include "rpc/server.h"
 
 namespace baton::agent {
 namespace {
 
-constexpr uint64_t kMinDefaultBuffersBytes = 128 * kMiB;
-constexpr uint64_t kMaxDefaultBuffersBytes = 4 * kGiB;
-/// A compute without its own setting gets this fraction of the unreserved budget.
-constexpr uint64_t kDefaultBuffersDivisor = 4;
 /// What a compute touches before it serves a query.
 constexpr uint64_t kMinAvailableMemoryBytes = 128 * kMiB;
 
@@ -74,9 +71,8 @@ StatusOr<std::shared_ptr<const ResourcePool::Reservation>> ResourcePool::reserve
   ASSIGN_OR_RETURN(const uint16_t port, allocate_port());
   const uint64_t used_bytes = reserved_bytes_ - std::min(reserved_bytes_, replaced_bytes.value_or(0));
   const uint64_t free_bytes = memory_budget_bytes_ - std::min(memory_budget_bytes_, used_bytes);
-  const uint64_t size_bytes = shared_buffers_bytes.value_or(
-      std::clamp(free_bytes / kDefaultBuffersDivisor, kMinDefaultBuffersBytes, kMaxDefaultBuffersBytes) /
-      kMiB * kMiB);
+  const uint64_t size_bytes =
+      shared_buffers_bytes.value_or(catalog::choose_default_buffers_bytes(free_bytes));
   reserved_bytes_ += size_bytes;
   return std::shared_ptr<const Reservation>(new Reservation{port, size_bytes, size_bytes <= free_bytes},
                                             [this](const Reservation* reservation) {

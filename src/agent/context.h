@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/asio/thread_pool.hpp>
 #include <filesystem>
 
 #include "agent/admission.h"
@@ -7,6 +8,7 @@
 #include "agent/health/compute_monitor.h"
 #include "agent/health/machine_monitor.h"
 #include "agent/process/confinement.h"
+#include "agent/process/control_group.h"
 #include "agent/process/process_reaper.h"
 #include "common/postgres_runtime.h"
 #include "consensus/swap_policy.h"
@@ -35,6 +37,9 @@ struct Context {
   ComputeMonitor monitor{node};
   MachineMonitor machine_monitor{node};
   CapacityCheck capacity_check{node};
+  /// Without it, computes get no control groups.
+  std::optional<DelegatedGroup> delegated_group;
+  asio::thread_pool control_group_pool{1};
   /// While this is an error, the agent starts no compute and hands its primaries over.
   Status disk_status;
   /// Set on SIGTERM.

@@ -11,6 +11,7 @@
 #include "agent/tenant_supervisor.h"
 #include "agent/term/handover.h"
 #include "agent/term/pageserver_client.h"
+#include "catalog/tenant_size.h"
 #include "runtime/metrics.h"
 
 namespace baton::agent {
@@ -59,6 +60,7 @@ class AgentService : public node::Service {
   Task<> refresh_catalog();
   [[nodiscard]] proto::ComputeList list_computes(TimelineId timeline) const;
   Task<> run_housekeeping();
+  [[nodiscard]] uint64_t get_private_memory_limit(TimelineId timeline) const;
   Task<> run_memory_checks();
   Task<> run_disk_checks();
   void update_disk_status(Status status);
@@ -97,6 +99,12 @@ Status AgentService::start(node::Node& node) {
       .start_queue = StartQueue(node.executor, options_.max_concurrent_start_count, kStartPermitDuration),
       .watcher =
           log_client::LogWatcher(node.executor, node.secret.get_cluster_credential(), handle_view_change)});
+  if (const auto group = claim_delegated_group(); group.ok()) {
+    context_->delegated_group = *group;
+    spdlog::info("computes get control groups below {}", group->directory.string());
+  } else {
+    spdlog::info("computes get no control groups, so CPU weights have no effect: {}", group.status());
+  }
   update_disk_status(check_disk(node.data_directory, options_.min_free_disk_bytes));
   node.record.set_capacity_bytes(options_.compute_memory_bytes);
   settings_trial_.emplace(*context_);
@@ -312,19 +320,28 @@ Task<> AgentService::run_housekeeping() {
   }
 }
 
+uint64_t AgentService::get_private_memory_limit(TimelineId timeline) const {
+  const catalog::TenantPtr tenant = context_->node.catalog->find_tenant(timeline);
+  const auto size_bytes = tenant ? catalog::find_non_buffer_memory_bytes(*tenant) : std::nullopt;
+  // The margin lets one backend end before the control group's limit ends the whole compute.
+  return size_bytes ? *size_bytes / 4 * 3 : options_.private_memory_limit_bytes;
+}
+
 Task<> AgentService::run_memory_checks() {
-  const uint64_t limit_bytes = options_.private_memory_limit_bytes;
   for (; !context_->is_stopping; co_await sleep_for(kMemoryCheckInterval)) {
-    if (!is_memory_limit_reachable(limit_bytes)) continue;
+    const uint64_t total_bytes = read_total_private_memory_bytes();
     const proto::ComputeList list = list_computes(TimelineId());
-    co_await run_blocking(context_->node.blocking_executor, [&] {
-      for (const proto::ComputeInfo& compute : list.computes()) {
-        const size_t count = enforce_memory_limit(static_cast<pid_t>(compute.pid()), limit_bytes);
-        if (count == 0) continue;
-        spdlog::warn("terminated {} backends of timeline {}, which exceeds max_private_memory={}", count,
-                     TimelineId(compute.timeline()), limit_bytes);
-      }
-    });
+    for (const proto::ComputeInfo& compute : list.computes()) {
+      const TimelineId timeline(compute.timeline());
+      const uint64_t limit_bytes = get_private_memory_limit(timeline);
+      if (total_bytes <= limit_bytes) continue;
+      const size_t count = co_await run_blocking(context_->node.blocking_executor, [&] {
+        return enforce_memory_limit(static_cast<pid_t>(compute.pid()), limit_bytes);
+      });
+      if (count == 0) continue;
+      spdlog::warn("terminated {} backends of timeline {}, whose private memory exceeds limit_bytes={}",
+                   count, timeline, limit_bytes);
+    }
   }
 }
 

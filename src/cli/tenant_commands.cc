@@ -1,6 +1,7 @@
 #include <absl/strings/ascii.h>
 
 #include "catalog/candidates.h"
+#include "catalog/tenant_size.h"
 #include "cli/commands.h"
 #include "cli/point_in_time.h"
 #include "cli/table.h"
@@ -68,6 +69,19 @@ void add_tenant_options(CLI::App* command, proto::TenantOptions& options) {
       "--replicas", [&options](uint32_t count) { options.set_replica_count(count); },
       "Number of read replicas");
   command
+      ->add_option_function<uint32_t>(
+          "--cpu", [&options](uint32_t weight) { options.set_cpu_weight(weight); },
+          "Share of a busy machine's CPU time, from 1 to 10000 (default 100)")
+      ->type_name("WEIGHT");
+  command
+      ->add_option_function<std::string>(
+          "--memory",
+          [&options](const std::string& text) {
+            options.set_memory_limit_bytes(get_or_throw("--memory", parse_size(text)));
+          },
+          "Memory limit of each compute, half of it for shared_buffers; 0 is no limit")
+      ->type_name("SIZE");
+  command
       ->add_option_function<std::string>(
           "--log-quota",
           [&options](const std::string& text) {
@@ -117,6 +131,9 @@ Json describe_record(const proto::TenantRecord& tenant) {
       {"replica_count", tenant.replica_agents_size()},
       {"shard_count", tenant.shards_size()},
       {"size_bytes", tenant.size_bytes()},
+      {"cpu_weight", catalog::get_cpu_weight(tenant)},
+      {"memory_limit_bytes", tenant.memory_limit_bytes()},
+      {"shared_buffers_bytes", catalog::find_buffers_bytes(tenant).value_or(0)},
       {"log_quota_bytes", tenant.log_quota_bytes()},
       {"retention_seconds", tenant.retention_seconds()},
       {"suspend_after_seconds", tenant.suspend_after_seconds()},

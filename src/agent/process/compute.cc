@@ -9,6 +9,7 @@
 
 #include "agent/process/control_file.h"
 #include "agent/term/pageserver_client.h"
+#include "catalog/tenant_size.h"
 #include "common/address.h"
 #include "common/crypto.h"
 #include "common/hot_page_list.h"
@@ -166,6 +167,7 @@ Task<Status> Compute::start(TimePoint deadline) {
   // From now on the kernel frees the segment, even if this process and the compute are both killed.
   remove_shared_memory_segment(pid_);
   system_pids_ = list_child_processes(pid_);
+  if (group_) group_->add_processes(pid_, system_pids_);
   is_ready_ = true;
   update_tenant(tenant_);
   co_return OkStatus();
@@ -191,6 +193,7 @@ bool Compute::has_stopped_process() const {
 
 void Compute::update_tenant(catalog::TenantPtr tenant) {
   tenant_ = std::move(tenant);
+  update_group_limits();
   // `start` catches up on changes, because SIGHUP terminates a postmaster that has no handler yet.
   if (!is_ready_ || !end_cause_.ok()) return;
   if (const Status status = write_changed_files(); !status.ok()) {
@@ -305,7 +308,21 @@ Status Compute::spawn_postmaster(int input_descriptor) {
   };
   ASSIGN_OR_RETURN(pid_, context_.reaper.spawn(options, handle_exit));
   is_running_ = true;
+  if (context_.delegated_group) {
+    group_.emplace(context_.control_group_pool.get_executor(), *context_.delegated_group,
+                   directory_.filename());
+    group_->add_processes(pid_, {});
+    update_group_limits();
+  }
   return OkStatus();
+}
+
+void Compute::update_group_limits() const {
+  if (!group_) return;
+  std::optional<uint64_t> limit_bytes = catalog::find_non_buffer_memory_bytes(*tenant_);
+  // Until a swap applies a new size, the compute keeps the buffers that it started with.
+  if (limit_bytes) *limit_bytes += local_.shared_buffers_bytes;
+  group_->set_limits(catalog::get_cpu_weight(*tenant_), limit_bytes);
 }
 
 Status Compute::write_changed_files() {

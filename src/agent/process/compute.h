@@ -91,6 +91,7 @@ class Compute : public std::enable_shared_from_this<Compute> {
   [[nodiscard]] Status create_directory() const;
   Status spawn_postmaster(int input_descriptor);
   Status write_changed_files();
+  void update_group_limits() const;
   Status replace_file(const std::string& name, const std::string& content) const;
   [[nodiscard]] bool is_postmaster_ready() const;
 
@@ -111,6 +112,7 @@ class Compute : public std::enable_shared_from_this<Compute> {
   bool is_at_gate_ = false;
   pid_t pid_ = 0;
   std::vector<pid_t> system_pids_;
+  std::optional<ComputeGroup> group_;
   bool is_running_ = false;
   bool is_ready_ = false;
   Status end_cause_;

@@ -1,10 +1,8 @@
 #include "agent/process/compute_configuration.h"
 
-#include <absl/strings/numbers.h>
-
+#include "catalog/tenant_size.h"
 #include "common/address.h"
 #include "common/ids.h"
-#include "common/page_key.h"
 #include "common/units.h"
 
 namespace baton::agent {
@@ -12,10 +10,12 @@ namespace {
 
 std::string format_size(uint64_t size_bytes) { return fmt::format("{}kB", size_bytes / kKiB); }
 
-/// Returns a record that has only settings.
+/// Returns a record that has only settings and what their defaults depend on.
 proto::TenantRecord select_settings(const proto::TenantRecord& tenant,
                                     const FallbackSettings& fallback_settings) {
   proto::TenantRecord selected;
+  selected.set_memory_limit_bytes(tenant.memory_limit_bytes());
+  selected.set_default_buffers_bytes(tenant.default_buffers_bytes());
   if (fallback_settings) {
     selected.mutable_settings()->insert(fallback_settings->begin(), fallback_settings->end());
   } else {
@@ -28,12 +28,7 @@ proto::TenantRecord select_settings(const proto::TenantRecord& tenant,
 
 std::optional<uint64_t> find_shared_buffers_bytes(const proto::TenantRecord& record,
                                                   const FallbackSettings& fallback_settings) {
-  const proto::TenantRecord tenant = select_settings(record, fallback_settings);
-  const auto setting = tenant.settings().find("shared_buffers");
-  if (setting == tenant.settings().end()) return std::nullopt;
-  if (uint64_t page_count = 0; absl::SimpleAtoi(setting->second, &page_count)) return page_count * kPageSize;
-  const StatusOr<uint64_t> size_bytes = parse_size(setting->second);
-  return size_bytes.ok() ? std::optional(*size_bytes) : std::nullopt;
+  return catalog::find_buffers_bytes(select_settings(record, fallback_settings));
 }
 
 catalog::Parameters make_compute_parameters(const proto::TenantRecord& record, const LocalParameters& local) {
@@ -44,7 +39,8 @@ catalog::Parameters make_compute_parameters(const proto::TenantRecord& record, c
   parameters["unix_socket_directories"] = "";
   if (!is_loopback_host(local.listen_host)) parameters["ssl"] = "on";
   if (!tenant.settings().contains("shared_buffers")) {
-    parameters["shared_buffers"] = format_size(local.shared_buffers_bytes);
+    parameters["shared_buffers"] =
+        format_size(catalog::find_buffers_bytes(tenant).value_or(local.shared_buffers_bytes));
   }
   parameters.try_emplace("cluster_name", local.label);
   parameters.try_emplace("log_line_prefix", fmt::format("%m [{}] [%p] ", local.label));

@@ -15,7 +15,7 @@ struct LocalParameters {
   std::string label;
   std::string listen_host;
   uint16_t port = 0;
-  /// Used unless the tenant sets shared_buffers.
+  /// The value that the compute started with.
   uint64_t shared_buffers_bytes = 0;
   bool is_replica = false;
   PrimaryLimits minimums;
@@ -25,7 +25,7 @@ struct LocalParameters {
   bool is_autovacuum_expedited = false;
 };
 
-/// Returns the tenant's own value of shared_buffers, if it has one.
+/// Applies catalog::find_buffers_bytes to `fallback_settings`, if there are any.
 std::optional<uint64_t> find_shared_buffers_bytes(const proto::TenantRecord& tenant,
                                                   const FallbackSettings& fallback_settings = {});
 

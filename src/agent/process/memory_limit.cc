@@ -18,8 +18,8 @@ uint64_t read_proc_size_bytes(const std::string& path, const std::string& key, u
   return file >> size_kib ? size_kib * kKiB : default_bytes;
 }
 
-bool is_memory_limit_reachable(uint64_t limit_bytes) {
-  return read_proc_size_bytes("/proc/meminfo", "AnonPages:", UINT64_MAX) > limit_bytes;
+uint64_t read_total_private_memory_bytes() {
+  return read_proc_size_bytes("/proc/meminfo", "AnonPages:", UINT64_MAX);
 }
 
 size_t enforce_memory_limit(pid_t postmaster_pid, uint64_t limit_bytes) {

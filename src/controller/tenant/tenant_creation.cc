@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "catalog/tenant_size.h"
 #include "common/crypto.h"
 #include "consensus/quorum.h"
 #include "controller/placement/placement.h"
@@ -57,6 +58,26 @@ void inherit_passwords(const TenantRecord& source, TenantRecord& branch) {
 }
 
 /// Checks the request and places the tenant, without any side effect.
+/// The result fits every candidate agent, and shrinks with the buffers of the tenants that prefer the same
+/// one.
+uint64_t choose_buffers_bytes(const Cluster& cluster, const TenantRecord& tenant) {
+  uint64_t free_bytes = 0;
+  for (const std::string& agent_id : tenant.agents()) {
+    const catalog::NodePtr agent = cluster.node.catalog->find_node(agent_id);
+    if (agent && (free_bytes == 0 || agent->capacity_bytes() < free_bytes))
+      free_bytes = agent->capacity_bytes();
+  }
+  const auto subtract_buffers = [&](const TenantRecord& other) {
+    if (free_bytes != 0 && !other.agents().empty() && other.agents(0) == tenant.agents(0))
+      free_bytes -= std::min(free_bytes, catalog::find_buffers_bytes(other).value_or(0));
+  };
+  for (const catalog::TenantPtr& other : cluster.node.catalog->list_tenants()) {
+    if (!cluster.planned_tenants.contains(TimelineId(other->timeline()))) subtract_buffers(*other);
+  }
+  for (const auto& [timeline, other] : cluster.planned_tenants) subtract_buffers(other);
+  return catalog::choose_default_buffers_bytes(free_bytes);
+}
+
 Task<StatusOr<Creation>> plan_creation(Cluster* cluster, proto::CreateTenantRequest request) {
   CO_RETURN_IF_ERROR(validate_tenant_name(request.name()));
   CO_RETURN_IF_ERROR(co_await cluster->refresh_catalog());
@@ -102,6 +123,7 @@ Task<StatusOr<Creation>> plan_creation(Cluster* cluster, proto::CreateTenantRequ
         "lower that controller setting to accept that one lost disk can lose commits",
         tenant.name(), tenant.keepers().members_size(), cluster->min_keeper_count);
   }
+  tenant.set_default_buffers_bytes(choose_buffers_bytes(*cluster, tenant));
   CO_RETURN_IF_ERROR(apply_options(request.options(), inventory, tenant));
   co_return creation;
 }
@@ -157,6 +179,9 @@ TenantRecord make_initial_record(const std::string& name, const OptionalTenant& 
     tenant.set_source_name(source->name());
     tenant.set_log_quota_bytes(source->log_quota_bytes());
     tenant.set_size_bytes(source->size_bytes());
+    tenant.set_cpu_weight(source->cpu_weight());
+    tenant.set_memory_limit_bytes(source->memory_limit_bytes());
+    tenant.set_default_buffers_bytes(source->default_buffers_bytes());
     *tenant.mutable_settings() = source->settings();
   }
   generate_passwords(tenant);

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "catalog/tenant_size.h"
 #include "common/crypto.h"
 #include "controller/placement/placement.h"
 #include "protocol/agent.pb.h"
@@ -12,6 +13,9 @@ namespace {
 constexpr uint32_t kMaxReplicaCount = 16;
 constexpr size_t kMaxSettingCount = 256;
 constexpr uint64_t kMaxSeconds = 100ULL * 365 * 24 * 3600;
+constexpr uint64_t kMinMemoryLimitBytes = 512 * kMiB;
+/// What a memory limit must leave to the processes, beside shared memory.
+constexpr uint64_t kMinPrivateMemoryBytes = 128 * kMiB;
 constexpr size_t kPasswordBytes = 16;
 constexpr Duration kTrialTimeout = 5s;
 
@@ -33,7 +37,14 @@ Status apply_settings(const proto::TenantOptions& options, proto::TenantRecord& 
 
 Status check_settings_locally(Cluster& cluster, const proto::TenantRecord& tenant) {
   ASSIGN_OR_RETURN(const uint64_t shared_memory_bytes, cluster.validator.validate_settings(tenant));
-  // Without the setting, each agent sizes shared_buffers for its own memory.
+  if (tenant.memory_limit_bytes() != 0 &&
+      shared_memory_bytes + kMinPrivateMemoryBytes > tenant.memory_limit_bytes()) {
+    return make_error(
+        StatusCode::kInvalidArgument,
+        "the settings need {} MiB of shared and {} MiB of private memory, but the memory limit is {} MiB",
+        shared_memory_bytes / kMiB, kMinPrivateMemoryBytes / kMiB, tenant.memory_limit_bytes() / kMiB);
+  }
+  // The default was chosen to fit the agents.
   if (!tenant.settings().contains("shared_buffers")) return OkStatus();
   for (const std::string& agent_id : tenant.agents()) {
     const catalog::NodePtr agent = cluster.node.catalog->find_node(agent_id);
@@ -69,7 +80,23 @@ Status apply_options(const proto::TenantOptions& options, const Inventory& inven
     RETURN_IF_ERROR(check_range("replica_count", options.replica_count(), 0, kMaxReplicaCount));
     RETURN_IF_ERROR(place_replicas(inventory, options.replica_count(), tenant));
   }
-  return apply_settings(options, tenant);
+  if (options.has_cpu_weight()) {
+    RETURN_IF_ERROR(check_range("cpu_weight", options.cpu_weight(), 1, catalog::kMaxCpuWeight));
+    tenant.set_cpu_weight(options.cpu_weight());
+  }
+  if (options.memory_limit_bytes() != 0) {
+    RETURN_IF_ERROR(
+        check_range("memory_limit_bytes", options.memory_limit_bytes(), kMinMemoryLimitBytes, INT64_MAX));
+    tenant.mutable_settings()->erase("shared_buffers");
+  }
+  if (options.has_memory_limit_bytes()) tenant.set_memory_limit_bytes(options.memory_limit_bytes());
+  RETURN_IF_ERROR(apply_settings(options, tenant));
+  // As a setting, the size is validated, applied and reverted like any other.
+  if (tenant.memory_limit_bytes() != 0 && !tenant.settings().contains("shared_buffers")) {
+    const uint64_t buffers_bytes = catalog::find_buffers_bytes(tenant).value_or(0);
+    (*tenant.mutable_settings())["shared_buffers"] = fmt::format("{}MB", buffers_bytes / kMiB);
+  }
+  return OkStatus();
 }
 
 NodeIds list_agents(const proto::TenantRecord& tenant) {

@@ -41,6 +41,7 @@ Task<Status> restore_settings(Cluster* cluster, TenantRecord original, TenantRec
                       co_await cluster->modify_active_tenant(failed, [&](TenantRecord& current) {
                         if (!have_equal_settings(current, failed)) return OkStatus();
                         *current.mutable_settings() = original.settings();
+                        current.set_memory_limit_bytes(original.memory_limit_bytes());
                         *current.mutable_previous_settings() = original.previous_settings();
                         current.set_options_version(current.options_version() + 1);
                         return OkStatus();
@@ -53,7 +54,8 @@ Task<Status> restore_settings(Cluster* cluster, TenantRecord original, TenantRec
 
 Task<StatusOr<TenantRecord>> update_tenant(Cluster* cluster, proto::UpdateTenantRequest request) {
   const proto::TenantOptions& options = request.options();
-  const bool has_settings = !options.settings().empty() || !options.reset_settings().empty();
+  const bool has_settings =
+      !options.settings().empty() || !options.reset_settings().empty() || options.has_memory_limit_bytes();
   TenantRecord original;
   StatusOr<TenantRecord> updated;
   // The validated settings are the stored ones only if no other request changed any in between.
