@@ -1,4 +1,4 @@
-"""Measures a small tenant's write latency alone and beside a tenant that bulk-loads without pause."""
+"""Measures a small tenant's write latency alone and beside a tenant that bulk-loads, computes or scans."""
 
 import contextlib
 import json
@@ -11,23 +11,30 @@ from bench.support.commands import run_command
 
 # Truncation bounds the space that the page servers' current data takes.
 BULK_SCRIPT = """
+SET client_min_messages = warning;
 CREATE TABLE IF NOT EXISTS bulk_:client_id (id bigint, payload text);
 TRUNCATE bulk_:client_id;
 INSERT INTO bulk_:client_id SELECT id, repeat('x', 1000) FROM generate_series(1, 50000) AS id;
 """
+CPU_SCRIPT = "SELECT sum(hashint4(id)) FROM (SELECT generate_series(1, 1000000) AS id) AS series;"
+SCAN_SCRIPT = "SELECT count(*) FROM scanned;"
+# By name, the script and its client count.
+LOADS = {"bulk": (BULK_SCRIPT, 2), "cpu": (CPU_SCRIPT, 64), "scan": (SCAN_SCRIPT, 1)}
+# 590 MB, so that every scan reads from a page server.
+SCANNED_TABLE = "CREATE TABLE scanned AS SELECT id, repeat('x', 1000) FROM generate_series(1, 500000) AS id"
 
 
 @contextlib.contextmanager
-def run_bulk_load(pgbench: str, url: str, client_count: int) -> Iterator[None]:
+def run_neighbor_load(pgbench: str, url: str, script: str, client_count: int) -> Iterator[None]:
     command = [pgbench, "-n", "-f-", "-T3600", f"-c{client_count}", url]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, text=True) as process:
         assert process.stdin is not None
-        process.stdin.write(BULK_SCRIPT)
+        process.stdin.write(script)
         process.stdin.close()
         try:
             yield
             if process.poll() is not None:
-                raise RuntimeError(f"the bulk load exited with status {process.returncode}")
+                raise RuntimeError(f"the neighbor's load exited with status {process.returncode}")
         finally:
             process.terminate()
 
@@ -37,26 +44,30 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=10)
     parser.add_argument("--rate", type=int, default=300, help="the small tenant's writes/s")
-    parser.add_argument("--bulk-clients", type=int, default=2)
+    parser.add_argument("--loads", nargs="+", choices=LOADS, default=list(LOADS))
     parser.add_argument("--pause-seconds", type=int, default=10, help="for ingest and uploads to end after a round")
     arguments = parser.parse_args()
     fleet = Fleet(arguments.dir, arguments.bin_dir)
     bin_directory = fleet.run_cli("pg-bindir")
     names = ["neighbor_small", "neighbor_bulk"]
-    fleet.create_tenants(names, ["--retention=1s"], concurrency=1)
+    fleet.create_tenants(names, ["--retention=1s", "--set=shared_buffers=128MB"], concurrency=1)
     small_url, bulk_url = fleet.get_urls(names)
-    options = ("--create-tables", "--clients=4", f"--tenant-rate={arguments.rate}", "--warmup=2")
+    options = ("--create-tables", "--clients=16", f"--tenant-rate={arguments.rate}", "--warmup=2")
 
     def get_bulk_lsn() -> int:
         return int(run_command(f"{bin_directory}/psql", "-XAtc", "SELECT pg_current_wal_lsn() - '0/0'", bulk_url))
 
     try:
-        for _ in range(arguments.rounds):
+        if "scan" in arguments.loads:
+            run_command(f"{bin_directory}/psql", "-Xqc", SCANNED_TABLE, "-c", "VACUUM FREEZE scanned", bulk_url)
+            time.sleep(arguments.pause_seconds)
+        for load_name in arguments.loads * arguments.rounds:
             alone = fleet.run_load([small_url], *options, f"--seconds={arguments.seconds}")
             start_lsn, start_time = get_bulk_lsn(), time.monotonic()
-            with run_bulk_load(f"{bin_directory}/pgbench", bulk_url, arguments.bulk_clients):
+            with run_neighbor_load(f"{bin_directory}/pgbench", bulk_url, *LOADS[load_name]):
                 disturbed = fleet.run_load([small_url], *options, f"--seconds={arguments.seconds}")
             report = {
+                "load": load_name,
                 "alone_ms": [alone["p50_ms"], alone["p99_ms"]],
                 "disturbed_ms": [disturbed["p50_ms"], disturbed["p99_ms"]],
                 "p99_ratio": round(disturbed["p99_ms"] / alone["p99_ms"], 2),

@@ -120,7 +120,7 @@ def write_extra_wal(url: str, mb_per_second: int) -> Iterator[None]:
 
 
 def measure_rebuilds(cluster: LocalCluster, arguments: argparse.Namespace, history_directory: Path) -> None:
-    url = cluster.get_url() + "?sslmode=disable"
+    url = cluster.get_url()
     load_parcels(url, arguments.parcels)
     rate, client_count = arguments.rate // arguments.processes, arguments.clients // arguments.processes
     values = (url, WORKLOAD_DIRECTORY, arguments.parcels, rate, client_count, arguments.read_weight)

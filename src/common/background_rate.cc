@@ -6,7 +6,6 @@ namespace baton {
 namespace {
 
 constexpr size_t kMinSampleCount = 5;
-constexpr Duration kVerdictLifetime = 1s;
 /// Below this increase, scheduling noise would look like congestion.
 constexpr Duration kMinQueueingDelay = 250us;
 /// The baseline moves by these fractions of its distance per window. A lasting change of the latency, as

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -12,6 +13,12 @@ namespace baton {
 
 /// The period of a verdict and of a rate adjustment.
 inline constexpr Duration kCongestionWindow = 100ms;
+inline constexpr Duration kVerdictLifetime = 1s;
+
+/// Combines two rate limits, of which 0 is no limit.
+inline uint64_t get_stricter_limit(uint64_t left, uint64_t right) {
+  return left != 0 && right != 0 ? std::min(left, right) : left + right;
+}
 
 /// Tells whether commits are queueing, by comparing the tail of their latencies with its usual value.
 class CongestionDetector {

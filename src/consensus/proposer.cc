@@ -210,6 +210,9 @@ proto::LogPressure Proposer::get_pressure() const {
     result.set_ingested_lsn(std::max(result.ingested_lsn(), pressure.ingested_lsn()));
     result.set_quota_usage(std::max(result.quota_usage(), pressure.quota_usage()));
     result.set_has_replica(result.has_replica() || pressure.has_replica());
+    result.set_has_active_neighbor(result.has_active_neighbor() || pressure.has_active_neighbor());
+    result.set_background_rate_bytes(
+        get_stricter_limit(result.background_rate_bytes(), pressure.background_rate_bytes()));
     if (pressure.replica_xmin() != 0 &&
         (result.replica_xmin() == 0 || pressure.replica_xmin() < result.replica_xmin())) {
       result.set_replica_xmin(pressure.replica_xmin());

@@ -81,6 +81,7 @@ class Proposer {
   void set_writer(const proto::Writer& writer);
   /// While false, a new commit position waits for the next append or regular heartbeat. Initially true.
   void set_commit_awaited(bool is_awaited) { is_commit_awaited_ = is_awaited; }
+  void set_has_bulk_writer(bool has_bulk_writer) { append_.set_has_bulk_writer(has_bulk_writer); }
 
   /// Returns the request to send to the keeper now, or null.
   [[nodiscard]] const proto::AttachRequest* take_attach_request(size_t index, TimePoint now);

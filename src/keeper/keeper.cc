@@ -41,7 +41,7 @@ Keeper::Keeper(Options options, Environment& environment)
       streams_(options_, environment, store_, readers_, [this](Log& log) { return get_pressure(log); }),
       scheduler_(options_, environment, store_, std::bind_front(&Keeper::apply_append, this)),
       silence_detector_(options_, [this](Log& log) { handle_silence_change(log); }),
-      read_server_(environment, store_, reader_, background_rate_),
+      read_server_(environment, store_, reader_, background_rate_, congestion_),
       uploader_(options_, environment, reader_, background_rate_,
                 [this](Log& log) { space_manager_.add_changed_log(log); }),
       space_manager_(options_, environment, store_, reader_, readers_),
@@ -267,7 +267,7 @@ void Keeper::handle_append(ConnectionId connection, const proto::Append& append,
     return;
   }
   silence_detector_.record_message(*log, environment_.get_time());
-  if (append.has_is_congested()) background_rate_.record_verdict(append.is_congested());
+  congestion_.record_append(append, environment_.get_time());
   if (wal.empty()) return apply_append(connection, *log, append, wal);
   dropped_append_count_ += scheduler_.submit(connection, *log, append, wal) ? 0 : 1;
 }
@@ -416,6 +416,8 @@ void Keeper::handle_silence_change(Log& log) {
 proto::LogPressure Keeper::get_pressure(Log& log) {
   proto::LogPressure pressure = readers_.get_pressure(log, environment_.get_time());
   pressure.set_quota_usage(space_manager_.get_quota_usage(log));
+  pressure.set_background_rate_bytes(congestion_.get_rate_limit_bytes(environment_.get_time()));
+  pressure.set_has_active_neighbor(congestion_.has_active_neighbor(log.timeline, environment_.get_time()));
   return pressure;
 }
 

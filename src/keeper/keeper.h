@@ -101,6 +101,7 @@ class Keeper {
   const Options options_;
   Environment& environment_;
   BackgroundRate background_rate_{options_.min_background_rate_bytes, options_.max_background_rate_bytes};
+  CongestionTracker congestion_{background_rate_};
   LogStore store_;
   WalReader reader_;
   ReaderTracker readers_;

@@ -133,7 +133,7 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read(Lsn lsn, Duration wait) {
         end_lsn_ = lsn + response->payload.size();
         end_term_ = response->message.end_term();
       }
-      co_return Chunk{std::move(response->payload), commit_lsn_};
+      co_return Chunk{std::move(response->payload), commit_lsn_, response->message.background_rate_bytes()};
     }
     error = response.status();
     // Beyond a fork, object storage can have WAL of either history.

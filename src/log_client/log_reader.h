@@ -32,6 +32,8 @@ class LogReader {
     std::string wal;
     /// The highest commit position seen so far.
     Lsn commit_lsn;
+    /// The keeper's limit on background work in bytes per second; 0 is no limit.
+    uint64_t background_rate_bytes = 0;
   };
 
   /// Object storage is read on `blocking_executor`. Keepers in `zone` are tried first. Without `archive`

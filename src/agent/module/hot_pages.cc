@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "common/hot_page_list.h"
+#include "compute/log/background_rate_hook.h"
 
 #pragma clang diagnostic ignored "-Wdeprecated-volatile"
 extern "C" {
@@ -54,9 +55,15 @@ constexpr uint32_t kAgedUsageCount = 3;
 constexpr size_t kBatchExtentCount = 16;
 /// Starting a worker costs as much as loading several hundred pages.
 constexpr size_t kMinExtentsPerWorker = 64;
-/// All workers load the reused pages, for at most this long. One worker then continues at a low rate.
+/// All workers load the reused pages, for at most this long. One worker then continues at the background
+/// rate.
 constexpr int kFullSpeedDurationMs = 1500;
-constexpr int kThrottledSleepFactor = 4;
+
+size_t count_pages(std::span<const Extent> extents) {
+  size_t page_count = 0;
+  for (const Extent& extent : extents) page_count += std::popcount(extent.block_mask);
+  return page_count;
+}
 
 /// Precedes the extents in the segment that the workers share.
 struct PrewarmState {
@@ -158,9 +165,7 @@ BlockNumber take_next_block(ReadStream*, void* argument, void*) {
 void announce_if_dense(SMgrRelation relation, ForkNumber fork, std::span<const Extent> extents) {
   const BlockNumber span_block_count =
       extents.back().first_block + kExtentBlockCount - extents.front().first_block;
-  size_t page_count = 0;
-  for (const Extent& extent : extents) page_count += std::popcount(extent.block_mask);
-  if (2 * page_count >= span_block_count)
+  if (2 * count_pages(extents) >= span_block_count)
     smgrprefetch(relation, fork, extents.front().first_block, span_block_count);
 }
 
@@ -197,6 +202,15 @@ void load_batch(std::span<Extent> extents) {
     extents = {end, extents.end()};
   }
   CommitTransactionCommand();
+}
+
+/// Sleeps for as long as `extents` take at the background rate.
+void wait_for_background_rate(std::span<const Extent> extents) {
+  const auto get_rate = reinterpret_cast<baton::compute::BackgroundRateHook>(
+      *find_rendezvous_variable(baton::compute::kBackgroundRateHookName));
+  const auto rate_bytes = static_cast<int64_t>(get_rate != nullptr ? get_rate() : 0);
+  if (rate_bytes != 0)
+    pg_usleep(static_cast<int64_t>(count_pages(extents)) * BLCKSZ * USECS_PER_SEC / rate_bytes);
 }
 
 /// Returns the database that has the fork with the most hot pages; only that one is prewarmed.
@@ -269,14 +283,15 @@ void run_prewarm_worker(Datum segment_handle) {
     const size_t index = pg_atomic_fetch_add_u64(&state->next_index, kBatchExtentCount);
     if (index >= extents.size()) break;
     const TimestampTz batch_time = GetCurrentTimestamp();
-    load_batch(extents.subspan(index, std::min(kBatchExtentCount, extents.size() - index)));
+    const std::span<Extent> batch =
+        extents.subspan(index, std::min(kBatchExtentCount, extents.size() - index));
+    load_batch(batch);
     const bool has_reused_pages = extents.front().tier == 0;
     if ((has_reused_pages && extents[index].tier > 0) ||
         TimestampDifferenceExceeds(state->start_time, batch_time, kFullSpeedDurationMs)) {
       is_throttled = is_throttled || pg_atomic_test_set_flag(&state->has_throttled_worker);
       if (!is_throttled) break;
-      pg_usleep(
-          std::min<int64_t>(kThrottledSleepFactor * (GetCurrentTimestamp() - batch_time), USECS_PER_SEC));
+      wait_for_background_rate(batch);
     }
     CHECK_FOR_INTERRUPTS();
   }

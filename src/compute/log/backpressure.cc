@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <atomic>
 
+#include "common/background_rate.h"
+#include "compute/log/background_rate_hook.h"
 #include "compute/log/bulk_window.h"
 #include "compute/log/ingest_rate.h"
 #include "compute/log/write_rate.h"
@@ -23,6 +25,8 @@ namespace {
 
 /// The WAL writer sends a long transaction's WAL in steps of this size, while the transaction continues.
 constexpr uint64_t kBackgroundFlushBytes = 512 * kKiB;
+/// Applies beside another active tenant, whose commits queue behind each burst on the network.
+constexpr uint64_t kSharedFlushBytes = 64 * kKiB;
 constexpr Duration kMaxSleepDuration = 10ms;
 /// Unused rate that carries over, so that sleeping too long does not lower the rate.
 constexpr Duration kBurstDuration = 5ms;
@@ -57,6 +61,9 @@ struct BackpressureState {
   Throttle bulk;
   Throttle small;
   std::atomic<bool> is_quota_exhausted;
+  std::atomic<bool> has_active_neighbor;
+  std::atomic<bool> has_bulk_write;
+  std::atomic<uint64_t> background_rate_bytes;
 };
 
 BackpressureState* state = nullptr;
@@ -73,8 +80,11 @@ bool is_writing() {
 }
 
 void record_filled_pages(XLogRecPtr start_lsn, XLogRecPtr end_lsn) {
-  if (start_lsn / kBackgroundFlushBytes != end_lsn / kBackgroundFlushBytes &&
-      ProcGlobal->walwriterLatch != nullptr) {
+  const bool is_bulk = is_bulk_transaction();
+  if (is_bulk && !state->has_bulk_write) state->has_bulk_write = true;
+  const uint64_t flush_bytes =
+      is_bulk && state->has_active_neighbor ? kSharedFlushBytes : kBackgroundFlushBytes;
+  if (start_lsn / flush_bytes != end_lsn / flush_bytes && ProcGlobal->walwriterLatch != nullptr) {
     SetLatch(ProcGlobal->walwriterLatch);
   }
   const uint64_t size_bytes = (end_lsn / XLOG_BLCKSZ - start_lsn / XLOG_BLCKSZ) * XLOG_BLCKSZ;
@@ -127,8 +137,16 @@ void init_backpressure() {
                           "Throttling begins at half of this value.", &max_ingest_lag_mb, 512, 1, INT_MAX,
                           PGC_SIGHUP, GUC_UNIT_MB, nullptr, nullptr, nullptr);
   register_shared_state("baton backpressure", &state);
+  const BackgroundRateHook get_rate = [] { return state->background_rate_bytes.load(); };
+  *find_rendezvous_variable(kBackgroundRateHookName) = reinterpret_cast<void*>(get_rate);
   xlog_page_filled_hook = record_filled_pages;
   process_interrupts_hook = throttle_writer;
+}
+
+bool has_recent_bulk_write(TimePoint now) {
+  static TimePoint expiry_time;
+  if (state->has_bulk_write.exchange(false)) expiry_time = now + kVerdictLifetime;
+  return now < expiry_time;
 }
 
 void update_backpressure(Lsn commit_lsn, const proto::LogPressure& pressure, TimePoint now) {
@@ -143,7 +161,10 @@ void update_backpressure(Lsn commit_lsn, const proto::LogPressure& pressure, Tim
                                         .has_live_page_server = pressure.ingested_lsn() != 0,
                                         .quota_usage = pressure.quota_usage()};
   const WriteRateLimits limits = compute_write_rate_limits(write_pressure);
-  state->bulk.set_rate_limit(limits.bulk);
+  state->has_active_neighbor = pressure.has_active_neighbor();
+  state->background_rate_bytes = pressure.background_rate_bytes();
+  state->bulk.set_rate_limit(
+      get_stricter_limit(limits.bulk, pressure.has_active_neighbor() ? pressure.background_rate_bytes() : 0));
   state->small.set_rate_limit(limits.small);
   if (const bool is_exhausted = pressure.quota_usage() >= 1; state->is_quota_exhausted != is_exhausted)
     state->is_quota_exhausted = is_exhausted;

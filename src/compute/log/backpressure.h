@@ -15,4 +15,7 @@ void update_backpressure(Lsn commit_lsn, const proto::LogPressure& pressure, Tim
 /// Raises 53100 if the log quota is exhausted.
 void check_log_quota();
 
+/// Returns whether a bulk transaction has written within kVerdictLifetime. Only the proposer calls it.
+bool has_recent_bulk_write(TimePoint now);
+
 }  // namespace baton::compute

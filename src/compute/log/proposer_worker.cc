@@ -209,6 +209,7 @@ class ProposerWorker final : KeeperListener {
     pressure_time_ = now + kPressureInterval;
     const proto::LogPressure pressure = proposer_.get_pressure();
     update_backpressure(published_commit_lsn_, pressure, now);
+    proposer_.set_has_bulk_writer(has_recent_bulk_write(now));
     apply_replica_xmin(pressure.replica_xmin());
     has_replica_ = pressure.has_replica();
   }

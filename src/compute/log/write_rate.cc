@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/background_rate.h"
 #include "common/units.h"
 
 namespace baton::compute {
@@ -36,10 +37,6 @@ uint64_t limit_ingest_delay(const WritePressure& pressure, DelayTarget target) {
   const double usage = pressure.ingest_lag_bytes / ingest_rate / target.seconds;
   return usage > target.threshold ? std::llround(std::max(ingest_rate * std::pow(16, 1 - usage), kMinRate))
                                   : 0;
-}
-
-uint64_t get_stricter_limit(uint64_t left, uint64_t right) {
-  return left != 0 && right != 0 ? std::min(left, right) : left + right;
 }
 
 }  // namespace

@@ -19,17 +19,6 @@ uint64_t limit_read_size(uint64_t max_bytes) {
   return max_bytes == 0 ? kMaxReadBytes : std::min(max_bytes, kMaxReadBytes);
 }
 
-/// `end_lsn` is the end of the payload, or 0 without one.
-proto::ReadWalReply make_reply(const Log& log, Lsn end_lsn = {}) {
-  proto::ReadWalReply reply;
-  if (end_lsn != Lsn() && end_lsn <= log.get_served_lsn())
-    reply.set_end_term(
-        consensus::find_writer_term(log.durable_metadata.history(), Lsn(end_lsn.value - 1)).value);
-  reply.set_commit_lsn(log.get_served_lsn().value);
-  reply.set_uploaded_lsn(log.uploaded_lsn.value);
-  return reply;
-}
-
 /// A waiting read gets an empty reply in that case, and Keeper records the fork when the reader asks again.
 bool is_from_other_fork(const Log& log, const proto::ReadWalRequest& request) {
   return consensus::find_reader_fork(log.durable_metadata.history(), log.readable_lsn,
@@ -51,6 +40,17 @@ Status make_not_local_error(const Log& log, Lsn lsn) {
 }
 
 }  // namespace
+
+proto::ReadWalReply ReadServer::make_reply(const Log& log, Lsn end_lsn) const {
+  proto::ReadWalReply reply;
+  if (end_lsn != Lsn() && end_lsn <= log.get_served_lsn())
+    reply.set_end_term(
+        consensus::find_writer_term(log.durable_metadata.history(), Lsn(end_lsn.value - 1)).value);
+  reply.set_commit_lsn(log.get_served_lsn().value);
+  reply.set_uploaded_lsn(log.uploaded_lsn.value);
+  reply.set_background_rate_bytes(congestion_.get_rate_limit_bytes(environment_.get_time()));
+  return reply;
+}
 
 void ReadServer::read_wal(Log& log, const proto::ReadWalRequest& request,
                           PayloadReplyHandler<proto::ReadWalReply> handler) {

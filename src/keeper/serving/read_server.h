@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/background_rate.h"
+#include "keeper/serving/congestion_tracker.h"
 #include "keeper/store/wal_reader.h"
 
 namespace baton::keeper {
@@ -14,8 +15,12 @@ namespace baton::keeper {
 class ReadServer {
  public:
   ReadServer(Environment& environment, LogStore& store, WalReader& reader,
-             const BackgroundRate& background_rate)
-      : environment_(environment), store_(store), reader_(reader), background_rate_(background_rate) {}
+             const BackgroundRate& background_rate, const CongestionTracker& congestion)
+      : environment_(environment),
+        store_(store),
+        reader_(reader),
+        background_rate_(background_rate),
+        congestion_(congestion) {}
 
   void read_wal(Log& log, const proto::ReadWalRequest& request,
                 PayloadReplyHandler<proto::ReadWalReply> handler);
@@ -40,6 +45,8 @@ class ReadServer {
     TimePoint expiry_time;
   };
 
+  /// `end_lsn` is the end of the payload, or 0 without one.
+  [[nodiscard]] proto::ReadWalReply make_reply(const Log& log, Lsn end_lsn = {}) const;
   void serve_read(Log& log, Read read);
   void read_archive(Log& log, Read read);
   void serve_reads_if(Log& log, const std::function<bool(const Read&)>& is_due);
@@ -50,6 +57,7 @@ class ReadServer {
   LogStore& store_;
   WalReader& reader_;
   const BackgroundRate& background_rate_;
+  const CongestionTracker& congestion_;
   absl::btree_map<TimelineId, std::vector<Read>> waiting_reads_;
   TimePoint earliest_deadline_ = TimePoint::max();
   std::deque<CachedObject> cached_objects_;

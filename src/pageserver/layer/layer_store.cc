@@ -8,12 +8,15 @@
 
 #include <boost/align/align_up.hpp>
 
+#include <thread>
+
 #include "runtime/metrics.h"
 
 namespace baton::pageserver {
 namespace {
 
 constexpr uint64_t kBulkDownloadBytes = 4 * kMiB;
+constexpr uint64_t kMaxPacedSeconds = 4;
 /// Covers a block of ordinary size that starts at the end of a chunk.
 constexpr uint64_t kChunkOverlapBytes = 16 * kKiB;
 /// LayerStore::is_downloaded counts file system blocks, so none may be written in part.
@@ -41,6 +44,10 @@ Status verify_layer(const proto::LayerInfo& info, std::string_view content) {
     }
   }
   return OkStatus();
+}
+
+uint64_t get_transfer_rate(const Layer& layer, uint64_t rate_bytes) {
+  return rate_bytes == 0 ? 0 : std::max(rate_bytes, layer.info.size_bytes() / kMaxPacedSeconds);
 }
 
 }  // namespace
@@ -153,15 +160,19 @@ Status LayerStore::download_range(const Layer& layer, uint64_t offset, uint64_t 
   return cache_.write(*layer.file, bytes, offset, mode);
 }
 
-Status LayerStore::download(const Layer& layer, WriteMode mode) {
+Status LayerStore::download(const Layer& layer, WriteMode mode, uint64_t rate_bytes) {
+  const TimePoint start_time = Clock::now();
   const uint64_t size_bytes = layer.info.size_bytes();
   for (uint64_t offset = 0; offset < size_bytes && !is_downloaded(layer); offset += kBulkDownloadBytes) {
+    if (rate_bytes != 0)
+      std::this_thread::sleep_until(start_time + 1.0s * offset / get_transfer_rate(layer, rate_bytes));
     RETURN_IF_ERROR(download_range(layer, offset, std::min(kBulkDownloadBytes, size_bytes - offset), mode));
   }
   return get_index(layer, IoMode::kRemote).status();
 }
 
-StatusOr<LayerPtr> LayerStore::upload(const Layer& layer, const std::string& object_key) {
+StatusOr<LayerPtr> LayerStore::upload(const Layer& layer, const std::string& object_key,
+                                      uint64_t rate_bytes) {
   static auto& uploaded_bytes =
       metrics::get_counter("baton_pageserver_uploaded_bytes_total", "Layer bytes written to object storage");
   const auto descriptor = cache_.open_descriptor(*layer.file);
@@ -180,7 +191,7 @@ StatusOr<LayerPtr> LayerStore::upload(const Layer& layer, const std::string& obj
   if (const Status status = verify_layer(layer.info, content); !status.ok()) {
     return make_lost_layer_error(layer, status);
   }
-  RETURN_IF_ERROR(objects_->put(object_key, content));
+  RETURN_IF_ERROR(objects_->put_paced(object_key, content, get_transfer_rate(layer, rate_bytes)));
   uploaded_bytes.Increment(static_cast<double>(size_bytes));
   auto uploaded_layer = std::make_shared<Layer>(layer);
   uploaded_layer->info.set_object_key(object_key);

@@ -49,15 +49,16 @@ class LayerStore {
 
   /// Copies a byte range into the cache.
   Status download_range(const Layer& layer, uint64_t offset, uint64_t size_bytes, WriteMode mode);
-  /// Copies the whole layer into the cache.
-  Status download(const Layer& layer, WriteMode mode);
+  /// Copies the whole layer into the cache. `rate_bytes` is as in `upload`.
+  Status download(const Layer& layer, WriteMode mode, uint64_t rate_bytes = 0);
   [[nodiscard]] static bool is_downloaded(const Layer& layer) {
     return layer.file->get_disk_bytes() >= layer.info.size_bytes();
   }
 
   /// Verifies the local file, stores it as `object_key` and returns the layer with that key. The file
-  /// stays pinned.
-  StatusOr<LayerPtr> upload(const Layer& layer, const std::string& object_key);
+  /// stays pinned. `rate_bytes` limits the bytes per second, but delays a layer by 4 s at most; 0 is no
+  /// limit.
+  StatusOr<LayerPtr> upload(const Layer& layer, const std::string& object_key, uint64_t rate_bytes = 0);
   Status sync_file(const Layer& layer);
 
   [[nodiscard]] DiskCache& get_cache() const { return cache_; }

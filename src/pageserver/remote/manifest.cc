@@ -112,9 +112,10 @@ ObjectOrigin parse_object_origin(const std::string& key) {
   return field_count == 2 ? origin : ObjectOrigin();
 }
 
-RunWriter::LayerHandler make_uploader(LayerStore& layers, std::string prefix, ObjectOrigin origin) {
-  return [&layers, prefix = std::move(prefix), origin](const LayerPtr& layer) {
-    auto uploaded_layer = layers.upload(*layer, make_layer_key(prefix, origin, layer->info.id()));
+RunWriter::LayerHandler make_uploader(LayerStore& layers, std::string prefix, ObjectOrigin origin,
+                                      uint64_t rate_bytes) {
+  return [&layers, prefix = std::move(prefix), origin, rate_bytes](const LayerPtr& layer) {
+    auto uploaded_layer = layers.upload(*layer, make_layer_key(prefix, origin, layer->info.id()), rate_bytes);
     if (uploaded_layer.ok()) layer->file->is_pinned = false;
     return uploaded_layer;
   };

@@ -52,7 +52,8 @@ bool is_history_key(const std::string& key);
 ObjectOrigin parse_object_origin(const std::string& key);
 
 /// Returns a handler that uploads each layer and then lets the cache evict it.
-RunWriter::LayerHandler make_uploader(LayerStore& layers, std::string prefix, ObjectOrigin origin);
+RunWriter::LayerHandler make_uploader(LayerStore& layers, std::string prefix, ObjectOrigin origin,
+                                      uint64_t rate_bytes = 0);
 /// Returns a handler that makes each layer durable on the local disk.
 RunWriter::LayerHandler make_syncer(LayerStore& layers);
 /// Templates are shared by all tenants and never deleted.

@@ -77,11 +77,11 @@ Plan choose_job(const Timeline& timeline) {
 
 /// Uploads each file as it is completed, so that a job of any size fits in the cache.
 StatusOr<RunStep> compact_remote_runs(const Timeline& timeline, const Plan& plan, const View& view,
-                                      uint64_t generation) {
+                                      uint64_t generation, uint64_t rate_bytes) {
   Context& context = timeline.context;
   const ObjectOrigin origin{plan.inputs.back()->end_lsn, generation};
   std::vector<std::string> object_keys;
-  const auto upload = make_uploader(context.layers, to_string(timeline.key), origin);
+  const auto upload = make_uploader(context.layers, to_string(timeline.key), origin, rate_bytes);
   const auto handle_layer = [&](const LayerPtr& layer) {
     object_keys.push_back(make_layer_key(to_string(timeline.key), origin, layer->info.id()));
     return upload(layer);
@@ -110,9 +110,11 @@ Task<> run_job(TimelinePtr timeline, Plan plan) {
   // Without memtables, which a long job would keep in memory.
   const View view{timeline->key.timeline, timeline->key.shard, timeline->layers.get_all_runs()};
   const bool is_keeping_up = get_current_runs(view.runs).size() <= kMaxLowPriorityRunCount;
+  const uint64_t rate_bytes = is_keeping_up ? timeline->transfer_rate.get_limit_bytes(Clock::now()) : 0;
   const StatusOr<RunStep> step = co_await context.compaction_pool.run(timeline->key.timeline, [&] {
     const LowPriority priority(is_keeping_up);
-    if (plan.kind != JobKind::kLocalMerge) return compact_remote_runs(*timeline, plan, view, generation);
+    if (plan.kind != JobKind::kLocalMerge)
+      return compact_remote_runs(*timeline, plan, view, generation, rate_bytes);
     return merge_runs({context.storage, view, make_syncer(context.layers), false}, plan.inputs);
   });
   if (!step.ok()) {

@@ -115,6 +115,7 @@ class IngestTask {
     CO_ASSIGN_OR_RETURN(const auto chunk, std::move(result));
     is_caught_up_ = chunk.wal.empty() && chunk.commit_lsn <= lsn;
     record_lag(lsn + chunk.wal.size(), chunk.commit_lsn);
+    timeline_.transfer_rate.record_read(chunk.wal.size(), chunk.background_rate_bytes, Clock::now());
     if (chunk.wal.empty()) co_return OkStatus();
     if (timeline_.get_role() != Role::kUnassigned) timeline_.last_activity_time = Clock::now();
     schedule_next_read(chunk.wal.size());

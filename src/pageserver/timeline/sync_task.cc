@@ -15,6 +15,8 @@ constexpr Duration kRetryDelay = 500ms;
 /// A follower's polling intervals: while it holds memtables, or runs, that an upload would replace.
 constexpr Duration kFrozenPollInterval = 500ms;
 constexpr Duration kPollInterval = 5s;
+/// Applies after idle_timeout without WAL, a read or a new manifest.
+constexpr Duration kIdlePollInterval = 10min;
 /// How long a follower keeps its previous manifest while it downloads the files of a new one.
 constexpr Duration kDownloadTimeout = 10s;
 constexpr Duration kKeeperTimeout = 2s;
@@ -37,7 +39,8 @@ class SyncTask {
       if (timeline_->generation != 0 && (!is_owner() || get_owner_epoch() != stored_.manifest.owner_epoch()))
         release();
       if (const TimePoint step_time = get_step_time(); step_time > Clock::now()) {
-        co_await timeline_->changed.wait(step_time);
+        // WAL and reads end a follower's idle interval without a notification.
+        co_await timeline_->changed.wait(std::min(step_time, Clock::now() + kPollInterval));
         continue;
       }
       timeline_->is_sync_running = true;
@@ -89,7 +92,11 @@ class SyncTask {
     if (!timeline_->is_manifest_current || timeline_->is_object_storage_failing) return {};
     if (!is_owner()) {
       const bool needs_manifest = !layers.get_frozen_memtables().empty() || !timeline_->ingester;
-      return poll_time_ + (needs_manifest ? kFrozenPollInterval : kPollInterval);
+      if (needs_manifest) return poll_time_ + kFrozenPollInterval;
+      const TimePoint idle_time =
+          std::max(timeline_->last_activity_time, manifest_change_time_) + context_.options.idle_timeout;
+      const bool is_idle = layers.get_local_runs().empty() && poll_time_ > idle_time;
+      return poll_time_ + (is_idle ? kIdlePollInterval : kPollInterval);
     }
     if (!layers.get_local_runs().empty() || !timeline_->compaction_results.empty()) return {};
     if (timeline_->generation == 0 && (timeline_->is_compaction_waiting || !timeline_->ingester)) {
@@ -129,6 +136,7 @@ class SyncTask {
     const proto::Manifest& manifest = stored.manifest;
     const bool is_warm_follower = timeline_->get_role() == Role::kFollower && timeline_->is_manifest_current;
     if (is_warm_follower && manifest.sequence() > timeline_->layers.get_manifest().sequence()) {
+      manifest_change_time_ = poll_time_;
       // Adopting first would drop data that an outage could then keep this node from reading.
       const RunList runs = decode_runs(get_inherited_runs(manifest.runs(), Lsn(UINT64_MAX)), context_.cache);
       const Status status = co_await download_runs(timeline_, runs, Clock::now() + kDownloadTimeout);
@@ -197,6 +205,7 @@ class SyncTask {
 
   Task<Status> upload_local_runs() {
     const bool is_keeping_up = timeline_->layers.get_local_runs().size() == 1;
+    const uint64_t rate_bytes = is_keeping_up ? timeline_->transfer_rate.get_limit_bytes(Clock::now()) : 0;
     std::vector<Run> runs;
     std::vector<Task<StatusOr<LayerPtr>>> uploads;
     for (const RunPtr& run : timeline_->layers.get_local_runs()) {
@@ -205,9 +214,9 @@ class SyncTask {
       for (const LayerPtr& layer : run->layers) {
         const std::string object_key =
             make_layer_key(to_string(key_), {run->end_lsn, timeline_->generation}, layer->info.id());
-        uploads.push_back(run_remote([this, layer, object_key, is_keeping_up] {
+        uploads.push_back(run_remote([this, layer, object_key, is_keeping_up, rate_bytes] {
           const LowPriority priority(is_keeping_up);
-          return context_.layers.upload(*layer, object_key);
+          return context_.layers.upload(*layer, object_key, rate_bytes);
         }));
       }
     }
@@ -308,6 +317,7 @@ class SyncTask {
   StoredManifest stored_;
   ReaderHorizon horizon_{std::min(context_.options.deletion_delay, kMaxReaderGracePeriod)};
   TimePoint poll_time_;
+  TimePoint manifest_change_time_;
   TimePoint maintenance_time_;
 };
 

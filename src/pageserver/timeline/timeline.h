@@ -10,6 +10,7 @@
 #include "pageserver/store/compaction_policy.h"
 #include "pageserver/timeline/layer_set.h"
 #include "pageserver/timeline/read_gate.h"
+#include "pageserver/timeline/transfer_rate.h"
 #include "rpc/client.h"
 #include "wal/ingest/ingester.h"
 
@@ -110,6 +111,7 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
   AsyncCondition reader_waiting;
   bool is_writer_active = false;
   TimePoint last_activity_time = Clock::now();
+  TransferRate transfer_rate;
 
   LayerSet layers;
   /// Counts the changes of the runs, and how many of them the local state file has.

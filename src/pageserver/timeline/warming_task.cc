@@ -79,10 +79,11 @@ Task<Status> download_runs(TimelinePtr timeline, RunList runs, TimePoint deadlin
   }
   const bool is_keeping_up = layers.size() <= kMaxLowPriorityLayerCount;
   const bool is_follower = timeline->get_role() == Role::kFollower;
-  const auto download_layer = [&](const Layer& layer) {
+  const auto download_layer = [&](const Layer& layer, uint64_t rate_bytes) {
     const LowPriority priority(is_keeping_up);
     return context.layers.download(
-        layer, is_follower && layer.is_bulk() ? WriteMode::kBackgroundUncached : WriteMode::kBackground);
+        layer, is_follower && layer.is_bulk() ? WriteMode::kBackgroundUncached : WriteMode::kBackground,
+        rate_bytes);
   };
   // Newest first: those are read most and are the smallest.
   const auto download_layers = [&]() -> Task<Status> {
@@ -90,8 +91,9 @@ Task<Status> download_runs(TimelinePtr timeline, RunList runs, TimePoint deadlin
       const LayerPtr layer = std::move(layers.back());
       layers.pop_back();
       if (layer->file->is_obsolete() || !context.cache.has_room(layer->info.size_bytes())) continue;
-      CO_RETURN_IF_ERROR(
-          co_await context.warming_pool.run(timeline->key.timeline, [&] { return download_layer(*layer); }));
+      const uint64_t rate_bytes = is_keeping_up ? timeline->transfer_rate.get_limit_bytes(Clock::now()) : 0;
+      CO_RETURN_IF_ERROR(co_await context.warming_pool.run(
+          timeline->key.timeline, [&] { return download_layer(*layer, rate_bytes); }));
     }
     co_return OkStatus();
   };
