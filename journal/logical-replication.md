@@ -33,5 +33,13 @@ Only the chosen options were built; the others were rejected by reasoning.
 One shared 32-core machine at a load average of up to 93, with `pg_recvlogical` and `pgoutput` through the proxy. Decoding a backlog
 of 320 MB of WAL (1,200 transactions of 1,000 rows of 200 bytes) ran at 50, 43 and 52 MB/s.
 
-The effect on write latency is not established. `pgbench -N -c8 -R2000` could not hold its rate on that machine: p99 was
-1.2 to 1.6 s without a consumer and 1.5 to 1.7 s with one, nearly all of it schedule lag.
+In alternating runs of `pgbench -N -c8` for 3 s, at a load average of 72, write p99 was 17.7, 15.5 and 17.3 ms without a consumer,
+and 18.1, 20.0 and 18.7 ms with one, which first had to decode the preceding run. The median rose from 5.5-6.3 ms to 6.7-8.0 ms.
+A first attempt with `-R2000` measured only schedule lag, because that machine could not hold the rate.
+
+## Online import
+
+The copy is the offline import's parallel dump, at the snapshot that the slot exports. The subscription's own table copy was rejected
+without measurement: it needs the keys before the rows, and conflicts with the rows that extensions create. The cutover takes the
+source's URL again instead of reading it from the subscription, where a tenant's superuser could redirect the operator's command.
+One cutover under 200 transactions per second stopped writes for 298 ms.

@@ -9,6 +9,7 @@
 #include "cli/local_cluster.h"
 #include "cluster_status/node_reports.h"
 #include "common/status.h"
+#include "protocol/controller.pb.h"
 
 namespace baton::cli {
 
@@ -45,6 +46,8 @@ inline CLI::App& add_group(CLI::App& app, const std::string& name, const std::st
 StatusOr<std::string> start_cluster(const std::filesystem::path& directory, const UpOptions& options);
 /// Adds --host and --base-port.
 void add_address_options(CLI::App& command, UpOptions& options);
+/// Adds the options of `tenant create` that describe the tenant.
+void add_creation_options(CLI::App* command, proto::TenantOptions& options, uint32_t& shard_count);
 /// Returns what `baton status --json` prints.
 cluster_status::Json make_status_document(ClusterClient& cluster);
 
@@ -59,6 +62,7 @@ void add_tenant_commands(CLI::App& tenant, CommandLine& command_line);
 void add_connection_commands(CLI::App& app, CLI::App& tenant, CommandLine& command_line);
 void add_export_wal_command(CLI::App& tenant, CommandLine& command_line);
 void add_import_command(CLI::App& tenant, CommandLine& command_line);
+void add_cutover_command(CLI::App& tenant, CommandLine& command_line);
 void add_monitoring_commands(CLI::App& app, CLI::App& tenant, CommandLine& command_line);
 void add_recovery_commands(CLI::App& app, CLI::App& tenant, CommandLine& command_line);
 void add_demo_command(CLI::App& app, CommandLine& command_line);

@@ -12,6 +12,7 @@
 
 #include "cli/commands.h"
 #include "cli/import_roles.h"
+#include "cli/import_stream.h"
 #include "cli/tenant_access.h"
 #include "common/crypto.h"
 #include "protocol/controller.pb.h"
@@ -25,6 +26,9 @@ struct ImportOptions {
   std::string work_directory = std::filesystem::temp_directory_path();
   unsigned job_count = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
   bool ignores_locale = false;
+  bool follows_source = false;
+  proto::TenantOptions tenant_options;
+  uint32_t shard_count = 0;
 };
 
 /// Runs on the source. Returns the clauses of CREATE DATABASE that reproduce its encoding and collation,
@@ -101,10 +105,24 @@ Status recreate_database(const std::string& url, const std::string& name, const 
   return run_query(url, "CREATE EXTENSION baton").status();
 }
 
-Status copy_database(ClusterClient& cluster, const proto::TenantRecord& tenant,
-                     const ImportOptions& options) {
+Status check_extensions(const std::string& source_url, const std::string& tenant_url) {
+  ASSIGN_OR_RETURN(const std::string names,
+                   run_query(source_url, "SELECT coalesce(array_agg(extname), '{}') FROM pg_extension"));
+  ASSIGN_OR_RETURN(const std::string missing_names,
+                   run_query(tenant_url,
+                             "SELECT string_agg(extension, ', ') FROM unnest($1::name[]) AS extension "
+                             "WHERE extension NOT IN (SELECT name FROM pg_available_extensions)",
+                             {names}));
+  if (missing_names.empty()) return OkStatus();
+  return make_error(StatusCode::kFailedPrecondition, "the agents lack these extensions: {}", missing_names);
+}
+
+/// With --follow, it sets `stream` before it creates anything in the source.
+Status copy_database(ClusterClient& cluster, const proto::TenantRecord& tenant, const ImportOptions& options,
+                     std::optional<ImportStream>& stream) {
   RETURN_IF_ERROR(wait_until_serving(cluster, tenant));
   ASSIGN_OR_RETURN(const std::string url, make_tenant_url(cluster, tenant, {.is_admin = true}));
+  RETURN_IF_ERROR(check_extensions(options.source_url, url));
   ASSIGN_OR_RETURN(const std::string locale_clauses, run_query(options.source_url, kLocaleQuery));
   ASSIGN_OR_RETURN(const RoleScripts role_scripts, read_role_scripts(options.source_url, tenant.name()));
   if (!locale_clauses.empty() && !options.ignores_locale)
@@ -115,9 +133,18 @@ Status copy_database(ClusterClient& cluster, const proto::TenantRecord& tenant,
                                                ("baton-import-" + encode_hex(generate_random_bytes(6)));
   const absl::Cleanup remove_dump = [&] { remove_tree(dump_directory).IgnoreError(); };
   const std::string jobs = fmt::format("--jobs={}", options.job_count);
-  RETURN_IF_ERROR(run_with_progress("pg_dump", options.source_url,
-                                    {jobs, "--format=directory", "--compress=zstd:1", "--no-sync",
-                                     "--exclude-extension=baton", "--file=" + dump_directory.string()}));
+  std::vector<std::string> dump_arguments = {
+      jobs,        "--format=directory",        "--compress=zstd:1",
+      "--no-sync", "--exclude-extension=baton", "--file=" + dump_directory.string()};
+  ImportStream::Snapshot snapshot;
+  if (options.follows_source) {
+    stream = {options.source_url, url, make_import_slot_name(TimelineId(tenant.timeline()))};
+    fmt::print(stderr, "creating the slot and publication {} in the source\n", stream->slot_name);
+    ASSIGN_OR_RETURN(snapshot, stream->create_slot());
+    dump_arguments.push_back("--snapshot=" + snapshot.name);
+  }
+  RETURN_IF_ERROR(run_with_progress("pg_dump", options.source_url, dump_arguments));
+  snapshot.connection.reset();
   RETURN_IF_ERROR(run_with_progress("pg_restore", url,
                                     {jobs, "--exit-on-error", "--enable-row-security", "--no-tablespaces",
                                      "--no-subscriptions", "--no-publications", dump_directory}));
@@ -125,7 +152,7 @@ Status copy_database(ClusterClient& cluster, const proto::TenantRecord& tenant,
   RETURN_IF_ERROR(run_query(url, "ANALYZE").status());
   for (const std::string& script : role_scripts.after_restore)
     RETURN_IF_ERROR(add_context(run_query(url, script).status(), "cannot copy privileges and settings"));
-  return OkStatus();
+  return stream ? stream->create_subscription() : OkStatus();
 }
 
 Status import_tenant(ClusterClient& cluster, const ImportOptions& options) {
@@ -135,12 +162,25 @@ Status import_tenant(ClusterClient& cluster, const ImportOptions& options) {
   RETURN_IF_ERROR(add_context(size.status(), "cannot read the source database"));
   proto::CreateTenantRequest creation;
   creation.set_name(options.name);
+  *creation.mutable_options() = options.tenant_options;
+  creation.set_shard_count(options.shard_count);
+  if (options.follows_source) {
+    RETURN_IF_ERROR(check_followable(options.source_url));
+    (*creation.mutable_options()->mutable_settings())["wal_level"] = "logical";
+  }
   ASSIGN_OR_RETURN(const auto tenant,
                    cluster.call_role<proto::TenantRecord>("controller", creation, kControllerTimeout));
   fmt::print(stderr, "importing {} into tenant {}\n", *size, options.name);
 
-  Status status = copy_database(cluster, tenant, options);
-  if (status.ok()) return status;
+  std::optional<ImportStream> stream;
+  Status status = copy_database(cluster, tenant, options, stream);
+  if (status.ok()) {
+    if (!stream) return status;
+    fmt::print(stderr, "the tenant follows the source until \"tenant cutover\", also if this command ends\n");
+    return stream->wait_until_current(TimePoint::max());
+  }
+  if (stream && !stream->drop_slot().ok())
+    fmt::print(stderr, "drop the slot and publication {} in the source\n", stream->slot_name);
   proto::DeleteTenantRequest deletion;
   deletion.set_name(options.name);
   const bool is_deleted = cluster.call_role<proto::Empty>("controller", deletion, kControllerTimeout).ok();
@@ -162,6 +202,8 @@ void add_import_command(CLI::App& tenant, CommandLine& command_line) {
   command->add_option("--work-dir", options->work_directory, "Holds the compressed dump meanwhile")
       ->check(CLI::ExistingDirectory)
       ->capture_default_str();
+  command->add_flag("--follow", options->follows_source, "Apply the source's changes until tenant cutover");
+  add_creation_options(command, options->tenant_options, options->shard_count);
   command->add_flag("--ignore-locale", options->ignores_locale, "Use C.UTF-8 instead of the source's locale");
 }
 

@@ -29,7 +29,8 @@ StatusOr<std::string> run_query(const std::string& url, const std::string& state
   const std::unique_ptr<PGconn, decltype(&PQfinish)> connection(
       PQconnectdbParams(keywords.data(), values.data(), 1), PQfinish);
   if (PQstatus(connection.get()) == CONNECTION_OK) {
-    PQclear(PQexec(connection.get(), "SET search_path = pg_catalog"));
+    PQclear(
+        PQexec(connection.get(), "SET search_path = pg_catalog; SET default_transaction_read_only = off"));
     std::vector<const char*> parameter_values;
     parameter_values.reserve(parameters.size());
     for (const std::string& parameter : parameters) parameter_values.push_back(parameter.c_str());

@@ -61,6 +61,10 @@ CLI::Option* add_settings_option(CLI::App* command, const std::string& name, pro
       ->type_name("PARAMETER=VALUE");
 }
 
+void add_shards_option(CLI::App* command, uint32_t& shard_count) {
+  command->add_option("--shards", shard_count, "Number of page server shards, a power of two");
+}
+
 void add_tenant_options(CLI::App* command, proto::TenantOptions& options) {
   const auto parse_seconds = [](const std::string& flag, const std::string& text) {
     return std::chrono::ceil<std::chrono::seconds>(get_or_throw(flag, parse_duration(text))).count();
@@ -283,6 +287,12 @@ Status split_tenant(ClusterClient& cluster, const Arguments& arguments) {
 
 }  // namespace
 
+void add_creation_options(CLI::App* command, proto::TenantOptions& options, uint32_t& shard_count) {
+  add_shards_option(command, shard_count);
+  add_settings_option(command, "--set", options)->allow_extra_args(false);
+  add_tenant_options(command, options);
+}
+
 void add_tenant_commands(CLI::App& tenant, CommandLine& command_line) {
   const auto arguments = std::make_shared<Arguments>();
   const auto add_command = [&](const std::string& name, const std::string& description,
@@ -298,7 +308,7 @@ void add_tenant_commands(CLI::App& tenant, CommandLine& command_line) {
   };
 
   CLI::App* create = add_command("create", "Create a tenant", create_tenant);
-  create->add_option("--shards", arguments->shard_count, "Number of page server shards, a power of two");
+  add_shards_option(create, arguments->shard_count);
   CLI::App* branch =
       add_command("branch", "Create a writable copy-on-write tenant from another's history", create_tenant);
   branch->add_option("SOURCE", arguments->source_name)->required();

@@ -1,5 +1,6 @@
 """Slots and subscriptions across swaps, suspension, branches and the loss of every compute and page server."""
 
+import contextlib
 import time
 
 import psycopg
@@ -229,3 +230,20 @@ def test_replication_connection_needs_the_password_and_the_attribute(shared_clus
         for command in ("BASE_BACKUP", "CREATE_REPLICATION_SLOT copy PHYSICAL", "START_REPLICATION 0/0"):
             with pytest.raises(psycopg.errors.FeatureNotSupported, match="physical replication"):
                 connection.execute(command)
+
+
+def test_slot_sends_no_commit_before_a_quorum_has_it(cluster, plain_url):
+    url = create_logical_tenant(cluster, "publisher")
+    for server_url in (url, plain_url):
+        execute_on(server_url, "CREATE TABLE parcel (id int)")
+    subscribe(plain_url, url)
+    with contextlib.closing(psycopg.connect(url, autocommit=True)) as writer:
+        writer.execute("INSERT INTO parcel VALUES (1)")
+        wait_until(lambda: execute_on(plain_url, "TABLE parcel"), "the first row")
+        for node_id in ("keeper-1", "keeper-2"):
+            cluster.kill_node(node_id)
+        writer.pgconn.send_query(b"INSERT INTO parcel VALUES (2)")
+        time.sleep(1)
+        assert execute_on(plain_url, "TABLE parcel") == [(1,)]
+        cluster.start_node("keeper-1")
+        wait_until(lambda: execute_on(plain_url, "TABLE parcel") == [(1,), (2,)], "the second row")

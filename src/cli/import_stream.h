@@ -1,0 +1,49 @@
+#pragma once
+
+#include <libpq-fe.h>
+
+#include <memory>
+#include <string>
+
+#include "common/ids.h"
+#include "common/status.h"
+#include "common/units.h"
+
+namespace baton::cli {
+
+inline constexpr const char* kImportSubscription = "baton_import";
+
+inline std::string make_import_slot_name(TimelineId timeline) {
+  return fmt::format("{}_{}", kImportSubscription, timeline);
+}
+
+/// Fails, naming each obstacle, unless a subscription would get every change to the database's rows.
+Status check_followable(const std::string& source_url);
+
+/// The logical replication from the source of `tenant import --follow` to its tenant.
+struct ImportStream {
+  /// Other sessions of the source can use the snapshot while `connection` is open.
+  struct Snapshot {
+    std::shared_ptr<PGconn> connection;
+    std::string name;
+  };
+
+  std::string source_url;
+  /// Of the superuser.
+  std::string tenant_url;
+  /// Also the publication's name.
+  std::string slot_name;
+
+  /// Creates the publication and the slot, and returns the snapshot after which the slot's changes begin.
+  [[nodiscard]] StatusOr<Snapshot> create_slot() const;
+  /// The tenant has the contents of that snapshot.
+  [[nodiscard]] Status create_subscription() const;
+  /// Waits until the tenant has every transaction that committed before the call, and prints the lag.
+  [[nodiscard]] Status wait_for_commits(TimePoint deadline) const;
+  /// Repeats wait_for_commits until it returns quickly.
+  [[nodiscard]] Status wait_until_current(TimePoint deadline) const;
+  /// Drops the slot and the publication, if they exist.
+  [[nodiscard]] Status drop_slot() const;
+};
+
+}  // namespace baton::cli
