@@ -5,7 +5,7 @@ page that leaves shared buffers, and returns it for one copy, about 1.5 µs. A p
 table, and the backend 2.5 µs on receiving it. So a compute matches the peer only if it avoids the read or overlaps it fully.
 
 The figures are seconds for a table of 400 MB on 8-core virtual machines. They are single runs or pairs, on machines whose speed
-varies by a third; `docs/performance.md` has the alternating runs.
+varies by a third; `performance-0.1.0.md` has the alternating runs.
 
 | Change | Gain by itself |
 | --- | --- |

@@ -3,7 +3,7 @@
 **Problem.** With data four times `shared_buffers`, Baton reached 0.55 of the ceiling on 32 cores, and 0.25 on a machine of
 8. The ceiling pays one `pread` per miss and one `pwrite` per dirty eviction, about 5% of its CPU time. That is the roofline
 for a cache in files. The figures below are from `bench/storage/small_memory.py` on 8-core virtual machines, whose runs
-differ by up to 25%; `docs/performance.md` has the alternating runs.
+differ by up to 25%; `performance-0.1.0.md` has the alternating runs.
 
 ## What the first design lost
 

@@ -47,7 +47,7 @@ ends at a gap now waits longer than any peer's takeover delay, and none of twelv
 
 ## A rebuild under load
 
-`docs/performance.md` has the runs. The target, a write p99 within 1.2 times, is missed while a backlog is copied.
+`performance-0.1.0.md` has the runs. The target, a write p99 within 1.2 times, is missed while a backlog is copied.
 
 - **One fetch of 256 kB in flight cannot outrun the writer** once a fetch and its sync take 7 ms, which a loaded network
   exceeds. Found by calculation. A fetch now has twice the size of what the peer commits meanwhile. On one machine a keeper

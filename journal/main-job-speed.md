@@ -1,7 +1,7 @@
 # The speed of the main job
 
 **Problem.** The baseline saturates at 57,000 to 73,000 transactions/s and does not hold the peak of 75,000.
-`docs/performance.md` has the outcome; `term-check-cost.md` has the term check.
+`performance-0.1.0.md` has the outcome; `term-check-cost.md` has the term check.
 
 All figures are from 32-core virtual machines that ran nothing else, with 128 clients in a closed loop and runs of 3 to
 4 s. Experimental switches changed between runs of one cluster. The hypervisor withheld 0 to 47% of the CPU time
@@ -120,7 +120,7 @@ Without any journal I/O, write p50 fell from 2.9 to 2.0 ms and throughput rose b
 
 ## Earlier comparisons
 
-The comparison in `docs/performance.md` supersedes these figures. The one before it (commit 1219962, quiet host) had Baton
+The comparison in `performance-0.1.0.md` supersedes these figures. The one before it (commit 1219962, quiet host) had Baton
 saturate at 81,900 transactions/s and the peer at 64,600. Write p99 at half the peak was 19.8 ms (4.0 to 20.8) against the peer's
 5.4 (3.9 to 33.9), and at the peak 63 ms against the ceiling's 14.
 

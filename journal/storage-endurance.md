@@ -4,7 +4,7 @@
 
 Keeper space, the disk cache, expiry and catch-up had only been tested for seconds, with tiny layers. A 30-minute
 fault at 40 MB/s is 72 GB of WAL, and the test machine had 15 GB of disk and 45 GB of tmpfs to spare, at load averages
-of 90 to 250 from other work. `docs/performance.md` has the results of their [repetition](#on-separate-machines).
+of 90 to 250 from other work. `performance-0.1.0.md` has the results of their [repetition](#on-separate-machines).
 
 ## Fitting the runs
 
@@ -45,7 +45,7 @@ gave 13 to 23 ms for 31 minutes, with a p99 that rose from 75 to 300 ms. Finding
 | Scattering: 1.1 to 2.3 extents per group in an hour, not the 13 of the overloaded run | The report has the extents, and the latency of a one-row read |
 
 The changes were measured only together. On the same machine a row read stayed at 6 to 7 ms; the lower figures in
-`docs/performance.md` are from a faster one. Smaller chunks were not tried: they would cut the downloads of random reads, but
+`performance-0.1.0.md` are from a faster one. Smaller chunks were not tried: they would cut the downloads of random reads, but
 on a real object store the number of requests matters more. Delta depth makes the download rate a sawtooth, from 60 MB/s
 after a base run to 300 MB/s before the next.
 

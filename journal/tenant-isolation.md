@@ -16,7 +16,7 @@ and then for its own, and both could hold that whole window.
 Frames had to shrink from 512 to 128 kB, since a frame is atomic. Heartbeats bypass the queue, or a slow disk would look
 like a silent keeper; they must then not report the queue as a gap.
 
-`docs/performance.md` has the ratios with and without the share. The two settings ran on different machines, and the
+`performance-0.1.0.md` has the ratios with and without the share. The two settings ran on different machines, and the
 undisturbed p99 itself varies by a factor of two or more, so only the direction is certain. The share costs the bulk
 load a quarter to a half of its rate while other tenants write.
 
