@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include "common/confinement.h"
 #include "common/units.h"
 #include "protocol/compute.pb.h"
 
@@ -80,6 +81,8 @@ Status ParameterValidator::create_data_directory() {
   RETURN_IF_ERROR(write_file("postgresql.auto.conf", ""));
   proto::ComputeSpec spec;
   spec.add_shards();
+  // This server only reads its configuration, and a controller may run on any kernel.
+  spec.set_is_unconfined(get_landlock_version() < kMinimumLandlockVersion);
   RETURN_IF_ERROR(write_file("baton.spec", encode_stored_message(spec)));
   RETURN_IF_ERROR(
       run_postgres({{"shared_buffers", "1MB"}}, {"--boot", "-F", "-X", std::to_string(16 * kMiB)}).status());
