@@ -18,7 +18,10 @@ extern "C" {
 #include "access/xact.h"
 #include "access/xloginsert.h"
 #include "catalog/pg_control.h"
+#include "libpq/libpq.h"
 #include "libpq/protocol.h"
+#include "replication/walsender.h"
+#include "storage/pmsignal.h"
 #include "tcop/dest.h"
 }
 
@@ -35,6 +38,7 @@ std::string retained_changes;
 bool has_all_retained_changes = true;
 std::string commit_trailer;
 std::string no_repeat_record;
+void (*previous_send_hook)() = nullptr;
 
 void append_command_complete(const QueryCompletion& completion) {
   std::array<char, COMPLETION_TAG_BUFSIZE> tag;
@@ -82,9 +86,34 @@ void build_commit_trailer() {
   wal::append_request_record(record, commit_trailer);
 }
 
+Lsn insert_standalone_record(const wal::RequestRecord& record) {
+  no_repeat_record.clear();
+  wal::append_request_record(record, no_repeat_record);
+  XLogBeginInsert();
+  XLogRegisterData(no_repeat_record.data(), no_repeat_record.size());
+  return Lsn(XLogInsert(RM_XLOG_ID, XLOG_NOOP));
+}
+
+/// Proxies relay a replication connection without a term check. A record that follows the command and reaches
+/// a quorum in this term proves the same.
+void confirm_term_of_wal_sender() {
+  if (previous_send_hook != nullptr) previous_send_hook();
+  static TimestampTz confirmed_command_time = 0;
+  if (!am_walsender || !IsNormalProcessingMode() || CritSectionCount > 0 ||
+      GetQuitSignalReason() != PMQUIT_NOT_SENT) {
+    return;
+  }
+  const TimestampTz command_time = GetCurrentStatementStartTimestamp();
+  if (std::exchange(confirmed_command_time, command_time) != command_time)
+    XLogFlush(insert_standalone_record({}).value);
+}
+
 }  // namespace
 
-void init_request_log() { pre_commit_record_hook = build_commit_trailer; }
+void init_request_log() {
+  pre_commit_record_hook = build_commit_trailer;
+  previous_send_hook = std::exchange(pq_send_hook, confirm_term_of_wal_sender);
+}
 
 void begin_request(const RequestContext& context) {
   request = context;
@@ -111,10 +140,7 @@ void log_no_repeat_record() {
         FATAL, errcode(ERRCODE_TRANSACTION_RESOLUTION_UNKNOWN),
         errmsg("a replica was lost during this request, which may have had an effect outside the database"));
   }
-  wal::append_request_record(make_record(), no_repeat_record);
-  XLogBeginInsert();
-  XLogRegisterData(no_repeat_record.data(), no_repeat_record.size());
-  add_reply_dependency(Lsn(XLogInsert(RM_XLOG_ID, XLOG_NOOP)));
+  add_reply_dependency(insert_standalone_record(make_record()));
 }
 
 }  // namespace baton::compute

@@ -1,6 +1,7 @@
 """Slots and subscriptions across swaps, suspension, branches and the loss of every compute and page server."""
 
 import contextlib
+import select
 import time
 
 import psycopg
@@ -247,3 +248,14 @@ def test_slot_sends_no_commit_before_a_quorum_has_it(cluster, plain_url):
         assert execute_on(plain_url, "TABLE parcel") == [(1,)]
         cluster.start_node("keeper-1")
         wait_until(lambda: execute_on(plain_url, "TABLE parcel") == [(1,), (2,)], "the second row")
+
+
+def test_query_on_replication_connection_waits_for_a_quorum(cluster):
+    url = create_logical_tenant(cluster, "publisher")
+    with contextlib.closing(psycopg.connect(url, autocommit=True, replication="database")) as connection:
+        for node_id in ("keeper-1", "keeper-2"):
+            cluster.kill_node(node_id)
+        connection.pgconn.send_query(b"SELECT 7")
+        assert not select.select([connection.fileno()], [], [], 1)[0]
+        cluster.start_node("keeper-1")
+        assert connection.pgconn.get_result().get_value(0, 0) == b"7"
