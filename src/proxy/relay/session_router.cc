@@ -162,10 +162,12 @@ void SessionRouter::end_interrupted_session(ClientConnection& connection) {
 
 void SessionRouter::resolve_sessions(const ComputeLink& link, const LinkPtr& handle,
                                      const std::vector<ClientConnection*>& connections) {
+  // The requests may already have waited this long for the compute.
+  const Duration elapsed = std::max(link.get_unresponsive_time(), link.get_outage_time());
   OutcomeQuery query{.timeline = handle->compute.timeline,
                      .term = handle->compute.term,
                      .start_lsn = Lsn(UINT64_MAX),
-                     .deadline = Clock::now() + options_.wait_limit - link.get_unresponsive_time()};
+                     .deadline = Clock::now() + options_.wait_limit - elapsed};
   std::vector<uint64_t> connection_ids;
   for (ClientConnection* connection : connections) {
     ClientSession& session = connection->get_session();

@@ -10,7 +10,7 @@ import psycopg
 import pytest
 from psycopg_pool import ConnectionPool
 
-from support.libpq_requests import read_error, read_idle_error, send_query, start_sleeping_query
+from support.libpq_requests import has_result, read_error, read_idle_error, send_query, start_sleeping_query
 from support.processes import freeze_tree, kill_tree, resume_processes
 from support.waiting import wait_until
 from support.wire import request_session
@@ -68,6 +68,18 @@ def test_lost_quorum_gives_errors_that_name_the_keepers(new_cluster, fault):
     sqlstate, message = request_session(cluster, user="app", database="main")
     assert sqlstate == "57P03"
     assert "no quorum of keepers: keeper-1" in message
+
+
+def test_wait_for_a_quorum_and_wait_for_an_outcome_share_one_limit(new_cluster):
+    cluster = new_cluster
+    cluster.start(node_options={"proxy.wait_limit": "5s"})
+    connection, primary_pid = cluster.connect(), cluster.wait_for_primary()["primary"]["pid"]
+    for pid in [cluster.get_node(node_id)["pid"] for node_id in ("keeper-1", "keeper-3")]:
+        kill_tree(pid)
+    send_query(connection, "SELECT 1")
+    assert not has_result(connection, timeout=3.5)
+    kill_tree(primary_pid)
+    assert read_error(connection, timeout=3)[0] == "08007"
 
 
 def test_missing_agents_give_errors_that_name_the_cause(new_cluster):
