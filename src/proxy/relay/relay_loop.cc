@@ -16,10 +16,6 @@ constexpr Duration kUnusedSessionTime = 1s;
 constexpr Duration kTransferTimeout = 100ms;
 /// A thread with less work than this sleeps at once.
 constexpr double kPollingUtilization = 0.05;
-/// A poll that takes this long has lost the CPU to another process. After a tick with many of them, polling
-/// pauses: it would take CPU time from that process, and a sleeping thread gets the CPU back sooner.
-constexpr Duration kPreemptionTime = 1ms;
-constexpr Duration kPollingPause = 2s;
 
 }  // namespace
 
@@ -133,16 +129,14 @@ void RelayLoop::run() {
 
 void RelayLoop::wait_for_events(TimePoint deadline) {
   const TimePoint start_time = Clock::now();
-  const bool should_poll = utilization_ >= kPollingUtilization && now_ >= polling_resume_time_;
+  const bool should_poll = utilization_ >= kPollingUtilization;
   const TimePoint sleep_time = now_ + (should_poll ? options_.busy_poll_time : Duration::zero());
   do {
     const bool is_polling = now_ < sleep_time;
     poller_.wait_for_events(is_polling ? Duration::zero() : deadline - now_);
     // The kernel often queues the process that this thread has just woken on this thread's CPU.
     if (is_polling && !poller_.has_events()) std::this_thread::yield();
-    const TimePoint previous_time = std::exchange(now_, Clock::now());
-    const Duration poll_time = now_ - std::max(previous_time, start_time);
-    if (is_polling && poll_time >= kPreemptionTime) preempted_time_ += poll_time;
+    now_ = Clock::now();
   } while (!poller_.has_events() && now_ < deadline);
   idle_time_ += now_ - start_time;
 }
@@ -198,7 +192,6 @@ void RelayLoop::transfer_connection(ClientConnection& connection) {
 void RelayLoop::run_tick() {
   const Duration interval = now_ - std::exchange(last_tick_time_, now_);
   utilization_ = (utilization_ + 1 - to_seconds(std::exchange(idle_time_, {})) / to_seconds(interval)) / 2;
-  if (std::exchange(preempted_time_, {}) > interval / 10) polling_resume_time_ = now_ + kPollingPause;
   const Duration elapsed = std::min(interval, kMaxTickTime);
   router_.handle_tick(elapsed);
   keepers_.probe_keepers();

@@ -78,8 +78,6 @@ class RelayLoop {
   TimePoint now_;
   TimePoint last_tick_time_;
   Duration idle_time_{};
-  Duration preempted_time_{};
-  TimePoint polling_resume_time_;
   KeeperStreams keepers_;
   SessionRouter router_;
   std::vector<char> scratch_;
