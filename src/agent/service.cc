@@ -177,6 +177,10 @@ void AgentService::add_handlers(node::Node& node) {
       [this](const rpc::Responder& responder, proto::ListTrafficRequest&& request, std::string_view) {
         responder.reply(context_->monitor.list_traffic(std::chrono::milliseconds(request.window_ms())));
       });
+  node.router->add_handler<proto::ListPrimaryLoadRequest>(
+      [this](const rpc::Responder& responder, proto::ListPrimaryLoadRequest&& request, std::string_view) {
+        responder.reply(context_->monitor.list_primary_load(TimelineId(request.timeline())));
+      });
   node.catalog->add_tenant_listener(
       [this, &node](const catalog::TenantPtr& previous, const catalog::TenantPtr& current) {
         for (const auto& tenant : {previous, current}) {

@@ -1,24 +1,13 @@
 #include <map>
 
-#include "catalog/etcd_client.h"
 #include "cli/commands.h"
 #include "cli/table.h"
-#include "cluster_status/node_reports.h"
+#include "cluster_status/etcd_members.h"
 
 namespace baton::cli {
 namespace {
 
-using cluster_status::kNodeTimeout;
 using cluster_status::NodeReports;
-
-Task<Status> query_etcd(Executor blocking_executor, proto::NodeAddress member, std::string endpoint,
-                        http::TlsOptions tls, NodeReports* reports) {
-  CO_RETURN_IF_ERROR(co_await run_blocking(blocking_executor, [&] {
-    return catalog::EtcdClient({endpoint}, kNodeTimeout, tls).get("probe").status();
-  }));
-  reports->node_statuses[member.id()];
-  co_return OkStatus();
-}
 
 /// Returns the registered nodes and etcd members, and local nodes that have never registered.
 std::vector<proto::NodeRecord> list_all_nodes(const ClusterClient& cluster,
@@ -32,10 +21,8 @@ std::vector<proto::NodeRecord> list_all_nodes(const ClusterClient& cluster,
   for (const NodeProcess& process : cluster.list_local_nodes()) {
     add_record(process.get_node().id, process.get_node().role, process.get_node().address);
   }
-  for (size_t index = 0; index < cluster.get_etcd_endpoints().size(); ++index) {
-    const std::string& endpoint = cluster.get_etcd_endpoints()[index];
-    add_record(fmt::format("etcd-{}", index + 1), "etcd", endpoint);
-  }
+  for (const auto& record : cluster_status::make_etcd_records(cluster.get_etcd_endpoints()))
+    records[record.node().id()] = record;
   for (const auto& record : catalog.nodes()) records[record.node().id()] = record;
   std::vector<proto::NodeRecord> nodes;
   nodes.reserve(records.size());
@@ -49,10 +36,10 @@ NodeReports query_nodes(ClusterClient& cluster, const std::vector<proto::NodeRec
   std::vector<Task<Status>> tasks;
   tasks.reserve(nodes.size());
   for (const auto& record : nodes) {
-    tasks.push_back(record.role() == "etcd"
-                        ? query_etcd(pool.get_executor(), record.node(), record.node().address(),
-                                     cluster.get_etcd_tls(), &reports)
-                        : cluster_status::query_node(&cluster.get_client(), record, &reports));
+    tasks.push_back(
+        record.role() == "etcd"
+            ? cluster_status::query_etcd(pool.get_executor(), record.node(), cluster.get_etcd_tls(), &reports)
+            : cluster_status::query_node(&cluster.get_client(), record, &reports));
   }
   cluster.run(await_all(std::move(tasks)));
   return reports;
@@ -74,6 +61,41 @@ Json describe_local_node(const proto::NodeRecord& record, const NodeReports& rep
   return node;
 }
 
+/// Prints each distinct problem once, with the first few of its tenants.
+void print_problems(const Json& document) {
+  constexpr size_t kMaxNameCount = 5;
+  std::map<std::string, std::vector<std::string>> names_by_problem;
+  std::map<std::string, size_t> health_counts;
+  for (const Json& tenant : document["tenants"]) {
+    ++health_counts[tenant["health"].get<std::string>()];
+    for (const Json& problem : tenant["problems"])
+      names_by_problem[problem.get<std::string>()].push_back(tenant["name"].get<std::string>());
+  }
+  if (names_by_problem.empty()) return;
+  fmt::print("\nTenants: {} unavailable, {} degraded\n", health_counts["unavailable"],
+             health_counts["degraded"]);
+  for (auto& [problem, names] : names_by_problem) {
+    if (const size_t name_count = names.size(); name_count > kMaxNameCount) {
+      names.resize(kMaxNameCount);
+      names.push_back(fmt::format("{} more", name_count - kMaxNameCount));
+    }
+    fmt::print("  {} ({})\n", problem, fmt::join(names, ", "));
+  }
+  for (const Json& node : document["nodes"]) {
+    if (node.contains("upload_error"))
+      fmt::print("  {} cannot upload: {}\n", node.value("id", ""), node.value("upload_error", ""));
+  }
+}
+
+Json sort_by_health(const Json& tenants) {
+  Json sorted_tenants = Json::array();
+  for (const char* health : {"unavailable", "degraded", "ok"}) {
+    std::copy_if(tenants.begin(), tenants.end(), std::back_inserter(sorted_tenants),
+                 [&](const Json& tenant) { return tenant["health"] == health; });
+  }
+  return sorted_tenants;
+}
+
 Status print_status(ClusterClient& cluster, bool is_json) {
   const Json document = make_status_document(cluster);
   if (is_json) {
@@ -81,8 +103,9 @@ Status print_status(ClusterClient& cluster, bool is_json) {
   } else {
     print_table(document["nodes"], {"id", "role", "zone", "state", "pid", "address"});
     fmt::print("\n");
-    print_table(document["tenants"],
-                {"name", "state", "term", "commit_lsn", "primary", "replicas", "keepers", "pageservers"});
+    print_table(sort_by_health(document["tenants"]), {"name", "state", "term", "commit_lsn", "primary",
+                                                      "replicas", "keepers", "pageservers", "health"});
+    print_problems(document);
   }
   return OkStatus();
 }

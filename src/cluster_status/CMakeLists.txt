@@ -1,1 +1,1 @@
-baton_add_library(cluster_status DEPENDS baton_consensus baton_rpc nlohmann_json::nlohmann_json)
+baton_add_library(cluster_status DEPENDS baton_catalog baton_consensus baton_rpc nlohmann_json::nlohmann_json)

@@ -1,5 +1,6 @@
 #include "cluster_status/node_reports.h"
 
+#include "cluster_status/tenant_health.h"
 #include "consensus/quorum.h"
 
 namespace baton::cluster_status {
@@ -57,24 +58,59 @@ void describe_log(const proto::TenantRecord& record, const NodeReports& reports,
   }
 }
 
+Task<Status> query_keeper(rpc::Client* client, proto::NodeAddress keeper, NodeReports* reports,
+                          TimelineId timeline, LogSelection selection, TimePoint deadline) {
+  if (selection == LogSelection::kAll) {
+    CO_ASSIGN_OR_RETURN(auto list,
+                        co_await list_logs(client, keeper.address(), timeline, deadline - Clock::now()));
+    for (auto& state : *list.mutable_logs()) reports->log_states.emplace(state.timeline(), std::move(state));
+  }
+  proto::ListLogHealthRequest request;
+  request.set_timeline(timeline.value);
+  const auto list =
+      co_await client->call<proto::LogHealthList>(keeper.address(), request, deadline - Clock::now());
+  // During an upgrade, a node that does not know the request is still up.
+  if (!list.ok()) co_return OkStatus();
+  for (const proto::LogHealth& health : list->logs()) {
+    reports->log_health.emplace(health.state().timeline(), health);
+    if (selection == LogSelection::kBusy)
+      reports->log_states.emplace(health.state().timeline(), health.state());
+    if (!health.upload_error().empty())
+      reports->upload_errors.try_emplace(keeper.id(), health.upload_error());
+  }
+  co_return OkStatus();
+}
+
+Task<Status> query_agent(rpc::Client* client, proto::NodeAddress agent, NodeReports* reports,
+                         TimelineId timeline, TimePoint deadline) {
+  proto::ListComputesRequest request;
+  request.set_timeline(timeline.value);
+  CO_ASSIGN_OR_RETURN(const auto list, co_await client->call<proto::ComputeList>(agent.address(), request,
+                                                                                 deadline - Clock::now()));
+  for (const auto& compute : list.computes())
+    reports->computes.emplace(compute.timeline(), std::pair(agent.id(), compute));
+  proto::ListPrimaryLoadRequest load_request;
+  load_request.set_timeline(timeline.value);
+  const auto loads =
+      co_await client->call<proto::PrimaryLoadList>(agent.address(), load_request, deadline - Clock::now());
+  if (!loads.ok()) co_return OkStatus();
+  for (const auto& load : loads->primaries()) reports->primary_loads.emplace(load.timeline(), load);
+  co_return OkStatus();
+}
+
 }  // namespace
 
 Task<Status> query_node(rpc::Client* client, proto::NodeRecord record, NodeReports* reports,
-                        TimelineId timeline) {
+                        TimelineId timeline, LogSelection selection) {
   const TimePoint deadline = Clock::now() + kNodeTimeout;
-  const std::string address = record.node().address();
   CO_ASSIGN_OR_RETURN(auto status, co_await client->call<proto::NodeStatus>(
-                                       address, proto::GetNodeStatusRequest(), kNodeTimeout));
+                                       record.node().address(), proto::GetNodeStatusRequest(), kNodeTimeout));
   if (record.role() == "keeper") {
-    CO_ASSIGN_OR_RETURN(auto list, co_await list_logs(client, address, timeline, deadline - Clock::now()));
-    for (auto& state : *list.mutable_logs()) reports->log_states.emplace(state.timeline(), std::move(state));
+    CO_RETURN_IF_ERROR(co_await query_keeper(client, record.node(), reports, timeline, selection, deadline));
   } else if (record.role() == "agent") {
-    proto::ListComputesRequest request;
-    request.set_timeline(timeline.value);
-    CO_ASSIGN_OR_RETURN(const auto list,
-                        co_await client->call<proto::ComputeList>(address, request, deadline - Clock::now()));
-    for (const auto& compute : list.computes())
-      reports->computes.emplace(compute.timeline(), std::pair(status.id(), compute));
+    CO_RETURN_IF_ERROR(co_await query_agent(client, record.node(), reports, timeline, deadline));
+  } else if (record.role() == "proxy") {
+    reports->has_serving_proxy |= !record.is_draining() && status.health_error().empty();
   }
   reports->node_statuses[record.node().id()] = std::move(status);
   co_return OkStatus();
@@ -97,6 +133,8 @@ Json describe_node(const proto::NodeRecord& record, const NodeReports& reports) 
     if (status->second.pid() != 0)
       node.update({{"pid", status->second.pid()}, {"data_dir", status->second.data_directory()}});
   }
+  if (const auto error = reports.upload_errors.find(record.node().id()); error != reports.upload_errors.end())
+    node["upload_error"] = error->second;
   return node;
 }
 
@@ -132,6 +170,7 @@ Json describe_tenant(const proto::TenantRecord& record, const NodeReports& repor
         pageservers.push_back(id);
     }
   }
+  describe_health(record, reports, tenant);
   return tenant;
 }
 

@@ -6,6 +6,7 @@
 #include "common/ids.h"
 #include "protocol/agent.pb.h"
 #include "protocol/catalog.pb.h"
+#include "protocol/tenant_health.pb.h"
 #include "rpc/client.h"
 
 /// Asks the nodes for their state and describes it as JSON without secrets, for the CLI and the console.
@@ -21,12 +22,20 @@ struct NodeReports {
   std::multimap<uint64_t, proto::LogState> log_states;
   /// By timeline: the agent and its compute.
   std::multimap<uint64_t, std::pair<std::string, proto::ComputeInfo>> computes;
+  std::multimap<uint64_t, proto::LogHealth> log_health;
+  std::multimap<uint64_t, proto::PrimaryLoad> primary_loads;
+  /// By keeper: the error of one of its failing uploads.
+  std::map<std::string, std::string> upload_errors;
+  bool has_serving_proxy = false;
 };
+
+/// kBusy omits the logs of suspended tenants from NodeReports::log_states.
+enum class LogSelection { kAll, kBusy };
 
 /// Adds one node's answers to `reports` within kNodeTimeout: those about `timeline`, or about all without
 /// one.
 Task<Status> query_node(rpc::Client* client, proto::NodeRecord record, NodeReports* reports,
-                        TimelineId timeline = {});
+                        TimelineId timeline = {}, LogSelection selection = LogSelection::kAll);
 
 Json describe_node(const proto::NodeRecord& record, const NodeReports& reports);
 Json describe_tenant(const proto::TenantRecord& record, const NodeReports& reports);

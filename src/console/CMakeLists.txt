@@ -8,5 +8,5 @@ foreach(asset_path IN LISTS asset_paths)
 endforeach()
 configure_file(assets.cc.in assets.cc @ONLY)
 
-baton_add_library(console SOURCES console.cc documents.cc ${CMAKE_CURRENT_BINARY_DIR}/assets.cc
+baton_add_library(console SOURCES console.cc documents.cc tenant_history.cc ${CMAKE_CURRENT_BINARY_DIR}/assets.cc
                   DEPENDS baton_node baton_cluster_status)

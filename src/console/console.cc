@@ -15,14 +15,21 @@ constexpr Duration kOverviewLifetime = 1500ms;
 
 class Console {
  public:
-  explicit Console(const node::Node& node)
+  Console(node::Node& node, const std::vector<std::string>& etcd_endpoints)
       : catalog_(node.catalog.get()),
-        client_(node::start_event_loops("console", 1).front(), node.secret.get_cluster_credential()) {}
+        client_(node::start_event_loops("console", 1).front(), node.secret.get_cluster_credential()),
+        etcd_pool_(etcd_endpoints.size()),
+        etcd_{cluster_status::make_etcd_records(etcd_endpoints),
+              {.identity = node.secret.get_etcd_identity().value_or(TlsIdentity())},
+              etcd_pool_.get_executor()},
+        history_(node, client_) {
+    spawn(client_.get_executor(), history_.observe_tenants());
+  }
 
   StatusOr<http::Response> get_overview() {
     const std::lock_guard lock(overview_mutex_);
     if (Clock::now() >= overview_expiry_time_) {
-      overview_ = render_document(make_overview(&client_, catalog_));
+      overview_ = render_document(make_overview(&client_, catalog_, &etcd_));
       overview_expiry_time_ = Clock::now() + kOverviewLifetime;
     }
     return overview_;
@@ -32,7 +39,7 @@ class Console {
     const catalog::TenantPtr tenant = catalog_->find_tenant(name);
     if (!tenant || tenant->state() != proto::TenantRecord::ACTIVE)
       return make_error(StatusCode::kNotFound, "tenant {:?} does not exist", name);
-    return render_document(make_tenant_document(&client_, catalog_, tenant));
+    return render_document(make_tenant_document(&client_, catalog_, &history_, tenant));
   }
 
  private:
@@ -46,6 +53,9 @@ class Console {
 
   const catalog::CatalogCache* catalog_;
   rpc::Client client_;
+  asio::thread_pool etcd_pool_;
+  EtcdMembers etcd_;
+  TenantHistory history_;
   std::mutex overview_mutex_;
   StatusOr<http::Response> overview_;
   TimePoint overview_expiry_time_;
@@ -53,7 +63,7 @@ class Console {
 
 }  // namespace
 
-void add_console_routes(node::Node& node) {
+void add_console_routes(node::Node& node, const std::vector<std::string>& etcd_endpoints) {
   const std::map<std::string, std::string> content_types = {{".html", "text/html; charset=utf-8"},
                                                             {".css", "text/css"},
                                                             {".js", "text/javascript"},
@@ -65,7 +75,7 @@ void add_console_routes(node::Node& node) {
       return StatusOr<http::Response>(response);
     };
   }
-  const auto console = std::make_shared<Console>(node);
+  const auto console = std::make_shared<Console>(node, etcd_endpoints);
   node.http_routes["/api/overview"] = [console](const http::Fields&) { return console->get_overview(); };
   node.http_routes["/api/tenant"] = [console](const http::Fields& query) {
     return console->get_tenant(http::get_field(query, "name"));

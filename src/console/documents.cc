@@ -10,14 +10,37 @@ namespace {
 
 using cluster_status::kNodeTimeout;
 
+/// Returns one array of samples per term.
+Json describe_samples(const TenantHistory::SamplesByTerm& samples_by_term) {
+  Json series = Json::array();
+  for (const auto& [term, samples] : samples_by_term) {
+    series.push_back(Json::array());
+    for (const auto& sample : samples) {
+      series.back().push_back({{"time_ms", sample.time_us() / 1000},
+                               {"transactions", sample.transactions_per_second()},
+                               {"commits", sample.commits_per_second()},
+                               {"wal_bytes", sample.wal_bytes_per_second()},
+                               {"commit_p50", sample.commit_p50_seconds()},
+                               {"commit_p99", sample.commit_p99_seconds()},
+                               {"page_wait_p99", sample.page_wait_p99_seconds()}});
+    }
+  }
+  return series;
+}
+
 /// Collects one tenant's document from concurrent requests.
 class TenantDocument {
  public:
   TenantDocument(rpc::Client* client, const catalog::CatalogCache* catalog, catalog::TenantPtr tenant)
       : client_(client), catalog_(catalog), tenant_(std::move(tenant)), timeline_(tenant_->timeline()) {}
 
-  Task<Json> collect_document() {
+  Task<Json> collect_document(const TenantHistory* history) {
+    samples_by_term_ = history->get_samples(timeline_);
     std::vector<Task<Status>> requests;
+    for (const char* role : {"proxy", "pageserver"}) {
+      for (const auto& record : catalog_->list_nodes(role))
+        requests.push_back(cluster_status::query_node(client_, *record, &reports_));
+    }
     std::vector<proto::NodeRecord> event_sources;
     for (const auto& record : catalog_->list_nodes("controller")) event_sources.push_back(*record);
     for (const auto& record : catalog_->list_nodes("keeper")) {
@@ -36,9 +59,11 @@ class TenantDocument {
     co_await add_pageserver_positions();
 
     Json document = cluster_status::describe_tenant(*tenant_, reports_);
-    document.update({{"time_ms", get_unix_time_us() / 1000},
+    const std::optional<Duration> outage_duration = history->find_outage_duration(timeline_);
+    document.update({{"outage_seconds", outage_duration ? Json(to_seconds(*outage_duration)) : Json()},
+                     {"time_ms", get_unix_time_us() / 1000},
                      {"positions", std::move(positions_)},
-                     {"sample_series", std::move(sample_series_)},
+                     {"sample_series", describe_samples(samples_by_term_)},
                      {"events", std::move(events_)}});
     co_return document;
   }
@@ -67,17 +92,7 @@ class TenantDocument {
       if (compute.is_running())
         add_position("compute", agent.id(), compute.is_replica() ? "replica" : "primary", compute.lsn());
       if (compute.is_replica()) continue;
-      Json samples = Json::array();
-      for (const auto& sample : compute.samples()) {
-        samples.push_back({{"time_ms", sample.time_us() / 1000},
-                           {"transactions", sample.transactions_per_second()},
-                           {"commits", sample.commits_per_second()},
-                           {"wal_bytes", sample.wal_bytes_per_second()},
-                           {"commit_p50", sample.commit_p50_seconds()},
-                           {"commit_p99", sample.commit_p99_seconds()},
-                           {"page_wait_p99", sample.page_wait_p99_seconds()}});
-      }
-      sample_series_.push_back(std::move(samples));
+      samples_by_term_[compute.term()].assign(compute.samples().begin(), compute.samples().end());
     }
     co_return OkStatus();
   }
@@ -134,23 +149,27 @@ class TenantDocument {
   TimelineId timeline_;
   cluster_status::NodeReports reports_;
   Json positions_ = Json::array();
-  /// One array of samples per term.
-  Json sample_series_ = Json::array();
+  /// An agent's samples of a term replace the controller's copy, which may have gaps.
+  TenantHistory::SamplesByTerm samples_by_term_;
   Json events_ = Json::array();
 };
 
 }  // namespace
 
-Task<Json> make_overview(rpc::Client* client, const catalog::CatalogCache* catalog) {
+Task<Json> make_overview(rpc::Client* client, const catalog::CatalogCache* catalog, const EtcdMembers* etcd) {
   const proto::CatalogSnapshot snapshot = catalog->get_snapshot();
   cluster_status::NodeReports reports;
   std::vector<Task<Status>> requests;
   for (const auto& record : snapshot.nodes())
     requests.push_back(cluster_status::query_node(client, record, &reports));
+  for (const auto& record : etcd->records)
+    requests.push_back(
+        cluster_status::query_etcd(etcd->blocking_executor, record.node(), etcd->tls, &reports));
   co_await await_all(std::move(requests));
 
   Json nodes = Json::array();
   for (const auto& record : snapshot.nodes()) nodes.push_back(cluster_status::describe_node(record, reports));
+  for (const auto& record : etcd->records) nodes.push_back(cluster_status::describe_node(record, reports));
   Json tenants = Json::array();
   for (const auto& record : snapshot.tenants()) {
     if (record.state() == proto::TenantRecord::ACTIVE)
@@ -162,9 +181,9 @@ Task<Json> make_overview(rpc::Client* client, const catalog::CatalogCache* catal
 }
 
 Task<Json> make_tenant_document(rpc::Client* client, const catalog::CatalogCache* catalog,
-                                catalog::TenantPtr tenant) {
+                                const TenantHistory* history, catalog::TenantPtr tenant) {
   TenantDocument document(client, catalog, std::move(tenant));
-  co_return co_await document.collect_document();
+  co_return co_await document.collect_document(history);
 }
 
 }  // namespace baton::console

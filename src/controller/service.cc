@@ -66,7 +66,8 @@ class ControllerService : public node::Service {
       : repair_options_(read_repair_options(settings)),
         compaction_interval_(settings.get_duration("etcd_compaction_interval", 5min)),
         load_window_(settings.get_duration("load_window", 5min)),
-        min_keeper_count_(settings.get_integer("min_keepers", kKeeperCount, 1, kKeeperCount)) {
+        min_keeper_count_(settings.get_integer("min_keepers", kKeeperCount, 1, kKeeperCount)),
+        etcd_endpoints_(settings.get_list("etcd")) {
     if (load_window_ < 3s || load_window_ > 5min)
       settings.reject("load_window", "it must be from 3s to 5min");
     if (compaction_interval_ < 100ms) settings.reject("etcd_compaction_interval", "the minimum is 100ms");
@@ -85,7 +86,7 @@ class ControllerService : public node::Service {
     add_operation(restore_catalog);
     add_operation(recover_tenant);
     add_operation(restore_tenant);
-    console::add_console_routes(node);
+    console::add_console_routes(node, etcd_endpoints_);
     election_ = std::make_unique<LeaderElection>(*cluster_);
     repairer_ = std::make_unique<Repairer>(*cluster_, *election_, repair_options_);
     spawn(node.executor, initialize_catalog(cluster_.get()));
@@ -109,6 +110,7 @@ class ControllerService : public node::Service {
   Duration compaction_interval_;
   Duration load_window_;
   int64_t min_keeper_count_;
+  std::vector<std::string> etcd_endpoints_;
   std::unique_ptr<Cluster> cluster_;
   std::unique_ptr<LeaderElection> election_;
   std::unique_ptr<Repairer> repairer_;

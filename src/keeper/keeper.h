@@ -83,6 +83,9 @@ class Keeper {
   [[nodiscard]] Lsn get_slowest_replay_lsn(TimelineId timeline) const {
     return readers_.get_oldest_replica_lsn(timeline, environment_.get_time(), /*includes_restart_lsn=*/false);
   }
+  [[nodiscard]] Status get_upload_error(TimelineId timeline) const {
+    return uploader_.get_upload_error(timeline);
+  }
   /// For checkers of a simulation.
   [[nodiscard]] const Log* find_log(TimelineId timeline) const { return store_.find_log(timeline); }
 

@@ -130,6 +130,10 @@ class KeeperService : public node::Service {
     add_handler(&Keeper::handle_poll_peer);
     add_handler(&Keeper::handle_fetch_wal);
     add_handler(&Keeper::handle_upload_progress);
+    node_->router->add_handler<proto::ListLogHealthRequest>(
+        [this](const Responder& responder, proto::ListLogHealthRequest&& request, std::string_view) {
+          responder.reply(list_log_health(*keeper_, TimelineId(request.timeline())));
+        });
     node_->router->add_handler<proto::CreateLogRequest>(
         [this](const Responder& responder, proto::CreateLogRequest&& request, std::string_view) {
           spawn(node_->executor, create_log(responder, std::move(request)));

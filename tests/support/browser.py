@@ -2,11 +2,14 @@
 
 import contextlib
 import os
+import re
 import shutil
 import tempfile
 
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
+
+from support.waiting import wait_until
 
 CHROMIUM_FLAGS = [
     "--headless",
@@ -39,6 +42,13 @@ def list_texts(browser, selector):
     """Returns the visible text of each element that matches selector, read at one instant."""
     script = "return [...document.querySelectorAll(arguments[0])].map((node) => node.innerText ?? node.textContent)"
     return browser.execute_script(script, selector)
+
+
+def wait_for_text(browser, selector, pattern):
+    wait_until(
+        lambda: any(re.search(pattern, text, re.DOTALL) for text in list_texts(browser, selector)),
+        f"{pattern} in {selector}",
+    )
 
 
 def save_screenshot(browser, name):

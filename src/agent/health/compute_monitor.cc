@@ -11,6 +11,7 @@ namespace {
 /// Slightly less than two probe intervals.
 constexpr Duration kSampleInterval = 900ms;
 constexpr size_t kMaxSampleCount = 300;
+constexpr size_t kLoadSampleCount = 5;
 constexpr Duration kRetention = 5min;
 /// Throttling that resumes within this time belongs to the same period, which bounds the event rate.
 constexpr Duration kThrottleEndDelay = 5s;
@@ -85,6 +86,8 @@ void ComputeMonitor::record_statistics(const std::shared_ptr<const Compute>& com
     entry.samples.push_back(
         make_sample(current, entry.statistics, to_seconds(Clock::now() - entry.sample_time)));
     if (entry.samples.size() > kMaxSampleCount) entry.samples.pop_front();
+    entry.recent_lsns.push_back(entry.statistics.lsn());
+    if (entry.recent_lsns.size() > kLoadSampleCount) entry.recent_lsns.pop_front();
   }
   report_throttling(entry, current);
   entry.statistics = std::move(current);
@@ -191,6 +194,30 @@ proto::TrafficList ComputeMonitor::list_traffic(Duration window) const {
                                        share * sample.wal_bytes_per_second());
       primary.set_transactions_per_second(primary.transactions_per_second() +
                                           share * sample.transactions_per_second());
+    }
+  }
+  return list;
+}
+
+proto::PrimaryLoadList ComputeMonitor::list_primary_load(TimelineId timeline) const {
+  proto::PrimaryLoadList list;
+  for (const auto& [label, entry] : entries_) {
+    if (timeline != TimelineId() && entry.timeline != timeline) continue;
+    if (entry.term == Term() || entry.samples.empty() || !entry.is_running()) continue;
+    proto::PrimaryLoad& load = *list.add_primaries();
+    load.set_timeline(entry.timeline.value);
+    load.set_term(entry.term.value);
+    load.set_is_throttled(entry.throttle_start_time.has_value());
+    *load.mutable_latest_sample() = entry.samples.back();
+    const size_t sample_count = entry.recent_lsns.size();
+    if (sample_count == kLoadSampleCount) load.set_earlier_lsn(entry.recent_lsns.front());
+    const float weight = 1 / static_cast<float>(sample_count);
+    for (size_t index = entry.samples.size() - sample_count; index < entry.samples.size(); ++index) {
+      const proto::ComputeActivity::Sample& sample = entry.samples[index];
+      load.set_transactions_per_second(load.transactions_per_second() +
+                                       weight * sample.transactions_per_second());
+      load.set_wal_bytes_per_second(load.wal_bytes_per_second() + weight * sample.wal_bytes_per_second());
+      load.set_commit_p99_seconds(std::max(load.commit_p99_seconds(), sample.commit_p99_seconds()));
     }
   }
   return list;

@@ -6,6 +6,7 @@
 
 #include "node/node.h"
 #include "protocol/agent.pb.h"
+#include "protocol/tenant_health.pb.h"
 
 namespace baton::agent {
 
@@ -27,6 +28,8 @@ class ComputeMonitor {
   void collect_metrics(metrics::Snapshot& snapshot) const;
   [[nodiscard]] proto::ComputeActivityList list_activity(TimelineId timeline) const;
   [[nodiscard]] proto::TrafficList list_traffic(Duration window) const;
+  /// Timeline 0 selects all primaries.
+  [[nodiscard]] proto::PrimaryLoadList list_primary_load(TimelineId timeline) const;
 
  private:
   struct Entry {
@@ -40,6 +43,8 @@ class ComputeMonitor {
     proto::ComputeStatistics statistics;
     TimePoint sample_time;
     std::deque<proto::ComputeActivity::Sample> samples;
+    /// The positions at which the latest few samples began.
+    std::deque<uint64_t> recent_lsns;
     /// Set while a period of throttling lasts.
     std::optional<TimePoint> throttle_start_time;
     TimePoint last_throttle_time;

@@ -14,22 +14,49 @@ export function createSvgElement(tag, attributes, ...children) {
   return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }
 
-// Unchanged children stay, so that a refresh keeps the selection, the focus and a click in progress.
-export function setChildren(id, children) {
-  const parent = document.getElementById(id);
-  children.forEach((child, index) => {
-    const current = parent.children[index];
-    if (!current) parent.append(child);
-    else if (!current.isEqualNode(child)) current.replaceWith(child);
+function updateNode(current, expected) {
+  if (current.isEqualNode(expected)) return;
+  if (current.nodeType === Node.TEXT_NODE) {
+    current.data = expected.data;
+    return;
+  }
+  for (const name of current.getAttributeNames()) if (!expected.hasAttribute(name)) current.removeAttribute(name);
+  for (const { name, value } of expected.attributes) current.setAttribute(name, value);
+  updateChildren(current, [...expected.childNodes]);
+}
+
+// A child is identified by its data-id attribute, or else by its index and type.
+function updateChildren(parent, expectedChildren) {
+  const getKey = (node, index) => node.dataset?.id ?? `${index} ${node.nodeName}`;
+  const unmatched = new Map([...parent.childNodes].map((node, index) => [getKey(node, index), node]));
+  const children = expectedChildren.map((expected, index) => {
+    const key = getKey(expected, index);
+    const current = unmatched.get(key);
+    if (!unmatched.delete(key)) return expected;
+    updateNode(current, expected);
+    return current;
   });
-  while (parent.children.length > children.length) parent.lastChild.remove();
+  for (const node of unmatched.values()) node.remove();
+  // Moving a node would remove its focus, so the nodes before it are moved instead.
+  children.forEach((child, index) => {
+    if (child.contains(document.activeElement)) {
+      while (parent.childNodes[index] !== child) parent.childNodes[index].remove();
+    } else if (parent.childNodes[index] !== child) {
+      parent.insertBefore(child, parent.childNodes[index] ?? null);
+    }
+  });
+}
+
+// Updates the existing nodes, so that a refresh keeps the selection, the focus and a click in progress.
+export function setChildren(id, children) {
+  updateChildren(document.getElementById(id), children);
 }
 
 const SEVERITIES = {
-  good: ["up", "running", "live"],
+  good: ["up", "running", "live", "ok"],
   neutral: ["suspended", "suspension", "term_end", "balancing", "keeper_change"],
   info: ["swap"],
-  warning: ["recovering", "starting", "draining", "throttle", "repair"],
+  warning: ["recovering", "starting", "draining", "throttle", "repair", "degraded"],
 };
 
 export function getSeverity(state) {
@@ -44,8 +71,12 @@ export function createFigure(label, value, valueClass = "") {
   return createElement("section", {}, createElement("h3", {}, label), createElement("b", { class: valueClass }, value));
 }
 
-export function createRow(cells) {
-  return createElement("tr", {}, cells.map((cell) => createElement("td", {}, cell)));
+export function createAlert(severity, ...children) {
+  return createElement("p", { class: `alert ${severity}` }, children);
+}
+
+export function createRow(cells, attributes = {}) {
+  return createElement("tr", attributes, cells.map((cell) => createElement("td", {}, cell)));
 }
 
 export function formatNumber(value) {

@@ -1,80 +1,65 @@
-import { createBadge, createElement, createFigure, createRow, getSeverity, setChildren } from "./elements.js";
+import { createAlert, createBadge, createElement, createFigure, setChildren } from "./elements.js";
+import { createTenantLink, showTenantList } from "./tenant_list.js";
 
-// Only one page of tenants is in the document, however many there are.
-const PAGE_ROW_COUNT = 50;
-const ROLE_ORDER = ["proxy", "agent", "keeper", "pageserver", "controller", "blob"];
+const ROLE_ORDER = ["proxy", "agent", "keeper", "pageserver", "controller", "etcd", "blob"];
+const MAX_ALERT_LINK_COUNT = 5;
 
-const searchInput = document.getElementById("search");
-const previousButton = document.getElementById("previous-page");
-const nextButton = document.getElementById("next-page");
-let tenants = [];
-let pageIndex = 0;
-
-function needsAttention(tenant) {
-  return getSeverity(tenant.state) === "bad";
+// Returns one alert per distinct problem. Those that make a tenant unavailable come first.
+function createTenantAlerts(tenants) {
+  const groups = new Map();
+  for (const tenant of tenants) {
+    tenant.problems.forEach((problem, index) => {
+      if (!groups.has(problem)) groups.set(problem, { problem, tenants: [], isFailure: false });
+      groups.get(problem).tenants.push(tenant);
+      groups.get(problem).isFailure ||= index === 0 && tenant.health === "unavailable";
+    });
+  }
+  return [...groups.values()].sort((left, right) => right.isFailure - left.isFailure).map((group) => {
+    const links = group.tenants.slice(0, MAX_ALERT_LINK_COUNT).flatMap((tenant) => [" ", createTenantLink(tenant)]);
+    const omittedCount = group.tenants.length - MAX_ALERT_LINK_COUNT;
+    return createAlert(group.isFailure ? "bad" : "warning", group.problem, ...links,
+      omittedCount > 0 ? ` and ${omittedCount} more` : "");
+  });
 }
 
-function createTenantRow(tenant) {
-  return createRow([
-    createElement("a", { href: `#${encodeURIComponent(tenant.name)}` }, tenant.name),
-    createBadge(tenant.state),
-    tenant.term,
-    createElement("code", {}, tenant.commit_lsn),
-    tenant.primary?.agent,
-    tenant.replicas.length,
-    tenant.keepers.join(", "),
-    tenant.pageservers.join(", "),
-  ]);
-}
-
-function showTenantPage(requestedIndex) {
-  const words = searchInput.value.toLowerCase().split(/\s+/);
-  const matches = tenants.filter((tenant) => words.every((word) => tenant.searchText.includes(word)));
-  const lastIndex = Math.max(Math.ceil(matches.length / PAGE_ROW_COUNT) - 1, 0);
-  pageIndex = Math.min(requestedIndex, lastIndex);
-  const offset = pageIndex * PAGE_ROW_COUNT;
-  const page = matches.slice(offset, offset + PAGE_ROW_COUNT);
-  setChildren("tenant-rows", page.map(createTenantRow));
-  document.getElementById("match-count").textContent =
-    page.length === 0 ? "no match" : `${offset + 1}–${offset + page.length} of ${matches.length}`;
-  previousButton.disabled = pageIndex === 0;
-  nextButton.disabled = pageIndex === lastIndex;
+function createNodeAlerts(nodes) {
+  const failingKeepers = nodes.filter((node) => node.upload_error).slice(0, 1);
+  const downMembers = nodes.filter((node) => node.role === "etcd" && node.state === "down");
+  return [
+    ...failingKeepers.map((node) => createAlert("warning", `${node.id} cannot upload: ${node.upload_error}`)),
+    ...downMembers.map((node) => createAlert("warning", `${node.id} is down or has no quorum`)),
+  ];
 }
 
 function createNodeItem(node) {
   const activeState = node.is_draining && node.state === "up" ? "draining" : node.state;
-  const state = node.error ? "unhealthy" : activeState;
-  return createElement("li", { "data-node": node.id, title: node.error ?? "" },
+  const state = node.error ? "unhealthy" : node.upload_error ? "uploads fail" : activeState;
+  return createElement("li", { "data-node": node.id, title: node.error ?? node.upload_error ?? "" },
     createElement("span", {}, node.id), createElement("code", { class: "muted" }, node.address), createBadge(state));
 }
 
 function createZone(zone, nodes) {
   nodes.sort((left, right) => ROLE_ORDER.indexOf(left.role) - ROLE_ORDER.indexOf(right.role));
-  return createElement("section", {}, createElement("h2", {}, zone), createElement("ul", {}, nodes.map(createNodeItem)));
+  return createElement("section", {}, createElement("h2", {}, zone ?? "Without a zone"),
+    createElement("ul", {}, nodes.map(createNodeItem)));
 }
 
 export function showOverview(overview) {
-  tenants = overview.tenants.sort((left, right) => needsAttention(right) - needsAttention(left));
-  for (const tenant of tenants) {
-    const nodeIds = [tenant.primary?.agent, ...tenant.keepers, ...tenant.pageservers];
-    tenant.searchText = [tenant.name, tenant.state, ...nodeIds].join(" ").toLowerCase();
-  }
-  const { nodes } = overview;
+  const { nodes, tenants } = overview;
   const upCount = nodes.filter((node) => node.state === "up").length;
-  const unavailableCount = tenants.filter(needsAttention).length;
+  const unavailableCount = tenants.filter((tenant) => tenant.health === "unavailable").length;
+  const degradedCount = tenants.filter((tenant) => tenant.health === "degraded").length;
   const countTenants = (state) => tenants.filter((tenant) => tenant.state === state).length.toLocaleString("en");
   setChildren("cluster-figures", [
     createFigure("Nodes up", `${upCount} / ${nodes.length}`, upCount < nodes.length ? "warning" : ""),
     createFigure("Running tenants", countTenants("running")),
     createFigure("Suspended tenants", countTenants("suspended")),
     createFigure("Unavailable tenants", unavailableCount, unavailableCount > 0 ? "bad" : ""),
+    createFigure("Degraded tenants", degradedCount, degradedCount > 0 ? "warning" : ""),
     overview.is_catalog_current ? createFigure("Catalog", "current") : createFigure("Catalog", "cached", "bad"),
   ]);
-  const zones = [...new Set(nodes.map((node) => node.zone))].sort();
+  setChildren("cluster-alerts", [...createTenantAlerts(tenants), ...createNodeAlerts(nodes)]);
+  const zones = [...new Set(nodes.map((node) => node.zone))].sort().sort((left, right) => !left - !right);
   setChildren("zones", zones.map((zone) => createZone(zone, nodes.filter((node) => node.zone === zone))));
-  showTenantPage(pageIndex);
+  showTenantList(tenants);
 }
-
-searchInput.addEventListener("input", () => showTenantPage(0));
-previousButton.addEventListener("click", () => showTenantPage(pageIndex - 1));
-nextButton.addEventListener("click", () => showTenantPage(pageIndex + 1));

@@ -24,7 +24,7 @@ function splitIntoRuns(sampleSeries, key, isLatency) {
   });
 }
 
-// plot.lines maps a sample's key to its label. range has startMs, endMs and the swap events to mark.
+// plot.lines maps a sample's key to its label. range has startMs, endMs and the swaps and outages to mark.
 export function createPlot(plot, sampleSeries, range) {
   const keys = Object.keys(plot.lines);
   const samples = sampleSeries.flat();
@@ -51,6 +51,11 @@ export function createPlot(plot, sampleSeries, range) {
       createSvgElement("text", { x, y: AREA.top - 6, "text-anchor": "middle" }, swap.term),
     ];
   });
+  const outages = range.outages.map((outage) => {
+    const x = Math.max(getX(outage.endMs - outage.seconds * 1000), AREA.left);
+    return createSvgElement("rect",
+      { class: "outage", x, y: AREA.top, width: getX(outage.endMs) - x, height: AREA.bottom - AREA.top });
+  });
   const lines = keys.flatMap((key, index) =>
     splitIntoRuns(sampleSeries, key, plot.isLatency).map((run) => {
       const points = run.map((sample) => `${getX(sample.time_ms).toFixed(1)} ${getY(sample[key]).toFixed(1)}`);
@@ -60,5 +65,5 @@ export function createPlot(plot, sampleSeries, range) {
     createElement("span", { class: `legend series-${index}` }, plot.lines[key]));
   return createElement("section", {}, createElement("h2", {}, plot.title, legend),
     createSvgElement("svg", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": plot.title },
-      axes, markers, lines));
+      outages, axes, markers, lines));
 }

@@ -1,6 +1,6 @@
 import {
-  createBadge, createElement, createFigure, createRow, createSvgElement, formatBytes, formatNumber, formatSeconds,
-  setChildren,
+  createAlert, createBadge, createElement, createFigure, createRow, createSvgElement, formatBytes, formatNumber,
+  formatSeconds, getSeverity, setChildren,
 } from "./elements.js";
 import { createPlot } from "./plot.js";
 
@@ -56,7 +56,10 @@ function showPlots(tenant) {
   const startMs = endMs - (PLOT_WINDOWS_MS.find((windowMs) => windowMs >= historyMs) ?? PLOT_WINDOWS_MS.at(-1));
   const series = tenant.sample_series.map((samples) => samples.filter((sample) => sample.time_ms >= startMs));
   const swaps = tenant.events.filter((event) => event.kind === "swap" && Date.parse(event.time) >= startMs);
-  setChildren("plots", PLOTS.map((plot) => createPlot(plot, series, { startMs, endMs, swaps })));
+  const outages = tenant.events.filter((event) => event.kind === "outage" && Date.parse(event.time) >= startMs)
+    .map((event) => ({ endMs: Date.parse(event.time), seconds: sumSeconds(event.steps) }));
+  if (tenant.outage_seconds) outages.push({ endMs, seconds: tenant.outage_seconds });
+  setChildren("plots", PLOTS.map((plot) => createPlot(plot, series, { startMs, endMs, swaps, outages })));
 }
 
 function sumSeconds(steps) {
@@ -77,14 +80,15 @@ function createPhaseBar(steps, pixelsPerSecond) {
 
 function showEvents(allEvents) {
   const events = allEvents.slice(-MAX_EVENT_COUNT).reverse();
-  const pixelsPerSecond = PHASE_BAR_WIDTH / Math.max(...events.map((event) => sumSeconds(event.steps)));
+  const swaps = events.filter((event) => event.kind !== "outage" && event.steps.length);
+  const pixelsPerSecond = PHASE_BAR_WIDTH / Math.max(...swaps.map((event) => sumSeconds(event.steps)));
   setChildren("event-rows", events.map((event) => createRow([
     createElement("code", {}, event.time.replace("T", " ")),
     createBadge(event.kind),
     event.term,
     event.node,
     createElement("span", { class: "description" }, event.description),
-    event.steps.length ? createPhaseBar(event.steps, pixelsPerSecond) : "",
+    swaps.includes(event) ? createPhaseBar(event.steps, pixelsPerSecond) : "",
   ])));
 }
 
@@ -93,12 +97,17 @@ export function showTenant(tenant) {
     .find((latest) => latest && tenant.time_ms - latest.time_ms < MAX_SAMPLE_AGE_MS);
   setChildren("tenant-figures", [
     createFigure("State", createBadge(tenant.state)),
+    createFigure("Health", createBadge(tenant.health)),
     createFigure("Term", tenant.term),
     createFigure("Primary", tenant.primary?.agent),
     createFigure("Commit LSN", tenant.commit_lsn),
     createFigure("Commits/s", sample && formatNumber(sample.commits)),
     createFigure("Commit p99", sample?.commit_p99 ? formatSeconds(sample.commit_p99) : null),
+    createFigure("Replica lag", tenant.replica_lag_bytes === null ? null : formatBytes(tenant.replica_lag_bytes)),
   ]);
+  const prefix = tenant.outage_seconds ? `unavailable for ${Math.round(tenant.outage_seconds)} s: ` : "";
+  setChildren("tenant-alerts",
+    tenant.problems.length ? [createAlert(getSeverity(tenant.health), prefix + tenant.problems.join("; "))] : []);
   showPositions(tenant.positions);
   showPlots(tenant);
   showEvents(tenant.events);

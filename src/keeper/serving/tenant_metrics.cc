@@ -37,4 +37,18 @@ void collect_tenant_metrics(Keeper& keeper, const catalog::CatalogCache& catalog
   });
 }
 
+proto::LogHealthList list_log_health(Keeper& keeper, TimelineId timeline) {
+  proto::LogHealthList list;
+  keeper.visit_busy_logs([&](const proto::LogState& state, const proto::LogPressure& pressure) {
+    const TimelineId log_timeline(state.timeline());
+    if (timeline != TimelineId() && timeline != log_timeline) return;
+    proto::LogHealth& health = *list.add_logs();
+    *health.mutable_state() = state;
+    health.set_quota_usage(pressure.quota_usage());
+    health.set_upload_error(std::string(keeper.get_upload_error(log_timeline).message()));
+    health.set_replay_lsn(keeper.get_slowest_replay_lsn(log_timeline).value);
+  });
+  return list;
+}
+
 }  // namespace baton::keeper

@@ -2,6 +2,7 @@
 
 #include "catalog/catalog_cache.h"
 #include "keeper/keeper.h"
+#include "protocol/tenant_health.pb.h"
 #include "runtime/metrics.h"
 
 namespace baton::keeper {
@@ -9,5 +10,8 @@ namespace baton::keeper {
 /// Adds the positions and lags of each log that has a writer or WAL to upload. Idle logs have no series.
 void collect_tenant_metrics(Keeper& keeper, const catalog::CatalogCache& catalog,
                             metrics::Snapshot& snapshot);
+
+/// Describes the busy log of `timeline`, or all busy logs if `timeline` is 0.
+proto::LogHealthList list_log_health(Keeper& keeper, TimelineId timeline);
 
 }  // namespace baton::keeper

@@ -83,6 +83,12 @@ void Uploader::run_when_stopped(const Log& log, std::function<void()> action) {
   position->second.stop_actions.push_back(std::move(action));
 }
 
+Status Uploader::get_upload_error(TimelineId timeline) const {
+  const auto entry = backlogs_.find(timeline);
+  if (entry == backlogs_.end() || entry->second.progress_time > entry->second.retry_time) return OkStatus();
+  return entry->second.last_error;
+}
+
 void Uploader::tick() {
   if (!unused_buffers_.empty() && environment_.get_time() >= buffer_expiry_time_) unused_buffers_.pop_back();
   const TimePoint now = environment_.get_time();

@@ -38,6 +38,8 @@ class Uploader {
   void tick();
 
   [[nodiscard]] const Statistics& get_statistics() const { return statistics_; }
+  /// Returns the error of the log's latest upload, unless a peer has uploaded since.
+  [[nodiscard]] Status get_upload_error(TimelineId timeline) const;
 
  private:
   struct Waiter {

@@ -7,7 +7,7 @@ import urllib.parse
 import pytest
 from selenium.webdriver.common.by import By
 
-from support.browser import list_texts, open_browser, save_screenshot
+from support.browser import list_texts, open_browser, save_screenshot, wait_for_text
 from support.load import WriteLoad
 from support.monitoring import get_http_addresses, send_request
 from support.processes import freeze_tree, resume_processes
@@ -46,13 +46,6 @@ def browser():
     with open_browser() as opened_browser:
         yield opened_browser
         opened_browser.get("about:blank")
-
-
-def wait_for_text(browser, selector, pattern):
-    wait_until(
-        lambda: any(re.search(pattern, text, re.DOTALL) for text in list_texts(browser, selector)),
-        f"{pattern} in {selector}",
-    )
 
 
 def test_console_follows_nodes_tenants_and_swaps(new_cluster, browser):

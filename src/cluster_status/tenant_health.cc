@@ -1,0 +1,113 @@
+#include "cluster_status/tenant_health.h"
+
+#include <set>
+
+namespace baton::cluster_status {
+namespace {
+
+struct Problems {
+  /// Each of these makes requests fail.
+  std::vector<std::string> failures;
+  std::vector<std::string> warnings;
+};
+
+/// A node that reports a health error counts as down.
+std::string_view get_node_state(const NodeReports& reports, const std::string& node_id) {
+  const auto status = reports.node_statuses.find(node_id);
+  if (status == reports.node_statuses.end() || !status->second.health_error().empty()) return "down";
+  return status->second.is_recovering() ? "recovering" : "up";
+}
+
+void check_nodes(const proto::TenantRecord& record, const NodeReports& reports, const Json& tenant,
+                 Problems& problems) {
+  const auto are_all_down = [&](const auto& node_ids) {
+    return std::ranges::all_of(node_ids,
+                               [&](const auto& id) { return get_node_state(reports, id) == "down"; });
+  };
+  const std::string state = tenant["state"];
+  if (!reports.has_serving_proxy) problems.failures.emplace_back("no proxy accepts connections");
+  if (std::ranges::any_of(record.shards(),
+                          [&](const auto& shard) { return are_all_down(shard.pageservers()); }))
+    problems.failures.emplace_back("no page server of a shard is up");
+  // A primary keeps serving while its agent is frozen.
+  if (state != "running" && are_all_down(record.agents()))
+    problems.failures.emplace_back("no agent can start a primary");
+  if (state == "no quorum") problems.failures.emplace_back("the keepers have no quorum");
+  if (state == "diverged") problems.failures.emplace_back("the log has diverged");
+  if (state == "no primary" && problems.failures.empty()) problems.failures.emplace_back("no primary runs");
+
+  std::set<std::string> node_ids(record.agents().begin(), record.agents().end());
+  for (const char* role : {"keepers", "pageservers"}) {
+    for (const Json& node_id : tenant[role]) node_ids.insert(node_id.get<std::string>());
+  }
+  for (const std::string& node_id : node_ids) {
+    if (const std::string_view node_state = get_node_state(reports, node_id); node_state != "up")
+      problems.warnings.push_back(fmt::format("{} is {}", node_id, node_state));
+  }
+  const size_t replica_count = tenant["replicas"].size();
+  if (state == "running" && std::cmp_less(replica_count, record.replica_agents_size())) {
+    problems.warnings.push_back(
+        fmt::format("{} of {} replicas are ready", replica_count, record.replica_agents_size()));
+  }
+}
+
+void check_uploads(uint64_t timeline, const NodeReports& reports, size_t keeper_count, Problems& problems) {
+  size_t exhausted_count = 0;
+  bool has_upload_error = false;
+  for (auto [entry, last] = reports.log_health.equal_range(timeline); entry != last; ++entry) {
+    if (entry->second.quota_usage() >= 1) ++exhausted_count;
+    has_upload_error |= !entry->second.upload_error().empty();
+  }
+  // Writes need a quorum of keepers that are below the quota.
+  if (exhausted_count > 0 && reports.log_states.count(timeline) <= exhausted_count + keeper_count / 2)
+    problems.failures.emplace_back("writes are rejected: the log quota is exhausted");
+  if (has_upload_error) problems.warnings.emplace_back("uploads to object storage fail");
+}
+
+const proto::PrimaryLoad* find_primary_load(uint64_t timeline, const NodeReports& reports,
+                                            const Json& tenant) {
+  for (auto [entry, last] = reports.primary_loads.equal_range(timeline); entry != last; ++entry) {
+    if (tenant["term"] == entry->second.term()) return &entry->second;
+  }
+  return nullptr;
+}
+
+void describe_replica_lag(uint64_t timeline, const NodeReports& reports, const proto::PrimaryLoad* load,
+                          Json& tenant, Problems& problems) {
+  std::optional<uint64_t> lag_bytes;
+  bool is_lagging = false;
+  for (auto [entry, last] = reports.log_health.equal_range(timeline); entry != last; ++entry) {
+    const uint64_t replay_lsn = entry->second.replay_lsn();
+    const uint64_t commit_lsn = entry->second.state().commit_lsn();
+    if (replay_lsn == 0) continue;
+    lag_bytes = std::max(lag_bytes.value_or(0), commit_lsn - std::min(commit_lsn, replay_lsn));
+    is_lagging |= load != nullptr && replay_lsn < std::min(commit_lsn, load->earlier_lsn());
+  }
+  tenant["replica_lag_bytes"] = lag_bytes ? Json(*lag_bytes) : Json();
+  if (is_lagging) problems.warnings.emplace_back("a replica lags by more than 5 s");
+}
+
+}  // namespace
+
+void describe_health(const proto::TenantRecord& record, const NodeReports& reports, Json& tenant) {
+  const proto::PrimaryLoad* load = find_primary_load(record.timeline(), reports, tenant);
+  const bool has_load = load != nullptr;
+  tenant["transactions_per_second"] = has_load ? Json(load->transactions_per_second()) : Json();
+  tenant["wal_bytes_per_second"] = has_load ? Json(load->wal_bytes_per_second()) : Json();
+  tenant["commit_p99_seconds"] =
+      has_load && load->commit_p99_seconds() > 0 ? Json(load->commit_p99_seconds()) : Json();
+
+  Problems problems;
+  check_nodes(record, reports, tenant, problems);
+  check_uploads(record.timeline(), reports, tenant["keepers"].size(), problems);
+  describe_replica_lag(record.timeline(), reports, load, tenant, problems);
+  if (problems.failures.empty() && has_load && load->is_throttled())
+    problems.warnings.emplace_back("writes are throttled");
+
+  tenant["health"] = problems.warnings.empty() ? "ok" : "degraded";
+  if (!problems.failures.empty()) tenant["health"] = "unavailable";
+  tenant["problems"] = problems.failures;
+  for (const std::string& warning : problems.warnings) tenant["problems"].push_back(warning);
+}
+
+}  // namespace baton::cluster_status

@@ -1,0 +1,120 @@
+#include "console/tenant_history.h"
+
+#include <set>
+
+namespace baton::console {
+namespace {
+
+using cluster_status::LogSelection;
+using cluster_status::NodeReports;
+
+constexpr Duration kObservationInterval = 1s;
+constexpr std::chrono::microseconds kSampleRetention = 5min;
+/// One observation may have coincided with a swap of a few milliseconds.
+constexpr int kMinOutageObservationCount = 2;
+
+/// Every controller observes, and the first live one records. Unlike the leader, it exists without etcd.
+bool is_first_live_controller(const NodeReports& reports, const std::string& node_id) {
+  return std::ranges::none_of(reports.node_statuses, [&](const auto& entry) {
+    return entry.second.role() == "controller" && entry.first < node_id;
+  });
+}
+
+}  // namespace
+
+Task<> TenantHistory::observe_tenants() {
+  while (true) {
+    co_await sleep_for(kObservationInterval);
+    NodeReports reports = co_await query_nodes(LogSelection::kBusy);
+    // A log can be busy on one keeper and idle on the others, so only the complete lists prove an outage.
+    CausesByTimeline causes = find_unavailable_tenants(reports);
+    if (!causes.empty()) {
+      reports = co_await query_nodes(LogSelection::kAll);
+      causes = find_unavailable_tenants(reports);
+    }
+    update_outages(causes, is_first_live_controller(reports, node_.get_id()));
+    update_samples(reports);
+  }
+}
+
+TenantHistory::SamplesByTerm TenantHistory::get_samples(TimelineId timeline) const {
+  const auto entry = samples_.find(timeline);
+  return entry == samples_.end() ? SamplesByTerm() : entry->second;
+}
+
+std::optional<Duration> TenantHistory::find_outage_duration(TimelineId timeline) const {
+  const auto entry = outages_.find(timeline);
+  if (entry == outages_.end()) return std::nullopt;
+  return Clock::now() - entry->second.start_time;
+}
+
+Task<NodeReports> TenantHistory::query_nodes(LogSelection selection) {
+  NodeReports reports;
+  std::vector<Task<Status>> requests;
+  for (const char* role : {"keeper", "agent", "pageserver", "proxy", "controller"}) {
+    for (const catalog::NodePtr& record : node_.catalog->list_nodes(role))
+      requests.push_back(cluster_status::query_node(&client_, *record, &reports, TimelineId(), selection));
+  }
+  co_await await_all(std::move(requests));
+  co_return reports;
+}
+
+TenantHistory::CausesByTimeline TenantHistory::find_unavailable_tenants(const NodeReports& reports) const {
+  std::set<TimelineId> timelines;
+  for (const auto& entry : reports.log_health) timelines.emplace(entry.first);
+  for (const auto& entry : reports.computes) timelines.emplace(entry.first);
+  for (const auto& entry : outages_) timelines.insert(entry.first);
+  CausesByTimeline causes;
+  for (const TimelineId timeline : timelines) {
+    const catalog::TenantPtr record = node_.catalog->find_tenant(timeline);
+    if (!record || record->state() != proto::TenantRecord::ACTIVE) continue;
+    const cluster_status::Json tenant = cluster_status::describe_tenant(*record, reports);
+    if (tenant["health"] == "unavailable") {
+      causes[timeline] = tenant["problems"].front().get<std::string>();
+    } else if (tenant["state"] == "starting" && outages_.contains(timeline)) {
+      causes[timeline] = "the primary is starting";
+    }
+  }
+  return causes;
+}
+
+void TenantHistory::update_outages(const CausesByTimeline& causes, bool should_record_events) {
+  for (const auto& [timeline, cause] : causes)
+    ++outages_.try_emplace(timeline, Outage{.start_time = Clock::now()}).first->second.cause_counts[cause];
+  std::erase_if(outages_, [&](const auto& entry) {
+    if (causes.contains(entry.first)) return false;
+    if (should_record_events) record_outage(entry.first, entry.second);
+    return true;
+  });
+}
+
+void TenantHistory::record_outage(TimelineId timeline, const Outage& outage) {
+  const auto main_cause =
+      std::ranges::max_element(outage.cause_counts, {}, [](const auto& entry) { return entry.second; });
+  if (main_cause->second < kMinOutageObservationCount && outage.cause_counts.size() == 1) return;
+  const auto seconds = static_cast<float>(to_seconds(Clock::now() - outage.start_time));
+  asio::post(node_.executor, [&node = node_, timeline, seconds, cause = main_cause->first] {
+    const std::string description = fmt::format("unavailable for {:.0f} s: {}", seconds, cause);
+    proto::Event::Step& step = *node.events->record_event(timeline, "outage", description).add_steps();
+    step.set_name("outage");
+    step.set_seconds(seconds);
+  });
+}
+
+void TenantHistory::update_samples(const NodeReports& reports) {
+  for (const auto& [timeline, load] : reports.primary_loads) {
+    auto& samples = samples_[TimelineId(timeline)][load.term()];
+    if (samples.empty() || samples.back().time_us() < load.latest_sample().time_us())
+      samples.push_back(load.latest_sample());
+  }
+  const int64_t min_time_us = get_unix_time_us() - kSampleRetention.count();
+  for (auto& [timeline, samples_by_term] : samples_) {
+    for (auto& [term, samples] : samples_by_term) {
+      while (!samples.empty() && samples.front().time_us() < min_time_us) samples.pop_front();
+    }
+    std::erase_if(samples_by_term, [](const auto& entry) { return entry.second.empty(); });
+  }
+  std::erase_if(samples_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+}  // namespace baton::console

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "cluster_status/node_reports.h"
+#include "node/node.h"
+
+namespace baton::console {
+
+/// Observes the active tenants every second, whether or not a page is open. It keeps their samples, which
+/// thereby outlive an agent, and records an event at the end of each outage. It belongs to the event loop of
+/// `client`.
+class TenantHistory {
+ public:
+  using SamplesByTerm = std::map<uint64_t, std::deque<proto::ComputeActivity::Sample>>;
+
+  TenantHistory(node::Node& node, rpc::Client& client) : node_(node), client_(client) {}
+
+  /// Never returns.
+  Task<> observe_tenants();
+
+  [[nodiscard]] SamplesByTerm get_samples(TimelineId timeline) const;
+  /// Returns how long the current outage has lasted, if there is one.
+  [[nodiscard]] std::optional<Duration> find_outage_duration(TimelineId timeline) const;
+
+ private:
+  struct Outage {
+    TimePoint start_time;
+    /// For each cause, the number of observations in which it was the most severe.
+    std::map<std::string, int> cause_counts;
+  };
+  using CausesByTimeline = std::map<TimelineId, std::string>;
+
+  Task<cluster_status::NodeReports> query_nodes(cluster_status::LogSelection selection);
+  [[nodiscard]] CausesByTimeline find_unavailable_tenants(const cluster_status::NodeReports& reports) const;
+  void update_outages(const CausesByTimeline& causes, bool should_record_events);
+  void record_outage(TimelineId timeline, const Outage& outage);
+  void update_samples(const cluster_status::NodeReports& reports);
+
+  node::Node& node_;
+  rpc::Client& client_;
+  std::map<TimelineId, SamplesByTerm> samples_;
+  std::map<TimelineId, Outage> outages_;
+};
+
+}  // namespace baton::console
