@@ -120,6 +120,6 @@ def pytest_runtest_makereport():
         report.longrepr = f"CI may skip no test, because a fault would then go untested: {report.longrepr}"
     if report.failed:
         for cluster in running_clusters:
-            for path in sorted(cluster.directory.glob("logs/*.log")):
-                lines = cluster.read_log(path.stem).splitlines()[-LOG_TAIL_LINE_COUNT:]
-                report.sections.append((path.name, "\n".join(lines)))
+            for path in sorted(cluster.directory.glob("logs/*.log")) + cluster.list_compute_log_paths():
+                lines = path.read_text(errors="replace").splitlines()[-LOG_TAIL_LINE_COUNT:]
+                report.sections.append((str(path.relative_to(cluster.directory)), "\n".join(lines)))

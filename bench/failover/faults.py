@@ -193,6 +193,7 @@ def print_report(options: argparse.Namespace, fault_times: list[float], writes: 
 
 def print_swap_steps(cluster: LocalCluster, swap_count: int) -> None:
     logs = [path.read_text(errors="replace") for path in Path(cluster.directory).glob("logs/agent-*.log")]
+    logs.append(cluster.run("tenant", "logs", "main"))
     for pattern in (r"starting with (\d+ warm pages)", r"(term \d+) is ready.*steps in ms: (.*)"):
         matches = sorted(match for log in logs for match in re.findall(f"^(.{{23}}).*{pattern}", log, re.MULTILINE))
         for _, *fields in matches[-swap_count:]:

@@ -10,6 +10,7 @@
 #include "agent/process/confinement.h"
 #include "agent/process/control_group.h"
 #include "agent/process/process_reaper.h"
+#include "agent/process/tenant_logs.h"
 #include "common/postgres_runtime.h"
 #include "consensus/swap_policy.h"
 #include "log_client/log_watcher.h"
@@ -34,6 +35,7 @@ struct Context {
   ResourcePool resources;
   StartQueue start_queue;
   log_client::LogWatcher watcher;
+  TenantLogs tenant_logs{node};
   ComputeMonitor monitor{node};
   MachineMonitor machine_monitor{node};
   CapacityCheck capacity_check{node};

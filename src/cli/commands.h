@@ -63,6 +63,7 @@ void add_connection_commands(CLI::App& app, CLI::App& tenant, CommandLine& comma
 void add_export_wal_command(CLI::App& tenant, CommandLine& command_line);
 void add_import_command(CLI::App& tenant, CommandLine& command_line);
 void add_cutover_command(CLI::App& tenant, CommandLine& command_line);
+void add_logs_command(CLI::App& tenant, CommandLine& command_line);
 void add_monitoring_commands(CLI::App& app, CLI::App& tenant, CommandLine& command_line);
 void add_recovery_commands(CLI::App& app, CLI::App& tenant, CommandLine& command_line);
 void add_demo_command(CLI::App& app, CommandLine& command_line);

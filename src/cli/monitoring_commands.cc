@@ -49,6 +49,7 @@ void add_monitoring_commands(CLI::App& app, CLI::App& tenant, CommandLine& comma
       [options](ClusterClient& cluster) { return print_events(cluster, *options); });
   events->add_option("NAME", options->name)->required();
   events->add_flag("--json", options->is_json, "Print JSON, with the phases of each swap");
+  add_logs_command(tenant, command_line);
 
   CLI::App& monitoring = add_group(app, "monitoring", "Print what Prometheus and the console need");
   command_line.add_cluster_command(monitoring, "targets", "Print the nodes for Prometheus's file_sd_configs",

@@ -17,7 +17,16 @@ SECRET = "public-test-fixture-not-a-secret-never-use"
 # No history expires, however old the fixture becomes.
 TENANT_OPTIONS = ["--retention=36500d", "--set=max_prepared_transactions=2"]
 # Each is written again at the next start. The proxies' certificate would expire.
-EXCLUDED_PATHS = ["logs", "run", "up.lock", "proxy.crt", "proxy.key", "data/etcd-1/tls", "data/agent-*/computes"]
+EXCLUDED_PATHS = [
+    "logs",
+    "run",
+    "up.lock",
+    "proxy.crt",
+    "proxy.key",
+    "data/etcd-1/tls",
+    "data/agent-*/computes",
+    "data/agent-*/logs",
+]
 PAGESERVER_OPTIONS = {"pageserver.memtable_size": "1MB", "pageserver.manifest_history_layers": 1}
 SCHEMA = """
 CREATE TABLE parcel (id serial PRIMARY KEY, round int, tags int[], label text);

@@ -131,6 +131,14 @@ class Cluster:
     def read_log(self, node_id):
         return (self.directory / "logs" / f"{node_id}.log").read_text(errors="replace")
 
+    def read_tenant_log(self, name="main"):
+        return self.run("tenant", "logs", name, errors="replace").stdout
+
+    def list_compute_log_paths(self):
+        return sorted(self.directory.glob("data/agent-*/logs/*.log"))
+
     def copy_logs(self, output_directory):
         if (self.directory / "logs").exists():
             shutil.copytree(self.directory / "logs", output_directory)
+            for path in self.list_compute_log_paths():
+                shutil.copy(path, output_directory / f"{path.parents[1].name}-{path.name}")

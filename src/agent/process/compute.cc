@@ -295,7 +295,11 @@ Status Compute::spawn_postmaster(int input_descriptor) {
   ProcessOptions options =
       context_.runtime.make_options("postgres", {"-D", PostgresRuntime::kDataDirectory}, directory_);
   options.input_descriptor = input_descriptor;
-  options.error_descriptor = log_descriptor_;
+  FileDescriptor log_pipe;
+  if (log_descriptor_ < 0) {
+    ASSIGN_OR_RETURN(log_pipe, context_.tenant_logs.open_pipe(TimelineId(spec_.timeline())));
+  }
+  options.error_descriptor = log_pipe.is_open() ? log_pipe.get() : log_descriptor_;
   // An immediate shutdown, unlike SIGKILL, also ends the backends.
   options.parent_death_signal = SIGQUIT;
   const auto handle_exit = [weak_self = weak_from_this()](const std::string& description, bool is_killed) {

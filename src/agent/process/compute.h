@@ -41,7 +41,7 @@ class Compute : public std::enable_shared_from_this<Compute> {
   void prestart_as_spare();
   /// Tells a spare the current routes and, if it has the memory, which pages to keep warm.
   Status update_spare(const std::string& warm_cache_plan);
-  /// Call it before prestart. The default is the agent's own standard error.
+  /// Call it before prestart. The default is the tenant's log.
   void set_log_descriptor(int descriptor) { log_descriptor_ = descriptor; }
   Task<Status> wait_for_start_gate(TimePoint deadline = TimePoint::max());
   /// Whether a prestarted compute is alive and has the parameters that `tenant` calls for.
@@ -105,7 +105,7 @@ class Compute : public std::enable_shared_from_this<Compute> {
   std::string written_configuration_;
   std::string written_spec_;
   uint32_t configuration_version_ = 0;
-  int log_descriptor_ = STDERR_FILENO;
+  int log_descriptor_ = -1;
   asio::local::stream_protocol::socket gate_;
   AsyncCondition gate_reached_;
   bool is_prestarted_ = false;

@@ -378,5 +378,5 @@ def test_replica_whose_wal_was_deleted_is_restarted(new_cluster):
     finally:
         resume_processes(frozen_processes)
     wait_until(lambda: set(tenant.get_replica_pids()) - {replica["pid"], None}, "a new replica")
-    assert "no longer exists" in cluster.read_log(replica["agent"])
+    assert "no longer exists" in cluster.read_tenant_log("orders")
     assert cluster.query("SELECT count(*) FROM item", name="orders", replica=True) == [(100000,)]

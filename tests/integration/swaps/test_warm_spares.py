@@ -78,7 +78,7 @@ def test_warm_pages_follow_the_wal(cluster, replace_primary):
 
     replace_primary(cluster)
 
-    assert int(re.search(r"starting with (\d+) warm pages", read_agent_logs(cluster))[1]) > 1300
+    assert int(re.search(r"starting with (\d+) warm pages", cluster.read_tenant_log())[1]) > 1300
     with cluster.connect(admin=True) as connection:
         warm_pages = connection.execute(READ_BUFFERS).fetchall()
         assert not connection.execute("SELECT FROM pg_buffercache WHERE relfilenode = %s", [dropped_number]).rowcount
