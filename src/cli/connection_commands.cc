@@ -34,6 +34,12 @@ Status run_psql(ClusterClient& cluster, const Options& options,
   ASSIGN_OR_RETURN(const std::string url,
                    make_tenant_url(cluster, tenant, options.url, /*has_password=*/false));
   setenv("PGPASSWORD", (options.url.is_admin ? tenant.admin_password() : tenant.owner_password()).c_str(), 1);
+  // With this option, \c also reaches a database that has the name of another tenant.
+  const char* inherited_options = getenv("PGOPTIONS");
+  setenv(
+      "PGOPTIONS",
+      fmt::format("-c baton.tenant={} {}", tenant.name(), inherited_options ? inherited_options : "").c_str(),
+      1);
   std::vector<std::string> arguments = {get_postgres_bin_directory() / "psql", "--dbname=" + url};
   std::ranges::copy_if(extra_arguments, std::back_inserter(arguments),
                        [](const std::string& argument) { return argument != "--"; });

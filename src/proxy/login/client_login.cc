@@ -35,7 +35,7 @@ Task<StatusOr<ClientLogin::Result>> ClientLogin::log_in(AsyncSocket* client, Sta
 
 Task<StatusOr<Destination>> ClientLogin::try_login(Request* request) {
   SessionIdentity& identity = request->identity;
-  const auto found_tenant = co_await tenants_.resolve_tenant(identity.route.tenant_name, request->deadline);
+  const auto found_tenant = co_await find_tenant(request);
   if (!found_tenant.ok() && !get_sqlstate(found_tenant.status())) co_await sleep_for(kRetryDelay);
   CO_ASSIGN_OR_RETURN(const catalog::TenantPtr tenant, found_tenant);
   const TimelineId timeline(tenant->timeline());
@@ -56,6 +56,36 @@ Task<StatusOr<Destination>> ClientLogin::try_login(Request* request) {
   co_return destination;
 }
 
+Task<StatusOr<catalog::TenantPtr>> ClientLogin::find_tenant(Request* request) {
+  StartupPacket& packet = request->identity.packet;
+  const auto tenant = co_await tenants_.resolve_tenant(packet.tenant, request->deadline);
+  if (get_sqlstate(tenant.status()) != sqlstate::kUnknownDatabase || request->proved_key ||
+      request->proved_password || !PasswordIndex::is_applicable(packet)) {
+    co_return tenant;
+  }
+  const TimePoint start_time = Clock::now();
+  const auto match = co_await password_index_.identify_tenant(request->client, packet.user, tenant.status(),
+                                                              {start_time + options_.startup_timeout});
+  CO_RETURN_IF_ERROR(convert_exchange_error(match.status()));
+  request->identity.route.tenant_name = packet.tenant = match->tenant_name;
+  request->proved_password = match->password;
+  request->deadline += Clock::now() - start_time;
+  co_return co_await tenants_.resolve_tenant(packet.tenant, request->deadline);
+}
+
+Status ClientLogin::convert_exchange_error(const Status& status) const {
+  if (absl::IsDeadlineExceeded(status)) {
+    return make_client_error(
+        sqlstate::kCannotConnectNow,
+        fmt::format("the connection was not established within {} s", to_seconds(options_.startup_timeout)));
+  }
+  if (!status.ok() && !get_sqlstate(status)) {
+    return make_client_error(sqlstate::kProtocolViolation,
+                             fmt::format("authentication did not finish: {}", status));
+  }
+  return status;
+}
+
 Task<Status> ClientLogin::check_password_before_resume(Request* request, catalog::TenantPtr tenant) {
   const PrimaryLocator::Location location = primaries_.locate_primary(*tenant);
   const proto::LoginVerifiers& logins = location.writer.logins();
@@ -73,24 +103,19 @@ Task<Status> ClientLogin::check_password(Request* request, std::string verifier_
   const ScramVerifier verifier = parse_scram_verifier(verifier_text)
                                      .value_or(make_mock_verifier(node_.secret.derive_secret(
                                          fmt::format("mock/{}/{}", packet.tenant, packet.user))));
+  if (request->proved_password) {
+    const bool is_valid = co_await password_index_.matches_verifier(*request->proved_password, verifier);
+    co_return is_valid ? OkStatus() : make_password_error(packet.user);
+  }
   if (request->proved_key)
     co_return request->proved_key == verifier.stored_key ? OkStatus() : make_password_error(packet.user);
 
   const TimePoint start_time = Clock::now();
   const Status status = co_await authenticate_client(request->client, packet.user, verifier,
                                                      {start_time + options_.startup_timeout});
-  if (absl::IsDeadlineExceeded(status)) {
-    co_return make_client_error(
-        sqlstate::kCannotConnectNow,
-        fmt::format("the connection was not established within {} s", to_seconds(options_.startup_timeout)));
-  }
-  if (!status.ok() && !get_sqlstate(status)) {
-    co_return make_client_error(sqlstate::kProtocolViolation,
-                                fmt::format("authentication did not finish: {}", status));
-  }
   if (get_sqlstate(status) == sqlstate::kInvalidPassword)
     spdlog::info("password authentication failed for user {:?} of tenant {}", packet.user, packet.tenant);
-  CO_RETURN_IF_ERROR(status);
+  CO_RETURN_IF_ERROR(convert_exchange_error(status));
   request->proved_key = verifier.stored_key;
   request->deadline += Clock::now() - start_time;
   co_return OkStatus();

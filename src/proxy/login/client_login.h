@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "proxy/login/scram.h"
+#include "proxy/login/password_index.h"
 #include "proxy/options.h"
 #include "proxy/relay/client_connection.h"
 #include "proxy/routing/compute_connector.h"
@@ -29,7 +29,8 @@ class ClientLogin {
         connector_(connector),
         balancer_(balancer),
         partition_monitor_(partition_monitor),
-        tenants_(node) {}
+        tenants_(node),
+        password_index_(node) {}
 
   /// Stops before AuthenticationOk. The compute makes the remaining login checks when it opens the session.
   Task<StatusOr<Result>> log_in(AsyncSocket* client, StartupPacket packet, bool is_replica);
@@ -42,11 +43,16 @@ class ClientLogin {
     TimePoint deadline;
     /// The stored key of the verifier whose password the client has proved.
     std::optional<std::string> proved_key;
+    /// The password that the client has proved, if that password selected the tenant.
+    std::optional<std::string> proved_password;
     std::optional<Lsn> min_replay_lsn;
   };
 
   /// Returns an error with a SQLSTATE if it is final, and any other error to be called again.
   Task<StatusOr<Destination>> try_login(Request* request);
+  Task<StatusOr<catalog::TenantPtr>> find_tenant(Request* request);
+  /// Gives an error of the password exchange a SQLSTATE, because the exchange cannot be repeated.
+  [[nodiscard]] Status convert_exchange_error(const Status& status) const;
   Task<Status> check_password_before_resume(Request* request, catalog::TenantPtr tenant);
   Task<Status> check_password(Request* request, std::string verifier_text);
 
@@ -57,6 +63,7 @@ class ClientLogin {
   const LoopBalancer& balancer_;
   const PartitionMonitor& partition_monitor_;
   TenantResolver tenants_;
+  PasswordIndex password_index_;
 };
 
 }  // namespace baton::proxy

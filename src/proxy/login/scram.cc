@@ -1,7 +1,9 @@
 #include "proxy/login/scram.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <openssl/evp.h>
 
 #include <algorithm>
 
@@ -18,6 +20,8 @@ constexpr uint32_t kAuthenticationSaslFinal = 12;
 constexpr size_t kKeyBytes = 32;
 constexpr size_t kNonceBytes = 18;
 constexpr size_t kSaltBytes = 16;
+/// A tenant chooses the iteration count of its verifiers, and thereby the cost of derive_verifier.
+constexpr int kMaxIterationCount = 100'000;
 
 std::string encode_base64(std::string_view bytes) { return absl::Base64Escape({bytes.data(), bytes.size()}); }
 
@@ -80,8 +84,33 @@ Status make_password_error(std::string_view user) {
                            fmt::format("password authentication failed for user \"{}\"", user));
 }
 
-Task<Status> authenticate_client(AsyncSocket* client, std::string user, ScramVerifier verifier,
-                                 Deadline deadline) {
+StatusOr<ScramVerifier> derive_verifier(std::string_view password, ScramVerifier parameters) {
+  int iteration_count = 0;
+  if (!absl::SimpleAtoi(parameters.iteration_count, &iteration_count) ||
+      iteration_count > kMaxIterationCount) {
+    return make_error(StatusCode::kInvalidArgument, "iteration_count={:?} is not an integer up to {}",
+                      parameters.iteration_count, kMaxIterationCount);
+  }
+  const std::string salt = decode_base64(parameters.salt);
+  std::string salted_password(kKeyBytes, '\0');
+  if (PKCS5_PBKDF2_HMAC(password.data(), static_cast<int>(password.size()),
+                        reinterpret_cast<const unsigned char*>(salt.data()), static_cast<int>(salt.size()),
+                        iteration_count, EVP_sha256(), kKeyBytes,
+                        reinterpret_cast<unsigned char*>(salted_password.data())) != 1) {
+    return make_error(StatusCode::kInternal, "PBKDF2 failed with iteration_count={}", iteration_count);
+  }
+  parameters.stored_key = compute_sha256(compute_hmac_sha256(salted_password, "Client Key"));
+  parameters.server_key = compute_hmac_sha256(salted_password, "Server Key");
+  return parameters;
+}
+
+bool is_valid_proof(const ScramProof& proof, const ScramVerifier& verifier) {
+  const std::string client_key =
+      apply_client_signature(proof.client_proof, verifier.stored_key, proof.transcript);
+  return is_equal_in_constant_time(compute_sha256(client_key), verifier.stored_key);
+}
+
+Task<StatusOr<ScramProof>> receive_proof(AsyncSocket* client, ScramVerifier parameters, Deadline deadline) {
   const std::string binding = client->get_channel_binding();
   std::string mechanisms;
   if (!binding.empty()) append_string(mechanisms, kBoundMechanism);
@@ -109,7 +138,7 @@ Task<Status> authenticate_client(AsyncSocket* client, std::string user, ScramVer
   const std::string nonce =
       find_attribute(client_first_bare, 'r') + encode_base64(generate_random_bytes(kNonceBytes));
   const std::string server_first =
-      fmt::format("r={},s={},i={}", nonce, verifier.salt, verifier.iteration_count);
+      fmt::format("r={},s={},i={}", nonce, parameters.salt, parameters.iteration_count);
   CO_ASSIGN_OR_RETURN(
       const std::string client_final,
       co_await exchange_with_client(client, kAuthenticationSaslContinue, server_first, deadline));
@@ -124,13 +153,22 @@ Task<Status> authenticate_client(AsyncSocket* client, std::string user, ScramVer
 
   const std::string transcript = fmt::format("{},{},{}", client_first_bare, server_first,
                                              client_final.substr(0, client_final.rfind(",p=")));
-  const std::string client_key = apply_client_signature(proof, verifier.stored_key, transcript);
-  if (!is_equal_in_constant_time(compute_sha256(client_key), verifier.stored_key)) {
-    co_return make_password_error(user);
-  }
-  const std::string server_final = "v=" + encode_base64(compute_hmac_sha256(verifier.server_key, transcript));
+  co_return ScramProof{proof, transcript};
+}
+
+Task<Status> send_server_signature(AsyncSocket* client, ScramProof proof, ScramVerifier verifier,
+                                   Deadline deadline) {
+  const std::string server_final =
+      "v=" + encode_base64(compute_hmac_sha256(verifier.server_key, proof.transcript));
   co_return co_await client->write_bytes(encode_authentication(kAuthenticationSaslFinal, server_final),
                                          deadline);
+}
+
+Task<Status> authenticate_client(AsyncSocket* client, std::string user, ScramVerifier verifier,
+                                 Deadline deadline) {
+  CO_ASSIGN_OR_RETURN(ScramProof proof, co_await receive_proof(client, verifier, deadline));
+  if (!is_valid_proof(proof, verifier)) co_return make_password_error(user);
+  co_return co_await send_server_signature(client, std::move(proof), std::move(verifier), deadline);
 }
 
 }  // namespace baton::proxy

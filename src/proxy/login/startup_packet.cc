@@ -90,7 +90,8 @@ StatusOr<StartupPacket> parse_session_packet(uint32_t version, std::string_view 
                              fmt::format("role \"{}\" cannot connect through a proxy", kAgentRole));
   }
   if (packet.database.empty()) packet.database = packet.user;
-  if (packet.tenant.empty()) packet.tenant = packet.database;
+  packet.has_tenant_option = !packet.tenant.empty();
+  if (!packet.has_tenant_option) packet.tenant = packet.database;
   if (version != kProtocolVersion || !extension_names.empty()) {
     const std::string extension_count = encode_uint32(std::ranges::count(extension_names, '\0'));
     packet.negotiation_reply =

@@ -25,6 +25,7 @@ struct StartupPacket {
   std::string database;
   /// The value of baton.tenant, otherwise the database name.
   std::string tenant;
+  bool has_tenant_option = false;
   /// What the compute receives: everything except the parameters that only a proxy may set or read.
   Parameters parameters;
   /// The NegotiateProtocolVersion message for a client that asked for more than protocol 3.0, or empty.
