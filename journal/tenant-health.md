@@ -22,6 +22,13 @@ the only event said "ready after 197 ms", and the plots were empty, because agen
 
 The rejected options were not built, and the cost of the observation was not measured.
 
+## Commit latency
+
+A screenshot showed a commit p99 of 0.1 ms on a busy machine. Since pooled backends stopped waiting for the quorum, the
+histogram had covered only the local part of a commit. One unflushed commit at a time is now timed until the proposer
+publishes its flush, and the commits in between are counted with its latency. Counts stay exact. The latency errs on the high
+side, because the timed commit is the oldest of its group. Each commit costs one shared atomic increment, which was not benchmarked.
+
 ## Limits
 
 An outage's duration has a resolution of one second, and a controller that restarts forgets the outage in progress.

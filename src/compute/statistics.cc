@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "common/latency_buckets.h"
+#include "compute/log/reply_dependency.h"
 #include "compute/shared_memory.h"
 #include "compute/spec.h"
 #include "protocol/monitoring.pb.h"
@@ -28,10 +29,10 @@ using Counter = std::atomic<uint64_t>;
 constexpr size_t kStripeCount = 64;
 
 struct Histogram {
-  void observe(Duration duration) {
-    ++counts[std::ranges::lower_bound(kLatencyBucketBounds, to_seconds(duration)) -
-             kLatencyBucketBounds.begin()];
-    sum_ns += duration / 1ns;
+  void observe(Duration duration, uint64_t count = 1) {
+    counts[std::ranges::lower_bound(kLatencyBucketBounds, to_seconds(duration)) -
+           kLatencyBucketBounds.begin()] += count;
+    sum_ns += count * (duration / 1ns);
   }
 
   void add_to(proto::LatencyHistogram& total) const {
@@ -53,7 +54,18 @@ struct alignas(PG_CACHE_LINE_SIZE) Stripe {
   Histogram page_wait;
 };
 
+/// A pooled backend does not wait for its commit's flush. One such commit at a time is timed until its flush,
+/// and the commits that follow meanwhile are counted with the same latency.
+struct alignas(PG_CACHE_LINE_SIZE) UnflushedCommits {
+  /// The backend that raises this from 0 sets the other fields.
+  Counter count;
+  /// 0 until `start_time` is valid.
+  Counter lsn;
+  TimePoint start_time;
+};
+
 struct SharedStatistics {
+  UnflushedCommits unflushed_commits;
   std::array<Stripe, kStripeCount> stripes;
   Counter throttled_check_count;
   Counter rejected_check_count;
@@ -69,6 +81,18 @@ int64_t counted_buffer_misses = 0;
 
 Stripe& get_stripe() { return shared->stripes[static_cast<size_t>(MyProcNumber) % kStripeCount]; }
 
+void record_commit(TimePoint start_time) {
+  UnflushedCommits& commits = shared->unflushed_commits;
+  if (get_own_commit_lsn() <= get_quorum_flush_lsn()) {
+    get_stripe().commit_latency.observe(Clock::now() - start_time);
+  } else if (commits.count++ == 0) {
+    commits.start_time = start_time;
+    commits.lsn = get_own_commit_lsn().value;
+    // The flush may have ended before the proposer could see `lsn`.
+    record_quorum_flush(get_quorum_flush_lsn());
+  }
+}
+
 void count_transaction(XactEvent event, void* /*argument*/) {
   static const bool is_client = MyProcPort != nullptr && MyProcPort->user_name != kAgentRole;
   if (!is_client) return;
@@ -77,7 +101,7 @@ void count_transaction(XactEvent event, void* /*argument*/) {
   } else if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT) {
     Stripe& stripe = get_stripe();
     const std::optional<TimePoint> start_time = std::exchange(commit_start_time, std::nullopt);
-    if (start_time && event == XACT_EVENT_COMMIT) stripe.commit_latency.observe(Clock::now() - *start_time);
+    if (start_time && event == XACT_EVENT_COMMIT) record_commit(*start_time);
     ++stripe.transaction_count;
     const BufferUsage& usage = pgBufferUsage;
     stripe.buffer_hit_count +=
@@ -109,6 +133,14 @@ std::string serialize_statistics() {
   total.set_ingest_lag_bytes(shared->ingest_lag_bytes);
   total.set_quota_usage(shared->quota_usage);
   return total.SerializeAsString();
+}
+
+void record_quorum_flush(Lsn commit_lsn) {
+  UnflushedCommits& commits = shared->unflushed_commits;
+  uint64_t lsn = commits.lsn;
+  if (lsn == 0 || lsn > commit_lsn.value || !commits.lsn.compare_exchange_strong(lsn, 0)) return;
+  const Duration latency = Clock::now() - commits.start_time;
+  get_stripe().commit_latency.observe(latency, commits.count.exchange(0));
 }
 
 void record_page_wait(Duration duration) { get_stripe().page_wait.observe(duration); }

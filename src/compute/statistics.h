@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string>
 
+#include "common/ids.h"
 #include "common/units.h"
 
 // Counters in shared memory, which the agent reads through its control session.
@@ -15,6 +16,8 @@ void init_statistics();
 /// Returns a ComputeStatistics message.
 std::string serialize_statistics();
 
+/// Ends the latency measurement of commits whose replies wait for the WAL below `commit_lsn`.
+void record_quorum_flush(Lsn commit_lsn);
 void record_page_wait(Duration duration);
 /// Only the proposer calls it, for each check that finds writers throttled or rejected.
 void record_write_limit(bool is_rejecting, uint64_t ingest_lag_bytes, float quota_usage);

@@ -6,6 +6,7 @@
 #include "compute/log/lsn_wait_queue.h"
 #include "compute/shared_memory.h"
 #include "compute/spec.h"
+#include "compute/statistics.h"
 
 #include "compute/postgres_api.h"
 
@@ -91,6 +92,7 @@ void publish_commit_lsn(Lsn lsn) {
   XLogSetFlushResult(lsn.value);
   state->commits.advance(lsn);
   if (max_wal_senders > 0) WalSndWakeup(/*physical=*/false, /*logical=*/true);
+  record_quorum_flush(lsn);
 }
 
 }  // namespace baton::compute

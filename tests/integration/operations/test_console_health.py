@@ -1,6 +1,7 @@
 """`status` and the console report failures. The browser connects over HTTPS with the monitoring token."""
 
 import re
+import threading
 import time
 
 import psycopg
@@ -11,6 +12,7 @@ from selenium.webdriver.common.by import By
 from support.browser import list_texts, open_browser, save_screenshot, wait_for_text
 from support.load import WriteLoad
 from support.monitoring import get_http_addresses, wait_for_event
+from support.processes import freeze_tree, resume_processes
 from support.waiting import wait_until
 
 OUTAGE_SECONDS = 6
@@ -97,6 +99,17 @@ def test_lag_of_a_paused_replica_is_shown(cluster, browser):
         assert tenant["replica_lag_bytes"] > 1 << 20 and tenant["problems"] == ["a replica lags by more than 5 s"]
         open_tenant_page(browser, "replicated")
         wait_for_text(browser, "#tenant-figures section", r"Replica lag\s+[\d.]+ MB")
+
+
+def test_commit_p99_includes_the_wait_for_the_quorum(cluster):
+    with cluster.connect() as connection:
+        connection.execute("CREATE TABLE parcel (id int); INSERT INTO parcel VALUES (1)")
+        connection.execute("INSERT INTO parcel VALUES (2)")
+        wait_until(lambda: cluster.get_tenant()["transactions_per_second"] is not None, "the first sample")
+        processes = [process for keeper in cluster.list_nodes("keeper") for process in freeze_tree(keeper["pid"])]
+        threading.Timer(0.5, resume_processes, [processes]).start()
+        connection.execute("INSERT INTO parcel VALUES (3)")
+    wait_until(lambda: (cluster.get_tenant()["commit_p99_seconds"] or 0) > 0.2, "a p99 above 0.2 s", timeout=10)
 
 
 def test_list_sorts_by_traffic_and_keeps_links_across_refreshes(cluster, browser):
