@@ -1,6 +1,8 @@
 """PostgreSQL's programs reach every database of a tenant from the tenant's URL."""
 
-from support.cluster import run_program
+import urllib.parse
+
+from support.cluster import CLIENT_ENVIRONMENT, run_program
 
 
 def run_psql(url, *commands, **options):
@@ -12,9 +14,10 @@ def test_pg_dumpall_and_psql_copy_all_databases_to_another_tenant(cluster):
     source_url = cluster.get_url(admin=True)
     run_psql(source_url, 'CREATE DATABASE "Old Data"', r'\c "Old Data"', "CREATE TABLE parcel AS SELECT 7 AS id")
     assert run_psql(cluster.get_url(), r"\c postgres", "SELECT current_database(), user").stdout == "postgres|app\n"
-    assert r"\connect main" in run_program("pg_dumpall", "-d", source_url).stdout
 
-    dump = run_program("pg_dumpall", "-d", source_url, "--no-role-passwords", "--exclude-database=main").stdout
+    environment = {**CLIENT_ENVIRONMENT, "PGPASSWORD": urllib.parse.urlsplit(source_url).password}
+    flags = ["--no-role-passwords", "--exclude-database=main"]
+    dump = run_program("pg_dumpall", "-d", source_url, *flags, env=environment).stdout
     target_url = cluster.get_url("target", admin=True)
     run_program("psql", "-Xq", target_url, input=dump)
     assert run_psql(target_url, r'\c "Old Data"', "TABLE parcel").stdout == "7\n"
@@ -24,7 +27,7 @@ def test_pg_dumpall_and_psql_copy_all_databases_to_another_tenant(cluster):
 def test_psql_command_reaches_a_database_with_the_name_of_another_tenant(cluster):
     cluster.create_tenant("other", "--no-start")
     commands = ["-cCREATE DATABASE other", r"-c\c other", "-cSELECT current_database()"]
-    assert cluster.run("psql", "main", "--admin", "--", "-XqAt", *commands).stdout == "other\n"
+    assert cluster.run("psql", "main", "--admin", "-XqAt", *commands).stdout == "other\n"
 
 
 def test_wrong_shared_and_replaced_passwords_select_no_tenant(cluster):

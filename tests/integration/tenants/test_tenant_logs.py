@@ -28,7 +28,7 @@ def test_log_spans_agents_and_restarts_and_omits_other_tenants(cluster):
         assert f"lines from {agent_id} are missing" in cluster.run("tenant", "logs", "main").stderr
         cluster.start_node(agent_id)
         cluster.wait_until_up(agent_id)
-    assert re.findall(r"marker-(\w+)", cluster.read_tenant_log()) == ["0", "1", "2"]
+    assert re.findall(r"LOG:  marker-(\w+)", cluster.read_tenant_log()) == ["0", "1", "2"]
     assert len(cluster.run("tenant", "logs", "main", "--tail=2").stdout.splitlines()) == 2
     assert "does not exist" in cluster.run("tenant", "logs", "missing", check=False).stderr
 
