@@ -123,6 +123,7 @@ def test_secrets_are_private_and_appear_in_no_output(tenants):
     secrets += [read_proxy_token(tenants.get_tenant("main")["primary"])]
     commands = (["status"], ["status", "--json"], ["tenant", "list"], ["tenant", "list", "--json"])
     outputs = {str(command): tenants.run(*command).stdout for command in commands}
+    outputs["tenant log"] = tenants.read_tenant_log()
     for node in tenants.get_status()["nodes"]:
         outputs[node["id"]] = tenants.read_log(node["id"])
         for process in list_process_tree(node["pid"]):
