@@ -46,6 +46,8 @@ def is_expected_error(request, history, transactions):
         return request.kind not in ("read", "audit") and get_overlap(request, quota_faults) > 0
     if request.kind == "reuse_token" and request.error in ("23505", "55000"):
         return True
+    if request.error == "55006":  # The consumer's previous connection still has the slot.
+        return request.kind in ("decode", "advance_slot")
     if request.error == "58030":
         faults = [f for f in history.faults if may_lack_pages(request, f) or f.stalls_replicas and request.is_replica]
         return get_overlap(request, faults) > 0

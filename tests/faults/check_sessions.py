@@ -8,6 +8,7 @@ from faults.check_liveness import RECOVERY_LIMIT_SECONDS, WAIT_LIMIT_SECONDS, ge
 from faults.history import UNKNOWN_OUTCOME_ERRORS, Violation, group_by_session
 
 DISCONNECT_ERRORS = {"57P01", "57P03", *UNKNOWN_OUTCOME_ERRORS}
+MIN_WAIT_SECONDS = WAIT_LIMIT_SECONDS - 0.01  # The proxy measures the limit with another clock than its client.
 
 
 def apply_state_change(allowed_values, request, transactions):
@@ -77,7 +78,7 @@ def list_disconnecting_faults(history, proxy):
 def check_new_connections(history, transactions):
     """A proxy that has been healthy for 10 s holds a new connection until the wait limit, instead of refusing it."""
     for request in history.requests:
-        if request.kind == "connect" and request.error and request.end - request.start < WAIT_LIMIT_SECONDS:
+        if request.kind == "connect" and request.error and request.end - request.start < MIN_WAIT_SECONDS:
             interval = dataclasses.replace(request, start=request.start - RECOVERY_LIMIT_SECONDS)
             is_terminated = "administrator command" in (request.message or "")  # By a client of the workload.
             if not is_terminated and not get_overlap(interval, list_disconnecting_faults(history, request.proxy)):

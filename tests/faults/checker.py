@@ -7,7 +7,7 @@ import multiprocessing
 import os
 from concurrent.futures import ProcessPoolExecutor
 
-from faults import check_commands, check_content, check_liveness, check_order, check_partitions, check_sessions
+from faults import check_commands, check_content, check_liveness, check_order, check_partitions, check_sessions, slot
 from faults.history import Violation, get_tenant, list_history_names, read_faults, read_history
 from faults.transactions import index_transactions
 
@@ -36,6 +36,7 @@ CHECKS = [
     check_liveness.check_coverage,
     check_commands.check_status_durations,
     check_commands.check_branches,
+    slot.check_slot,
 ]
 PRINTED_VIOLATIONS_PER_RULE = 3
 

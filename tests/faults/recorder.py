@@ -18,6 +18,7 @@ from faults.clients import BulkClient, IdleClient, LoadClient, MixedClient, Prob
 from faults.history import RecordWriter, Request, read_requests
 from faults.session import KEEPALIVE_OPTIONS
 from faults.session_clients import ObserverClient, PinnedClient, PortableClient
+from faults.slot import SlotClient, create_slot, record_remaining_changes
 
 FINAL_READ_TIMEOUT_SECONDS = 120
 TOKENS_PER_STATEMENT = 100
@@ -35,6 +36,7 @@ class Target:
     url: str
     replica_url: str = None
     is_intermittent: bool = False
+    has_slot: bool = False  # Set by create_schema.
     partition: int = 0  # Above 0, a load partition: only LoadClients use it.
     write_rate: float = 0  # Of a load partition, per second.
 
@@ -80,6 +82,8 @@ def list_placements(target, seed):
         return [(LoadClient, proxy) for proxy in split_url(target.url)] * LOAD_CLIENTS_PER_PROXY
     placements = [(client_type, proxy) for client_type in CLIENT_TYPES for proxy in split_url(target.url)]
     placements.append((BulkClient, random.Random(f"{seed}-{target.get_tenant()}").choice(split_url(target.url))))
+    if target.has_slot:
+        placements.append((SlotClient, placements[-1][1]))
     if target.replica_url:
         placements += [(ReplicaClient, proxy) for proxy in split_url(target.replica_url)]
     return placements
@@ -109,6 +113,7 @@ def run_clients(target, directory, process_index, seed, think_seconds, stop_conn
 def create_schema(target):
     with psycopg.connect(target.url, autocommit=True) as connection:
         connection.execute(schema.format_creation(target.get_schema_name()))
+        target.has_slot = not target.partition and create_slot(connection)
 
 
 @contextlib.contextmanager
@@ -184,6 +189,8 @@ def read_final_state(target, requests, writer):
         request = Request("read", "final", time.monotonic(), keys=[schema.BULK_KEY])
         request.rows, request.end = connection.execute("SELECT read_bulk()").fetchone()[0], time.monotonic()
         writer.append(request)
+        if target.has_slot:
+            record_remaining_changes(connection, writer)
         statuses = "SELECT xid, pg_xact_status(xid::text::xid8) FROM unnest(%s::bigint[]) xid"
         return {
             "entries": connection.execute(schema.SELECT_ENTRIES).fetchall(),

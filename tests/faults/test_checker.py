@@ -551,3 +551,21 @@ def test_load_partitions_share_terms_and_transaction_ids(fields, rules):
     second = Request("write", "b", 3, 4, **{"term": 2, "xid": 2, "postmaster": "first", **fields})
     digests = [make_digest(History("main", [request], [], {})) for request in (first, second)]
     assert {violation.rule for violation in check_digests(digests)} == rules
+
+
+@pytest.mark.parametrize(
+    "tokens, rules",
+    [
+        ("ab", set()),
+        ("aabab", set()),
+        ("a", {"slot.lost_change"}),
+        ("ba", {"slot.lost_change"}),
+        ("abc", {"slot.uncommitted_change"}),
+    ],
+)
+def test_slot_delivers_exactly_the_committed_changes_in_order(history, tokens, rules):
+    history.write(2.5, "c", {0: 3, 1: 3}, is_applied=False, error="08007")
+    changes = [entry[:3] for entry in history.entries if entry[0] == 9]
+    changes += [[key, "abc".index(token) + 1, token] for token in tokens for key in (0, 1)]
+    history.add("decode", 3, value=["0/1", changes])
+    assert history.get_rules() == rules

@@ -24,7 +24,7 @@ from support.waiting import wait_until
 
 TENANTS = {
     "small": ["--replicas=2", "--retention=10s", "--set=shared_buffers=2MB"],
-    "sharded": ["--replicas=1", "--shards=2", "--retention=2min"],
+    "sharded": ["--replicas=1", "--shards=2", "--retention=2min", "--set=wal_level=logical"],
     "aged": ["--replicas=1", "--set=shared_buffers=16MB"],
     "intermittent": ["--suspend-after=1s", "--set=shared_buffers=4MB"],
     "busy": ["--replicas=1", "--retention=1min", "--set=shared_buffers=128MB"],
@@ -119,14 +119,17 @@ def wait_for_nodes(site):
     wait_for_command(lambda: len(site.list_up_nodes()) == sum(map(len, site.hosts.values())), "all nodes to be up")
 
 
-def connect_to_aged_tenant(site):
-    return psycopg.connect(site.run_command("tenant", "url", "aged", "--admin").strip(), autocommit=True)
+def connect_as_superuser(site, tenant):
+    return psycopg.connect(site.run_command("tenant", "url", tenant, "--admin").strip(), autocommit=True)
 
 
 def create_tenant(site, name):
     site.run_command("tenant", "create", name, "--set=max_prepared_transactions=100", *TENANTS[name])
+    if "--set=wal_level=logical" in TENANTS[name]:
+        with connect_as_superuser(site, name) as connection:
+            connection.execute("ALTER ROLE app REPLICATION")
     if name == "aged":
-        with connect_to_aged_tenant(site) as connection:
+        with connect_as_superuser(site, name) as connection:
             connection.execute(AGE_TENANT)
             insert_wal_record(connection, CLOG_ZEROPAGE, "q", AGED_XID // XIDS_PER_PAGE)
         site.run_command("tenant", "swap", name)
@@ -139,7 +142,7 @@ def check_repair(site, probe):
     with probe.record_event("final_repair", None) as event:
         try:
             wait_for_nodes(site)
-            with connect_to_aged_tenant(site) as connection:
+            with connect_as_superuser(site, "aged") as connection:
                 totals = connection.execute("SELECT count(*), sum(value), txid_current() FROM locked").fetchone()
             assert (
                 totals[0] == totals[1] == AGED_ROW_COUNT and totals[2] > AGED_XID * 0.99

@@ -1,0 +1,86 @@
+# Checking the promises from outside
+
+The request path, recovery and the start of a compute were all rebuilt after [the last check](history-checker.md). This
+list was made again from the README, `docs/` and the design, by a reader who had not seen `src/` or `postgres/`.
+
+## The promises
+
+| Promise | Rule |
+| --- | --- |
+| An acknowledged commit survives a keeper minority plus every compute and page server, also with `synchronous_commit=off`, after a cancel, as `PREPARE`, or without other WAL | `P1.lost_commit`, `P1.content` |
+| A keeper with an empty, older or damaged disk loses nothing | The same, under those faults |
+| A term has one compute | `P2.two_computes` |
+| After a reply, `status` or `tenant swap` has shown a term, no earlier one answers, and its later writes never appear | `P2.stale_term`, `P2.fenced_write` |
+| Reads on the primary are linearizable, also through errors, `COPY`, pipelines and open transactions | `P3.stale_read` |
+| No reply shows a commit that can be lost, even by an absent row, an error or a notification | `P3.uncommitted_read`, `P3.uncommitted_observation` |
+| Reads return whole transactions and intact rows, and a snapshot is stable | `P3.partial_transaction`, `P3.corrupt_row`, `P3.snapshot_changed` |
+| A replica session never goes backward, nor does a new replica connection or a carried position | `P3.session_backward`, `P3.reconnect_backward` |
+| Writes resume within 10 s, without the control plane, at any size, age, delay or page server lag | `P4.unavailable` |
+| Without a majority nothing succeeds, and clients get an error within the wait limit | `P4.no_quorum`, `P4.hang` |
+| New connections are held during a swap, and resume a suspended tenant | `P4.refused_connection` |
+| No node exits by itself, and every node returns | `P4.not_repaired` |
+| Every error but `08007` and a lost connection means no effect; a repeated request is applied once | `P5.failed_write_applied`, `P5.applied_twice`, `P5.transaction_in_two_terms` |
+| `pg_xact_status` and `baton.get_outcome` are true and final; ids and tokens are not reused | `P5.wrong_outcome`, `P5.reused_xid`, `P5.reused_token` |
+| A sequence value never recurs | `sequence.reused_value` |
+| A pooled session behaves as a dedicated one, and survives swaps unless it holds state that cannot move | `session.*` |
+| Only documented errors occur; reads continue at the log quota | `errors.undocumented` |
+| A branch has exactly the commits before its point | `branch.*` |
+| A logical slot loses no change, keeps commit order, and sends nothing that can be lost | `slot.*` |
+| `status` answers within 3 s | `status.slow` |
+
+No rule covers the security page, import, subscriptions, in-place restore, disaster recovery, unlogged tables, roles and random seeds of
+pooled sessions, or the bound on a keeper's disk. They have integration tests only.
+
+## Where the rules were looser than the documents
+
+| Before | Now |
+| --- | --- |
+| Any new fault restarted P4's 10 s, so overlapping faults could hide an outage of any length | Only a fault that can stop a compute, or the end of an outage, restarts it |
+| A refused connection was accepted at any time and for any reason | `P4.refused_connection` |
+| A fault of one proxy excused disconnects at all proxies | On separate machines it excuses only its own |
+| `57014` was always accepted, so a cancel could reach another session of the same backend | `session.foreign_cancel` |
+| `25P02` and `25P03` were accepted outside transaction blocks | They are not |
+| A frozen or partitioned agent excused `58030` on any primary | It does so only on replicas |
+| An observer could still see a deleted row, or an id in progress, after the commit's acknowledgement | `P3.stale_read` |
+| A session's process id could change | `session.wrong_state` |
+
+Three allowances remain wider than the documents. With four keepers, any two that are down count as an outage of every
+tenant, although a tenant may have only one of them. A read outside a transaction block may get `40001`, because the client
+cannot see whether a part of the result had arrived. `P4.hang` allows 2 s beyond the wait limit, but applies to running
+statements too.
+
+`P4.refused_connection` first reported a `57P03` that came after 9.997 s by the client's clock. It now allows 10 ms.
+
+## Thousands of writes a second
+
+Thirty minutes at that rate are seven million requests of one tenant, too many for one Python process. Linearizability
+holds per register, so the load goes to 16 schemas that share no register, and each is checked in a process of its own.
+Terms, postmasters and transaction ids are then compared across them. A checker in C++ would have duplicated every rule,
+and an unrecorded background load would have left most commits unchecked; neither was built.
+
+The scripts of the earlier runs were not kept, because they depended on the machines' provider. Now the machines inject
+process and disk faults themselves, and detect all others from the datagrams that they exchange. The two sources are
+independent, so faults overlap in ways that no schedule lists. The first run misdated one machine's faults by 30 s: an
+earlier run had been killed during a clock shift. The recorder now refuses clocks that differ.
+
+## The upgrade from 0.1.0
+
+Three machines' worth of nodes shared one installation each, whose files were replaced in place as the package does.
+
+| Order | Result |
+| --- | --- |
+| Draining each proxy first, as the manual said | The drain did not return: a 0.1.0 proxy waits for its clients to leave |
+| By role: keepers, page servers, controllers, agents, proxies | Nothing lost, but 6,961 errors and 38 s without writes. Old computes loaded the new `plpgsql.so` |
+| By machine: install, then restart the agent first | Passed, with a longest write gap of 1.1 s. It has the same window, only shorter |
+| By machine: stop the agent and page server, install, restart | Passed with 13,289 commits, a crash and a swap after each machine, and a longest gap of 0.7 s |
+
+The manual now gives the last order.
+
+## Runs on separate machines
+
+Eleven virtual machines of 3 to 8 cores, a few milliseconds apart, with default settings and TLS.
+
+| Commit | Minutes | Commits | Longest write gap | Violations |
+| --- | --- | --- | --- | --- |
+| 9b1d0c5 | 3 | 725,000 | 4.0 s | A planned swap ended 37 sessions whose backends were waiting for pages. One autocommit statement got `40001` |
+| 92dfa19 | 5 | 942,000 | 3.9 s | A full agent disk ended 21 sessions with `08007` instead of `57P01` |
