@@ -60,7 +60,8 @@ days apart.
 
 ## Results
 
-Seconds from a crash to the first write, on one machine that ran other work. The rows with a delay are from `bench/first-write`.
+Seconds from a crash to the first write, on one machine that ran other work. The rows with a delay are from `bench/first-write`,
+which is now `./baton bench failover.first_write`.
 
 | Tenant | Network | Before | After |
 | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 The request path, recovery and the start of a compute were all rebuilt after [the last check](history-checker.md). This
-list was made again from the README, `docs/` and the design, by a reader who had not seen `src/` or `postgres/`.
+list was made again from the README, `docs/` and the design, by a model that had not seen `src/` or `postgres/`.
 
 ## The promises
 
