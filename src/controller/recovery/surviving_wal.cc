@@ -40,6 +40,13 @@ class WalSearch {
     co_return std::move(result_);
   }
 
+  Task<StatusOr<SurvivingWal>> run_on_keepers(Lsn committed_lsn) {
+    result_.committed_lsn = committed_lsn;
+    co_await read_keeper_states();
+    CO_RETURN_IF_ERROR(co_await fetch_tail());
+    co_return std::move(result_);
+  }
+
  private:
   void add_source(const std::string& name, uint64_t lsn, const std::string& remark) {
     proto::TenantRecovery::Source& source = result_.sources.emplace_back();
@@ -198,6 +205,26 @@ Task<StatusOr<SurvivingWal>> find_surviving_wal(Cluster* cluster, proto::TenantR
   CO_RETURN_IF_ERROR(co_await check_quorum_is_lost(cluster, tenant));
   WalSearch search(*cluster, tenant);
   co_return co_await search.run();
+}
+
+Task<StatusOr<SurvivingWal>> fence_writer(Cluster* cluster, proto::TenantRecord tenant) {
+  CO_ASSIGN_OR_RETURN(const auto states, co_await log_client::read_quorum_states(
+                                             cluster->node.client.get(), TimelineId(tenant.timeline()),
+                                             tenant.keepers(), kRequestTimeout));
+  proto::SetConfigurationRequest request;
+  request.set_timeline(tenant.timeline());
+  *request.mutable_configuration() = *tenant.mutable_keepers() = states.front().configuration();
+  request.set_minimum_term(std::ranges::max(states, {}, &proto::LogState::term).term() + 1);
+  consensus::QuorumView view(tenant.keepers());
+  for (const auto& state : co_await cluster->call_live_nodes<proto::LogState>(
+           list_ids(consensus::list_keepers(tenant.keepers())), request, kRequestTimeout)) {
+    if (state.ok()) view.update_state(*state);
+  }
+  if (!view.has_quorum([&](const proto::LogState& state) { return state.term() >= request.minimum_term(); }))
+    co_return make_error(StatusCode::kUnavailable, "no quorum has promised term {}", request.minimum_term());
+  WalSearch search(*cluster, tenant);
+  co_return co_await search.run_on_keepers(
+      Lsn(std::ranges::max(states, {}, &proto::LogState::commit_lsn).commit_lsn()));
 }
 
 Task<Status> check_quorum_is_lost(Cluster* cluster, proto::TenantRecord tenant) {

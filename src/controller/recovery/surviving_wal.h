@@ -21,6 +21,9 @@ struct SurvivingWal {
 /// what no other source has. Returns FailedPrecondition if the keepers form a quorum.
 Task<StatusOr<SurvivingWal>> find_surviving_wal(Cluster* cluster, proto::TenantRecord tenant);
 
+/// Raises the term on a quorum, and returns the WAL that an election would then adopt.
+Task<StatusOr<SurvivingWal>> fence_writer(Cluster* cluster, proto::TenantRecord tenant);
+
 /// Returns FailedPrecondition if the tenant's keepers form a quorum.
 Task<Status> check_quorum_is_lost(Cluster* cluster, proto::TenantRecord tenant);
 

@@ -119,14 +119,13 @@ Task<StatusOr<TenantRecord>> switch_timeline(Cluster* cluster, TenantRecord tena
     (co_await abandon_tenant(cluster, successor)).IgnoreError();
     co_return status;
   }
-  proto::HistoryEnd history_end;
-  if (is_restore) history_end = co_await find_history_end(cluster, tenant);
   const auto replace_record = [&](OptionalTenant& current) {
     if (current && current->timeline() == successor.timeline()) return OkStatus();
     if (!current || current->timeline() != tenant.timeline() || current->state() != TenantRecord::ACTIVE)
       return absl::CancelledError("another request has recovered or deleted the tenant");
     adopt_successor(*current, successor);
-    if (is_restore) *current->mutable_abandoned_record()->mutable_history_end() = history_end;
+    if (is_restore)
+      current->mutable_abandoned_record()->mutable_history_end()->set_time_us(get_unix_time_us());
     return OkStatus();
   };
   const auto result = co_await cluster->modify_tenant(tenant.name(), replace_record);

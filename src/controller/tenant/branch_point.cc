@@ -1,5 +1,6 @@
 #include "controller/tenant/branch_point.h"
 
+#include "controller/recovery/surviving_wal.h"
 #include "controller/tenant/tenant_deletion.h"
 #include "log_client/log_reader.h"
 
@@ -11,16 +12,14 @@ using proto::TenantRecord;
 constexpr Duration kCommitTimeout = 10s;
 constexpr Duration kOptionalCommitTimeout = 3s;
 
-Task<StatusOr<Lsn>> find_end_lsn(Cluster* cluster, TenantRecord tenant, Duration timeout) {
-  if (!tenant.has_history_end()) {
-    co_return co_await log_client::find_current_commit_lsn(
-        cluster->node.client.get(), TimelineId(tenant.timeline()), tenant.keepers(), timeout);
-  }
-  if (tenant.history_end().lsn() != 0) co_return Lsn(tenant.history_end().lsn());
-  co_return make_error(
-      StatusCode::kFailedPrecondition,
-      "the last commit of tenant {:?} is unknown, because its keepers had no quorum: use --at",
-      tenant.name());
+Task<StatusOr<SurvivingWal>> find_end(Cluster* cluster, TenantRecord tenant, Duration timeout) {
+  const proto::HistoryEnd& end = tenant.history_end();
+  if (end.lsn() != 0) co_return SurvivingWal{.committed_lsn = Lsn(end.lsn()), .tail = end.tail_wal()};
+  if (tenant.has_history_end()) co_return co_await fence_writer(cluster, tenant);
+  CO_ASSIGN_OR_RETURN(const Lsn commit_lsn, co_await log_client::find_current_commit_lsn(
+                                                cluster->node.client.get(), TimelineId(tenant.timeline()),
+                                                tenant.keepers(), timeout));
+  co_return SurvivingWal{.committed_lsn = commit_lsn};
 }
 
 }  // namespace
@@ -44,10 +43,11 @@ Task<StatusOr<proto::CreateTimelineRequest>> select_branch_point(Cluster* cluste
                                      : request.source_lsn() < source.start_lsn();
     // The page server explains why the oldest timeline does not have the point.
     if (is_before_start && &source != &sources.back()) continue;
-    const StatusOr<Lsn> known_end_lsn =
-        co_await find_end_lsn(cluster, source, has_point ? kOptionalCommitTimeout : kCommitTimeout);
-    if (!has_point) CO_RETURN_IF_ERROR(known_end_lsn.status());
-    const Lsn end_lsn = known_end_lsn.value_or(Lsn(UINT64_MAX));
+    const StatusOr<SurvivingWal> known_end =
+        co_await find_end(cluster, source, has_point ? kOptionalCommitTimeout : kCommitTimeout);
+    if (!has_point) CO_RETURN_IF_ERROR(known_end.status());
+    const SurvivingWal end = known_end.value_or(SurvivingWal{.committed_lsn = Lsn(UINT64_MAX)});
+    const Lsn end_lsn = end.committed_lsn + end.tail.size();
     if (request.source_lsn() > end_lsn.value) {
       error.Update(make_error(StatusCode::kInvalidArgument,
                               "LSN {} is beyond the commit position {} of tenant {:?}",
@@ -56,20 +56,14 @@ Task<StatusOr<proto::CreateTimelineRequest>> select_branch_point(Cluster* cluste
     }
     proto::CreateTimelineRequest result;
     result.set_source_timeline(source.timeline());
-    result.set_source_lsn(request.has_source_lsn() ? request.source_lsn() : end_lsn.value);
+    const Lsn point_lsn = request.has_source_lsn() ? Lsn(request.source_lsn()) : end_lsn;
+    result.set_source_lsn(std::min(point_lsn, end.committed_lsn).value);
+    result.set_source_tail_wal(end.tail.substr(0, point_lsn.value - result.source_lsn()));
     if (request.has_source_time_us()) result.set_source_time_us(request.source_time_us());
     if (source.has_history_end()) *result.mutable_retained_source() = source;
     co_return result;
   }
   co_return error;
-}
-
-Task<proto::HistoryEnd> find_history_end(Cluster* cluster, TenantRecord tenant) {
-  proto::HistoryEnd end;
-  end.set_lsn(
-      (co_await find_end_lsn(cluster, std::move(tenant), kOptionalCommitTimeout)).value_or(Lsn()).value);
-  end.set_time_us(get_unix_time_us());
-  co_return end;
 }
 
 }  // namespace baton::controller

@@ -12,7 +12,4 @@ namespace baton::controller {
 Task<StatusOr<proto::CreateTimelineRequest>> select_branch_point(Cluster* cluster, proto::TenantRecord tenant,
                                                                  proto::CreateTenantRequest request);
 
-/// Returns the mark for a record whose history stays restorable after it leaves the catalog.
-Task<proto::HistoryEnd> find_history_end(Cluster* cluster, proto::TenantRecord tenant);
-
 }  // namespace baton::controller

@@ -1,7 +1,7 @@
 #include "controller/tenant/tenant_deletion.h"
 
 #include "consensus/quorum.h"
-#include "controller/tenant/branch_point.h"
+#include "controller/recovery/surviving_wal.h"
 #include "controller/tenant/tenant_flush.h"
 #include "protocol/pageserver.pb.h"
 
@@ -12,6 +12,8 @@ using proto::TenantRecord;
 
 constexpr Duration kDeleteLogTimeout = 10s;
 constexpr Duration kDeleteTimelineTimeout = 10min;
+/// A longer tail does not fit into etcd, and stays in the fenced log.
+constexpr size_t kMaxStoredTailBytes = 512 * kKiB;
 
 std::string get_deletion_key(const TenantRecord& tenant) {
   return kDeletionPrefix + to_string(TimelineId(tenant.timeline()));
@@ -96,12 +98,15 @@ Task<bool> delete_logs(Cluster* cluster, proto::Deletion* deletion) {
 
 /// Deletes the logs once object storage has their WAL.
 Task<Status> archive_history(Cluster* cluster, proto::Deletion deletion) {
-  const bool was_uploaded = deletion.is_history_uploaded();
-  if (!was_uploaded)
-    CO_RETURN_IF_ERROR(
-        co_await upload_log(cluster, deletion.tenant(), Lsn(deletion.tenant().history_end().lsn())));
-  deletion.set_is_history_uploaded(true);
-  if (!was_uploaded) CO_RETURN_IF_ERROR(co_await store_deletion(cluster, deletion));
+  if (deletion.tenant().history_end().lsn() == 0) {
+    CO_ASSIGN_OR_RETURN(SurvivingWal wal, co_await fence_writer(cluster, deletion.tenant()));
+    CO_RETURN_IF_ERROR(co_await upload_log(cluster, deletion.tenant(), wal.committed_lsn));
+    if (wal.tail.size() > kMaxStoredTailBytes) co_return OkStatus();
+    proto::HistoryEnd& end = *deletion.mutable_tenant()->mutable_history_end();
+    end.set_lsn(wal.committed_lsn.value);
+    end.set_tail_wal(std::move(wal.tail));
+    CO_RETURN_IF_ERROR(co_await store_deletion(cluster, deletion));
+  }
   if (!co_await delete_logs(cluster, &deletion)) co_return OkStatus();
   co_return co_await store_deletion(cluster, deletion);
 }
@@ -136,8 +141,7 @@ Task<StatusOr<proto::Empty>> delete_tenant(Cluster* cluster, proto::DeleteTenant
   StatusOr<TenantRecord> tenant = co_await cluster->read_active_tenant(request.name());
   if (records.empty() || !absl::IsNotFound(tenant.status())) {
     CO_RETURN_IF_ERROR(tenant.status());
-    if (!request.purges_history())
-      *tenant->mutable_history_end() = co_await find_history_end(cluster, *tenant);
+    if (!request.purges_history()) tenant->mutable_history_end()->set_time_us(get_unix_time_us());
     records.insert(records.begin(), *tenant);
   }
   for (const TenantRecord& record : records) {

@@ -1,5 +1,9 @@
 """Restoring a tenant under its own URL, and undeleting one."""
 
+import contextlib
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+
 import psycopg
 import pytest
 
@@ -72,3 +76,27 @@ def test_deleted_tenant_can_be_undeleted_until_it_is_purged_or_expires(cluster):
     wait_until(lambda: not list_etcd_keys(cluster, "/baton/v1/deletions/"), "every history to be deleted")
     for name in ("main", "expiring"):
         assert "no deleted tenant" in cluster.run("tenant", "undelete", name, check=False).stderr
+
+
+@pytest.mark.parametrize("command", ["restore", "delete"])
+def test_undo_has_every_commit_acknowledged_during_the_command(shared_cluster, command):
+    name = f"busy_{command}"
+    shared_cluster.create_tenant(name)
+    url = shared_cluster.get_url(name)
+    run_sql(url, "CREATE TABLE item (id int)")
+    lsn = run_sql(url, "SELECT pg_current_wal_insert_lsn()::text")
+    acknowledged_items = []
+
+    def insert_until_disconnected():
+        with contextlib.suppress(psycopg.OperationalError), psycopg.connect(url, autocommit=True) as connection:
+            for item in itertools.count():
+                connection.execute("INSERT INTO item VALUES (%s)", (item,))
+                acknowledged_items.append(item)
+
+    with ThreadPoolExecutor(1) as pool:
+        writer = pool.submit(insert_until_disconnected)
+        wait_until(lambda: acknowledged_items, "the first commit")
+        shared_cluster.run("tenant", command, name, *(["--at", lsn] if command == "restore" else []))
+        writer.result()
+    shared_cluster.run("tenant", *(["restore", name, "--undo"] if command == "restore" else ["undelete", name]))
+    assert list_items(url)[: len(acknowledged_items)] == acknowledged_items
