@@ -53,3 +53,23 @@ What could still reduce the cost: Unix sockets to a compute on the same machine,
 With OpenSSL's default record size, a large result over TLS sometimes never completed. libpq guarantees only 8 KB of free
 buffer per read; the rest of a larger record stayed inside OpenSSL while the client waited on its socket. PostgreSQL never
 shows this, because it sends from an 8 KB buffer. The proxy now caps records at 8 KB, at one more `send` per 16 KB.
+
+## With multiplexed links
+
+Measured with client TLS on loopback, on the shared 32-core machine at load averages of 55 to 200, so only CPU times are usable.
+
+| Load | Proxy CPU time |
+| --- | --- |
+| `pgbench -S`, 64 or 128 clients, saturated, 10 runs | 26 to 44 µs per request; 25 without polling (one run) |
+| The same with 128 clients at 10,000/s, 2 runs each | 69 and 81 µs; 52 and 54 without polling |
+| One connection per transaction, libcrypto alone, single runs | 3.7 ms with P-384; 0.7 ms after offering only X25519 and P-256 |
+
+At saturation, 46% of the samples are in `send`, which on loopback includes delivery and the client's wake-up. Polling and `epoll`
+take 16%, OpenSSL 13%, the proxy's own code 7% and `recv` 6%. One send per reply is the floor; pings add 0.2 to 0.5 more.
+
+- **Pausing the polling while other processes need the core** (`db8b5c7`) was rejected. In three alternating pairs it gave 28, 31 and
+  26 µs against 29, 40 and 33 at saturation, and 102, 104 and 101 against 97, 104 and 118 with 64 clients at 10,000/s. That is
+  within the noise.
+- **Threads.** Clients connect before their load arrives, so choosing a thread at login is not enough. A tenant starts on one thread,
+  and its sessions move between transactions when that thread is more than 70% busy. The gateway only rebinds them to the other link.
+- **Memory.** 10,000 idle TLS connections took 30 kB each in the proxy and 7 kB in the compute, without the kernel's sockets.

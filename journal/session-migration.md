@@ -12,6 +12,19 @@ now owns the session; `src/proxy/README.md` has the rules. This entry has the ch
 | Outside effects on a replica, which has no log | The proxy acknowledges a notice first; never repeat in databases with `dblink`; or mark the repetition | Mark it. The repetition fails with `08007` when it reaches an effect, at no cost to other requests |
 | A request that crashes its compute | | At most two repetitions, then `40001` |
 
+## Results
+
+Single runs on one shared 32-core machine, at load averages of 60 to 160. The clients neither reconnect nor retry.
+
+| Run | Result |
+| --- | --- |
+| 100 planned swaps: pgbench transactions on contended rows, psycopg, asyncpg, JDBC and node-postgres | No error; exact rows |
+| 75 crashes and 25 freezes: the same clients in autocommit | No error, so no `08007`; exact rows |
+| 100 planned swaps: unmodified PostGraphile 4 and graphile-worker 0.16 | 5,524 mutations and 2,427 jobs, each applied once, and no error. The slowest mutation took 0.22 s |
+
+In the first run, draining the old primary took from 0.07 to 5.2 s. The likely cause is that transactions queued for the hot rows
+outlasted the gateway's pause of 100 ms.
+
 ## Wrong guesses
 
 - **Reopening idle sessions only at their next request** avoids a burst on the successor. But the successor then does not know
@@ -25,6 +38,8 @@ now owns the session; `src/proxy/README.md` has the rules. This entry has the ch
   checker saw one autocommit statement in a million get `40001`, probably for that reason. That chunk is now withheld whole.
 - **The rest of a failed `COPY` needs no handling,** because backends ignore it. Without a compute it filled the input buffer, and
   psycopg hung in its write.
+- **Each wait can have its own limit.** In a one-way partition the history checker saw requests wait 15 s. The waits for a quorum, for
+  the outcome and for the next compute now share one limit.
 - **A drain can end a session as soon as it is idle.** The error then crossed the next request of every busy client, including
   those that would have reconnected by themselves. A drain now takes sessions that have been idle for a second, and busy ones
   only after `drain_timeout`.

@@ -24,6 +24,7 @@ LONG_TEST_PATTERNS = [
     "test_far_behind_keeper",
     "test_secret_is_replaced",
     "test_new_fixture_opens",
+    "test_ten_thousand_idle",
 ]
 running_clusters = []
 

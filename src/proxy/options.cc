@@ -40,7 +40,6 @@ Options read_options(Settings& settings) {
       .wait_limit = read_duration(settings, "wait_limit", 10s, 1s, 1h),
       .startup_timeout = read_duration(settings, "startup_timeout", 30s, 100ms, 1h),
       .drain_timeout = read_duration(settings, "drain_timeout", 10s, 0s, 12s),
-      .max_ping_interval = read_duration(settings, "max_ping_interval", 200us, 0s, 10ms),
       .busy_poll_time = read_duration(settings, "busy_poll", default_busy_poll_time, 0s, 10ms),
   };
   if (options.tls_certificate_file.empty() != options.tls_key_file.empty()) {

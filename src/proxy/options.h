@@ -21,7 +21,6 @@ struct Options {
   Duration wait_limit{};
   Duration startup_timeout{};
   Duration drain_timeout{};
-  Duration max_ping_interval{};
   Duration busy_poll_time{};
   /// Off by default, because reads are then linearizable only while the clocks of proxies and agents run at
   /// rates within 25% of each other, which a paused virtual machine can break. It saves a read the round trip

@@ -38,10 +38,6 @@ class Poller {
   void wait_for_events(Duration timeout);
   void dispatch_events();
   [[nodiscard]] bool has_events() const { return event_count_ > 0; }
-  /// Whether the last wait reported every descriptor that was ready when it began.
-  [[nodiscard]] bool has_all_events() const {
-    return event_count_ >= 0 && static_cast<size_t>(event_count_) < events_.size();
-  }
 
  private:
   Status control_descriptor(int operation, int descriptor, uint32_t events, Listener* listener);
