@@ -22,10 +22,6 @@ struct Options {
   Duration startup_timeout{};
   Duration drain_timeout{};
   Duration busy_poll_time{};
-  /// Off by default, because reads are then linearizable only while the clocks of proxies and agents run at
-  /// rates within 25% of each other, which a paused virtual machine can break. It saves a read the round trip
-  /// to a keeper on another machine. Turn it on if that matters more (journal/term-check-cost.md).
-  bool has_read_lease = false;
 };
 
 Options read_options(Settings& settings);
