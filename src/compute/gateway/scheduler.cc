@@ -60,7 +60,7 @@ void Scheduler::handle_idle(uint32_t backend_index, TimePoint now) {
   backend.state = BackendState::kIdle;
   backend.change_time = now;
   pools_by_index_[backend.pool_index]->idle_backend_indexes.push_back(backend_index);
-  if (shrinking_pool_index_ == backend.pool_index) {
+  if (std::exchange(has_starved_pool_, false) || shrinking_pool_index_ == backend.pool_index) {
     shrinking_pool_index_.reset();
     stop_idle_backend(*pools_by_index_[backend.pool_index]);
   }
@@ -130,10 +130,12 @@ void Scheduler::withdraw_sessions(Pool& pool) {
 
 TimePoint Scheduler::dispatch_sessions(TimePoint now) {
   TimePoint next_time = TimePoint::max();
-  is_saturated_ = false;
+  is_saturated_ = has_starved_pool_ = false;
   if (is_paused_) return next_time;
-  // At the backend limit, the smallest pool gets the next free slot.
-  std::ranges::sort(active_pools_, {}, [](const Pool* pool) { return pool->backend_indexes.size(); });
+  // At the backend limit, the smallest pool gets the next free slot. Equal pools get it in round-robin order.
+  std::ranges::sort(active_pools_, {}, [](const Pool* pool) {
+    return std::pair(pool->backend_indexes.size(), pool->backend_start_time);
+  });
   std::erase_if(active_pools_, [&](Pool* pool) {
     remove_claimed_sessions(*pool);
     const auto has_expired_session = [&] {
@@ -200,7 +202,7 @@ TimePoint Scheduler::adjust_backends(Pool& pool, TimePoint now) {
 bool Scheduler::start_backend(Pool& pool, TimePoint now) {
   // Dedicated connections also count toward max_connections, so a failed start indicates the limit too.
   if (backend_indexes_.size() == limits_.max_backend_count || now < next_start_time_) {
-    free_backend_slot(pool);
+    free_backend_slot(pool, now);
     return false;
   }
   const uint32_t index = backend_allocator_.allocate_index();
@@ -211,12 +213,13 @@ bool Scheduler::start_backend(Pool& pool, TimePoint now) {
     return false;
   }
   backends_[index] = {.pool_index = pool.index};
+  pool.backend_start_time = now;
   pool.backend_indexes.push_back(index);
   backend_indexes_.push_back(index);
   return true;
 }
 
-void Scheduler::free_backend_slot(const Pool& starved_pool) {
+void Scheduler::free_backend_slot(const Pool& starved_pool, TimePoint now) {
   if (exiting_count_ >= std::min(active_pools_.size(), limits_.core_count)) return;
   const Pool* largest_pool = &starved_pool;
   for (auto& [key, pool] : pools_) {
@@ -225,11 +228,20 @@ void Scheduler::free_backend_slot(const Pool& starved_pool) {
       return stop_idle_backend(pool);
     if (is_larger && pool.backend_indexes.size() > largest_pool->backend_indexes.size()) largest_pool = &pool;
   }
-  if (largest_pool == &starved_pool) return;
-  for (const uint32_t index : largest_pool->backend_indexes) {
+  if (starved_pool.backend_indexes.empty() && exiting_count_ == 0 &&
+      now - starved_pool.queue.front().enqueue_time >= kStarvationTimeout) {
+    request_yields(backend_indexes_);
+    has_starved_pool_ = true;
+  } else if (largest_pool != &starved_pool) {
+    request_yields(largest_pool->backend_indexes);
+    shrinking_pool_index_ = largest_pool->index;
+  }
+}
+
+void Scheduler::request_yields(const std::vector<uint32_t>& backend_indexes) {
+  for (const uint32_t index : backend_indexes) {
     if (backends_[index].state == BackendState::kBusy) host_.send_command(index, Command::kYield);
   }
-  shrinking_pool_index_ = largest_pool->index;
 }
 
 void Scheduler::stop_idle_backend(Pool& pool) {

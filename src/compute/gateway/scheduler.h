@@ -48,6 +48,8 @@ class Scheduler {
   static constexpr Duration kStartDelay = 500us;
   static constexpr Duration kLongRequestTime = 20ms;
   static constexpr Duration kStartRetryDelay = 50ms;
+  /// After this wait, a pool without backends gets the slot of the next idle backend of any pool.
+  static constexpr Duration kStarvationTimeout = 100ms;
   static constexpr Duration kIdleTimeout = 20s;
 
   Scheduler(Host& host, SharedState state, Limits limits);
@@ -102,6 +104,8 @@ class Scheduler {
     std::vector<uint32_t> backend_indexes;
     /// The last one has the warmest caches.
     std::vector<uint32_t> idle_backend_indexes;
+    /// When the pool last started a backend.
+    TimePoint backend_start_time;
     bool is_active = false;
   };
 
@@ -118,7 +122,8 @@ class Scheduler {
   /// Returns when the pool needs the next call.
   TimePoint adjust_backends(Pool& pool, TimePoint now);
   bool start_backend(Pool& pool, TimePoint now);
-  void free_backend_slot(const Pool& starved_pool);
+  void free_backend_slot(const Pool& starved_pool, TimePoint now);
+  void request_yields(const std::vector<uint32_t>& backend_indexes);
   void stop_idle_backend(Pool& pool);
   void remove_unused_backends(TimePoint now);
 
@@ -139,6 +144,8 @@ class Scheduler {
   size_t exiting_count_ = 0;
   /// At the backend limit, this pool gives its next idle backend up for a smaller pool.
   std::optional<uint32_t> shrinking_pool_index_;
+  /// A pool without backends has waited for kStarvationTimeout.
+  bool has_starved_pool_ = false;
   bool is_paused_ = false;
   bool is_saturated_ = false;
 };

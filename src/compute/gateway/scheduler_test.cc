@@ -144,6 +144,28 @@ TEST_F(SchedulerTest, BusyPoolGivesBackendUpForStarvedPool) {
   EXPECT_EQ(backends[3].pool_index, other_pool);
 }
 
+TEST_F(SchedulerTest, PoolWithoutBackendsGetsLastBackendOfSaturatedPool) {
+  // The backends of the largest pool never finish their transactions.
+  enqueue_sessions(pool, kLimits.max_backend_count - 1);
+  const uint32_t saturated_pool = scheduler.acquire_pool({"main", "batch", 16385});
+  enqueue_sessions(saturated_pool, 1);
+  grow_to_backend_limit();
+  const auto index = static_cast<uint32_t>(
+      std::ranges::find(backends, saturated_pool, &BackendSlot::pool_index) - backends.begin());
+  enqueue_sessions(saturated_pool, 20);
+  const uint32_t starved_pool = scheduler.acquire_pool({"main", "admin", 10});
+  enqueue_sessions(starved_pool, 1);
+  advance_time();
+  ASSERT_EQ(commands[index], Command::kNone);
+  advance_time(Scheduler::kStarvationTimeout);
+  ASSERT_EQ(commands[index], Command::kYield);
+  scheduler.handle_idle(index, now);
+  ASSERT_EQ(commands[index], Command::kExit);
+  scheduler.handle_exit(index, "", now);
+  advance_time();
+  EXPECT_EQ(backends[index].pool_index, starved_pool);
+}
+
 TEST_F(SchedulerTest, RetriesTemporaryStartFailureAndReportsPermanentOne) {
   enqueue_sessions(pool, 1);
   scheduler.dispatch_sessions(now);
