@@ -10,6 +10,16 @@ extern "C" {
 }
 
 namespace baton::compute::gateway {
+namespace {
+
+/// Returns whether `wait_event` waits for a short critical section, so that more backends would lengthen it.
+bool is_contention_event(uint32_t wait_event) {
+  return (wait_event & 0xFF000000) == PG_WAIT_LWLOCK ||
+         wait_event == (PG_WAIT_LOCK | LOCKTAG_RELATION_EXTEND) ||
+         wait_event == WAIT_EVENT_PROCARRAY_GROUP_UPDATE || wait_event == WAIT_EVENT_XACT_GROUP_UPDATE;
+}
+
+}  // namespace
 
 bool BackendTable::start_backend(uint32_t backend_index) {
   BackendSlot& slot = shared_state.backends[backend_index];
@@ -42,9 +52,8 @@ bool BackendTable::is_backend_blocked(uint32_t backend_index) {
   const BackendSlot& slot = shared_state.backends[backend_index];
   if (slot.is_sleeping) return true;
   const uint32_t wait_event = std::atomic_ref(GetPGProcByNumber(slot.process_number)->wait_event_info).load();
-  // More backends would only add to the contention for a lightweight lock. A client's input has arrived.
-  return wait_event != 0 && (wait_event & 0xFF000000) != PG_WAIT_LWLOCK &&
-         wait_event != WAIT_EVENT_CLIENT_READ;
+  // Without `is_sleeping`, WAIT_EVENT_CLIENT_READ means that the input has arrived.
+  return wait_event != 0 && wait_event != WAIT_EVENT_CLIENT_READ && !is_contention_event(wait_event);
 }
 
 void BackendTable::read_events(uint32_t backend_index, EventHandler handle_event) {
