@@ -50,6 +50,16 @@ void Scheduler::enqueue_session(uint32_t pool_index, uint32_t session_index, Tim
   if (!std::exchange(pool.is_active, true)) active_pools_.push_back(&pool);
 }
 
+bool Scheduler::withdraw_session(uint32_t pool_index, uint32_t session_index) {
+  if (!is_withdrawn(session_index)) withdraw_sessions(*pools_by_index_[pool_index]);
+  return is_withdrawn(session_index);
+}
+
+void Scheduler::dequeue_session(uint32_t pool_index, uint32_t session_index) {
+  std::erase_if(pools_by_index_[pool_index]->queue,
+                [&](const QueuedSession& session) { return session.index == session_index; });
+}
+
 void Scheduler::handle_progress(uint32_t backend_index, TimePoint now) {
   backends_[backend_index].state = BackendState::kBusy;
   backends_[backend_index].change_time = now;

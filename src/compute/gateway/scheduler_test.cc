@@ -202,6 +202,17 @@ TEST_F(SchedulerTest, PauseWithdrawsExactlyTheUnclaimedSessions) {
   EXPECT_EQ(claim_session(0), 3);
 }
 
+TEST_F(SchedulerTest, DequeuesOnlyUnclaimedSession) {
+  enqueue_sessions(pool, 5);
+  advance_time();
+  EXPECT_FALSE(scheduler.withdraw_session(pool, 1));
+  ASSERT_TRUE(scheduler.withdraw_session(pool, 3));
+  scheduler.dequeue_session(pool, 3);
+  advance_time();
+  EXPECT_EQ(claim_session(0), 2);
+  EXPECT_EQ(claim_session(0), 4);
+}
+
 TEST_F(SchedulerTest, IdlePoolShrinksToOneBackendAndNeedsNoTimer) {
   enqueue_sessions(pool, 2);
   advance_time();

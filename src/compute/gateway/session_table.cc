@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "common/bytes.h"
+#include "compute/gateway/request_boundary.h"
 
 #include "compute/postgres_api.h"
 
@@ -22,11 +23,15 @@ using namespace std::string_view_literals;
 constexpr Duration kDefaultBackendTimeout = 30s;
 constexpr std::string_view kIdleReadyForQuery = "Z\0\0\0\5I"sv;
 
-std::string make_fatal_error(std::string_view sqlstate, std::string_view message) {
-  const std::string fields = fmt::format("SFATAL{0}VFATAL{0}C{1}{0}M{2}{0}{0}", '\0', sqlstate, message);
+std::string make_error_response(std::string_view severity, std::string_view sqlstate, std::string_view message) {
+  const std::string fields = fmt::format("S{1}{0}V{1}{0}C{2}{0}M{3}{0}{0}", '\0', severity, sqlstate, message);
   std::string response = "E";
   append_value(response, htonl(fields.size() + sizeof(uint32_t)));
   return response + fields;
+}
+
+std::string make_fatal_error(std::string_view sqlstate, std::string_view message) {
+  return make_error_response("FATAL", sqlstate, message);
 }
 
 std::string make_termination_error() {
@@ -72,6 +77,7 @@ Status SessionTable::handle_message(Origin origin, const link::Message& message)
       break;
     case MessageType::kCancel: {
       ASSIGN_OR_RETURN(slot.canceled_request_number, link::parse_number(message.body));
+      cancel_queued_request(session);
       interrupt_backend(session);
       break;
     }
@@ -234,6 +240,34 @@ void SessionTable::resume_pinned_session(Session& session) {
   send_command(*session.backend_index, Command::kRun);
 }
 
+void SessionTable::cancel_queued_request(Session& session) {
+  if (session.phase != Phase::kQueued || !scheduler_.withdraw_session(session.pool_index, session.index)) return;
+  SessionSlot& slot = shared_state.sessions[session.index];
+  if (slot.task != SessionTask::kServe || slot.canceled_request_number != slot.request_number) return;
+  std::string input(slot.input.get_size(), '\0');
+  slot.input.peek_bytes(input);
+  const std::optional<size_t> request_bytes = find_cancelable_request_size(input);
+  if (!request_bytes) return;
+
+  scheduler_.dequeue_session(session.pool_index, session.index);
+  session.phase = Phase::kIdle;
+  slot.input.read_bytes(std::span(input).first(*request_bytes));
+  slot.consumed_input_bytes += *request_bytes;
+  ++slot.request_number;
+  const std::string reply =
+      make_error_response("ERROR", "57014", "canceling statement due to user request").append(kIdleReadyForQuery);
+  slot.sent_bytes += reply.size();
+  std::string& batch = session.origin.connection->get_batch();
+  // Otherwise a later Bind would execute the statement from before this request.
+  if (drops_unnamed_statement(input)) {
+    session::drop_unnamed_statement(slot.handle, [&](std::string_view key, std::optional<std::string_view> value) {
+      link::append_state_update(batch, session.key, {key, value});
+    });
+  }
+  link::append_reply(batch, session.key,
+                     {.consumed_input_bytes = slot.consumed_input_bytes, .is_ready_for_query = true, .bytes = reply});
+}
+
 void SessionTable::interrupt_backend(Session& session) {
   if (session.backend_index) BackendTable::interrupt_backend(*session.backend_index);
   session.is_interrupt_pending = session.phase == Phase::kQueued;
@@ -248,6 +282,7 @@ void SessionTable::signal_session(uint64_t session_key, int signal_number) {
     slot.is_terminated = true;
   } else if (session.phase == Phase::kQueued || slot.is_in_request) {
     slot.canceled_request_number = slot.request_number.load();
+    cancel_queued_request(session);
   }
   interrupt_backend(session);
   schedule_session(session);

@@ -101,6 +101,8 @@ class SessionTable final : Scheduler::Host {
   /// Makes a backend look at the session's input, or destroys a session that has ended.
   void schedule_session(Session& session);
   void resume_pinned_session(Session& session);
+  /// Answers a canceled request that no backend has claimed. schedule_session() must follow.
+  void cancel_queued_request(Session& session);
   void interrupt_backend(Session& session);
   /// Tells the proxy that the session has ended, after `error_response` if that is not empty.
   void report_session_end(Session& session, std::string_view error_response);

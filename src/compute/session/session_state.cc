@@ -161,6 +161,14 @@ void free_session(SessionHandle session) {
   free_shared(stored);
 }
 
+void drop_unnamed_statement(SessionHandle session, ChangeVisitor visit_change) {
+  StoredSession* stored = get_stored_session(session);
+  ++stored->unnamed_statement_version;
+  if (stored->unnamed_statement.empty()) return;
+  stored->unnamed_statement.clear();
+  visit_change(make_key(EntryKind::kUnnamedStatement), std::nullopt);
+}
+
 void open_session(SessionHandle session, std::span<const Entry> startup_parameters,
                   std::span<const Entry> moved_entries, const ClientTls& tls) {
   begin_attachment(session);

@@ -65,6 +65,8 @@ void init_pooled_backend(uint32_t role_oid = 0);
 /// returns kInvalid if memory is exhausted. No live backend may have a freed session attached.
 SessionHandle allocate_session(uint64_t session_key);
 void free_session(SessionHandle session);
+/// Erases the unnamed statement of `session`, which no backend has attached. The gateway may call it.
+void drop_unnamed_statement(SessionHandle session, ChangeVisitor visit_change);
 
 /// Initializes and attaches `session`, outside a transaction and after the login checks.
 /// `startup_parameters` are those of the client's start-up packet, including `options`.

@@ -86,18 +86,31 @@ def test_request_at_backend_limit_waits_then_gets_53300(shared_cluster, small_te
     # The agent's own connections would lower the limit of another role.
     with open_sessions(shared_cluster, BACKEND_LIMIT + 3, small_tenant, admin=True) as sessions:
         refused, canceled, delayed, *holders = sessions
+        canceled.pgconn.prepare(b"", b"SELECT 1")
         for holder in holders:
             holder.execute("BEGIN")
         with pytest.raises(psycopg.OperationalError, match="no backend became free"):
             refused.execute("SELECT 1")
 
-        canceled.pgconn.send_query(b"CREATE TABLE never_created ()")
         delayed.pgconn.send_query(b"SELECT 7")
-        assert select.select([canceled.fileno(), delayed.fileno()], [], [], 0.3)[0] == []
+        for send_query in (canceled.pgconn.send_query, lambda query: canceled.pgconn.send_query_params(query, None)):
+            send_query(b"CREATE TABLE never_created ()")
+            assert select.select([canceled.fileno(), delayed.fileno()], [], [], 0.3)[0] == []
+            canceled.cancel()
+            assert b"canceling statement" in canceled.pgconn.get_result().error_message
+            assert canceled.pgconn.get_result() is None
+        holders[0].execute("COMMIT")
+        assert delayed.pgconn.get_result().get_value(0, 0) == b"7"
+        assert b"unnamed prepared statement does not exist" in canceled.pgconn.exec_prepared(b"", None).error_message
+        assert canceled.execute("SELECT to_regclass('never_created')").fetchone() == (None,)
+
+        # A request that exceeds the input ring is canceled by the backend that claims it.
+        holders[0].execute("BEGIN")
+        canceled.pgconn.send_query(b"CREATE TABLE never_created ()" + b" " * 100_000)
+        assert select.select([canceled.fileno()], [], [], 0.3)[0] == []
         canceled.cancel()
         holders[0].execute("SELECT pg_sleep(0.3); COMMIT")
         assert b"canceling statement" in canceled.pgconn.get_result().error_message
-        assert delayed.pgconn.get_result().get_value(0, 0) == b"7"
 
 
 def test_session_limit_is_enforced_and_released(shared_cluster, small_tenant):

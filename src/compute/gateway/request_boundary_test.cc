@@ -1,0 +1,32 @@
+#include "compute/gateway/request_boundary.h"
+
+#include <gtest/gtest.h>
+
+#include <string>
+
+namespace baton::compute::gateway {
+namespace {
+
+/// Returns a message of 5 bytes for each of `types`.
+std::string make_messages(std::string_view types) {
+  std::string messages;
+  for (const char type : types) messages += {type, 0, 0, 0, 4};
+  return messages;
+}
+
+TEST(RequestBoundaryTest, ExcludesLaterRequestsOfPipeline) {
+  EXPECT_EQ(find_cancelable_request_size(make_messages("QQ")), 5);
+  EXPECT_EQ(find_cancelable_request_size(make_messages("PBDESBES")), 25);
+}
+
+TEST(RequestBoundaryTest, RejectsIncompleteAndUnusualRequests) {
+  for (const char* types : {"", "PBEH", "S", "CS", "dQ", "PXS", "PQS"}) {
+    EXPECT_EQ(find_cancelable_request_size(make_messages(types)), std::nullopt) << types;
+  }
+  for (const char length : {'\3', '\5'}) {
+    EXPECT_EQ(find_cancelable_request_size(std::string{'Q', 0, 0, 0, length}), std::nullopt);
+  }
+}
+
+}  // namespace
+}  // namespace baton::compute::gateway
