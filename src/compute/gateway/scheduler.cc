@@ -169,10 +169,10 @@ Scheduler::Load Scheduler::measure_load(Pool& pool, TimePoint now) {
     Backend& backend = backends_[index];
     load.starting_count += backend.state == BackendState::kStarting;
     load.waking_count += backend.state == BackendState::kWaking;
-    if (backend.state != BackendState::kBusy || now - backend.change_time >= kLongRequestTime ||
-        host_.is_backend_blocked(index)) {
-      continue;
-    }
+    if (backend.state != BackendState::kBusy) continue;
+    const bool is_blocked = host_.is_backend_blocked(index);
+    load.blocked_count += is_blocked;
+    if (is_blocked || now - backend.change_time >= kLongRequestTime) continue;
     // Backends that were blocked run again. The margin keeps short waits from causing a wake-up each.
     if (load.running_count < 2 * limits_.core_count) {
       ++load.running_count;
@@ -187,10 +187,13 @@ Scheduler::Load Scheduler::measure_load(Pool& pool, TimePoint now) {
 TimePoint Scheduler::adjust_backends(Pool& pool, TimePoint now) {
   Load load = measure_load(pool, now);
   const Duration wait_time = now - pool.queue.front().enqueue_time;
-  const auto needs_backend = [&](size_t pending_count) {
-    return load.running_count + pending_count < limits_.core_count && pending_count < pool.queue.size();
+  const auto needs_backend = [&](size_t pending_count, size_t target_count) {
+    return load.running_count + pending_count < target_count && pending_count < pool.queue.size();
   };
-  for (; !pool.idle_backend_indexes.empty() && needs_backend(load.waking_count); ++load.waking_count) {
+  // Where many backends are blocked, a woken one will block too, for example after BEGIN. A target of
+  // `core_count` would start at most that many transactions per wake-up latency.
+  const size_t wake_target_count = limits_.core_count + load.blocked_count;
+  for (; !pool.idle_backend_indexes.empty() && needs_backend(load.waking_count, wake_target_count); ++load.waking_count) {
     const uint32_t index = pool.idle_backend_indexes.back();
     pool.idle_backend_indexes.pop_back();
     backends_[index].state = BackendState::kWaking;
@@ -199,7 +202,7 @@ TimePoint Scheduler::adjust_backends(Pool& pool, TimePoint now) {
   // A small pool grows at the first contention, so that a few sessions run in parallel.
   if (wait_time >= kStartDelay || load.running_count + load.waking_count == 0 ||
       (2 * pool.backend_indexes.size() < limits_.core_count && load.starting_count == 0)) {
-    while (needs_backend(load.waking_count + load.starting_count) && start_backend(pool, now)) {
+    while (needs_backend(load.waking_count + load.starting_count, limits_.core_count) && start_backend(pool, now)) {
       ++load.starting_count;
     }
   }

@@ -117,6 +117,7 @@ class Scheduler {
     size_t starting_count = 0;
     size_t waking_count = 0;
     size_t running_count = 0;
+    size_t blocked_count = 0;
   };
 
   void remove_claimed_sessions(Pool& pool);

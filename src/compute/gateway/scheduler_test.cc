@@ -103,6 +103,15 @@ TEST_F(SchedulerTest, ReplacesBlockedBackend) {
   EXPECT_EQ(get_backend_count(), 3);
 }
 
+TEST_F(SchedulerTest, WakesOneMoreBackendPerBlockedBackend) {
+  enqueue_sessions(pool, kLimits.max_backend_count);
+  grow_to_backend_limit();
+  for (uint32_t index = 1; index < kLimits.max_backend_count; ++index) claim_session(index);
+  enqueue_sessions(pool, 10);
+  advance_time();
+  EXPECT_THAT(commands, SizeIs(kLimits.core_count + 1));
+}
+
 TEST_F(SchedulerTest, ShortRequestDoesNotWaitForLongOnes) {
   enqueue_sessions(pool, 2);
   advance_time();
