@@ -5,8 +5,9 @@
 
 namespace baton::compute::gateway {
 
-/// Returns how many bytes of a client's `input` PostgreSQL consumes up to ReadyForQuery if the first message is
-/// canceled. Returns nullopt if that request is incomplete or has a message that only a backend can handle.
+/// Returns how many bytes of a client's `input` PostgreSQL consumes up to ReadyForQuery if the first message
+/// is canceled. Returns nullopt if that request is incomplete or has a message that only a backend can
+/// handle.
 std::optional<size_t> find_cancelable_request_size(std::string_view input);
 
 /// Returns whether the complete `request` starts with a Query or with a Parse of the unnamed statement.

@@ -193,7 +193,8 @@ TimePoint Scheduler::adjust_backends(Pool& pool, TimePoint now) {
   // Where many backends are blocked, a woken one will block too, for example after BEGIN. A target of
   // `core_count` would start at most that many transactions per wake-up latency.
   const size_t wake_target_count = limits_.core_count + load.blocked_count;
-  for (; !pool.idle_backend_indexes.empty() && needs_backend(load.waking_count, wake_target_count); ++load.waking_count) {
+  for (; !pool.idle_backend_indexes.empty() && needs_backend(load.waking_count, wake_target_count);
+       ++load.waking_count) {
     const uint32_t index = pool.idle_backend_indexes.back();
     pool.idle_backend_indexes.pop_back();
     backends_[index].state = BackendState::kWaking;
@@ -202,7 +203,8 @@ TimePoint Scheduler::adjust_backends(Pool& pool, TimePoint now) {
   // A small pool grows at the first contention, so that a few sessions run in parallel.
   if (wait_time >= kStartDelay || load.running_count + load.waking_count == 0 ||
       (2 * pool.backend_indexes.size() < limits_.core_count && load.starting_count == 0)) {
-    while (needs_backend(load.waking_count + load.starting_count, limits_.core_count) && start_backend(pool, now)) {
+    while (needs_backend(load.waking_count + load.starting_count, limits_.core_count) &&
+           start_backend(pool, now)) {
       ++load.starting_count;
     }
   }

@@ -59,7 +59,8 @@ class Scheduler {
   void release_pool(uint32_t pool_index);
   /// Queues a session until a backend claims it or Host::reject_session is called.
   void enqueue_session(uint32_t pool_index, uint32_t session_index, TimePoint now, Duration timeout);
-  /// Keeps backends from claiming a queued session until dispatch_sessions(). Returns false if one has claimed it.
+  /// Keeps backends from claiming a queued session until dispatch_sessions(). Returns false if one has
+  /// claimed it.
   bool withdraw_session(uint32_t pool_index, uint32_t session_index);
   /// Removes a withdrawn session from the queue.
   void dequeue_session(uint32_t pool_index, uint32_t session_index);

@@ -23,8 +23,10 @@ using namespace std::string_view_literals;
 constexpr Duration kDefaultBackendTimeout = 30s;
 constexpr std::string_view kIdleReadyForQuery = "Z\0\0\0\5I"sv;
 
-std::string make_error_response(std::string_view severity, std::string_view sqlstate, std::string_view message) {
-  const std::string fields = fmt::format("S{1}{0}V{1}{0}C{2}{0}M{3}{0}{0}", '\0', severity, sqlstate, message);
+std::string make_error_response(std::string_view severity, std::string_view sqlstate,
+                                std::string_view message) {
+  const std::string fields =
+      fmt::format("S{1}{0}V{1}{0}C{2}{0}M{3}{0}{0}", '\0', severity, sqlstate, message);
   std::string response = "E";
   append_value(response, htonl(fields.size() + sizeof(uint32_t)));
   return response + fields;
@@ -241,7 +243,8 @@ void SessionTable::resume_pinned_session(Session& session) {
 }
 
 void SessionTable::cancel_queued_request(Session& session) {
-  if (session.phase != Phase::kQueued || !scheduler_.withdraw_session(session.pool_index, session.index)) return;
+  if (session.phase != Phase::kQueued || !scheduler_.withdraw_session(session.pool_index, session.index))
+    return;
   SessionSlot& slot = shared_state.sessions[session.index];
   if (slot.task != SessionTask::kServe || slot.canceled_request_number != slot.request_number) return;
   std::string input(slot.input.get_size(), '\0');
@@ -254,18 +257,20 @@ void SessionTable::cancel_queued_request(Session& session) {
   slot.input.read_bytes(std::span(input).first(*request_bytes));
   slot.consumed_input_bytes += *request_bytes;
   ++slot.request_number;
-  const std::string reply =
-      make_error_response("ERROR", "57014", "canceling statement due to user request").append(kIdleReadyForQuery);
+  const std::string reply = make_error_response("ERROR", "57014", "canceling statement due to user request")
+                                .append(kIdleReadyForQuery);
   slot.sent_bytes += reply.size();
   std::string& batch = session.origin.connection->get_batch();
   // Otherwise a later Bind would execute the statement from before this request.
   if (drops_unnamed_statement(input)) {
-    session::drop_unnamed_statement(slot.handle, [&](std::string_view key, std::optional<std::string_view> value) {
-      link::append_state_update(batch, session.key, {key, value});
-    });
+    session::drop_unnamed_statement(slot.handle,
+                                    [&](std::string_view key, std::optional<std::string_view> value) {
+                                      link::append_state_update(batch, session.key, {key, value});
+                                    });
   }
-  link::append_reply(batch, session.key,
-                     {.consumed_input_bytes = slot.consumed_input_bytes, .is_ready_for_query = true, .bytes = reply});
+  link::append_reply(
+      batch, session.key,
+      {.consumed_input_bytes = slot.consumed_input_bytes, .is_ready_for_query = true, .bytes = reply});
 }
 
 void SessionTable::interrupt_backend(Session& session) {
