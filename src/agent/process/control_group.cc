@@ -24,6 +24,7 @@ constexpr std::string_view kMountDirectory = "/sys/fs/cgroup";
 constexpr std::string_view kComputePrefix = "compute-";
 /// The value of cpu.shares that corresponds to the default cpu.weight.
 constexpr uint32_t kDefaultCpuShares = 1024;
+constexpr uint32_t kAgentCpuWeight = 4 * catalog::kDefaultCpuWeight;
 constexpr Duration kRemovalRetryDelay = 200ms;
 
 /// Returns an empty set if `path` cannot be read.
@@ -94,7 +95,7 @@ StatusOr<DelegatedGroup> claim_delegated_group() {
     RETURN_IF_ERROR(write_value(group.directory / "cgroup.subtree_control",
                                 group.has_memory_controller ? "+cpu +memory" : "+cpu"));
   }
-  RETURN_IF_ERROR(set_cpu_weight(group, "agent", catalog::kMaxCpuWeight));
+  RETURN_IF_ERROR(set_cpu_weight(group, "agent", kAgentCpuWeight));
   std::error_code error;
   for (const auto& entry : fs::directory_iterator(group.directory, error)) {
     if (entry.path().filename().string().starts_with(kComputePrefix)) remove_compute_group(entry.path());
@@ -109,8 +110,7 @@ ComputeGroup::ComputeGroup(Executor executor, DelegatedGroup parent, const std::
     RETURN_IF_ERROR(create_group(group.directory));
     if (!group.is_version_1) RETURN_IF_ERROR(write_value(group.directory / "cgroup.subtree_control", "+cpu"));
     RETURN_IF_ERROR(create_group(group.directory / "system"));
-    RETURN_IF_ERROR(create_group(group.directory / "backends"));
-    return set_cpu_weight(group, "system", catalog::kMaxCpuWeight);
+    return create_group(group.directory / "backends");
   });
 }
 

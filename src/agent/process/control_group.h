@@ -12,10 +12,13 @@
 
 /// The agent divides its own control group as follows:
 ///
-///   agent/                   the agent, with the highest CPU weight
-///   compute-NAME/            the tenant's CPU weight and memory limit
-///     system/                the proposer, the gateway and PostgreSQL's auxiliary processes; the highest
-///     weight backends/              the postmaster and whatever it starts later
+///   agent/           the agent
+///   compute-NAME/    the tenant's CPU weight and memory limit
+///     system/        the proposer, the gateway and PostgreSQL's auxiliary processes
+///     backends/      the postmaster and whatever it starts later
+///
+/// `system/` and `backends/` have equal weights. The kernel divides a compute's weight among the cores by its
+/// children's weights, so a much higher one for `system/` would starve the backends on other cores.
 namespace baton::agent {
 
 struct DelegatedGroup {
