@@ -12,6 +12,10 @@ constexpr Duration kCloseTimeout = 1s;
 /// A compute that ends its sessions because it is exiting closes its links within this time.
 constexpr Duration kInterruptionTimeout = 200ms;
 constexpr Duration kSwapTimeout = 3s;
+/// A link is in an outage once it has lacked an answer or a quorum for this long.
+constexpr Duration kMinOutageTime = 500ms;
+/// Lets the timeout of a single step, whose error names the cause, expire first.
+constexpr Duration kStallMargin = 300ms;
 
 }  // namespace
 
@@ -63,6 +67,7 @@ void ClientConnection::write_output() {
   if (session_.is_established() && !std::exchange(is_cancel_key_registered_, true))
     registry_.set_location(session_.get_cancel_key(), {loop_, id_});
   if (const std::string_view output = session_.get_client_output(); !output.empty()) {
+    stall_time_ = {};
     // libpq takes a fatal error that it reads together with a reply for a notice, and drops its SQLSTATE.
     const size_t reply_bytes = output.size() - std::min(output.size(), session_.get_fatal_error_bytes());
     size_t written_bytes = reply_bytes > 0 ? transport_->write(output.substr(0, reply_bytes)) : 0;
@@ -94,6 +99,21 @@ void ClientConnection::handle_tick(Duration elapsed) {
     return;
   }
   interruption_time_ = session_.is_interrupted() ? interruption_time_ + elapsed : Duration::zero();
+  limit_stall_time(elapsed);
+}
+
+void ClientConnection::limit_stall_time(Duration elapsed) {
+  if (!session_.has_outstanding_request()) return;
+  if (session_.get_phase() == ClientSession::Phase::kAttached && link_ != nullptr &&
+      std::max(link_->get_outage_time(), link_->get_unresponsive_time()) < kMinOutageTime) {
+    return;
+  }
+  stall_time_ += elapsed;
+  if (stall_time_ < identity_.wait_limit + kStallMargin) return;
+  const std::string cause = describe_missing_compute(
+      identity_.route, identity_.wait_limit, "its compute or its keepers were repeatedly unreachable");
+  session_.needs_compute() ? session_.refuse_service(cause) : session_.terminate(cause);
+  schedule();
 }
 
 bool ClientConnection::has_interruption_expired() const {

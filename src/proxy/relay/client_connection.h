@@ -67,6 +67,9 @@ class ClientConnection final : public Poller::Listener, private ClientSession::O
  private:
   friend class ComputeLink;
 
+  /// Applies one wait limit to the sum of the outages, handovers and searches that delay a reply.
+  void limit_stall_time(Duration elapsed);
+
   void handle_events(uint32_t events) override;
   void send_open(uint64_t next_request_number, const PortableState::Entries& state) override;
   void send_data(std::string_view bytes) override;
@@ -95,6 +98,7 @@ class ClientConnection final : public Poller::Listener, private ClientSession::O
   bool is_output_closed_ = false;
   bool is_abandoned_ = false;
   Duration interruption_time_{};
+  Duration stall_time_{};
   Duration closing_time_{};
   Duration inactive_time_{};
 };
