@@ -146,6 +146,25 @@ def degrade_all_agents(injector):
     injector.add_evidence(f"all agents have {degradation}")
 
 
+def replace_primaries_behind_partition(injector, role):
+    """A proxy reaches no node of role. A crash or a swap must not restart the wait limit of its requests."""
+    injector.partition(injector.choose_nodes("proxy"), injector.deployment.list_node_ids(role))
+    time.sleep(3)
+    injector.kill_compute(injector.tenant["primary"])
+    for tenant in sorted(injector.commands.writers.keys() - {injector.tenant["name"]}):
+        injector.commands.swap_primary(tenant)
+
+
+@register_fault(EXCLUSIVE, (9, 10), needs_partitions=True)
+def replace_primaries_of_unreachable_agents(injector):
+    replace_primaries_behind_partition(injector, "agent")
+
+
+@register_fault(EXCLUSIVE, (9, 10), needs_partitions=True)
+def replace_primaries_of_proxy_without_keepers(injector):
+    replace_primaries_behind_partition(injector, "keeper")
+
+
 @register_fault(EXCLUSIVE, (12, 14), needs_partitions=True)
 def partition_agent_from_pageservers(injector):
     """The compute keeps its keepers and proxies, so nothing has crashed, but it cannot read pages."""

@@ -25,7 +25,7 @@ SCENARIOS = {
     "restore_keeper_beside_lagging_keeper",
     "partitions": "partition_proxy_with_agent partition_minority partition_keeper+partition_agent "
     "partition_agent_from_proxies partition_pageserver+kill_primary",
-    "degradation": "degrade_all_agents degrade_agent kill_keeper+degrade_agent",
+    "degradation": "degrade_all_agents degrade_agent kill_keeper+degrade_agent replace_primaries_of_unreachable_agents",
     "races": "restart_nodes_rapidly flap_partitions restart_nodes_rapidly",
     "control_plane": "kill_control_plane+kill_primary freeze_control_plane+freeze_proxy_with_agent "
     "kill_control_plane+kill_keeper+kill_agent kill_cluster kill_control_plane+kill_pageserver+kill_primary",
