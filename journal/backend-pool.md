@@ -95,6 +95,50 @@ The last change (4f1f75f) alone, in three zones, with 300,000 parcels and three 
 The second row is within its noise. In one further run of transfers, the pool reached 6,340/s and 0.1.0 reached 5,000/s, and
 the gateway used 35% of a core. The one-machine cases were not repeated after this change.
 
+## One machine with 8 cores
+
+Quiet virtual machines ran everything, clients included, in alternating runs of 4 to 6 s. Each row compares runs on the same
+machine. Machines differ by 30%, and one drifted by 40% within minutes, so rows cannot be compared with each other.
+
+| Transactions/s | Pool | 0.1.0 |
+| --- | --- | --- |
+| Saturated, 256 clients | 32,400; 31,900; 39,900 | 20,400; 16,500; 19,000 |
+| Job queue | 6,330; 6,950; 6,960 | 7,210; 6,080; 5,300 |
+| Wide JSON rows, before 07deaf3 | 3,520; 4,220; 3,500 | 3,250; 3,350; 3,130 |
+| Transfers | 3,820; 3,830; 3,500 | 4,140; 3,460; 3,890 |
+| Transfers, on another machine with a warm-up of 3 s instead of 5 | 4,340; 5,280; 4,540 | 5,370; 5,700; 5,880 |
+
+The halving of the job queue and of wide rows did not recur. Transfers remain 3 to 16% slower.
+
+| Change | Measure | With it | Without it |
+| --- | --- | --- | --- |
+| **Chosen** (07deaf3): one more wake-up per blocked backend | Transfers/s | 3,820; 3,830; 3,500 | 3,280; 3,300; 3,130 |
+| | On another machine | 5,020; 4,490; 4,420 | 3,920; 4,510; 4,140 |
+| | Saturated, mean of 8 | 31,000 | 31,300 |
+| **Chosen** (644e835): a wait for the extension lock counts as running | Saturated write p99, ms | 24; 25; 26 | 39; 31; 31 |
+| | Wide rows' p99, ms | 23; 20; 20 | 25; 25; 27 |
+| Each process wakes 8 backends instead of 2 | Transfers/s | 4,360; 4,120; 3,570 | 5,020; 4,490; 4,420 |
+| WAL batches 800 instead of 100 µs apart | Saturated | 32,800; 33,300; 34,000 | 35,600; 33,700; 38,200 |
+| Ping rounds up to 800 instead of 250 µs apart | Saturated | 30,900; 37,200; 34,500 | 35,600; 33,700; 38,200 |
+| 4 relay threads instead of 2 | Saturated, one run | 24,000 | 23,600 |
+| A time slice of 100 µs for relay threads | Saturated, mean of 13 | 40,500 | 39,100 |
+| No spare computes | Wide rows/s | 4,260; 4,580; 3,870 | 3,520; 4,220; 3,500 |
+
+- Samples of `pg_stat_activity` led to both chosen changes. During transfers, 55% of the sessions were outside a transaction
+  while the machine was 22% idle: `BEGIN` was queued, because only one wake-up per core could be pending. Under insert load, the
+  most frequent wait of active backends was the extension lock. That change left throughput as it was.
+- The relay's short slice seemed to gain 11% in its first three pairs of runs, and nothing in the next ten.
+- Two spares take a fifth of a core each while they preallocate memory, and they start again after each idle gap. Short runs
+  consist of that phase. They stay on, because they shorten swaps.
+
+**Twice the peer is missed on one machine.** Single runs on three machines gave 0.84, 1.11 and 1.11 times its saturation. Of
+about 215 µs per transaction, pgbench took 50, the relay threads 36, the keepers 37 and all PostgreSQL processes about 70. The peer
+took 180 to 316 µs in all. The client and its TLS connection cost both systems about 85 µs, so doubling would leave 5 to 75 µs for
+PostgreSQL and three keepers. With 8 threads, pgbench itself is limited to about 160,000 transactions/s (extrapolated).
+
+The write stalls of 300 ms did not occur in two saturated runs of 50 s, whose worst second had a p99 of 68 ms. They remain
+unexplained. The collapse into huge pages and the throttling of small writers are untested suspects.
+
 ## Drains
 
 The first rule paused new transactions only while every open one was younger than 100 ms. Overlapping transactions of 300 ms
@@ -117,3 +161,6 @@ reserved address space, so an unused limit costs neither memory nor start time.
 - A failed start ended all queued sessions of a pool, even if other backends could serve them.
 - A client that sent `Terminate` without reading a large result left its backend waiting for credit forever. The test of
   flow control found that the proxy never closed such a session.
+- At the backend limit, only the largest pool gave backends up, and only if it had two more. A new pool could starve.
+- A canceled request waited for a backend to raise its error. The gateway now answers it, unless the request exceeds the input ring
+  or lacks its Sync. It must also drop the unnamed statement, or a later Bind would execute the previous one.
