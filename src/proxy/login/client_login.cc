@@ -24,6 +24,7 @@ Task<StatusOr<ClientLogin::Result>> ClientLogin::log_in(AsyncSocket* client, Sta
                                   std::string(partition_monitor_.check_connectivity().message()));
     }
     const StatusOr<Destination> destination = co_await try_login(&request);
+    request.identity.login_wait_time = options_.wait_limit - (request.deadline - Clock::now());
     if (destination.ok()) co_return Result{std::move(request.identity), *destination};
     error = destination.status();
     if (get_sqlstate(error)) co_return error;

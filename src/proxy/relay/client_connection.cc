@@ -67,7 +67,10 @@ void ClientConnection::write_output() {
   if (session_.is_established() && !std::exchange(is_cancel_key_registered_, true))
     registry_.set_location(session_.get_cancel_key(), {loop_, id_});
   if (const std::string_view output = session_.get_client_output(); !output.empty()) {
-    stall_time_ = {};
+    if (session_.is_established()) {
+      stall_time_ = {};
+      stall_cause_.clear();
+    }
     // libpq takes a fatal error that it reads together with a reply for a notice, and drops its SQLSTATE.
     const size_t reply_bytes = output.size() - std::min(output.size(), session_.get_fatal_error_bytes());
     size_t written_bytes = reply_bytes > 0 ? transport_->write(output.substr(0, reply_bytes)) : 0;
@@ -104,14 +107,16 @@ void ClientConnection::handle_tick(Duration elapsed) {
 
 void ClientConnection::limit_stall_time(Duration elapsed) {
   if (!session_.has_outstanding_request()) return;
-  if (session_.get_phase() == ClientSession::Phase::kAttached && link_ != nullptr &&
+  const bool awaits_replay = identity_.route.is_replica && !session_.is_established();
+  if (!awaits_replay && session_.get_phase() == ClientSession::Phase::kAttached && link_ != nullptr &&
       std::max(link_->get_outage_time(), link_->get_unresponsive_time()) < kMinOutageTime) {
     return;
   }
   stall_time_ += elapsed;
   if (stall_time_ < identity_.wait_limit + kStallMargin) return;
   const std::string cause = describe_missing_compute(
-      identity_.route, identity_.wait_limit, "its compute or its keepers were repeatedly unreachable");
+      identity_.route, identity_.wait_limit,
+      stall_cause_.empty() ? "its compute or its keepers did not answer in time" : stall_cause_);
   session_.needs_compute() ? session_.refuse_service(cause) : session_.terminate(cause);
   schedule();
 }

@@ -23,6 +23,8 @@ struct SessionIdentity {
   uint32_t role_oid = 0;
   HostPort client_address;
   Duration wait_limit{};
+  /// The part of wait_limit that the login has used.
+  Duration login_wait_time{};
 };
 
 /// Connects a ClientSession to its client's socket and to its current link. It belongs to one relay loop at
@@ -58,6 +60,8 @@ class ClientConnection final : public Poller::Listener, private ClientSession::O
   /// Returns the time since the connection's last turn.
   [[nodiscard]] Duration get_inactive_time() const { return inactive_time_; }
   void terminate(std::string_view cause);
+  /// Sets what the error names if the outstanding request reaches the wait limit.
+  void set_stall_cause(std::string cause) { stall_cause_ = std::move(cause); }
 
   [[nodiscard]] uint64_t get_id() const { return id_; }
   [[nodiscard]] const SessionIdentity& get_identity() const { return identity_; }
@@ -98,7 +102,8 @@ class ClientConnection final : public Poller::Listener, private ClientSession::O
   bool is_output_closed_ = false;
   bool is_abandoned_ = false;
   Duration interruption_time_{};
-  Duration stall_time_{};
+  Duration stall_time_ = identity_.login_wait_time;
+  std::string stall_cause_;
   Duration closing_time_{};
   Duration inactive_time_{};
 };

@@ -42,6 +42,7 @@ void SessionRouter::update_connection(ClientConnection& connection) {
   if (ComputeLink* link = connection.get_link()) {
     link->remove_connection(connection);
     if (std::optional<std::string> refusal = session.take_refusal()) {
+      connection.set_stall_cause(*refusal);
       waits_[connection.get_id()].cause = *std::move(refusal);
       finder_.suspect_compute(link->get_handle());
     }

@@ -13,7 +13,8 @@ constexpr Duration kStartRetryDelay = 100ms;
 constexpr Duration kProbeTimeout = 500ms;
 /// Longer than the keepers' silence timeout, so that the agents handle crashes and freezes themselves.
 constexpr Duration kUnreachableTimeout = 4s;
-/// Keeps proxies that reach different agents from swapping a tenant back and forth.
+/// Between two swaps away from one agent. It keeps proxies that reach different agents from swapping a tenant
+/// back and forth.
 constexpr Duration kMinSwapInterval = 30s;
 
 }  // namespace
@@ -98,10 +99,12 @@ void PrimaryLocator::report_failure(const catalog::TenantPtr& tenant, const prot
   }
   state->last_failure_time = now;
   if (now < std::max(state->first_failure_time, state->last_response_time) + kUnreachableTimeout ||
-      now < state->next_swap_time || std::exchange(state->is_request_running, true)) {
+      (now < state->next_swap_time && writer.agent_id() == state->unreachable_agent_id) ||
+      std::exchange(state->is_request_running, true)) {
     return;
   }
   state->next_swap_time = now + kMinSwapInterval;
+  state->unreachable_agent_id = writer.agent_id();
   proto::StartPrimaryRequest request;
   request.set_timeline(tenant->timeline());
   request.set_replaces_term(writer.term());

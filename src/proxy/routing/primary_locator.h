@@ -57,6 +57,7 @@ class PrimaryLocator {
     uint64_t failing_term = 0;
     TimePoint first_failure_time;
     TimePoint last_failure_time;
+    std::string unreachable_agent_id;
     TimePoint next_swap_time;
   };
 
