@@ -51,8 +51,8 @@ def test_spare_allocates_its_buffers_and_then_serves(new_cluster):
     def find_allocated_spare():
         cluster.query("SELECT pg_logical_emit_message(true, 'load', repeat('x', 10000))", name="busy", admin=True)
         for process in agent.children():
-            with contextlib.suppress(OSError, StopIteration):
-                if read_huge_shared_memory_mib(process.pid) >= 256:
+            with contextlib.suppress(OSError, StopIteration, psutil.NoSuchProcess):
+                if tenant["timeline"] in process.cwd() and read_huge_shared_memory_mib(process.pid) >= 256:
                     return process.pid
         return None
 
