@@ -93,7 +93,7 @@ StatusOr<KeyList> parse_keys(const proto::GetPagesRequest& request, ShardId shar
 Task<Status> repair_view(TimelinePtr timeline, Status error) {
   if (absl::IsNotFound(error)) {
     const Status status = co_await timeline->refresh_manifest();
-    if (is_rollback(status) && absl::IsDataLoss(timeline->sync_error)) co_return timeline->sync_error;
+    if (is_rollback(status) && absl::IsDataLoss(timeline->sync.error)) co_return timeline->sync.error;
     if (!absl::IsNotFound(status) && !is_rollback(status)) co_return status;
     // The shard was deleted or replaced by a split, unless the sync task finds that it has to be restored.
     const Status reason = make_error(StatusCode::kUnavailable, "{}", status);

@@ -155,7 +155,7 @@ void Registry::attach(const ShardKey& key, Slot& slot, catalog::TenantPtr tenant
         asio::post(node_.executor, [this, key, idle] { handle_stop(key, idle); });
       });
   slot.timeline->is_writer_active = slot.is_writer_active;
-  slot.timeline->is_checking_manifest = std::exchange(slot.should_check_manifest, false);
+  slot.timeline->sync.is_checking_manifest = std::exchange(slot.should_check_manifest, false);
   spawn(client.get_executor(), run_timeline(slot.timeline));
   const std::lock_guard lock(mutex_);
   attached_timelines_[key] = slot.timeline;
@@ -224,8 +224,8 @@ void Registry::request_manifest_check(Slot& slot) {
   slot.should_check_manifest = !slot.timeline;
   if (!slot.timeline) return;
   asio::post(slot.timeline->executor, [timeline = slot.timeline] {
-    timeline->is_checking_manifest = true;
-    timeline->is_manifest_current = false;
+    timeline->sync.is_checking_manifest = true;
+    timeline->sync.is_manifest_current = false;
     timeline->changed.notify_all();
   });
 }

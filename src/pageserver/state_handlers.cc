@@ -38,7 +38,7 @@ Task<Status> upload_through(TimelinePtr timeline, Lsn lsn) {
   const Lsn end_lsn = std::min(lsn, timeline->ingester->get_record_end_lsn());
   // Nothing else would notice a rollback if there is nothing to upload.
   if (const Status status = co_await timeline->refresh_manifest(); !status.ok()) {
-    if (absl::IsDataLoss(timeline->sync_error)) co_return timeline->sync_error;
+    if (absl::IsDataLoss(timeline->sync.error)) co_return timeline->sync.error;
     co_return make_error(StatusCode::kUnavailable, "{}", status);
   }
   const auto is_uploaded = [&] { return timeline->layers.get_uploaded_lsn() >= end_lsn; };
@@ -46,7 +46,7 @@ Task<Status> upload_through(TimelinePtr timeline, Lsn lsn) {
   co_await timeline->changed.wait_until(
       [&] {
         return is_uploaded() || !timeline->is_running() || timeline->get_role() != Role::kOwner ||
-               !timeline->ingester || timeline->is_rolled_back;
+               !timeline->ingester || timeline->sync.is_rolled_back;
       },
       Clock::now() + kFlushTimeout);
   if (is_uploaded()) co_return OkStatus();

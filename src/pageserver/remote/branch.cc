@@ -12,28 +12,6 @@ namespace {
 constexpr Duration kWalWait = 200ms;
 constexpr Duration kWalTimeout = 10s;
 
-/// A new shard's CREATING (or already complete) manifest, and the manifest that it copies.
-struct Inheritance {
-  StoredManifest child;
-  proto::Manifest parent;
-};
-
-StatusOr<Inheritance> start_inheritance(ObjectStore& objects, const ShardKey& child, const ShardKey& parent) {
-  ASSIGN_OR_RETURN(const StoredManifest earlier_parent, read_active_manifest(objects, parent));
-  ASSIGN_OR_RETURN(StoredManifest stored,
-                   join_family(objects, TimelineId(earlier_parent.manifest.family()), child));
-  // Only a manifest that was read after joining lists objects that are safe from deletion.
-  ASSIGN_OR_RETURN(StoredManifest current_parent, read_active_manifest(objects, parent));
-  return Inheritance{std::move(stored), std::move(current_parent.manifest)};
-}
-
-/// Replaces the CREATING manifest, and returns the one that a concurrent creation wrote if it was faster.
-StatusOr<StoredManifest> activate_manifest(ObjectStore& objects, const ShardKey& key, StoredManifest stored) {
-  stored.manifest.set_state(proto::Manifest::ACTIVE);
-  auto result = write_manifest(objects, to_string(key), std::move(stored.manifest), stored.etag);
-  return absl::IsFailedPrecondition(result.status()) ? read_active_manifest(objects, key) : result;
-}
-
 /// Reads what seals recorded anywhere in the source's retained history.
 class SealReader {
  public:

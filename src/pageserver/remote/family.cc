@@ -165,6 +165,21 @@ StatusOr<StoredManifest> join_family(ObjectStore& objects, TimelineId family, co
   return stored;
 }
 
+StatusOr<Inheritance> start_inheritance(ObjectStore& objects, const ShardKey& child, const ShardKey& parent) {
+  ASSIGN_OR_RETURN(const StoredManifest earlier_parent, read_active_manifest(objects, parent));
+  ASSIGN_OR_RETURN(StoredManifest stored,
+                   join_family(objects, TimelineId(earlier_parent.manifest.family()), child));
+  // Only a manifest that was read after joining lists objects that are safe from deletion.
+  ASSIGN_OR_RETURN(StoredManifest current_parent, read_active_manifest(objects, parent));
+  return Inheritance{std::move(stored), std::move(current_parent.manifest)};
+}
+
+StatusOr<StoredManifest> activate_manifest(ObjectStore& objects, const ShardKey& key, StoredManifest stored) {
+  stored.manifest.set_state(proto::Manifest::ACTIVE);
+  auto result = write_manifest(objects, to_string(key), std::move(stored.manifest), stored.etag);
+  return absl::IsFailedPrecondition(result.status()) ? read_active_manifest(objects, key) : result;
+}
+
 Status remove_unreferenced_objects(ObjectStore& objects, TimelineId family,
                                    const std::vector<std::string>& keys) {
   if (keys.empty()) return OkStatus();

@@ -15,6 +15,17 @@ Status register_family_member(ObjectStore& objects, TimelineId family, const Sha
 /// Creates and registers the CREATING manifest of `member`, or returns the manifest that exists.
 StatusOr<StoredManifest> join_family(ObjectStore& objects, TimelineId family, const ShardKey& member);
 
+/// A new shard's CREATING (or already complete) manifest, and the manifest that it copies.
+struct Inheritance {
+  StoredManifest child;
+  proto::Manifest parent;
+};
+
+/// Adds `child` to the family of `parent`.
+StatusOr<Inheritance> start_inheritance(ObjectStore& objects, const ShardKey& child, const ShardKey& parent);
+/// Replaces the CREATING manifest, and returns the one that a concurrent creation wrote if it was faster.
+StatusOr<StoredManifest> activate_manifest(ObjectStore& objects, const ShardKey& key, StoredManifest stored);
+
 /// Deletes those of `keys`, and of the layers of history objects among them, that no member lists. The caller
 /// has committed the manifest that unlinks them. Returns Unavailable while a member is being created.
 Status remove_unreferenced_objects(ObjectStore& objects, TimelineId family,

@@ -43,7 +43,7 @@ std::vector<Plan> list_pending_plans(const LayerSet& layers) {
 
 /// Neither the inputs nor the output can be evicted, and seals need the disk more.
 Plan choose_local_merge(const Timeline& timeline) {
-  RunList inputs = choose_merge(timeline.layers.get_local_runs(), timeline.busy_runs);
+  RunList inputs = choose_merge(timeline.layers.get_local_runs(), timeline.compaction.busy_runs);
   uint64_t input_bytes = 0;
   for (const RunPtr& run : inputs) input_bytes += sum_raw_bytes(run->get_merged_layers());
   if (input_bytes > timeline.context.cache.get_available_bytes() / 2) return {};
@@ -51,20 +51,20 @@ Plan choose_local_merge(const Timeline& timeline) {
 }
 
 Plan choose_job(const Timeline& timeline) {
-  if (timeline.compaction_job_count >= kMaxJobCount) return {};
-  if (timeline.get_role() != Role::kOwner || timeline.is_object_storage_failing) {
+  if (timeline.compaction.job_count >= kMaxJobCount) return {};
+  if (timeline.get_role() != Role::kOwner || timeline.sync.is_object_storage_failing) {
     return choose_local_merge(timeline);
   }
-  BusyRuns reserved_runs = timeline.busy_runs;
-  bool is_building_base = timeline.is_building_base;
+  BusyRuns reserved_runs = timeline.compaction.busy_runs;
+  bool is_building_base = timeline.compaction.is_building_base;
   Plan resumed_plan;
   for (Plan& plan : list_pending_plans(timeline.layers)) {
     for (const RunPtr& run : plan.inputs) reserved_runs.insert(run->end_lsn);
     is_building_base |= plan.kind == JobKind::kBase;
-    if (resumed_plan.inputs.empty() && !timeline.busy_runs.contains(plan.inputs.back()->end_lsn))
+    if (resumed_plan.inputs.empty() && !timeline.compaction.busy_runs.contains(plan.inputs.back()->end_lsn))
       resumed_plan = std::move(plan);
   }
-  if (!resumed_plan.inputs.empty() && timeline.compaction_job_count == 0) return resumed_plan;
+  if (!resumed_plan.inputs.empty() && timeline.compaction.job_count == 0) return resumed_plan;
   const auto runs = get_current_runs(timeline.layers.get_remote_runs());
   const uint64_t min_garbage_bytes = kMinGarbageFactor * timeline.context.options.memtable_bytes;
   if (!is_building_base && should_build_base(runs, timeline.key.shard.count, min_garbage_bytes)) {
@@ -89,11 +89,11 @@ StatusOr<RunStep> compact_remote_runs(const Timeline& timeline, const Plan& plan
   const RunJob job{.storage = context.storage,
                    .view = view,
                    .handle_layer = handle_layer,
-                   .is_cancelled = &timeline.is_compaction_cancelled,
+                   .is_cancelled = &timeline.compaction.is_cancelled,
                    .start_key = plan.start_key,
                    .max_input_bytes = kStepSizeFactor * context.options.memtable_bytes};
   auto step = plan.kind == JobKind::kBase ? build_base_run(job, plan.inputs) : merge_runs(job, plan.inputs);
-  if (step.ok() && timeline.is_compaction_cancelled) {
+  if (step.ok() && timeline.compaction.is_cancelled) {
     step->run->discard_files();
     step = absl::CancelledError("the compaction was cancelled");
   }
@@ -106,7 +106,7 @@ Task<> run_job(TimelinePtr timeline, Plan plan) {
   static auto& written_bytes = metrics::get_counter("baton_pageserver_compacted_bytes_total",
                                                     "Uncompressed bytes written by compaction");
   Context& context = timeline->context;
-  const uint64_t generation = timeline->generation;
+  const uint64_t generation = timeline->sync.owner.get_generation();
   // Without memtables, which a long job would keep in memory.
   const View view{timeline->key.timeline, timeline->key.shard, timeline->layers.get_all_runs()};
   const bool is_keeping_up = get_current_runs(view.runs).size() <= kMaxLowPriorityRunCount;
@@ -129,8 +129,8 @@ Task<> run_job(TimelinePtr timeline, Plan plan) {
   written_bytes.Increment(static_cast<double>(sum_raw_bytes(step->run->get_merged_layers())));
   if (plan.kind == JobKind::kLocalMerge) {
     timeline->add_local_run(step->run);
-  } else if (timeline->is_running() && timeline->generation == generation) {
-    timeline->compaction_results.push_back({*step, plan.start_key, std::move(plan.inputs), generation});
+  } else if (timeline->is_running() && timeline->sync.owner.get_generation() == generation) {
+    timeline->compaction.results.push_back({*step, plan.start_key, std::move(plan.inputs), generation});
     co_return timeline->changed.notify_all();
   } else {
     step->run->discard_files();
@@ -144,8 +144,8 @@ Task<> run_compaction(TimelinePtr timeline) {
   while (timeline->is_running()) {
     Plan plan = choose_job(*timeline);
     const bool needs_generation =
-        !plan.inputs.empty() && plan.kind != JobKind::kLocalMerge && timeline->generation == 0;
-    if (std::exchange(timeline->is_compaction_waiting, needs_generation) != needs_generation)
+        !plan.inputs.empty() && plan.kind != JobKind::kLocalMerge && !timeline->sync.owner.is_held();
+    if (std::exchange(timeline->compaction.is_waiting, needs_generation) != needs_generation)
       timeline->changed.notify_all();
     if (plan.inputs.empty() || needs_generation) {
       co_await timeline->changed.wait();

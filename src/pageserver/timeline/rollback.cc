@@ -54,11 +54,11 @@ Task<Status> repair_rollback(TimelinePtr timeline, Status cause) {
   }
   CO_RETURN_IF_ERROR(
       co_await context.upload_pool.run(key.timeline, [&] { return check_shard_exists(context, key); }));
-  if (!std::exchange(timeline->is_rolled_back, true)) {
+  if (!std::exchange(timeline->sync.is_rolled_back, true)) {
     spdlog::error("{}", cause);
     context.rollback_counter.Increment();
     // A shard that was attached only to be checked does not start another check.
-    if (!timeline->is_checking_manifest) context.should_check_manifests = true;
+    if (!timeline->sync.is_checking_manifest) context.should_check_manifests = true;
   }
   const proto::Manifest known = timeline->layers.get_manifest();
   const StatusOr<proto::Manifest> manifest = co_await context.upload_pool.run(

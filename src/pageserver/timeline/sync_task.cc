@@ -32,34 +32,34 @@ class SyncTask {
       : timeline_(std::move(timeline)),
         context_(timeline_->context),
         key_(timeline_->key),
+        owner_(timeline_->sync.owner),
         log_(key_, "manifest sync") {}
 
   Task<> run() {
     while (timeline_->is_running()) {
-      if (timeline_->generation != 0 && (!is_owner() || get_owner_epoch() != stored_.manifest.owner_epoch()))
-        release();
+      if (owner_.should_release_manifest(is_owner() ? std::optional(get_owner_epoch()) : std::nullopt))
+        release_manifest();
       if (const TimePoint step_time = get_step_time(); step_time > Clock::now()) {
         // WAL and reads end a follower's idle interval without a notification.
         co_await timeline_->changed.wait(std::min(step_time, Clock::now() + kPollInterval));
         continue;
       }
-      timeline_->is_sync_running = true;
+      timeline_->sync.is_running = true;
       const Status status = co_await run_step();
-      timeline_->is_sync_running = false;
+      timeline_->sync.is_running = false;
       if (!timeline_->is_running()) break;
       log_.record_result(status);
       timeline_->handle_storage_error(status);
-      timeline_->is_object_storage_failing = !status.ok();
-      timeline_->sync_error = status;
+      timeline_->sync.is_object_storage_failing = !status.ok();
+      timeline_->sync.error = status;
       timeline_->changed.notify_all();
       if (status.ok()) continue;
-      // The next generation fences a write whose outcome is unknown, and reuses no object name.
-      release();
+      release_manifest();
       co_await sleep_for(kRetryDelay);
     }
-    if (timeline_->phase == Timeline::Phase::kDiscarded && stored_.manifest.generation() != 0) {
-      log_.record_result(
-          co_await run_remote([this] { return remove_late_uploads(*context_.objects, get_family(), key_); }));
+    if (timeline_->phase == Timeline::Phase::kDiscarded && owner_.was_acquired()) {
+      log_.record_result(co_await run_remote(
+          [this] { return remove_late_uploads(*context_.objects, owner_.get_family(), key_); }));
     }
   }
 
@@ -71,13 +71,13 @@ class SyncTask {
 
   Task<Status> run_step() {
     Status status =
-        co_await (is_owner() && timeline_->is_manifest_current ? write_changes() : follow_manifest());
+        co_await (is_owner() && timeline_->sync.is_manifest_current ? write_changes() : follow_manifest());
     if (is_rollback(status)) {
-      release();
+      release_manifest();
       status = co_await repair_rollback(timeline_, status);
     }
-    if (status.ok()) timeline_->is_rolled_back = false;
-    if (status.ok() && timeline_->is_manifest_current) timeline_->is_checking_manifest = false;
+    if (status.ok()) timeline_->sync.is_rolled_back = false;
+    if (status.ok() && timeline_->sync.is_manifest_current) timeline_->sync.is_checking_manifest = false;
     co_return status;
   }
 
@@ -85,11 +85,10 @@ class SyncTask {
   [[nodiscard]] uint64_t get_owner_epoch() const {
     return timeline_->tenant->shards(static_cast<int>(key_.shard.index)).owner_epoch();
   }
-  [[nodiscard]] TimelineId get_family() const { return TimelineId(stored_.manifest.family()); }
 
   [[nodiscard]] TimePoint get_step_time() const {
     const LayerSet& layers = timeline_->layers;
-    if (!timeline_->is_manifest_current || timeline_->is_object_storage_failing) return {};
+    if (!timeline_->sync.is_manifest_current || timeline_->sync.is_object_storage_failing) return {};
     if (!is_owner()) {
       const bool needs_manifest = !layers.get_frozen_memtables().empty() || !timeline_->ingester;
       if (needs_manifest) return poll_time_ + kFrozenPollInterval;
@@ -98,8 +97,8 @@ class SyncTask {
       const bool is_idle = layers.get_local_runs().empty() && poll_time_ > idle_time;
       return poll_time_ + (is_idle ? kIdlePollInterval : kPollInterval);
     }
-    if (!layers.get_local_runs().empty() || !timeline_->compaction_results.empty()) return {};
-    if (timeline_->generation == 0 && (timeline_->is_compaction_waiting || !timeline_->ingester)) {
+    if (!layers.get_local_runs().empty() || !timeline_->compaction.results.empty()) return {};
+    if (!owner_.is_held() && (timeline_->compaction.is_waiting || !timeline_->ingester)) {
       return poll_time_ + kFrozenPollInterval;
     }
     return get_maintenance_time();
@@ -115,14 +114,14 @@ class SyncTask {
                     Clock::now() + std::chrono::microseconds(std::min<int64_t>(delay_us, 60'000'000)));
   }
 
-  void release() {
-    timeline_->generation = 0;
-    while (!timeline_->compaction_results.empty()) pop_compaction_result().step.run->discard_files();
+  void release_manifest() {
+    owner_.release_manifest();
+    while (!timeline_->compaction.results.empty()) pop_compaction_result().step.run->discard_files();
   }
 
-  Timeline::CompactionResult pop_compaction_result() {
-    Timeline::CompactionResult result = std::move(timeline_->compaction_results.front());
-    timeline_->compaction_results.pop_front();
+  CompactionResult pop_compaction_result() {
+    CompactionResult result = std::move(timeline_->compaction.results.front());
+    timeline_->compaction.results.pop_front();
     timeline_->finish_compaction(result.inputs);
     return result;
   }
@@ -134,7 +133,8 @@ class SyncTask {
                         }));
     poll_time_ = Clock::now();
     const proto::Manifest& manifest = stored.manifest;
-    const bool is_warm_follower = timeline_->get_role() == Role::kFollower && timeline_->is_manifest_current;
+    const bool is_warm_follower =
+        timeline_->get_role() == Role::kFollower && timeline_->sync.is_manifest_current;
     if (is_warm_follower && manifest.sequence() > timeline_->layers.get_manifest().sequence()) {
       manifest_change_time_ = poll_time_;
       // Adopting first would drop data that an outage could then keep this node from reading.
@@ -143,14 +143,14 @@ class SyncTask {
       if (!timeline_->is_running()) std::ranges::for_each(runs, &Run::discard_files);
       if (absl::IsUnavailable(status)) co_return status;
     }
-    timeline_->is_manifest_current = true;
+    timeline_->sync.is_manifest_current = true;
     timeline_->adopt_manifest(manifest);
     co_return OkStatus();
   }
 
   Task<Status> write_changes() {
-    if (timeline_->generation == 0) co_return co_await acquire();
-    if (!timeline_->compaction_results.empty()) CO_RETURN_IF_ERROR(co_await commit_compaction());
+    if (!owner_.is_held()) co_return co_await acquire();
+    if (!timeline_->compaction.results.empty()) CO_RETURN_IF_ERROR(co_await commit_compaction());
     if (!timeline_->layers.get_local_runs().empty()) CO_RETURN_IF_ERROR(co_await upload_local_runs());
     if (get_maintenance_time() > Clock::now()) co_return OkStatus();
     maintenance_time_ = Clock::now();
@@ -167,35 +167,32 @@ class SyncTask {
         co_await run_remote([&] { return acquire_manifest(*context_.objects, key_, owner_epoch, known); });
     // This node's catalog is stale. It follows the real owner until it learns of the change.
     if (absl::IsPermissionDenied(stored.status())) CO_RETURN_IF_ERROR(co_await follow_manifest());
-    CO_ASSIGN_OR_RETURN(stored_, std::move(stored));
-    timeline_->adopt_manifest(stored_.manifest);
+    CO_RETURN_IF_ERROR(stored.status());
+    owner_.handle_acquisition(*std::move(stored));
+    timeline_->adopt_manifest(owner_.get_manifest());
     CO_ASSIGN_OR_RETURN(const auto orphans, co_await run_remote([this] {
-                          return list_orphaned_objects(*context_.objects, key_, stored_.manifest);
+                          return list_orphaned_objects(*context_.objects, key_, owner_.get_manifest());
                         }));
-    // The next write records them; if none happens, the next generation finds them again.
-    for (const std::string& orphan : orphans) unlink_object(stored_.manifest, orphan, get_unix_time_us());
-    timeline_->generation = stored_.manifest.generation();
+    owner_.handle_orphans(orphans, get_unix_time_us());
     co_return OkStatus();
   }
 
   Task<Status> commit(proto::Manifest manifest) {
-    CO_ASSIGN_OR_RETURN(stored_, co_await run_remote([&] {
+    CO_ASSIGN_OR_RETURN(StoredManifest stored, co_await run_remote([&] {
                           return write_manifest(*context_.objects, to_string(key_), std::move(manifest),
-                                                stored_.etag);
+                                                owner_.get_etag());
                         }));
-    timeline_->adopt_manifest(stored_.manifest);
+    owner_.handle_commit(std::move(stored));
+    timeline_->adopt_manifest(owner_.get_manifest());
     co_return OkStatus();
   }
 
   Task<Status> commit_compaction() {
-    const Timeline::CompactionResult& result = timeline_->compaction_results.front();
+    const CompactionResult& result = timeline_->compaction.results.front();
     const RunPtr run = result.step.run;
-    proto::Manifest manifest = stored_.manifest;
-    // A later generation treats the job's objects as orphans.
-    if (result.generation == timeline_->generation &&
-        apply_compaction(manifest, run->encode(), get_unix_time_us(), result.start_key,
-                         result.step.next_key)) {
-      CO_RETURN_IF_ERROR(co_await commit(std::move(manifest)));
+    if (auto manifest = owner_.propose_compaction(result.generation, run->encode(), result.start_key,
+                                                  result.step.next_key, get_unix_time_us())) {
+      CO_RETURN_IF_ERROR(co_await commit(*std::move(manifest)));
     } else {
       run->discard_files();
     }
@@ -213,26 +210,25 @@ class SyncTask {
       runs.push_back(*run);
       for (const LayerPtr& layer : run->layers) {
         const std::string object_key =
-            make_layer_key(to_string(key_), {run->end_lsn, timeline_->generation}, layer->info.id());
+            make_layer_key(to_string(key_), {run->end_lsn, owner_.get_generation()}, layer->info.id());
         uploads.push_back(run_remote([this, layer, object_key, is_keeping_up, rate_bytes] {
           const LowPriority priority(is_keeping_up);
           return context_.layers.upload(*layer, object_key, rate_bytes);
         }));
       }
     }
-    if (runs.front().start_lsn != get_uploaded_lsn(stored_.manifest)) {
-      co_return make_error(StatusCode::kFailedPrecondition, "another page server has written the manifest");
-    }
+    CO_RETURN_IF_ERROR(owner_.check_upload(runs.front().start_lsn));
     const std::vector<StatusOr<LayerPtr>> uploaded_layers = co_await await_all(std::move(uploads));
     auto uploaded_layer = uploaded_layers.begin();
-    proto::Manifest manifest = stored_.manifest;
+    RunInfoList uploaded_runs;
     for (Run& run : runs) {
       for (LayerPtr& layer : run.layers) {
         CO_ASSIGN_OR_RETURN(layer, *uploaded_layer++);
       }
-      append_run(manifest, run.encode(), get_unix_time_us(), get_retention_us(*timeline_->tenant));
+      uploaded_runs.Add(run.encode());
     }
-    co_return co_await commit(std::move(manifest));
+    co_return co_await commit(
+        owner_.propose_runs(uploaded_runs, get_unix_time_us(), get_retention_us(*timeline_->tenant)));
   }
 
   /// Returns the lowest position that a running replica reads at or a new one would start from.
@@ -252,19 +248,15 @@ class SyncTask {
 
   Task<Status> expire_old_history() {
     const int64_t retention_us = get_retention_us(*timeline_->tenant);
-    const auto is_due = [&](Lsn oldest_reader_lsn) {
-      return get_next_expiry_time(stored_.manifest, retention_us, oldest_reader_lsn).value_or(INT64_MAX) <=
-             get_unix_time_us();
-    };
-    if (!is_due(Lsn(UINT64_MAX))) co_return OkStatus();
+    if (!owner_.is_expiry_due(get_unix_time_us(), retention_us, Lsn(UINT64_MAX))) co_return OkStatus();
     const StatusOr<Lsn> oldest_reader_lsn = co_await find_oldest_reader_lsn();
-    if (!oldest_reader_lsn.ok() || !is_due(*oldest_reader_lsn)) co_return OkStatus();
-    proto::Manifest manifest = stored_.manifest;
-    expire_history(manifest, get_unix_time_us(), retention_us, *oldest_reader_lsn);
-    CO_RETURN_IF_ERROR(co_await commit(std::move(manifest)));
+    if (!oldest_reader_lsn.ok()) co_return OkStatus();
+    auto manifest = owner_.propose_expiry(get_unix_time_us(), retention_us, *oldest_reader_lsn);
+    if (!manifest) co_return OkStatus();
+    CO_RETURN_IF_ERROR(co_await commit(*std::move(manifest)));
     const Lsn slot_lsn = timeline_->find_oldest_slot_lsn();
     log_postponed_deletion(co_await run_remote([this, slot_lsn]() -> Status {
-      ASSIGN_OR_RETURN(Lsn lsn, find_reclaimed_lsn(*context_.objects, get_family(), key_.timeline));
+      ASSIGN_OR_RETURN(Lsn lsn, find_reclaimed_lsn(*context_.objects, owner_.get_family(), key_.timeline));
       lsn = std::min(lsn, slot_lsn);
       return log_client::WalArchive(context_.objects, key_.timeline)
           .remove_below(Lsn(lsn.value - lsn.value % kWalSegmentBytes));
@@ -277,7 +269,7 @@ class SyncTask {
     const StatusOr<Lsn> oldest_reader_lsn = co_await find_oldest_reader_lsn();
     if (!oldest_reader_lsn.ok() || !timeline_->should_offload_history(*oldest_reader_lsn))
       co_return OkStatus();
-    proto::Manifest manifest = stored_.manifest;
+    proto::Manifest manifest = owner_.get_manifest();
     const Status status = co_await run_remote([&] {
       return offload_history(*context_.objects, key_, *oldest_reader_lsn, manifest, get_unix_time_us());
     });
@@ -287,21 +279,14 @@ class SyncTask {
   }
 
   Task<Status> delete_unlinked_objects() {
-    const int64_t latest_time_us =
-        get_unix_time_us() - to_milliseconds(context_.options.deletion_delay) * 1000;
-    std::vector<std::string> keys;
-    for (const proto::UnlinkedObject& object : stored_.manifest.unlinked_objects()) {
-      if (object.unix_time_us() > latest_time_us) break;
-      keys.push_back(object.key());
-    }
+    const std::vector<std::string> keys = owner_.get_deletable_keys(
+        get_unix_time_us(), to_milliseconds(context_.options.deletion_delay) * 1000);
     if (keys.empty()) co_return OkStatus();
     const Status status = co_await run_remote(
-        [&] { return remove_unreferenced_objects(*context_.objects, get_family(), keys); });
+        [&] { return remove_unreferenced_objects(*context_.objects, owner_.get_family(), keys); });
     log_postponed_deletion(status);
     if (!status.ok()) co_return OkStatus();
-    proto::Manifest manifest = stored_.manifest;
-    manifest.mutable_unlinked_objects()->DeleteSubrange(0, static_cast<int>(keys.size()));
-    co_return co_await commit(std::move(manifest));
+    co_return co_await commit(owner_.propose_deletion_record(keys.size()));
   }
 
   /// A failed deletion is retried later and gives no reason to release the manifest.
@@ -312,9 +297,8 @@ class SyncTask {
   TimelinePtr timeline_;
   Context& context_;
   ShardKey key_;
+  ManifestOwner& owner_;
   ErrorLog log_;
-  /// The manifest that this node wrote last; valid while the timeline's generation is not 0.
-  StoredManifest stored_;
   ReaderHorizon horizon_{std::min(context_.options.deletion_delay, kMaxReaderGracePeriod)};
   TimePoint poll_time_;
   TimePoint manifest_change_time_;

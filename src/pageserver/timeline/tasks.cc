@@ -35,7 +35,7 @@ TimePoint get_seal_time(const Timeline& timeline) {
   const auto& frozen = timeline.layers.get_frozen_memtables();
   if (frozen.empty()) return TimePoint::max();
   const bool should_wait = timeline.get_role() != Role::kOwner && frozen.size() < kFollowerSealBacklog &&
-                           !timeline.is_object_storage_failing &&
+                           !timeline.sync.is_object_storage_failing &&
                            Memtable::get_total_bytes() < timeline.context.options.total_memtable_bytes;
   return frozen.front().frozen_at + (should_wait ? kFollowerSealDelay : 0s);
 }
@@ -45,7 +45,8 @@ Task<StatusOr<RunPtr>> write_memtable(TimelinePtr timeline, MemtablePtr memtable
       metrics::get_latency_histogram("baton_pageserver_seal_seconds", "Time to write a memtable");
   Context& context = timeline->context;
   const ViewPtr view = timeline->layers.make_view();
-  const RunJob job{context.storage, *view, make_syncer(context.layers), !timeline->is_object_storage_failing};
+  const RunJob job{context.storage, *view, make_syncer(context.layers),
+                   !timeline->sync.is_object_storage_failing};
   const bool is_keeping_up = timeline->layers.get_frozen_memtables().size() == 1;
   co_return co_await context.seal_pool.run(timeline->key.timeline, [&] {
     const LowPriority priority(is_keeping_up);

@@ -63,7 +63,8 @@ bool Timeline::is_idle() const {
 
 bool Timeline::has_pending_work() const {
   if (!layers.get_frozen_memtables().empty() || run_change_count != persisted_change_count) return true;
-  if (is_rolled_back || is_sync_running || is_warming || is_compaction_waiting || compaction_job_count > 0)
+  if (sync.is_rolled_back || sync.is_running || is_warming || compaction.is_waiting ||
+      compaction.job_count > 0)
     return true;
   if (get_role() != Role::kOwner) return false;
   return !layers.get_local_runs().empty() || get_next_maintenance_us() <= get_unix_time_us();
@@ -100,14 +101,14 @@ int64_t Timeline::get_next_maintenance_us() const {
 
 void Timeline::set_tenant(catalog::TenantPtr record) {
   tenant = std::move(record);
-  is_compaction_cancelled = !is_running() || get_role() != Role::kOwner;
+  compaction.is_cancelled = !is_running() || get_role() != Role::kOwner;
   changed.notify_all();
 }
 
 void Timeline::stop(Phase final_phase, const Status& reason) {
   if (!is_running()) return;
   phase = final_phase;
-  is_compaction_cancelled = true;
+  compaction.is_cancelled = true;
   if (phase == Phase::kDiscarded) {
     remove_tree(get_local_state_path(context, key)).IgnoreError();
     layers.release_files();
@@ -138,15 +139,15 @@ void Timeline::add_local_run(const RunPtr& run) {
 }
 
 void Timeline::start_compaction(const RunList& inputs) {
-  ++compaction_job_count;
-  is_building_base = is_building_base || inputs.front()->is_base;
-  for (const RunPtr& run : inputs) busy_runs.insert(run->end_lsn);
+  ++compaction.job_count;
+  compaction.is_building_base = compaction.is_building_base || inputs.front()->is_base;
+  for (const RunPtr& run : inputs) compaction.busy_runs.insert(run->end_lsn);
 }
 
 void Timeline::finish_compaction(const RunList& inputs) {
-  --compaction_job_count;
-  is_building_base = is_building_base && !inputs.front()->is_base;
-  for (const RunPtr& run : inputs) busy_runs.erase(run->end_lsn);
+  --compaction.job_count;
+  compaction.is_building_base = compaction.is_building_base && !inputs.front()->is_base;
+  for (const RunPtr& run : inputs) compaction.busy_runs.erase(run->end_lsn);
   changed.notify_all();
 }
 
@@ -168,11 +169,11 @@ Task<Status> Timeline::refresh_manifest() {
   const StatusOr<StoredManifest> stored = co_await context.download_pool.run(
       key.timeline, [&] { return read_active_manifest(*context.objects, key, known); });
   if (is_rollback(stored.status())) {
-    is_manifest_current = false;
+    sync.is_manifest_current = false;
     changed.notify_all();
   }
   CO_RETURN_IF_ERROR(stored.status());
-  is_manifest_current = true;
+  sync.is_manifest_current = true;
   adopt_manifest(stored->manifest);
   co_return OkStatus();
 }

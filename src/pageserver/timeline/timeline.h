@@ -6,6 +6,7 @@
 
 #include "catalog/catalog_cache.h"
 #include "pageserver/context.h"
+#include "pageserver/remote/manifest_owner.h"
 #include "pageserver/store/compaction.h"
 #include "pageserver/store/compaction_policy.h"
 #include "pageserver/timeline/layer_set.h"
@@ -38,6 +39,42 @@ struct IdleState {
   Lsn ingested_lsn;
   /// The Unix time at which the owner has work without new WAL.
   int64_t next_maintenance_us = INT64_MAX;
+};
+
+/// The sync task's state. Other tasks only read it, except where a field names another writer.
+struct SyncState {
+  ManifestOwner owner;
+  bool is_running = false;
+  /// The result of the last step.
+  Status error;
+  /// Whether the manifest has been read since attaching. Timeline::refresh_manifest also writes it.
+  bool is_manifest_current = false;
+  /// Set by the registry: the next read of the manifest follows up on a rollback that another shard has
+  /// found.
+  bool is_checking_manifest = false;
+  /// The stored manifest is older than the one in Timeline::layers.
+  bool is_rolled_back = false;
+  bool is_object_storage_failing = false;
+};
+
+struct CompactionResult {
+  RunStep step;
+  PageKey start_key;
+  RunList inputs;
+  uint64_t generation = 0;
+};
+
+/// The state of the compaction task and its jobs.
+struct CompactionState {
+  /// Uploaded steps, which the sync task removes when it commits or discards them. Their inputs are still
+  /// busy.
+  std::deque<CompactionResult> results;
+  BusyRuns busy_runs;
+  size_t job_count = 0;
+  bool is_building_base = false;
+  /// A job waits for the sync task to acquire the manifest.
+  bool is_waiting = false;
+  std::atomic<bool> is_cancelled = false;
 };
 
 /// One attached shard of a timeline: the state that its tasks (tasks.h) share. `key`, `executor`,
@@ -127,34 +164,9 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
   /// The position that `ingester` reached without an error.
   Lsn ingested_lsn;
 
-  /// The generation in which this node holds the manifest, or 0.
-  uint64_t generation = 0;
-  bool is_object_storage_failing = false;
-  /// Whether the manifest has been read since attaching.
-  bool is_manifest_current = false;
-  /// The next read of the manifest follows up on a rollback that another shard has found.
-  bool is_checking_manifest = false;
-  /// The stored manifest is older than the one in `layers`.
-  bool is_rolled_back = false;
-  /// The result of the sync task's last step.
-  Status sync_error;
-  bool is_sync_running = false;
+  SyncState sync;
+  CompactionState compaction;
   bool is_warming = false;
-  /// A compaction job awaits `generation`.
-  bool is_compaction_waiting = false;
-
-  struct CompactionResult {
-    RunStep step;
-    PageKey start_key;
-    RunList inputs;
-    uint64_t generation = 0;
-  };
-  /// Uploaded, and awaiting the manifest write. Their inputs are still busy.
-  std::deque<CompactionResult> compaction_results;
-  BusyRuns busy_runs;
-  size_t compaction_job_count = 0;
-  bool is_building_base = false;
-  std::atomic<bool> is_compaction_cancelled = false;
 
  private:
   std::function<void(IdleState)> handle_stop_;
