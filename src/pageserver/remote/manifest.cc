@@ -191,11 +191,8 @@ StatusOr<StoredManifest> acquire_manifest(ObjectStore& objects, const ShardKey& 
 StatusOr<std::vector<std::string>> list_orphaned_objects(ObjectStore& objects, const ShardKey& key,
                                                          const proto::Manifest& manifest) {
   ASSIGN_OR_RETURN(auto listing, list_recent_layers(objects, key, manifest));
-  // Without history objects, a later generation finds those whose manifest write failed.
-  if (!manifest.history().empty()) {
-    ASSIGN_OR_RETURN(const auto history_objects, objects.list(to_string(key) + "/history-"));
-    listing.insert(listing.end(), history_objects.begin(), history_objects.end());
-  }
+  ASSIGN_OR_RETURN(const auto history_objects, objects.list(to_string(key) + "/history-"));
+  listing.insert(listing.end(), history_objects.begin(), history_objects.end());
   absl::flat_hash_set<std::string> known_keys = get_object_keys(manifest);
   for (const auto& object : manifest.unlinked_objects()) known_keys.insert(object.key());
   std::vector<std::string> orphans;
