@@ -17,6 +17,7 @@ class SimulatedStore final : public object_store::ObjectStore {
       : scheduler_(scheduler), handle_change_(std::move(handle_change)) {}
 
   Status put(const std::string& key, std::string_view content) override {
+    put_indexes_.emplace(key, put_indexes_.size());
     return send_write(key, [this, key, bytes = std::string(content)] { return bucket.put(key, bytes); });
   }
 
@@ -40,7 +41,10 @@ class SimulatedStore final : public object_store::ObjectStore {
   }
 
   Status remove(const std::vector<std::string>& keys) override {
-    for (const std::string& key : keys) {
+    // Key order would depend on the random IDs of history objects, which the seed does not determine.
+    std::vector<std::string> sorted_keys = keys;
+    std::ranges::stable_sort(sorted_keys, {}, [&](const std::string& key) { return put_indexes_[key]; });
+    for (const std::string& key : sorted_keys) {
       // A batch fails about as often as a single request.
       const bool can_fail = scheduler_.draw_integer(keys.size()) == 0;
       RETURN_IF_ERROR(send_write(key, [this, key] { return bucket.remove({key}); }, can_fail));
@@ -96,6 +100,7 @@ class SimulatedStore final : public object_store::ObjectStore {
   }
 
   Scheduler& scheduler_;
+  std::map<std::string, size_t> put_indexes_;
   std::function<void(const std::string&)> handle_change_;
 };
 
