@@ -94,7 +94,7 @@ class DeletionCandidates {
 
   /// Reads only the history objects whose layers have the LSN of a candidate.
   Status withdraw_references(const proto::Manifest& manifest) {
-    for (const std::string& key : get_object_keys(manifest)) keys_.erase(key);
+    for (const std::string& key : get_object_keys(manifest)) withdraw_key(key);
     for (const proto::HistoryInfo& info : manifest.history()) {
       const auto lsn = layer_lsns_.lower_bound(info.min_layer_lsn());
       if (lsn == layer_lsns_.end() || *lsn > info.max_layer_lsn()) continue;
@@ -102,9 +102,18 @@ class DeletionCandidates {
       // If the member has just replaced it, this fails, and the deletion is retried.
       const StatusOr<proto::History> history = read_history(objects_, info.object_key());
       if (!history.ok()) return make_error(StatusCode::kUnavailable, "{}", history.status());
-      for (const std::string& key : get_layer_keys(history->runs())) keys_.erase(key);
+      for (const std::string& key : get_layer_keys(history->runs())) withdraw_key(key);
     }
     return OkStatus();
+  }
+
+  /// Makes the withdrawn layers candidates again and returns true, if there are any and a history object is
+  /// to be deleted.
+  bool restore_withdrawn_layers() {
+    if (withdrawn_layer_keys_.empty() || std::ranges::none_of(keys_, is_history_key)) return false;
+    keys_.merge(withdrawn_layer_keys_);
+    visited_history_keys_.clear();
+    return true;
   }
 
   /// History objects go last, so that a repetition finds their layers again.
@@ -123,8 +132,13 @@ class DeletionCandidates {
     if (!is_history_key(key)) layer_lsns_.insert(parse_object_origin(key).lsn.value);
   }
 
+  void withdraw_key(const std::string& key) {
+    if (keys_.erase(key) != 0 && !is_history_key(key)) withdrawn_layer_keys_.insert(key);
+  }
+
   ObjectStore& objects_;
   std::set<std::string> keys_;
+  std::set<std::string> withdrawn_layer_keys_;
   std::set<uint64_t> layer_lsns_;
   absl::flat_hash_set<std::string> visited_history_keys_;
 };
@@ -185,9 +199,12 @@ Status remove_unreferenced_objects(ObjectStore& objects, TimelineId family,
   if (keys.empty()) return OkStatus();
   DeletionCandidates candidates(objects);
   for (const std::string& key : keys) RETURN_IF_ERROR(candidates.add_object(key));
-  RETURN_IF_ERROR(visit_member_manifests(objects, family, {}, [&](const proto::Manifest& manifest) {
-    return candidates.withdraw_references(manifest);
-  }));
+  const auto withdraw_references = std::bind_front(&DeletionCandidates::withdraw_references, &candidates);
+  RETURN_IF_ERROR(visit_member_manifests(objects, family, {}, withdraw_references));
+  // A member may have unlinked a withdrawn layer since, and left it to a member that still listed the history
+  // object. That one cannot find the layer once the history object is deleted.
+  if (candidates.restore_withdrawn_layers())
+    RETURN_IF_ERROR(visit_member_manifests(objects, family, {}, withdraw_references));
   return candidates.remove_objects();
 }
 
