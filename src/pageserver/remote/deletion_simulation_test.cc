@@ -110,6 +110,8 @@ class DeletionSimulation {
   /// Sends the requests of create_branch_shard, without replaying WAL.
   Status create_branch(const ShardKey& key, const ShardKey& source, Lsn lsn) {
     const auto earlier_parent = read_active_manifest(store_.bucket, source);
+    // With this bug, the replay of WAL also precedes the join.
+    if (family_.bug == PlantedBug::kCopyBeforeJoin) scheduler_.suspend_fiber(1000);
     ASSIGN_OR_RETURN(Inheritance inheritance, start_inheritance(store_, key, source));
     if (family_.bug == PlantedBug::kCopyBeforeJoin) inheritance.parent = earlier_parent->manifest;
     proto::Manifest& manifest = inheritance.child.manifest;
