@@ -1,0 +1,20 @@
+# Simulating the deletion of objects
+
+**Problem.** The code that deletes layers was in no simulation, and its decisions were spread over coroutines.
+
+| Option | Verdict |
+| --- | --- |
+| Make the whole path a state machine | Done for the owner's decisions, as `ManifestOwner`. Not for `family.cc`, whose scans are loops of requests |
+| **Run the blocking code as seeded fibers that interleave at requests** | Chosen for `family.cc`, so that the real code is simulated |
+
+4,500 seeds with two live owners, branches, splits, deletions, retention and ambiguous or delayed PUTs lost no data. They found three leaks:
+
+1. An orphaned history object was never found while the manifest listed no other (20 of 300 seeds). Fixed with one more LIST per acquisition.
+2. Three concurrent deleters could each leave a shared layer to another, and then delete the last history object that named it. The family is
+   now scanned again before such an object is deleted.
+3. **Open:** a write that arrives after its shard's deletion can remain. If an abandoned branch's `CREATING` manifest and its member object both
+   arrive late, deletion in that family stops until they are removed. This fails 7 of the 4,500 seeds, such as 1983, and none of the default 150.
+   A fix needs permanent tombstones or a sweep that knows the catalog.
+
+The default run finds all seven planted bugs. Of six mutations of the production code it found five; it missed the removal of the orphan search's
+generation check in 600 seeds, which a unit test covers. The sync coroutine itself, bucket rollback and the merging of history objects are not simulated.
