@@ -21,6 +21,7 @@
 #include "compute/sandbox.h"
 #include "compute/session/session_state.h"
 #include "compute/spec.h"
+#include "compute/sql/allowed_extensions.h"
 #include "compute/sql/commit_visibility.h"
 #include "compute/sql/lost_transaction.h"
 #include "compute/sql/unsupported.h"
@@ -59,6 +60,7 @@ void init_compute() {
   SetConfigOption("restart_after_crash", "off", PGC_POSTMASTER, PGC_S_OVERRIDE);
   init_client_admission();
   init_unsupported_checks();
+  init_allowed_extensions();
   init_lost_transactions();
   init_full_disk_handling();
   init_storage();

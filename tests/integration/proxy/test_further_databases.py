@@ -1,8 +1,6 @@
 """PostgreSQL's programs reach every database of a tenant from the tenant's URL."""
 
-import urllib.parse
-
-from support.cluster import CLIENT_ENVIRONMENT, run_program
+from support.cluster import run_program
 
 
 def run_psql(url, *commands, **options):
@@ -15,9 +13,8 @@ def test_pg_dumpall_and_psql_copy_all_databases_to_another_tenant(cluster):
     run_psql(source_url, 'CREATE DATABASE "Old Data"', r'\c "Old Data"', "CREATE TABLE parcel AS SELECT 7 AS id")
     assert run_psql(cluster.get_url(), r"\c postgres", "SELECT current_database(), user").stdout == "postgres|app\n"
 
-    environment = {**CLIENT_ENVIRONMENT, "PGPASSWORD": urllib.parse.urlsplit(source_url).password}
     flags = ["--no-role-passwords", "--exclude-database=main"]
-    dump = run_program("pg_dumpall", "-d", source_url, *flags, env=environment).stdout
+    dump = run_program("pg_dumpall", "-d", source_url, *flags).stdout
     target_url = cluster.get_url("target", admin=True)
     run_program("psql", "-Xq", target_url, input=dump)
     assert run_psql(target_url, r'\c "Old Data"', "TABLE parcel").stdout == "7\n"
