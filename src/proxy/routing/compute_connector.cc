@@ -76,7 +76,7 @@ Task<StatusOr<Destination>> ComputeConnector::try_primary(RelayLoop* loop, catal
   const auto link = co_await links_.get_link(loop, tenant, compute, {deadline, signal});
   signal->abandon();
   if (!link.ok()) co_return co_await handle_failed_attempt(tenant, writer, attempt_time, link.status());
-  primaries_.report_response(compute.timeline);
+  primaries_.report_response(compute.timeline, writer.agent_id());
   co_return Destination{*link};
 }
 

@@ -13,8 +13,8 @@ constexpr Duration kStartRetryDelay = 100ms;
 constexpr Duration kProbeTimeout = 500ms;
 /// Longer than the keepers' silence timeout, so that the agents handle crashes and freezes themselves.
 constexpr Duration kUnreachableTimeout = 4s;
-/// Between two swaps away from one agent. It keeps proxies that reach different agents from swapping a tenant
-/// back and forth.
+/// Between two swaps away from an agent that stays unreachable. It keeps proxies that reach different agents
+/// from swapping a tenant back and forth.
 constexpr Duration kMinSwapInterval = 30s;
 
 }  // namespace
@@ -84,8 +84,10 @@ void PrimaryLocator::request_start(const catalog::TenantPtr& tenant) {
         send_start_request(state, {tenant->agents().begin(), tenant->agents().end()}, request));
 }
 
-void PrimaryLocator::report_response(TimelineId timeline) {
-  get_state(timeline)->last_response_time = Clock::now();
+void PrimaryLocator::report_response(TimelineId timeline, std::string_view agent_id) {
+  const auto state = get_state(timeline);
+  state->last_response_time = Clock::now();
+  if (agent_id == state->unreachable_agent_id) state->unreachable_agent_id.clear();
 }
 
 void PrimaryLocator::report_failure(const catalog::TenantPtr& tenant, const proto::Writer& writer,
@@ -126,7 +128,7 @@ Task<> PrimaryLocator::probe_primary(std::string tenant_name) {
   while (!is_replaced(timeline, Term(location.writer.term())) && !locate_primary(*tenant).is_stopped) {
     const TimePoint start_time = Clock::now();
     if ((co_await rpc::connect_socket(location.writer.address(), kProbeTimeout)).ok()) {
-      report_response(timeline);
+      report_response(timeline, location.writer.agent_id());
       break;
     }
     report_failure(tenant, location.writer, start_time);

@@ -36,7 +36,7 @@ class PrimaryLocator {
   /// Asks the tenant's agents for a primary, unless a request is running. Never deposes a live one.
   void request_start(const catalog::TenantPtr& tenant);
 
-  void report_response(TimelineId timeline);
+  void report_response(TimelineId timeline, std::string_view agent_id = {});
   /// Records that the compute did not respond to an attempt that began at `start_time`. Requests a swap
   /// once attempts have failed for some seconds and none has succeeded.
   void report_failure(const catalog::TenantPtr& tenant, const proto::Writer& writer, TimePoint start_time);
