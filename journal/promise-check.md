@@ -84,3 +84,14 @@ Eleven virtual machines of 3 to 8 cores, a few milliseconds apart, with default 
 | --- | --- | --- | --- | --- |
 | 9b1d0c5 | 3 | 725,000 | 4.0 s | A planned swap ended 37 sessions whose backends were waiting for pages. One autocommit statement got `40001` |
 | 92dfa19 | 5 | 942,000 | 3.9 s | A full agent disk ended 21 sessions with `08007` instead of `57P01` |
+| be364d0 | 30 | 6,790,000 | 9.7 s | 210 requests took over 12 s, and three load partitions had no read for 10.0 to 10.1 s |
+
+No run violated a rule of P1, P2, P3 or P5. The third had 450 faults, counted per node, and 161 commands. Its busy tenant
+committed 3,576 writes a second. Reading the final content took 66 s, and checking 9.5 million requests 73 s on 8 cores.
+Its violations had three causes, each of which needed two faults within seconds:
+
+- Every loss or handover of a compute gave a waiting request a new wait limit. `replace_primaries_of_unreachable_agents`
+  is a local round with that sequence.
+- A proxy requested at most one swap of a tenant in about 30 s, so a second partition from the primary lasted until it
+  healed. Two rounds of `partition_agent_from_proxies` gave 16 s without writes.
+- A new connection to a replica behind slow page servers got its `57P03` after 13.8 s.
