@@ -84,11 +84,13 @@ class Measurement:
     primary_usage: Counters
 
 
-def parse_case(text: str) -> Case:
-    """Parses NAME[,client_count=N][,rate=N]."""
+def parse_case(text: str, options: argparse.Namespace) -> tuple[Case, argparse.Namespace]:
+    """Parses NAME[,client_count=N][,rate=N][,seconds=N][,warmup=N]. The last two override `options`."""
     name, *assignments = text.split(",")
     changes: dict[str, Any] = {key: int(value) for key, value in (item.split("=") for item in assignments)}
-    return replace(CASES[name], load=replace(CASES[name].load, **changes))
+    durations = {key: changes.pop(key) for key in ("seconds", "warmup") if key in changes}
+    case = replace(CASES[name], load=replace(CASES[name].load, **changes))
+    return case, argparse.Namespace(**{**vars(options), **durations})
 
 
 def load_data(url: str, parcel_count: int, case_names: list[str]) -> None:
@@ -137,9 +139,7 @@ def run_zone_load(machines: Machines, url: str, case: Case, options: argparse.Na
 def measure_case(
     machines: Machines, url: str, system_name: str, case_name: str, options: argparse.Namespace
 ) -> Measurement:
-    case_text, _, seconds = case_name.partition(",seconds=")
-    case = parse_case(case_text)
-    options = argparse.Namespace(**{**vars(options), "seconds": int(seconds or options.seconds)})
+    case, options = parse_case(case_name, options)
 
     def count_stored_writes() -> int:
         count = int(run_sql(url, "-c", case.count_query)) if machines.is_first_client else 0

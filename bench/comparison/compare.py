@@ -34,7 +34,7 @@ def parse_arguments() -> argparse.Namespace:
         "--cases",
         nargs="+",
         default=["half-peak", "peak", "saturated", "saturated,client_count=512", "saturated,client_count=1400"],
-        help=f"NAME[,client_count=N][,rate=N][,seconds=N], where NAME is one of {', '.join(CASES)}",
+        help=f"NAME[,client_count=N][,rate=N][,seconds=N][,warmup=N], where NAME is one of {', '.join(CASES)}",
     )
     parser.add_argument(
         "--hosts",
