@@ -183,6 +183,9 @@ def print_report(options: argparse.Namespace, fault_times: list[float], writes: 
         p99s = compute_window_p99s(writes, fault_time, options.seconds)
         outage = find_outage_seconds(acknowledged_times, fault_time, options.seconds)
         waits = [end - start for start, end in writes if fault_time - 1 < start < fault_time + options.seconds]
+        if not waits:
+            print(f"{name}: outage {outage:.3f} s, but the backlog was so long that none of its writes started")
+            continue
         print(
             f"{name}: outage {outage:.3f} s, longest wait {max(waits):.3f} s, {sum(wait < 0 for wait in waits)} errors,"
             f" p99 normal after {find_recovery_seconds(p99s, normal_p99)} s"

@@ -74,22 +74,24 @@ class LoadGenerator {
         clients_(workload.client_count),
         hot_groups_(make_zipf_distribution(workload.parcel_count / kHotGroupSize)) {}
 
-  /// Returns once standard input is readable.
+  /// Returns once standard input is readable and the transactions in flight have ended.
   void run() {
     next_time_ = Clock::now();
     std::vector<pollfd> descriptors(clients_.size() + 1, {STDIN_FILENO, POLLIN, 0});
-    while (descriptors.back().revents == 0) {
+    bool is_stopping = false;
+    while (!is_stopping || std::ranges::count(clients_, State::kExecuting, &Client::state) != 0) {
       const TimePoint now = Clock::now();
       TimePoint deadline = now + kReconnectDelay;
       for (size_t index = 0; index < clients_.size(); ++index) {
         Client& client = clients_[index];
         if (client.state == State::kClosed && now >= client.retry_time) start_connection(client);
-        if (client.state == State::kIdle && next_time_ <= now) start_transaction(client);
-        if (client.state == State::kIdle) deadline = std::min(deadline, next_time_);
+        if (!is_stopping && client.state == State::kIdle && next_time_ <= now) start_transaction(client);
+        if (!is_stopping && client.state == State::kIdle) deadline = std::min(deadline, next_time_);
         descriptors[index] = {PQsocket(client.connection), client.events, 0};
       }
       const timespec timeout = {0, std::max<long>(0, (deadline - Clock::now()).count())};
-      ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr);
+      ppoll(descriptors.data(), is_stopping ? clients_.size() : descriptors.size(), &timeout, nullptr);
+      is_stopping = descriptors.back().revents != 0;
       for (size_t index = 0; index < clients_.size(); ++index) {
         if (descriptors[index].revents != 0) handle_event(clients_[index]);
       }
