@@ -30,7 +30,7 @@ and five of six runs ended with unacknowledged writes. On that saturated link, t
 | `4313b0e`, this design | 31.5, 28.9, 33.0 |
 
 Rejoining first and the feedback were not timed separately. Unit tests show that the loop converges and that catch-up falls to its
-minimum while commits are slow. The next measurement should use separate machines.
+minimum while commits are slow. [noisy-neighbors.md](noisy-neighbors.md) has later measurements on separate machines.
 
 ## Small uploads
 

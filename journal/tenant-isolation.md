@@ -30,7 +30,7 @@ tenants' commits are slow.
 A control group per compute is the exact tool, but needs a delegated hierarchy, which containers and ordinary users
 lack. `RLIMIT_DATA` limits one backend and not their sum. The agent instead adds up `RssAnon` twice a second, only
 while the machine's total exceeds the limit, and terminates the largest backends. A query can overshoot by what it
-allocates in half a second. CPU time is not partitioned.
+allocates in half a second. Control groups came [later](noisy-neighbors.md).
 
 ## Memory of small computes
 
