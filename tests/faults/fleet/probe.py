@@ -72,8 +72,10 @@ class Probe:
         start_thread(self.send_datagrams)
         start_thread(self.receive_datagrams)
 
-    def add_event(self, event):
-        self.events[event.action, event.host, event.start, event.role, event.observer] = event
+    def add_event(self, event, clock_offset=0):
+        key = event.action, event.host, event.start, event.role, event.observer
+        event.start, event.end = event.start + clock_offset, event.end and event.end + clock_offset
+        self.events[key] = event
         return event
 
     def list_events(self):
@@ -111,7 +113,8 @@ class Probe:
             if message["host"] is None:
                 self.recorder_address = address
                 continue
-            for event in self.peers[message["host"]].receive(message, self.get_time()):
+            peer = self.peers[message["host"]]
+            for event in peer.receive(message, self.get_time()):
                 self.add_event(event)
             for fields in message.get("events", ()):
-                self.add_event(Event(*fields))
+                self.add_event(Event(*fields), clock_offset=peer.min_delay)

@@ -14,7 +14,7 @@ import psycopg
 
 from faults.commands import CommandRecorder
 from faults.deployment import REPAIR_TIMEOUT_SECONDS
-from faults.fleet.classification import CLOCK_ERROR_SECONDS, list_faults
+from faults.fleet.classification import list_faults
 from faults.fleet.probe import Probe, start_thread
 from faults.fleet.schedule import FINAL_SECONDS
 from faults.history import get_set_fields
@@ -39,6 +39,7 @@ DO $$ BEGIN PERFORM FROM locked FOR KEY SHARE; FOR row_id IN 1..{AGED_ROW_COUNT}
   BEGIN UPDATE locked SET value = 1 WHERE id = row_id; EXCEPTION WHEN division_by_zero THEN END;
 END LOOP; END $$"""
 THINK_SECONDS = 0.06
+MAX_SKEW_SECONDS = 2  # The probe corrects the times of events, but steps of several machines must still overlap.
 SAVE_INTERVAL_SECONDS = 30  # Of faults.jsonl, so that a run can be inspected while it lasts.
 COMMAND_ERRORS = (AssertionError, subprocess.TimeoutExpired, psycopg.Error)
 
@@ -163,8 +164,8 @@ def record_fleet(site, seed, start_time, seconds, write_rate, directory):
     print(f"{seed=} start_time={start_time} is time={origin:.3f}")
     probe = Probe(None, site.list_hosts(), lambda: time.monotonic() - origin)
     wait_for_nodes(site)
-    offsets = {host: peer.min_delay for host, peer in probe.peers.items() if abs(peer.min_delay) > CLOCK_ERROR_SECONDS}
-    assert not offsets, f"the clocks differ by more than {CLOCK_ERROR_SECONDS} s: {offsets=}"
+    offsets = {host: peer.min_delay for host, peer in probe.peers.items() if abs(peer.min_delay) > MAX_SKEW_SECONDS}
+    assert not offsets, f"the clocks differ by more than {MAX_SKEW_SECONDS} s: {offsets=}"
     with concurrent.futures.ThreadPoolExecutor() as executor:
         targets = list(executor.map(lambda name: create_tenant(site, name), TENANTS))
     targets += make_load_partitions(targets[-1].url, write_rate)
