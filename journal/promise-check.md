@@ -61,7 +61,8 @@ and an unrecorded background load would have left most commits unchecked; neithe
 The scripts of the earlier runs were not kept, because they depended on the machines' provider. Now the machines inject
 process and disk faults themselves, and detect all others from the datagrams that they exchange. The two sources are
 independent, so faults overlap in ways that no schedule lists. The first run misdated one machine's faults by 30 s: an
-earlier run had been killed during a clock shift. The recorder now refuses clocks that differ.
+earlier run had been killed during a clock shift. The recorder then refused clocks that differed by 0.1 s, which drift
+exceeded within the hour. It now corrects each event by its machine's measured offset.
 
 ## The upgrade from 0.1.0
 
@@ -93,5 +94,5 @@ Its violations had three causes, each of which needed two faults within seconds:
 - Every loss or handover of a compute gave a waiting request a new wait limit. `replace_primaries_of_unreachable_agents`
   is a local round with that sequence.
 - A proxy requested at most one swap of a tenant in about 30 s, so a second partition from the primary lasted until it
-  healed. Two rounds of `partition_agent_from_proxies` gave 16 s without writes.
+  healed. Locally that gave 16 s without writes, and 5.8 s after the fix; `partition_successor_from_proxies` has the sequence.
 - A new connection to a replica behind slow page servers got its `57P03` after 13.8 s.

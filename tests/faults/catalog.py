@@ -146,6 +146,16 @@ def degrade_all_agents(injector):
     injector.add_evidence(f"all agents have {degradation}")
 
 
+@register_fault(EXCLUSIVE, (0, 1), needs_partitions=True)
+def partition_successor_from_proxies(injector):
+    """The proxies must request a second swap soon after the first."""
+    partition_agent_from_proxies(injector)
+    injector.tenant.update(injector.deployment.wait_for_primary(injector.tenant["name"], injector.tenant["term"]))
+    injector.repairs.close()
+    time.sleep(2)
+    partition_agent_from_proxies(injector)
+
+
 def replace_primaries_behind_partition(injector, role):
     """A proxy reaches no node of role. A crash or a swap must not restart the wait limit of its requests."""
     injector.partition(injector.choose_nodes("proxy"), injector.deployment.list_node_ids(role))

@@ -24,7 +24,7 @@ SCENARIOS = {
     "keepers": "kill_keeper+kill_primary restore_keeper freeze_keeper+freeze_agent lose_quorum corrupt_keeper "
     "restore_keeper_beside_lagging_keeper",
     "partitions": "partition_proxy_with_agent partition_minority partition_keeper+partition_agent "
-    "partition_agent_from_proxies partition_pageserver+kill_primary",
+    "partition_successor_from_proxies partition_pageserver+kill_primary",
     "degradation": "degrade_all_agents degrade_agent kill_keeper+degrade_agent replace_primaries_of_unreachable_agents",
     "races": "restart_nodes_rapidly flap_partitions restart_nodes_rapidly",
     "control_plane": "kill_control_plane+kill_primary freeze_control_plane+freeze_proxy_with_agent "
