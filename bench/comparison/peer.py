@@ -22,6 +22,7 @@ max_connections = 1500
 shared_buffers = 4GB
 wal_buffers = 64MB
 wal_compression = lz4
+wal_keep_size = 256MB
 max_wal_size = {wal_mb}MB
 min_wal_size = {wal_mb}MB
 """
