@@ -82,3 +82,14 @@ which is now `./baton bench failover.first_write`.
 The archive has three entries per database and the state of each prepared transaction. At its start, PostgreSQL reads the status
 of each prepared transaction, which is one download per distinct segment. To build the bitmap, a page server visits each of the
 tenant's relations in memory.
+
+## Ten times the size
+
+Three crashes each at 3 ms, in seconds. In the first series the machine's load doubled between the small and the large tenant, and ten times the
+size appeared to double the time. The second series reversed the order under a steady load average of 115. Neither ran on a quiet machine.
+
+| Tenant | Small, then ten times | Ten times, then small |
+| --- | --- | --- |
+| Aged | 0.28, 0.34, 0.33; 0.78, 0.78, 0.84 | 0.46, 0.54, 0.51; 0.54, 0.40, 0.46 |
+| Large | 0.28, 0.26, 0.30; 0.66, 0.63, 0.58 | 0.36, 0.48, 0.53; 0.40, 0.49, 0.39 |
+| Unlogged tables | 0.39, 0.40, 0.56; 0.60, 0.58, 0.60 | Not run |
