@@ -96,3 +96,18 @@ Its violations had three causes, each of which needed two faults within seconds:
 - A proxy requested at most one swap of a tenant in about 30 s, so a second partition from the primary lasted until it
   healed. Locally that gave 16 s without writes, and 5.8 s after the fix; `partition_successor_from_proxies` has the sequence.
 - A new connection to a replica behind slow page servers got its `57P03` after 13.8 s.
+
+## The run after those fixes
+
+Commit 2299c01 ran for 30 minutes with the same seeds, and with a logical slot. It had 481 faults, counted per node, and 168
+commands; the faults left no keeper majority, page server, agent or proxy for 222 s. Clients sent 9.4 million requests and made
+6,758,974 commits in 346 terms. The busy tenant committed 3,559 writes a second. The longest write gap was 6.3 s.
+**It violated no rule about data, sessions or the 10 s of recovery, but did not pass.** No rule was changed afterwards.
+
+| Reports | Rule | Event |
+| --- | --- | --- |
+| 4 | `errors.undocumented` | Replica sessions got `53300`, "no backend became free", far below `max_connections`. In three cases the replica had just started and was cut off from the page servers; the fourth was not analyzed |
+| 5 | `P4.hang` | Four scans of a whole table and one batch of the slot succeeded after 12 to 35 s. The guarantees exempt running statements, but the rule cannot tell them from waiting ones |
+| 1 | `P4.refused_connection` | A replica connection got `57P03` 24 ms before the wait limit |
+
+The upgrade from 0.1.0 to that commit passed, with 36,886 commits and a longest write gap of 0.5 s.
