@@ -33,6 +33,10 @@ function(baton_add_library name)
                           GTest::gmock GTest::gtest_main rapidcheck)
     add_test(NAME ${name} COMMAND ${name}_test)
     set_tests_properties(${name} PROPERTIES TIMEOUT 600)
+    if(BATON_SANITIZERS)
+      # The simulation runs the same schedules over ten times more slowly.
+      set_tests_properties(${name} PROPERTIES TIMEOUT 7200)
+    endif()
   endif()
 endfunction()
 

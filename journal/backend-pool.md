@@ -81,7 +81,7 @@ transactions/s. Waking a halted virtual CPU is expensive, and one thread did it 
 | Option | Result |
 | --- | --- |
 | Wake one backend per 3 or 8 queued sessions (84b8c0f has 3) | A wrong guess. With 512 clients, context switches per transaction were 7.03 for 1, 7.14 for 3 and 6.94 for 8. Removed |
-| Spin for 30 µs before sleeping | 6.74 context switches and 91,300/s at a steal of 0.9: no visible gain, and it takes CPU time from other tenants |
+| Spin for 30 µs before sleeping | 6.74 context switches and 91,300/s at a steal of 0.9: no visible gain, and it takes CPU time from other tenants. [Longer polling by fewer backends](request-latency.md) did gain |
 | Let 1.25 instead of 2 backends per core run, or plan for 6 of 8 cores | In three zones, 64,000 to 71,000/s and unchanged context switches, at a higher steal than the default's 80,000 to 91,000. Not adopted |
 | The gateway wakes two backends, and each woken one wakes two more | Chosen; see below |
 
@@ -164,3 +164,11 @@ reserved address space, so an unused limit costs neither memory nor start time.
 - At the backend limit, only the largest pool gave backends up, and only if it had two more. A new pool could starve.
 - A canceled request waited for a backend to raise its error. The gateway now answers it, unless the request exceeds the input ring
   or lacks its Sync. It must also drop the unnamed statement, or a later Bind would execute the previous one.
+- Every timeout in a run queue was reported as `53300`. The history checker saw it on replicas whose backends could not start
+  without a page server. An audit found three more paths below the backend limit: a frozen compute expired its queue when it
+  resumed, a long queue under CPU overload ended sessions, and a drain's pause counted. A start that failed with `58030` or a
+  recovery conflict also ended all queued sessions at once.
+- A login gave up 100 ms before the wait limit, and the relay counted a whole tick for a wait that had begun inside it.
+- A login on a replica did not wait for replay, so a lagging replica accepted an old password.
+- The wait limit omitted the opening of a moved session, the first 500 ms of each outage and the time in a drain. The history
+  checker saw errors after 10.7 to 12.4 s.

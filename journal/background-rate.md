@@ -11,7 +11,7 @@ keepers. Catch-up ran at up to 160 MB/s and uploads at 64 MB/s, whatever the com
 | Question | Options | Choice |
 | --- | --- | --- |
 | Signal | The keeper's sync time; the time until it learns of a commit; the writer's commit latency | The writer's. The first misses queues in the network, and the second measures the heartbeat of a slow writer |
-| Baseline | A fixed target; the minimum; a moving average of each window's 90th percentile | The average, per writer, because tenants in different zones differ. A window 20% above it is congested |
+| Baseline | A fixed target; the minimum; a moving average of each window's 90th percentile | The average, per writer, because tenants in different zones differ. A window 20% above it was congested, until the mean [replaced the percentile](noisy-neighbors.md#the-detector) |
 | Order of a rebuild | In order; rejoin at the commit position and copy the gap afterwards | Rejoin first. In order, no controller can lower the rate below the writer's |
 
 A keeper that joins a configuration still copies in order, so that a membership change drops no copy. What the writer adds
@@ -19,7 +19,7 @@ meanwhile is exempt from the limit. Such a keeper gets no appends, so the donor 
 
 ## Measurements
 
-**The effect on p99 is not measured.** The only attempt was invalid. To imitate a shared link on one machine of 32 cores, it limited
+The first attempt to measure the effect on p99 was invalid. To imitate a shared link on one machine of 32 cores, it limited
 the loopback device to 2.4 Gbit/s and ran `bench/storage/rebuild.py` with 3,000 writes/s, 32 MB/s of extra WAL and a backlog of 20 s.
 The guess that this load needs about 240 MB/s was wrong: both versions were overloaded before the rebuild, with a p99 of 4.1 to 5.0 s,
 and five of six runs ended with unacknowledged writes. On that saturated link, three alternating runs gave:

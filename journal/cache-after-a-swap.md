@@ -107,7 +107,7 @@ replay ends exactly at that term's start. A test compares each warm page with th
 In one pair of runs at about 3,000 transactions/s on 19,000 pages, the new primary read 12,205 pages in its first 8,000 transactions
 with a spare that had 2,766 warm pages, and 17,772 with prewarming alone. So few were warm because a page had to be used twice before
 one export to count as reused in the next; once is now enough. **The effect on p99 at the peak was not measured in this comparison**,
-because the machine was busy. `./baton bench failover.faults planned_swap compute_crash machine_freeze --warmup 30 --pause 10` measures it.
+because the machine was busy. [A later comparison](recovery-under-load.md#a-warm-cache-against-prewarming) measured it in three zones.
 
 The spare's allocation of huge pages used half a core on slow machines. It now pauses four times as long as each step took.
 

@@ -77,19 +77,29 @@ which is now `./baton bench failover.first_write`.
 0.06 s. `pg_amcheck --heapallindexed` then passed in 451 s, and the branch's rows had the right count and sum. The run used
 20 CPU minutes and 5.6 GB, with `deletion_delay=5s` and `reader_retention=256MB`.
 
-## What still grows
-
-The archive has three entries per database and the state of each prepared transaction. At its start, PostgreSQL reads the status
-of each prepared transaction, which is one download per distinct segment. To build the bitmap, a page server visits each of the
-tenant's relations in memory.
-
 ## Ten times the size
 
-Three crashes each at 3 ms, in seconds. In the first series the machine's load doubled between the small and the large tenant, and ten times the
-size appeared to double the time. The second series reversed the order under a steady load average of 115. Neither ran on a quiet machine.
+Two series on a busy machine had given ratios of 1.1 to 1.2 and of about 2, the latter because the other load doubled meanwhile. These are three
+crashes each on a quiet virtual machine of 8 cores, in seconds, on the change of `71cc52c`.
 
-| Tenant | Small, then ten times | Ten times, then small |
-| --- | --- | --- |
-| Aged | 0.28, 0.34, 0.33; 0.78, 0.78, 0.84 | 0.46, 0.54, 0.51; 0.54, 0.40, 0.46 |
-| Large | 0.28, 0.26, 0.30; 0.66, 0.63, 0.58 | 0.36, 0.48, 0.53; 0.40, 0.49, 0.39 |
-| Unlogged tables | 0.39, 0.40, 0.56; 0.60, 0.58, 0.60 | Not run |
+| Tenant | 3 ms | Ten times the size | 20 ms with 10% loss | Ten times the size |
+| --- | --- | --- | --- | --- |
+| Young, measured twice | 0.24, 0.26, 0.25 | 0.25, 0.25, 0.25 | 3.9, 4.5, 5.9 | 3.0, 2.9, 5.5 |
+| Aged by 80 million ids and 100,000 multixacts | 0.25, 0.35, 0.28 | 0.27, 0.24, 0.24 | 4.6, 2.0, 3.1 | 9.8, 3.7, 6.6 |
+| 110 MB | 0.24, 0.22, 0.22 | 0.21, 0.22, 0.25 | 4.0, 2.8, 5.5 | 4.3, 2.3, 4.7 |
+| 1,000 unlogged tables | 0.21, 0.21, 0.21 | 0.18, 0.21, 0.20 | 3.3, 5.9, 1.6 | 3.3, 2.1, 2.7 |
+| 1,000 partitions | 0.27, 0.25, 0.25 | 0.26, 0.25, 0.25 | 3.2, 3.3, 2.4 | 5.5, 3.8, 4.2 |
+| 30 databases | 0.23, 0.23, 0.21 | 0.29, 0.29, 0.28 | 1.6, 1.8, 1.4 | 3.0, 2.3, 5.1 |
+| 10 prepared transactions in distinct segments | 0.28, 0.28, 0.27 | **0.67, 0.64, 0.65** | 3.2, 2.2, 2.6 | 7.8, 7.4, 9.9 |
+| The same after `85431e1` | 0.19, 0.21, 0.20 | 0.25, 0.25, 0.26 | 3.4, 3.4, 4.9 | 1.8, 3.2, 3.7 |
+
+PostgreSQL read the status of each prepared transaction to find stale state files, which was one download per segment. Ingest removes a
+state file with the record that ends its transaction, so a primary now skips that check.
+
+With loss, the spread of one tenant exceeds the differences between tenants. Thirty further crashes of a young tenant, on a busy machine, took 1.5 to 7.6 s.
+Most terms were ready within 0.8 s. Seven spent 1.1 s in committing the tail, which matches a lost SYN, and two terms never became ready.
+
+## What still grows
+
+The archive has three entries per database and a file per prepared transaction, which cost 0.2 ms and 0.6 ms each in the runs above. A replica still
+reads each prepared transaction's status. To build the bitmap, a page server visits each of the tenant's relations in memory.

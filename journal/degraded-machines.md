@@ -29,6 +29,15 @@ average above 100. The slow disk is a preloaded library that delays the agent's 
 
 Low bandwidth is noticed through the queue that it causes. A link that is not saturated, or one with fair queuing, looks healthy.
 
+## Two outages that the promise check found
+
+- **A cold primary looked degraded.** Its own page reads raised its latency to 43 ms, and a second swap 2.7 s after its start
+  discarded the half-filled cache. Reads stopped for 11.3 s in all. The capacity test did not prevent it. A general grace period
+  was rejected, because a primary that starts on a bad machine should leave as early as any other. The network latency is ignored
+  only in the first 15 s, and only while the machine receives 4 MB/s or more.
+- **A planned swap hid a failure.** A successor that waited for a clean stop ignored the later request of a primary that had lost its
+  page servers, and that stop took 9.5 s. A more urgent request now replaces the drain's options within 250 ms.
+
 ## Slow starts
 
 The start timeout counted from the election, so a start of 4.7 s was abandoned at 4 s and repeated elsewhere: 15 s in all. A
@@ -41,3 +50,8 @@ All processes of a compute share one scheduling group, so 1,400 backends that ex
 longer than the silence timeout. Candidates could ask the writer's agent before they elect, but the timeout of that question would
 delay every recovery from a lost machine. The agent instead repeats its vote request, which keepers count as a heartbeat, while the
 proposer is runnable and gets no CPU time. The test starves the proposer directly; the 1,400 clients were not reproduced.
+
+## The tail under 40% packet loss
+
+In 28 runs of commit 90f047c, a successor was ready after 2.6 to 4.5 s. In one further run, beside the rest of the test suite, the test found none within its 5 s.
+That run's logs were not kept, so its cause is unknown. The limit is unchanged.

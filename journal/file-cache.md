@@ -52,7 +52,8 @@ change again are left to the kernel, which writes them every 30 s in one burst.
 The bursts proved tolerable. At 14,000 transactions/s for 100 s on four times `shared_buffers`, the worst half-second write p99
 of each 10 s was 13 to 37 ms after the warm-up, at a median of 7 to 13 ms. With a quarter of the peak, of the parcels and of the
 buffers (19,000/s, 1 GB) the data outgrew the buffers after 80 of 180 s; the worst windows were 14 to 64 ms before and 9 to
-120 ms after, with the same median. Each is one run, and both include page server compactions.
+120 ms after, with the same median. Each is one run, and both include page server compactions. Those runs ended before the kernel's
+expiry, which is 10 minutes on these machines; [sustained-peak.md](sustained-peak.md) revises this decision.
 
 ## What remains
 

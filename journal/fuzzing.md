@@ -19,3 +19,12 @@ decompression would walk its entries twice per read; the cursor instead compares
 `wal_record` is slow, 330 inputs/s on a loaded machine, because each input restores an ingester from a snapshot.
 
 A second run, 180 s per target and 17 million inputs in total, found nothing.
+
+## The parsers of the pooled request path
+
+Link batches, request records, SCRAM, the start-up packet, the journal and WAL records ran for 180 s each, 14 million inputs in total, without a finding.
+`session_message` found a null pointer after 1.76 million inputs, which the 5,000 mutations of the test suite had missed. A replica session holds a result
+when its driver puts a Flush before the Sync, and the loss of the replica at that moment crashed the proxy. The target had driven only replica sessions and
+losses. It now also drives a primary's term check, handovers, cancels and logged replies; 1.37 million further inputs found nothing.
+
+Session state entries are parsed inside PostgreSQL, which is not instrumented, and have no target.

@@ -58,3 +58,16 @@ that tail. A fork therefore needs both sides to have committed beyond it. The si
 
 A page server knows the term of its last byte only in memory, and not for WAL from object storage. After its restart, a fork is
 found only when a keeper of the other history returns.
+
+## Damage on every keeper
+
+The first test of this case on a running cluster (`test_damaged_wal.py`) found no wrong answer, but four defects.
+
+| Defect | Fix |
+| --- | --- |
+| With the commit position stored, the client's error blamed an older copy of the bucket | A keeper distinguishes a gap above its upload position from trimmed WAL |
+| Without it, the error only said that the keepers were recovering, which they never finish | `LogState.has_damaged_wal` |
+| `tenant recover` refused a quorum, so the manual had every keeper stopped and replaced by an empty one, which loses the other tenants' logs | It reads the WAL that is not uploaded, and accepts a position that every keeper lacks |
+| When the page servers had ingested the damaged WAL, the new timeline still tried to read it from the keepers | They upload first whatever object storage lacks |
+
+`tenant restore --at` the damage was considered and not tried: it keeps the old log until that is uploaded, so the keepers would stay `recovering`.

@@ -17,6 +17,7 @@ list was made again from the README, `docs/` and the design, by a model that had
 | A replica session never goes backward, nor does a new replica connection or a carried position | `P3.session_backward`, `P3.reconnect_backward` |
 | Writes resume within 10 s, without the control plane, at any size, age, delay or page server lag | `P4.unavailable` |
 | Without a majority nothing succeeds, and clients get an error within the wait limit | `P4.no_quorum`, `P4.hang` |
+| A primary leaves a machine that is degraded or reaches no page server, but stays if the cause is common to all | `P4.unavailable`, `P4.needless_swap`; locally, `run.no_effect` |
 | New connections are held during a swap, and resume a suspended tenant | `P4.refused_connection` |
 | No node exits by itself, and every node returns | `P4.not_repaired` |
 | Every error but `08007` and a lost connection means no effect; a repeated request is applied once | `P5.failed_write_applied`, `P5.applied_twice`, `P5.transaction_in_two_terms` |
@@ -28,7 +29,8 @@ list was made again from the README, `docs/` and the design, by a model that had
 | A logical slot loses no change, keeps commit order, and sends nothing that can be lost | `slot.*` |
 | `status` answers within 3 s | `status.slow` |
 
-No rule covers the security page, import, subscriptions, in-place restore, disaster recovery, unlogged tables, roles and random seeds of
+No rule covers the security page, import, a tenant's own subscriptions, in-place restore, backups, disaster recovery, the time to reach another proxy,
+unlogged tables, roles and random seeds of
 pooled sessions, or the bound on a keeper's disk. They have integration tests only.
 
 ## Where the rules were looser than the documents
@@ -44,7 +46,7 @@ pooled sessions, or the bound on a keeper's disk. They have integration tests on
 | An observer could still see a deleted row, or an id in progress, after the commit's acknowledgement | `P3.stale_read` |
 | A session's process id could change | `session.wrong_state` |
 
-Three allowances remain wider than the documents. With four keepers, any two that are down count as an outage of every
+Three allowances were left wider than the documents, and were [removed later](#running-or-waiting). With four keepers, any two that are down count as an outage of every
 tenant, although a tenant may have only one of them. A read outside a transaction block may get `40001`, because the client
 cannot see whether a part of the result had arrived. `P4.hang` allows 2 s beyond the wait limit, but applies to running
 statements too.
@@ -111,3 +113,69 @@ commands; the faults left no keeper majority, page server, agent or proxy for 22
 | 1 | `P4.refused_connection` | A replica connection got `57P03` 24 ms before the wait limit |
 
 The upgrade from 0.1.0 to that commit passed, with 36,886 commits and a longest write gap of 0.5 s.
+
+## Running or waiting
+
+The slow scans were running, not stalled. The audit's `count(*)` is an index-only scan: on the tenant with 2MB of buffers it
+made 13,014 random page reads after 13 minutes, which took 0.96 s, and each fault that slows a round trip multiplies that.
+Samples of `pg_stat_activity` showed later audits of 7 and 15 s in `DataFileRead`, and slot batches of 4 to 7 s on a CPU.
+The histories of the five reports had not been kept, so this evidence is from repetitions of that run.
+
+| Before | Now |
+| --- | --- |
+| Every request could take 12 s, running or not | The time that no compute reports as execution is at most 10.5 s. Everything but a scan keeps the 12 s as well, so that a stalled compute is still reported |
+| Any two of four keepers excused every tenant | Only the tenant's own keepers count, as `baton status` reported them just before and after |
+| Any read, and anything on a replica, could get `40001` | It needs a transaction block, a partial result (seen in libpq's single-row mode) or a recovery conflict |
+| Locally, a primary without page servers was an outage | It must be replaced, since the other candidates reach them |
+
+The execution time in the reply is not enough. A primary is replaced every 26 s, so a long scan is often repeated, and its reply
+describes only the last attempt; clock shifts corrupt it too. Hence the samples. Counting the seconds in which a scan produces rows would
+prove progress, but has the same gap and changes the plan, so it was not built.
+
+Three rules rejected documented behavior, and were relaxed with planted cases: `53100` for a temporary table on a full
+agent disk; `40001` after three primaries were lost during one request; and a failed statement is assumed to have run for the
+0.5 s before its first sample.
+
+| Commit | Minutes | Busy tenant's commits/s | Reports |
+| --- | --- | --- | --- |
+| 57b6eab | 10 | 2,384 | 6 of defect 1 |
+| 62a6e57 | 30 | 1,981 | 36: defects 1 to 4, and the `53100` above. It had 606 faults and 3.9 million commits |
+| 3131d1f | 13, stopped | about 3,000 | Defect 4. Only the time limits and errors were checked |
+| c49f117 | 12 | 3,693 | 1 of defect 4 |
+
+1. A replica session that moved to a lagging replica got `57P03` after 10.5 to 12.4 s, because only the compute timed
+   the wait. Fixed in d8dee59 and b2b8c21.
+2. `tenant swap` on a primary that had just lost its page servers waited 9.5 s for the clean stop and suppressed the takeover:
+   no read for 14.9 s. Fixed in 3131d1f. The local round `swap_primary_without_pageservers` has the sequence, but gave only 6.1 s before the fix.
+3. A cold primary's own page traffic raised its machine's latency to 43 ms, so it was moved as degraded 3 s after its start,
+   before any read of the hot rows had finished: no read for 11.3 s. Fixed in 3131d1f.
+4. The time for which a request was held during a swap did not count if a partition followed: `08007` after 11.3 and 11.7 s.
+   Fixed in fea1e70.
+
+With agents of 6 cores, one of which lost 14% of its time to its host, the busy tenant stayed far below 3,000 writes a second. Later
+runs have 8 cores, and offer 6,000 writes a second instead of 4,800. They also have five more tenants, because keepers defer
+acknowledgements only when eight or more write.
+
+The faults from outside are drawn about every 8 s and last 3 to 13 s: a power loss of one or all ten servers; a pause; a
+partition of one zone, of an agent from the keepers (one way), from the page servers or from the other proxies; 100 ms of delay;
+20 ms with 10% loss; and a disk limit of 30 operations and 5 MiB a second.
+
+## The run after the four fixes
+
+Commit 90f047c ran for 30 minutes with the same seeds. It had 640 faults and commands, counted per node, of which 57 were power
+losses and 31 partitions; they removed a precondition of P4 for 153 s per tenant. Clients made 5,605,582 commits.
+**It did not pass, with one report.** No rule was changed afterwards.
+
+A read of the hot rows succeeded after 12.6 s, and `P4.hang` allows a short statement 12 s in all. Its proxy was partitioned from
+the primary for 5 s. It then ran for about 3 s on a cold primary, which was killed, and for 3.3 s on the next one, mostly in `BufferIo`.
+So it was within the wait limit, but it shows two weaknesses:
+
+- The first read of hot rows on a cold, busy primary takes seconds. One backend reads pages in turn while the others wait for
+  it, probably through dead row versions. This was also a part of defect 3.
+- When the proxies' machines are partitioned from each other, each side requests a swap to itself. The primary moved twice in 7 s.
+
+The busy tenant reached 3.6 GB on 128MB of buffers, but **averaged 2,747 commits a second, below the target of 3,000.** It made
+about 3,400 in the first nine minutes. The longest write gap was 9.2 s, on the tenant with 2MB of buffers; no other exceeded 6.6 s.
+That gap followed a backend's crash while etcd and the controllers were down. The next primary was running within 3.5 s, and the rest is not explained.
+
+The upgrade from 0.1.0 to that commit passed, with 25,746 commits and a longest write gap of 0.74 s.

@@ -71,5 +71,5 @@ take 16%, OpenSSL 13%, the proxy's own code 7% and `recv` 6%. One send per reply
   26 µs against 29, 40 and 33 at saturation, and 102, 104 and 101 against 97, 104 and 118 with 64 clients at 10,000/s. That is
   within the noise.
 - **Threads.** Clients connect before their load arrives, so choosing a thread at login is not enough. A tenant starts on one thread,
-  and its sessions move between transactions when that thread is more than 70% busy. The gateway only rebinds them to the other link.
+  and its sessions move between transactions when that thread is more than 70% busy, which [later became 90%](request-latency.md). The gateway only rebinds them to the other link.
 - **Memory.** 10,000 idle TLS connections took 30 kB each in the proxy and 7 kB in the compute, without the kernel's sockets.

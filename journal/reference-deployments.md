@@ -44,3 +44,64 @@ With every disk capped at 3,000 IOPS and 125 MiB/s, on seven other machines and 
 | half-peak,rate=13500,client_count=288 | baton | 13,496 (13,487–13,514) | 10.0 (5.69–13.7); 5.94 (5.44–7.61); 6.59 (5.38–10.4) | 21.6 (12.6–36.4); 13.4 (12.3–17.7); 14.9 (12.0–21.1) | 7.66 (4.00–10.6); 3.81 (3.46–4.51); 4.29 (3.43–7.54) | 19.5 (10.5–31.8); 10.2 (9.38–10.9); 11.0 (9.85–15.2) | 252 (244–264) | 7.12 (5.97–7.53) | 0.52 |
 | half-peak,rate=13500,client_count=288 | peer | 13,507 (13,485–13,525) | 11.8 (9.81–15.3); 10.5 (7.85–11.7); 10.7 (9.34–11.8) | 39.7 (31.6–76.2); 31.9 (30.2–79.9); 34.8 (32.9–79.1) | 4.83 (4.11–8.19); 3.53 (2.98–3.93); 3.94 (3.87–4.56) | 23.1 (14.2–44.1); 12.9 (11.7–44.9); 15.1 (13.9–47.2) | 357 (353–365) | 7.20 (7.03–7.45) | 0.65 |
 | half-peak,rate=13500,client_count=288 | old | 13,502 (13,468–13,518) | 14.8 (14.5–15.7); 11.8 (11.7–11.8); 12.2 (11.6–13.6) | 33.9 (31.8–39.6); 28.4 (27.3–37.0); 29.4 (29.2–37.0) | 8.28 (7.18–8.55); 4.43 (4.41–5.09); 4.99 (4.39–7.35) | 22.7 (20.6–23.3); 14.3 (13.5–18.4); 16.6 (15.4–18.2) | 337 (328–341) | 7.47 (7.41–7.75) | 0.47 |
+
+## Three zones, with pings to every keeper
+
+Single runs in the order of their rounds, after the changes of [request-latency.md](request-latency.md). Each table used seven machines of its own, while
+up to 170 other machines loaded the network. Read p50 shows how the round trip drifted.
+
+At 13,500 transactions/s, 30 s after 12 s of warm-up:
+
+| System | Write p50, ms | Write p99, ms | Read p50, ms | Read p99, ms | Stolen cores | One hot row, updates/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| baton | 8.66; 5.30; 5.44 | 32.6; 12.5; 12.3 | 6.52; 2.98; 3.12 | 34.3; 9.00; 9.13 | 0.17 | 4,913 |
+| | 6.44; 6.08; 6.19 | 14.4; 14.0; 14.4 | 3.85; 3.48; 3.61 | 11.1; 10.4; 11.4 | 0.24 | 5,610 |
+| | 5.67; 5.46; 6.91 | 13.0; 12.1; 15.4 | 3.59; 3.46; 4.86 | 10.4; 9.46; 12.9 | 0.25 | 6,146 |
+| peer | 18.1; 16.5; 16.6 | 64.4; 58.4; 56.0 | 6.03; 4.22; 4.54 | 25.5; 20.4; 19.3 | 0.47 | 148 |
+| | 10.1; 9.51; 9.91 | 35.3; 33.1; 33.8 | 3.35; 2.90; 3.16 | 14.7; 13.3; 14.0 | 0.09 | 254 |
+| | 7.61; 7.70; 7.65 | 26.3; 24.1; 27.5 | 2.85; 2.88; 2.85 | 12.3; 10.1; 10.9 | 0.06 | 230 |
+| old | 16.0; 14.6; 15.9 | 41.7; 38.0; 40.2 | 6.25; 5.00; 6.07 | 23.1; 17.7; 19.4 | 0.47 | 175 |
+| | 10.4; 9.86; 9.72 | 28.1; 26.5; 27.6 | 4.47; 3.92; 3.69 | 14.6; 13.8; 14.8 | 0.12 | 252 |
+| | 14.5; 15.5; 14.1 | 46.1; 47.4; 47.4 | 5.43; 6.49; 5.12 | 19.2; 20.9; 18.4 | 0.34 | 212 |
+
+The same with capped disks. A second series of three rounds followed the first, because two of Baton's runs had much steal; it had no less.
+
+| System | Write p50, ms | Write p99, ms | Read p50, ms | Read p99, ms | Stolen cores |
+| --- | --- | --- | --- | --- | --- |
+| baton | 7.85; 7.59; 6.65 | 39.8; 21.1; 22.0 | 5.49; 5.36; 4.26 | 33.0; 18.2; 18.2 | 0.54 |
+| | 5.04; 5.66; 4.62 | 11.9; 14.0; 10.1 | 3.27; 3.79; 2.83 | 9.86; 12.1; 8.02 | 0.05 |
+| | 12.7; 10.6; 12.0 | 29.1; 25.8; 27.4 | 10.7; 8.75; 10.0 | 26.9; 23.4; 24.7 | 1.73 |
+| | 9.59; 8.77; 8.36 | 20.4; 18.4; 17.2 | 7.49; 6.67; 6.28 | 18.1; 16.2; 15.0 | 0.93 |
+| | 9.09; 7.39; 6.85 | 19.8; 15.5; 14.8 | 6.71; 5.00; 4.37 | 16.6; 12.6; 11.8 | 0.65 |
+| | 11.0; 10.2; 10.8 | 45.0; 21.1; 22.3 | 7.54; 6.81; 7.44 | 46.5; 17.4; 18.0 | 1.38 |
+| peer | 10.7; 10.7; 10.7 | 45.5; 44.1; 45.5 | 3.32; 3.43; 3.49 | 17.6; 16.6; 18.4 | 0.25 |
+| | 8.63; 8.70; 8.66 | 36.3; 38.0; 40.2 | 2.85; 2.91; 2.83 | 12.3; 11.9; 12.3 | 0.09 |
+| | 12.5; 12.7; 12.6 | 37.8; 38.5; 38.0 | 4.18; 4.27; 4.20 | 15.4; 15.7; 15.6 | 0.26 |
+| | 22.3; 22.0; 21.8 | 58.1; 59.4; 60.6 | 6.66; 6.26; 6.20 | 23.9; 22.7; 23.1 | 0.68 |
+| | 24.0; 22.2; 22.0 | 65.1; 61.4; 61.0 | 8.00; 6.31; 5.98 | 28.5; 22.2; 21.8 | 0.68 |
+| | 13.3; 12.8; 12.9 | 39.2; 39.1; 40.5 | 4.40; 3.95; 4.12 | 15.9; 15.2; 15.8 | 0.34 |
+| old | 9.68; 9.82; 9.96 | 27.4; 27.3; 27.6 | 3.86; 4.04; 4.22 | 14.3; 14.2; 15.0 | 0.21 |
+| | 8.59; 8.91; 8.96 | 22.6; 22.8; 23.5 | 3.60; 3.92; 3.99 | 12.3; 13.0; 13.4 | 0.13 |
+| | 30.1; 28.3; 27.2 | 168; 148; 133 | 13.1; 11.7; 10.8 | 143; 119; 104 | 1.07 |
+| | 15.5; 15.9; 14.6 | 43.6; 42.8; 43.2 | 6.40; 6.96; 5.59 | 20.7; 20.9; 19.4 | 0.50 |
+| | 20.4; 20.2; 18.6 | 63.3; 65.9; 63.5 | 8.56; 8.39; 6.73 | 29.1; 31.7; 25.5 | 0.65 |
+| | 28.2; 26.8; 27.1 | 103; 87.4; 83.5 | 11.3; 10.0; 10.3 | 70.0; 46.7; 42.7 | 0.87 |
+
+A write takes three one-way trips and a sync here, against the peer's four and two, so on an idle network the ratio of their p50 is between 0.5 and 0.75.
+
+| Saturated, transactions/s | 512 clients | 1,400 clients |
+| --- | --- | --- |
+| baton | 56,377; 64,161; 52,327 | 74,964; 81,551; 45,037 |
+| peer | 26,853; 31,063; 28,960 | 24,874; 31,601; 28,713 |
+| old | 30,800; 30,172; 30,507 | 25,943; 28,192; 26,696 |
+
+The run with 45,037/s is unexplained. Its write p99 was 330 to 410 ms in all zones, backends took 73 instead of 39 µs per transaction and waited for a CPU
+eight times as long, and no swap occurred. The kernel's memory monitor `kdamond` was active during it.
+
+The tag `baseline` was compared in a series of its own. It has client TLS but no internal encryption, and needed its own node configurations and
+`max_connections=1500`. One of Baton's three proxies was a build from a few commits earlier. Baton's best rate is 3.6 times the baseline's.
+
+| Saturated, transactions/s | 128 clients | 512 clients | 1,400 clients |
+| --- | --- | --- | --- |
+| baton (`08fc13e`) | 27,061 (26,273–30,903) | 56,692 (50,166–59,700) | 71,658 (69,399–76,560) |
+| baseline | 19,693 (15,275–19,718) | 16,121 (14,703–18,644) | 12,894 (10,866–13,938) |

@@ -10,6 +10,8 @@ now owns the session; `src/proxy/README.md` has the rules. This entry has the ch
 | How is a transaction's first statement repeated? | Remember the isolation level; or send the transaction's earlier bytes again | The bytes, with the replies compared and withheld. State changes stay pending meanwhile: a driver that prepares `BEGIN` would otherwise get "already exists" |
 | A link breaks while its compute lives | Request a swap; resume the link from acknowledged offsets; or retire it and read the log | Retire it. A swap disturbs every other proxy, and resuming makes the gateway retain every reply. Open transactions and pinned sessions of that link are lost |
 | Outside effects on a replica, which has no log | The proxy acknowledges a notice first; never repeat in databases with `dblink`; or mark the repetition | Mark it. The repetition fails with `08007` when it reaches an effect, at no cost to other requests |
+| How long a reply does a commit record carry? | 4 kB; 32 kB; any length | 32 kB, the size up to which the proxy compares a partly delivered reply. Each byte is also WAL, so an unlimited reply would double the log of a large `RETURNING` |
+| Two-phase commands whose reply is lost | A request record inside their WAL records; or `08007` | `08007`. The `PREPARE` record is also PostgreSQL's state file, and transaction managers resolve this case from `pg_prepared_xacts` |
 | A request that crashes its compute | | At most two repetitions, then `40001` |
 
 ## Results
@@ -22,8 +24,23 @@ Single runs on one shared 32-core machine, at load averages of 60 to 160. The cl
 | 75 crashes and 25 freezes: the same clients in autocommit | No error, so no `08007`; exact rows |
 | 100 planned swaps: unmodified PostGraphile 4 and graphile-worker 0.16 | 5,524 mutations and 2,427 jobs, each applied once, and no error. The slowest mutation took 0.22 s |
 
-In the first run, draining the old primary took from 0.07 to 5.2 s. The likely cause is that transactions queued for the hot rows
-outlasted the gateway's pause of 100 ms.
+## Draining a lock queue
+
+In the first run, draining the old primary took from 0.07 to 5.2 s. In a later run on a loaded machine, all four drains reached
+their 5 s deadline and pgbench got `40001`. The drain paused only while the oldest open transaction was younger than a limit of 0.1
+to 1 s. Transactions in a queue for a hot row are as old as the queue is long, so it never paused, although only a pause empties
+that queue. The last pause then lasted a fixed 100 ms. No held reply or paused session blocked a transaction.
+
+32 clients that each hold one row for 40 ms reproduce it every time: the drain took 5.3 s and 27 transactions failed.
+
+| Option | Outcome |
+| --- | --- |
+| A higher age limit | Rejected: any limit fails for a longer queue, and a long transaction would stall the others for all of it |
+| Pause for as long as transactions keep finishing | Rejected: fifty staggered long transactions would look like a queue |
+| Count a transaction's time from its latest lock wait | Chosen. The holder of the lock decides whether a queue can empty. The releasing backend clears the waiter's state, so a waiter that lacks a CPU counts as running |
+
+After the deadline, the last pause now lasts until no short transaction runs, for at most 2.5 s. The first version of the test
+passed on the old code, because pgbench does not count a failure that it handles after its duration has ended.
 
 ## Wrong guesses
 

@@ -77,5 +77,24 @@ Afterwards 40 seeds of 2,500 random requests each gave identical protocol messag
 
 A session's counters are spread over the backends that served it, and each publishes them up to 10 s later. Signalling all
 backends from `pg_stat_force_next_flush()` would still miss those in long transactions. A backend instead publishes at each
-detachment, up to 20,000 times and then 200 times a second. That is exact for tests and interactive use; under sustained load
+detachment, up to 20,000 times and then 200 times a second. All backends share that budget; with one each, it lasted for a pool's first
+millions of transactions. That is exact for tests and interactive use; under sustained load
 PostgreSQL's own delay applies.
+
+The `pg_stat_xact_` views read a backend's unreported counts, so beyond that budget they showed other sessions' work. Reporting at
+every detachment would take a shared lock per table and transaction, and a snapshot at every attachment would walk all tables
+of the last second. Each entry instead saves its counts when a new session first opens its table, and the views subtract them.
+
+## Literals on another backend
+
+The first design treated a missing plan as an invalidation, which PostgreSQL may cause at any time. That gave `'now'` a new value
+on each backend, and `'01/02/2003'` a new meaning after `SET DateStyle`, whereas a dedicated backend keeps both until DDL.
+
+| Option | Assessment |
+| --- | --- |
+| Pin the session | One trigger with `'now'` would limit a tenant to 300 sessions, and a swap would still change the value |
+| Store the converted values | They become invalid when a composite type changes, and `'name'::regclass` must be resolved again |
+| **Store the time and eight settings, and analyze under them** | Chosen. It takes about 60 bytes, only for statements with such a literal |
+
+Unlike in PostgreSQL, DDL and `ANALYZE` do not renew that meaning. Its manual describes the value as lasting for the session.
+The same reading found that `DISCARD PLANS` reached only the current backend, so another one could keep a folded setting.

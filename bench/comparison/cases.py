@@ -10,11 +10,15 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
+from bench.comparison.copy_load import COPY_ROW_COUNT, run_copy_load
+from bench.comparison.systems import Deployment
 from bench.support.commands import REPOSITORY, run_sql
 from bench.support.machines import Machines
+from bench.support.memory import evict_files
 from bench.support.pgbench import Load, LoadResult, run_load
 from bench.support.statistics import Counters, measure_machine_usage, summarize_latencies, wait_until_machine_is_idle
 from bench.support.sysbench import create_sysbench_tables, run_sysbench_load
+from bench.support.thread_usage import measure_thread_usage
 
 SQL_DIRECTORY = Path(__file__).resolve().parent / "sql"
 WORKLOAD_DIRECTORY = REPOSITORY / "bench/workload"
@@ -36,6 +40,15 @@ class Case:
     # Another connection repeats these during the run.
     background_statements: tuple[str, ...] = ()
     generate_load: Callable[[str, Load, int, int], LoadResult] = run_load
+    # Every machine first removes the system's files from the kernel's page cache.
+    is_cold: bool = False
+
+
+def scan_parcels(url: str, load: Load, _warmup_seconds: int, _seconds: int) -> LoadResult:
+    """Runs the script once. Its duration is the only read latency."""
+    start_time = time.monotonic()
+    is_correct = run_sql(url, "-f", load.scripts["read"]) == "t"
+    return LoadResult(is_correct, latencies_ms={"read": {0: [1000 * (time.monotonic() - start_time)]}})
 
 
 def make_load(script_name: str, client_count: int, kind: str = "write", *pgbench_options: str) -> Load:
@@ -62,10 +75,17 @@ CASES = {
     "one-connection": Case(Load({"write": PARCEL_SCRIPTS["write"]}, 1), SCAN_COUNT_QUERY),
     "connect": Case(make_load("select_constant.sql", 1, "read", "--connect")),
     "large-result": Case(make_load("select_parcels.sql", 4, "read")),
+    "uniform-read": Case(make_load("select_parcel.sql", 512, "read")),
+    "cold-scan": Case(make_load("scan_parcels.sql", 1, "read"), generate_load=scan_parcels, is_cold=True),
     "transfer": Case(make_load("transfer.sql", 128), "SELECT count(*) FROM transfer"),
     "hot-row": Case(make_load("increment_counter.sql", 32), "SELECT value FROM counter"),
     "job-queue": Case(make_load("process_job.sql", 32), "SELECT count(*) FROM finished_job"),
     "wide-json": Case(make_load("revise_document.sql", 32), "SELECT sum((body -> 'revision')::int) FROM document"),
+    "copy": Case(
+        Load({"write": "COPY imported_scan (parcel_id, label) FROM STDIN"}, 1),
+        f"SELECT count(*) / {COPY_ROW_COUNT} FROM imported_scan",
+        generate_load=run_copy_load,
+    ),
     "sysbench": Case(Load({"write": "oltp_read_write"}, 64), generate_load=run_sysbench_load),
 }
 
@@ -82,6 +102,8 @@ class Measurement:
     # The first zone's write p99 in each interval.
     interval_p99_ms: list[float]
     primary_usage: Counters
+    # Of the primary's machine.
+    usage_by_component: dict[str, Counters]
 
 
 def parse_case(text: str, options: argparse.Namespace) -> tuple[Case, argparse.Namespace]:
@@ -136,10 +158,9 @@ def run_zone_load(machines: Machines, url: str, case: Case, options: argparse.Na
     }
 
 
-def measure_case(
-    machines: Machines, url: str, system_name: str, case_name: str, options: argparse.Namespace
-) -> Measurement:
-    case, options = parse_case(case_name, options)
+def measure_case(deployment: Deployment, url: str, system_name: str, case_name: str) -> Measurement:
+    machines = deployment.machines
+    case, options = parse_case(case_name, deployment.options)
 
     def count_stored_writes() -> int:
         count = int(run_sql(url, "-c", case.count_query)) if machines.is_first_client else 0
@@ -147,12 +168,16 @@ def measure_case(
 
     start_count = count_stored_writes()
     wait_until_machine_is_idle()
+    if case.is_cold:
+        evict_files(deployment.directory)
     machines.exchange_values()
-    with ThreadPoolExecutor(1) as pool:
+    with ThreadPoolExecutor(2) as pool:
         future = pool.submit(run_zone_load, machines, url, case, options)
         time.sleep(options.warmup)
+        # The clients' threads and the peer's backends exit with the load.
+        thread_usage = pool.submit(measure_thread_usage, 0.8 * options.seconds)
         usage = measure_machine_usage(options.seconds)
-    reports = machines.exchange_values({"usage": usage, "load": future.result()})
+    reports = machines.exchange_values({"usage": usage, "threads": thread_usage.result(), "load": future.result()})
     zones = [reports[host]["load"] for host in machines.client_hosts if reports[host]["load"]]
     is_stored = count_stored_writes() - start_count == sum(zone["write_count"] for zone in zones)
     return Measurement(
@@ -163,4 +188,5 @@ def measure_case(
         latencies=[zone["latencies"] for zone in zones],
         interval_p99_ms=zones[0]["interval_p99_ms"],
         primary_usage=reports[machines.primary_host]["usage"],
+        usage_by_component=reports[machines.primary_host]["threads"],
     )

@@ -7,17 +7,22 @@ import os
 import resource
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 from bench.comparison.cases import CASES, Measurement, load_data, measure_case
+from bench.comparison.connections import measure_connections
 from bench.comparison.peer import PeerSystem
-from bench.comparison.report import format_table, render_plot
+from bench.comparison.report import format_component_usage, format_table, render_plot
 from bench.comparison.systems import BatonSystem, Deployment
 from bench.support.commands import DEFAULT_INSTALLATION, REPOSITORY
+from bench.support.history import check_history, record_disturbance, record_history
 from bench.support.launcher import NAMESPACE_HOST, restart_in_network_namespace
 from bench.support.machines import ZONE_COUNT, Machines
+from bench.support.memory import limit_server_memory
 
 MAX_OPEN_FILE_COUNT = 16_384
+CHECKER_THINK_MS = 200
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -48,6 +53,13 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--warmup", type=int, default=8, help="further seconds at the start of each run")
     parser.add_argument("--interval", type=int, default=60, help="a longer run also reports write p99 per interval")
     parser.add_argument("--parcels", type=int, default=1_000_000)
+    parser.add_argument(
+        "--memory-mb",
+        type=int,
+        help="limits each system's primary, its page cache included. Half is the default for shared_buffers",
+    )
+    parser.add_argument("--connections", type=int, help="instead of the cases, opens this many on one machine")
+    parser.add_argument("--check-history", action="store_true", help="runs the history checker's clients on Baton")
     parser.add_argument("--peer-wal-mb", type=int, default=8192, help="preallocated WAL of each of the peer's servers")
     parser.add_argument("--base-port", type=int, default=7000, help="the first of 1,001 ports")
     parser.add_argument("--installation", type=Path, default=DEFAULT_INSTALLATION, help="has bin/baton and postgres/")
@@ -55,6 +67,8 @@ def parse_arguments() -> argparse.Namespace:
     options = parser.parse_args()
     if options.hosts and (len(options.hosts) not in (1, 1 + 2 * ZONE_COUNT) or options.own_host not in options.hosts):
         parser.error("--hosts needs one or seven machines, and --own-host must be among them")
+    if options.connections and len(options.hosts or ()) > 1:
+        parser.error("--connections needs one machine")
     if unknown_cases := [text for text in options.cases if text.split(",")[0] not in CASES]:
         parser.error(f"unknown cases: {unknown_cases}")
     return options
@@ -69,15 +83,37 @@ def measure_system(machines: Machines, text: str, options: argparse.Namespace) -
         os.chmod(directory, 0o755)
         deployment = Deployment(machines, Path(directory), options, cleanup)
         machines.exchange_values()
-        if name.startswith(("peer", "ceiling")):
-            url = PeerSystem(deployment, settings, is_ceiling=name.startswith("ceiling")).start_system()
-        else:
-            url = BatonSystem(deployment, settings).start_system()
+        is_peer = name.startswith(("peer", "ceiling"))
+        if options.memory_mb and is_peer:
+            settings.setdefault("shared_buffers", f"{options.memory_mb // 2}MB")
+        elif options.memory_mb:
+            settings["memory"] = f"{options.memory_mb}MB"
+        system: PeerSystem | BatonSystem = (
+            PeerSystem(deployment, settings, is_ceiling=name.startswith("ceiling"))
+            if is_peer
+            else BatonSystem(deployment, settings)
+        )
+        url = system.start_system()
+        if options.memory_mb and machines.is_primary:
+            cleanup.enter_context(limit_server_memory(system.get_postmaster_id(), options.memory_mb * 2**20))
+        if options.connections:
+            print(json.dumps({"system": name, **measure_connections(url, options.connections)}), flush=True)
+            return []
         if machines.is_first_client:
             load_data(url, options.parcels, options.cases)
-        for case_name in options.cases:
-            measurements.append(measure_case(machines, url, name, case_name, options))
-            print(format_table(measurements[-1:]).split("\n", 2)[2], file=sys.stderr, flush=True)
+        has_history = options.check_history and machines.is_first_client and not is_peer
+        history_directory = options.output / f"history-{Path(directory).name}"
+        with record_history(url, history_directory, CHECKER_THINK_MS) if has_history else contextlib.nullcontext():
+            start_time = time.monotonic()
+            for case_name in options.cases:
+                measurements.append(measure_case(deployment, url, name, case_name))
+                print(format_table(measurements[-1:]).split("\n", 2)[2], file=sys.stderr)
+                print(format_component_usage(measurements[-1]), file=sys.stderr, flush=True)
+            if has_history:
+                record_disturbance(history_directory, "load", start_time)
+        is_history_valid = all(machines.exchange_values(not has_history or check_history(history_directory)).values())
+    for measurement in measurements:
+        measurement.is_correct &= is_history_valid
     return measurements
 
 
@@ -97,8 +133,9 @@ def main() -> int:
                 machines, options.systems[(system_index + round_index) % len(options.systems)], options
             )
             (options.output / "runs.json").write_text(json.dumps([vars(measurement) for measurement in measurements]))
-    (options.output / "latency.svg").write_text(render_plot(measurements))
-    print(format_table(measurements))
+    if measurements:
+        (options.output / "latency.svg").write_text(render_plot(measurements))
+        print(format_table(measurements))
     return 0 if all(measurement.is_correct for measurement in measurements) else 1
 
 

@@ -9,37 +9,20 @@ import shutil
 from pathlib import Path
 
 from bench.comparison.systems import Deployment
-from bench.support.commands import run_command, run_server, run_sql, wait_until
+from bench.support.commands import run_server, run_sql, wait_until
+from bench.support.postgres import PostgresLauncher, format_haproxy_configuration
 
 WAL_SEGMENT_BYTES = 16 * 2**20
 HUGE_PAGE_COUNT_PATH = Path("/proc/sys/vm/nr_hugepages")
 PGBOUNCER_PROCESS_COUNT = 12
-SERVER_CONFIGURATION = """
-listen_addresses = '*'
-unix_socket_directories = ''
-ssl = on
-max_connections = 1500
-shared_buffers = 4GB
-wal_buffers = 64MB
-wal_compression = lz4
-wal_keep_size = 256MB
-max_wal_size = {wal_mb}MB
-min_wal_size = {wal_mb}MB
-"""
+SERVER_SETTINGS = {
+    "max_connections": "1500",
+    "shared_buffers": "4GB",
+    "huge_pages": "on",
+    "wal_buffers": "64MB",
+    "wal_keep_size": "256MB",
+}
 CEILING_SETTINGS = {"fsync": "off", "full_page_writes": "off"}
-HAPROXY_CONFIGURATION = """
-global
-  maxconn 4000
-  nbthread 6
-defaults
-  mode tcp
-  timeout client 30m
-  timeout server 30m
-  timeout connect 30s
-listen primary
-  bind :{port}
-  server primary {primary_host}:{primary_port}
-"""
 PGBOUNCER_CONFIGURATION = """
 [databases]
 postgres = host={primary_host} port={primary_port}
@@ -70,36 +53,26 @@ class PeerSystem:
     def __init__(self, deployment: Deployment, settings: dict[str, str], is_ceiling: bool) -> None:
         self.deployment, self.machines, self.directory = deployment, deployment.machines, deployment.directory
         self.pool_size = int(settings.pop("pool_size", 0))
-        self.settings = {"huge_pages": "on", **(CEILING_SETTINGS if is_ceiling else {}), **settings}
+        wal_settings = dict.fromkeys(("min_wal_size", "max_wal_size"), f"{deployment.options.peer_wal_mb}MB")
+        self.settings = {**SERVER_SETTINGS, **wal_settings, **(CEILING_SETTINGS if is_ceiling else {}), **settings}
         self.standby_hosts = [] if is_ceiling else self.machines.storage_hosts[1:]
         self.primary_port = deployment.options.base_port + 1
         self.primary_url = f"postgresql://app:app@{self.machines.primary_host}:{self.primary_port}/postgres"
-        self.process_options = {
-            "cwd": self.directory,
-            "user": "nobody",
-            "group": "nogroup",
-            "extra_groups": [],
-            "env": {"PATH": os.environ["PATH"]},
-        }
+        self.launcher = PostgresLauncher(deployment.options.installation, self.directory, deployment.cleanup)
 
-    def run_tool(self, name: str, *arguments: object) -> str:
-        return run_command(self.directory / "postgres/bin" / name, *arguments, **self.process_options)
+    def get_postmaster_id(self) -> int:
+        return int((self.directory / "primary/postmaster.pid").read_text().split()[0])
 
     def start_system(self) -> str:
         """Returns the URL for this machine's clients."""
-        # The server's user may be unable to read the checkout.
-        shutil.copytree(self.deployment.options.installation / "postgres", self.directory / "postgres")
-        shutil.chown(self.directory, "nobody")
-        arguments = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=peer".split()
-        run_command("openssl", *arguments, "-keyout", "server.key", "-out", "server.crt", **self.process_options)
         if self.machines.is_primary:
-            self.create_primary()
+            self.launcher.create_primary("primary", self.settings)
             self.start_server("primary", self.primary_port)
         self.machines.exchange_values()
         for index, host in enumerate(self.standby_hosts, 1):
             if host == self.machines.own_host:
                 name = f"standby{index}"
-                self.run_tool("pg_basebackup", "-d", self.primary_url, "-D", name, "-R", "-c", "fast", "-C", "-S", name)
+                self.launcher.create_standby(name, self.primary_url, slot_name=name)
                 self.start_server(name, self.primary_port + index)
         self.machines.exchange_values()
         if self.machines.is_primary and self.standby_hosts:
@@ -111,26 +84,14 @@ class PeerSystem:
             wait_until(lambda: run_sql(url, "-c", "SELECT 1"), "the peer's proxy")
         return url
 
-    def create_primary(self) -> None:
-        (self.directory / "password").write_text("app")
-        self.run_tool(
-            "initdb", "-D", "primary", "-U", "app", "--pwfile=password", "-A", "scram-sha-256", "--locale=C.UTF-8"
-        )
-        (self.directory / "primary/pg_hba.conf").write_text("hostssl all,replication app all scram-sha-256\n")
-        settings = {"ssl_cert_file": "../server.crt", "ssl_key_file": "../server.key", **self.settings}
-        with (self.directory / "primary/postgresql.conf").open("a") as file:
-            file.write(SERVER_CONFIGURATION.format(wal_mb=self.deployment.options.peer_wal_mb))
-            file.writelines(f"{name} = '{value}'\n" for name, value in settings.items())
-
     def start_server(self, name: str, port: int) -> None:
         self.preallocate_wal(self.directory / name / "pg_wal")
-        page_count = int(self.run_tool("postgres", "-D", name, "-C", "shared_memory_size_in_huge_pages"))
+        page_count = int(self.launcher.run_tool("postgres", "-D", name, "-C", "shared_memory_size_in_huge_pages"))
         previous_page_count = HUGE_PAGE_COUNT_PATH.read_text()
         self.deployment.cleanup.callback(HUGE_PAGE_COUNT_PATH.write_text, previous_page_count)
         HUGE_PAGE_COUNT_PATH.write_text(str(int(previous_page_count) + page_count))
         self.deployment.cleanup.callback(shutil.copy, self.directory / f"{name}.log", self.deployment.options.output)
-        self.run_tool("pg_ctl", "-s", "-D", name, "-l", f"{name}.log", "-o", f"-p {port}", "-w", "start")
-        self.deployment.cleanup.callback(self.run_tool, "pg_ctl", "-s", "-D", name, "-m", "immediate", "stop")
+        self.launcher.start_server(name, port)
 
     def preallocate_wal(self, wal_directory: Path) -> None:
         """A server in steady state recycles its segments; creating them under load would inflate its p99."""
@@ -142,13 +103,16 @@ class PeerSystem:
 
     def start_proxy(self) -> None:
         options = self.deployment.options
-        template = PGBOUNCER_CONFIGURATION if self.pool_size else HAPROXY_CONFIGURATION
-        configuration = template.format(
-            port=options.base_port,
-            primary_host=self.machines.primary_host,
-            primary_port=self.primary_port,
-            pool_size=math.ceil(self.pool_size / PGBOUNCER_PROCESS_COUNT),
-        )
+        if self.pool_size:
+            configuration = PGBOUNCER_CONFIGURATION.format(
+                port=options.base_port,
+                primary_host=self.machines.primary_host,
+                primary_port=self.primary_port,
+                pool_size=math.ceil(self.pool_size / PGBOUNCER_PROCESS_COUNT),
+            )
+        else:
+            target = f"{self.machines.primary_host}:{self.primary_port}"
+            configuration = format_haproxy_configuration({options.base_port: target}, "nbthread 6")
         (self.directory / "proxy.conf").write_text(configuration)
         (self.directory / "users").write_text('"app" "app"\n')
         commands = [["haproxy", "-f", "proxy.conf"]]
@@ -156,5 +120,5 @@ class PeerSystem:
             commands = [["pgbouncer", "proxy.conf"]] * (PGBOUNCER_PROCESS_COUNT // len(self.machines.client_hosts))
         for command in commands:
             self.deployment.cleanup.enter_context(
-                run_server(options.output / "peer-proxy.log", *command, **self.process_options)
+                run_server(options.output / "peer-proxy.log", *command, **self.launcher.process_options)
             )

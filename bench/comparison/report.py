@@ -11,6 +11,7 @@ COLORS = ["#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9"]
 PANEL_WIDTH, PANEL_HEIGHT, MARGIN = 260, 280, 60
 # The latency axis is logarithmic, from 0.1 ms to 10 s.
 MIN_EXPONENT, MAX_EXPONENT = -1, 4
+MIN_LISTED_CORE_COUNT = 0.1
 
 
 def group_measurements(measurements: list[Measurement]) -> dict[str, dict[str, list[Measurement]]]:
@@ -60,6 +61,19 @@ def format_table(measurements: list[Measurement]) -> str:
             values = ", ".join(map(format_number, run.interval_p99_ms))
             lines.append(f"{run.case}, {run.system}: write p99 per interval, ms: {values}")
     return "\n".join(lines)
+
+
+def format_component_usage(run: Measurement) -> str:
+    """Lists each component's µs on a CPU + µs waiting for one / context switches, all per transaction, and the
+    utilization of its busiest thread."""
+    rate = max(run.per_second, 1)
+    cells = [
+        f"{name} {1e6 * usage['busy'] / rate:.0f}+{1e6 * usage['runnable'] / rate:.0f}"
+        f"/{usage['switches'] / rate:.2f} {usage['busiest']:.0%}"
+        for name, usage in sorted(run.usage_by_component.items(), key=lambda item: -item[1]["busy"])
+        if usage["busy"] >= MIN_LISTED_CORE_COUNT
+    ]
+    return ", ".join(cells)
 
 
 def get_y_coordinate(latency_ms: float) -> float:

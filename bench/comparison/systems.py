@@ -13,7 +13,7 @@ from bench.support.machines import Machines
 
 BLOB_KEYS = 'access_key = "benchmark"\nsecret_key = "{key}"\n'
 SITE = '[object_store]\nendpoint = "https://{host}:{port}"\nbucket = "baton"\n' + BLOB_KEYS + "[blob]\n" + BLOB_KEYS
-TENANT_FLAGS = ("retention", "shards")
+TENANT_FLAGS = ("memory", "retention", "shards")
 
 
 @dataclass
@@ -43,6 +43,9 @@ class BatonSystem:
 
     def run_cli(self, *arguments: object) -> str:
         return run_command(self.program, "--dir", self.directory, *arguments)
+
+    def get_postmaster_id(self) -> int:
+        return int(json.loads(self.run_cli("status", "--json"))["tenants"][0]["primary"]["pid"])
 
     def start_system(self) -> str:
         """Returns the URL for this machine's clients."""
@@ -74,15 +77,19 @@ class BatonSystem:
             (self.directory / name).touch(0o600)
             (self.directory / name).write_text(text)
 
+    def get_own_roles(self) -> tuple[int, list[str]]:
+        """Returns this machine's zone index and roles."""
+        machines, host = self.machines, self.machines.own_host
+        if host in machines.agent_hosts:
+            return machines.agent_hosts.index(host), ["agent"]
+        if machines.is_client:
+            # Object storage is remote in production, so it shares no disk with a keeper.
+            return machines.client_hosts.index(host), ["proxy"] + ["blob"] * machines.is_first_client
+        return machines.storage_hosts.index(host), ["etcd", "keeper", "pageserver", "controller"]
+
     def start_nodes(self) -> None:
         machines, host = self.machines, self.machines.own_host
-        if machines.is_primary:
-            zone_index, roles = 0, ["agent"]
-        elif machines.is_client:
-            # Object storage is remote in production, so it shares no disk with a keeper.
-            zone_index, roles = machines.client_hosts.index(host), ["proxy"] + ["blob"] * machines.is_first_client
-        else:
-            zone_index, roles = machines.storage_hosts.index(host), ["etcd", "keeper", "pageserver", "controller"]
+        zone_index, roles = self.get_own_roles()
         flags = ["--host", host, "--zone", f"zone-{zone_index + 1}", "--data-dir", self.directory / "data"]
         self.run_cli("configure", *roles, *flags, "--base-port", self.deployment.options.base_port)
         for role in roles:
@@ -93,7 +100,7 @@ class BatonSystem:
             }
             command = [self.program, "serve", role, "--config", self.directory / f"{role}.toml"]
             command += [f"--{key}={value}" for key, value in settings.items()]
-            self.deployment.cleanup.enter_context(run_server(self.deployment.options.output / f"{role}.log", *command))
+            self.start_server(role, command)
         node_count = sum(machines.exchange_values(len(roles)).values())
 
         def count_live_nodes() -> int:
@@ -101,3 +108,6 @@ class BatonSystem:
 
         if machines.is_primary:
             wait_until(lambda: count_live_nodes() == node_count, f"{node_count} nodes to be up")
+
+    def start_server(self, role: str, command: list[object]) -> None:
+        self.deployment.cleanup.enter_context(run_server(self.deployment.options.output / f"{role}.log", *command))

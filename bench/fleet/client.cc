@@ -2,7 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include <array>
 #include <cmath>
 #include <thread>
 
@@ -40,11 +39,8 @@ Status Client::create_tables() {
 }
 
 Status Client::connect_until(TimePoint deadline) {
-  const std::array<const char*, 3> keywords = {"connect_timeout", "dbname", nullptr};
-  const std::array<const char*, 3> values = {"15", url_.c_str(), nullptr};
   while (connection_ == nullptr) {
-    is_prepared_ = false;
-    connection_.reset(PQconnectdbParams(keywords.data(), values.data(), 1));
+    connection_ = open_connection(url_);
     if (PQstatus(connection_.get()) == CONNECTION_OK) break;
     result_.last_error = absl::UnavailableError(PQerrorMessage(connection_.get()));
     connection_.reset();
@@ -55,32 +51,47 @@ Status Client::connect_until(TimePoint deadline) {
 }
 
 void Client::run_writes(const Schedule& schedule) {
-  TimePoint scheduled_time = schedule.start;
-  TimePoint outage_start = TimePoint::max();
-  const auto finish_outage = [&](TimePoint now) {
-    if (now >= schedule.measurement_start && now - outage_start > result_.longest_outage) {
-      result_.longest_outage = now - outage_start;
-      result_.longest_outage_end = now;
-    }
-    outage_start = TimePoint::max();
-  };
-  while (Clock::now() < schedule.end) {
-    if (writes_per_second_ > 0) {
-      scheduled_time += std::chrono::duration_cast<Duration>(
-          std::chrono::duration<double>(std::exponential_distribution(writes_per_second_)(random_)));
-    } else {
-      scheduled_time = std::max(scheduled_time, Clock::now());
-    }
-    if (scheduled_time >= schedule.end) break;
-    std::this_thread::sleep_until(scheduled_time);
-    outage_start = std::min(outage_start, Clock::now());
-    if (!connect_until(schedule.end).ok() || !write_scan().ok()) continue;
-    const TimePoint now = Clock::now();
-    finish_outage(now);
-    if (now >= schedule.measurement_start && now < schedule.end)
-      result_.latencies_ms.push_back(std::chrono::duration<float, std::milli>(now - scheduled_time).count());
-  }
-  if (outage_start != TimePoint::max()) finish_outage(Clock::now());
+  schedule_ = &schedule;
+  LoadGenerator generator(*this, url_, 1, writes_per_second_);
+  generator.adopt_connection(std::move(connection_));
+  const TimePoint next_time = generator.run_transactions(schedule.start, schedule.end);
+  if (next_time < schedule.end.load()) extend_outage(next_time);
+  connection_ = generator.release_connection();
+}
+
+std::vector<std::string> Client::list_statements() const { return {kWrite}; }
+
+void Client::draw_transaction(Transaction& transaction) {
+  // Squaring skews the keys: the first 1% of the parcels get 10% of the writes.
+  const double position = std::pow(std::uniform_real_distribution()(random_), 2);
+  transaction.parameters = {client_id_, std::to_string(transaction.number),
+                            std::to_string(1 + static_cast<int>(position * kParcelCount))};
+}
+
+void Client::handle_success(const Transaction& transaction, int /*row_count*/) {
+  extend_outage(transaction.scheduled_time);
+  outage_start_time_ = TimePoint::max();
+  success_time_ = Clock::now();
+  ++result_.acknowledged_count;
+  if (success_time_ < schedule_->measurement_start || success_time_ >= schedule_->end.load()) return;
+  const std::chrono::duration<float, std::milli> latency = success_time_ - transaction.scheduled_time;
+  result_.writes.push_back({transaction.scheduled_time, latency.count()});
+}
+
+void Client::handle_error(const Transaction* transaction, std::string_view /*sqlstate*/,
+                          std::string_view message) {
+  result_.last_error = absl::UnavailableError(std::string(message));
+  if (transaction == nullptr) return;
+  result_.failed_sequences.push_back(transaction->number);
+  extend_outage(transaction->scheduled_time);
+}
+
+void Client::extend_outage(TimePoint scheduled_time) {
+  const TimePoint now = Clock::now();
+  outage_start_time_ = std::min(outage_start_time_, std::max(scheduled_time, success_time_));
+  if (now < schedule_->measurement_start || now - outage_start_time_ <= result_.longest_outage) return;
+  result_.longest_outage = now - outage_start_time_;
+  result_.longest_outage_end = now;
 }
 
 Status Client::verify_writes() {
@@ -104,25 +115,6 @@ StatusOr<std::string> Client::take_value(PGresult* result) {
   result_.last_error = absl::UnavailableError(PQerrorMessage(connection_.get()));
   connection_.reset();
   return result_.last_error;
-}
-
-Status Client::write_scan() {
-  if (!std::exchange(is_prepared_, true))
-    RETURN_IF_ERROR(take_value(PQprepare(connection_.get(), "write", kWrite, 0, nullptr)).status());
-  // Squaring skews the keys: the first 1% of the parcels get 10% of the writes.
-  const double position = std::pow(std::uniform_real_distribution()(random_), 2);
-  const std::string parcel_id = std::to_string(1 + static_cast<int>(position * kParcelCount));
-  const std::string sequence = std::to_string(next_sequence_++);
-  const std::array<const char*, 3> values = {client_id_.c_str(), sequence.c_str(), parcel_id.c_str()};
-  Status status = take_value(PQexecPrepared(connection_.get(), "write", values.size(), values.data(), nullptr,
-                                            nullptr, 0))
-                      .status();
-  if (status.ok()) {
-    ++result_.acknowledged_count;
-  } else {
-    result_.failed_sequences.push_back(next_sequence_ - 1);
-  }
-  return status;
 }
 
 }  // namespace baton::bench

@@ -1,14 +1,12 @@
 #pragma once
 
-#include <libpq-fe.h>
-
-#include <memory>
+#include <atomic>
 #include <random>
 #include <string>
 #include <vector>
 
 #include "common/status.h"
-#include "common/units.h"
+#include "load/load_generator.h"
 
 namespace baton::bench {
 
@@ -16,12 +14,18 @@ namespace baton::bench {
 struct Schedule {
   TimePoint start;
   TimePoint measurement_start;
-  TimePoint end;
+  /// Another thread may move it to an earlier time.
+  std::atomic<TimePoint> end;
+};
+
+struct MeasuredWrite {
+  TimePoint scheduled_time;
+  /// From `scheduled_time`.
+  float latency_ms = 0;
 };
 
 struct ClientResult {
-  /// From each write's scheduled start.
-  std::vector<float> latencies_ms;
+  std::vector<MeasuredWrite> writes;
   uint64_t acknowledged_count = 0;
   /// The sequence numbers of the writes that failed, whose outcome may be unknown.
   std::vector<uint64_t> failed_sequences;
@@ -32,7 +36,7 @@ struct ClientResult {
 };
 
 /// One connection to one tenant. Each write updates a parcel and inserts a uniquely numbered scan.
-class Client {
+class Client final : Workload {
  public:
   /// `writes_per_second` is the mean of Poisson arrivals; 0 runs closed-loop.
   Client(std::string url, double writes_per_second);
@@ -50,15 +54,22 @@ class Client {
  private:
   /// Returns the first field of the result, if any. An error closes the connection.
   StatusOr<std::string> take_value(PGresult* result);
-  Status write_scan();
+  [[nodiscard]] std::vector<std::string> list_statements() const override;
+  void draw_transaction(Transaction& transaction) override;
+  void handle_success(const Transaction& transaction, int row_count) override;
+  void handle_error(const Transaction* transaction, std::string_view sqlstate,
+                    std::string_view message) override;
+  /// `scheduled_time` is that of a write that had not succeeded before now.
+  void extend_outage(TimePoint scheduled_time);
 
   std::string url_;
   double writes_per_second_;
   std::mt19937_64 random_;
   std::string client_id_;
-  std::unique_ptr<PGconn, decltype(&PQfinish)> connection_{nullptr, PQfinish};
-  bool is_prepared_ = false;
-  uint64_t next_sequence_ = 0;
+  Connection connection_{nullptr, PQfinish};
+  const Schedule* schedule_ = nullptr;
+  TimePoint success_time_;
+  TimePoint outage_start_time_ = TimePoint::max();
   ClientResult result_;
 };
 

@@ -1,7 +1,5 @@
-"""Prints what this machine spends per second in a time window: packets, context switches, syncs and CPU time."""
+"""Measures this machine's packets, context switches, disk flushes and CPU time by role."""
 
-import argparse
-import json
 import os
 import re
 import time
@@ -11,6 +9,7 @@ from pathlib import Path
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 PROCESS_GROUPS = {
     "proposer": "baton proposer",
+    "gateway": "baton gateway",
     "replication": "walsender|walreceiver|startup",
     "postgres": "^postgres|/postgres ",
     **{role: f"serve {role}" for role in ("keeper", "pageserver", "agent", "proxy", "controller", "blob")},
@@ -28,14 +27,18 @@ def read_counters() -> Counter[str]:
     for process in Path("/proc").glob("[0-9]*"):
         try:
             tick_count = sum(map(int, (process / "stat").read_text().rpartition(")")[2].split()[11:13]))
-            counters[f"cpu_ms.{get_process_group(process)}"] += tick_count * 1000 // TICKS_PER_SECOND
+            group = get_process_group(process)
+            counters[f"cpu_ms.{group}"] += tick_count * 1000 // TICKS_PER_SECOND
+            for path in process.glob("task/*/schedstat"):
+                counters[f"run_queue_ms.{group}"] += int(path.read_text().split()[1]) // 1_000_000
         except OSError:
             continue
     for line in Path("/proc/net/dev").read_text().splitlines()[2:]:
         interface, _, values = line.partition(":")
         counters[f"sent_packets.{interface.strip()}"] = int(values.split()[9])
     statistics = {name: values for name, *values in map(str.split, Path("/proc/stat").read_text().splitlines())}
-    user, nice, system, _, _, interrupt, soft_interrupt = map(int, statistics["cpu"][:7])
+    user, nice, system, _, _, interrupt, soft_interrupt, steal = map(int, statistics["cpu"][:8])
+    counters["steal_ms"] = steal * 1000 // TICKS_PER_SECOND
     counters["cpu_ms"] = (user + nice + system + interrupt + soft_interrupt) * 1000 // TICKS_PER_SECOND
     counters["context_switches"] = int(statistics["ctxt"][0])
     disks = (line.split() for line in Path("/proc/diskstats").read_text().splitlines())
@@ -43,17 +46,10 @@ def read_counters() -> Counter[str]:
     return counters
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--start-time", type=float, default=0, help="Unix time; the default is now")
-    parser.add_argument("--seconds", type=float, default=10)
-    arguments = parser.parse_args()
-    time.sleep(max(arguments.start_time - time.time(), 0))
+def measure_rates(start_time: float, seconds: float) -> dict[str, float]:
+    """Returns each counter's increase per second in the interval that begins at the Unix time start_time."""
+    time.sleep(max(start_time - time.time(), 0))
     start_time, before = time.monotonic(), read_counters()
-    time.sleep(max(start_time + arguments.seconds - time.monotonic(), 0))
+    time.sleep(max(start_time + seconds - time.monotonic(), 0))
     seconds, growth = time.monotonic() - start_time, read_counters() - before
-    print(json.dumps({name: rate for name, count in sorted(growth.items()) if (rate := round(count / seconds)) >= 10}))
-
-
-if __name__ == "__main__":
-    main()
+    return {name: count / seconds for name, count in growth.items()}

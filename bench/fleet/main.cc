@@ -1,14 +1,18 @@
 // Writes to many PostgreSQL databases at once, reads every write back and prints a JSON report.
 
+#include <fmt/os.h>
+
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <atomic>
 #include <cmath>
+#include <csignal>
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <thread>
 
 #include "client.h"
+#include "load/quantile.h"
 
 namespace baton::bench {
 namespace {
@@ -19,6 +23,7 @@ constexpr Duration kConnectTimeout = 60s;
 
 struct Options {
   std::string url_file;
+  std::string latency_file;
   bool creates_tables = false;
   size_t clients_per_tenant = 1;
   size_t setup_concurrency = 16;
@@ -28,6 +33,9 @@ struct Options {
   int warmup_seconds = 5;
   int64_t start_time = 0;
 };
+
+/// Global for the handler of SIGTERM.
+Schedule schedule;
 
 /// Calls `action` for each index below `count` on `thread_count` threads and returns the first error.
 Status run_in_parallel(size_t count, size_t thread_count, const std::function<Status(size_t)>& action) {
@@ -67,24 +75,24 @@ double to_unix_seconds(TimePoint time) {
   return static_cast<double>(get_unix_time_us()) / 1e6 + to_seconds(time - Clock::now());
 }
 
-Json summarize_clients(const std::vector<Client>& clients, const Options& options) {
+Json summarize_clients(const std::vector<Client>& clients) {
   std::vector<float> latencies_ms;
   size_t error_count = 0;
   Status last_error;
   for (const Client& client : clients) {
     const ClientResult& result = client.get_result();
-    latencies_ms.insert(latencies_ms.end(), result.latencies_ms.begin(), result.latencies_ms.end());
+    for (const MeasuredWrite& write : result.writes) latencies_ms.push_back(write.latency_ms);
     error_count += result.failed_sequences.size();
     last_error.Update(result.last_error);
   }
   std::ranges::sort(latencies_ms);
-  Json report = {{"commits_per_s", latencies_ms.size() / std::max(options.seconds, 1)},
+  const double seconds = std::max(to_seconds(schedule.end.load() - schedule.measurement_start), 1.0);
+  Json report = {{"commits_per_s", std::lround(static_cast<double>(latencies_ms.size()) / seconds)},
                  {"error_count", error_count},
                  {"last_error", std::string(last_error.message())}};
   for (const auto& [name, quantile] : {std::pair("p50_ms", 0.5), {"p99_ms", 0.99}, {"max_ms", 1.0}}) {
     if (latencies_ms.empty()) break;
-    const size_t index = std::lround(quantile * static_cast<double>(latencies_ms.size() - 1));
-    report[name] = std::round(latencies_ms[index] * 100.0) / 100;
+    report[name] = std::round(get_quantile(latencies_ms, quantile) * 100.0) / 100;
   }
   return report;
 }
@@ -103,6 +111,16 @@ Json list_outages(const std::vector<Client>& clients, size_t clients_per_tenant)
   return outages;
 }
 
+void write_latency_file(const std::vector<Client>& clients, const Options& options) {
+  auto file = fmt::output_file(options.latency_file);
+  for (size_t index = 0; index < clients.size(); ++index) {
+    for (const MeasuredWrite& write : clients[index].get_result().writes) {
+      file.print("{} {:.3f} {:.2f}\n", index / options.clients_per_tenant,
+                 to_unix_seconds(write.scheduled_time), write.latency_ms);
+    }
+  }
+}
+
 Status run_load(const Options& options) {
   std::vector<Client> clients = make_clients(options);
   RETURN_IF_ERROR(run_in_parallel(clients.size(), options.setup_concurrency, [&](size_t index) {
@@ -115,9 +133,13 @@ Status run_load(const Options& options) {
   if (options.start_time != 0 && delay < 0s)
     return make_error(StatusCode::kDeadlineExceeded, "connecting ended after start_time={}",
                       options.start_time);
-  Schedule schedule{.start = Clock::now() + std::max<Duration>(delay, 0s)};
+  schedule.start = Clock::now() + std::max<Duration>(delay, 0s);
   schedule.measurement_start = schedule.start + std::chrono::seconds(options.warmup_seconds);
   schedule.end = schedule.measurement_start + std::chrono::seconds(options.seconds);
+  struct sigaction action = {};
+  action.sa_handler = [](int) { schedule.end = std::min(schedule.end.load(), Clock::now()); };
+  action.sa_flags = SA_RESETHAND;
+  sigaction(SIGTERM, &action, nullptr);
   RETURN_IF_ERROR(run_in_parallel(clients.size(), clients.size(), [&](size_t index) {
     clients[index].run_writes(schedule);
     return OkStatus();
@@ -125,7 +147,8 @@ Status run_load(const Options& options) {
 
   Status status = run_in_parallel(clients.size(), options.setup_concurrency,
                                   [&](size_t index) { return clients[index].verify_writes(); });
-  Json report = summarize_clients(clients, options);
+  if (!options.latency_file.empty()) write_latency_file(clients, options);
+  Json report = summarize_clients(clients);
   report["is_correct"] = status.ok();
   report["outages"] = list_outages(clients, options.clients_per_tenant);
   fmt::print("{}\n", report.dump());
@@ -142,7 +165,10 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--setup-concurrency", options.setup_concurrency)->check(CLI::PositiveNumber);
   app.add_option("--tenant-rate", options.tenant_rate, "Writes/s per URL; without any rate, closed-loop");
   app.add_option("--zipf-rate", options.zipf_rate, "Further writes/s, divided among the URLs by Zipf's law");
-  app.add_option("--seconds", options.seconds)->check(CLI::NonNegativeNumber);
+  app.add_option("--latency-file", options.latency_file,
+                 "Gets each write's URL index, scheduled Unix time and latency in ms");
+  app.add_option("--seconds", options.seconds, "SIGTERM ends the writes earlier")
+      ->check(CLI::NonNegativeNumber);
   app.add_option("--warmup", options.warmup_seconds, "Unmeasured leading seconds");
   app.add_option("--start-time", options.start_time,
                  "Unix time of the first write, to align several machines");

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "common/crypto.h"
+#include "load/quantile.h"
 #include "protocol/keeper.pb.h"
 #include "rpc/channel.h"
 #include "runtime/settings.h"
@@ -164,7 +165,7 @@ class Bench {
   void print_report(double seconds) {
     std::ranges::sort(latencies_);
     const auto get_percentile_us = [&](double fraction) {
-      return 1e6 * to_seconds(latencies_.at(static_cast<size_t>(fraction * (latencies_.size() - 1))));
+      return 1e6 * to_seconds(bench::get_quantile(latencies_, fraction));
     };
     fmt::print(
         R"({{"appends_per_s": {:.0f}, "mb_per_s": {:.1f}, "p50_us": {:.0f}, "p99_us": {:.0f}, "max_us": {:.0f}}})"

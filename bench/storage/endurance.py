@@ -8,7 +8,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from bench.storage import scenarios
-from bench.storage.recording import Recording, check_history
+from bench.storage.recording import Recording
+from bench.support.history import check_history
 from bench.storage.report import print_report
 from bench.support.cluster import TENANT, Deployment, LocalCluster, make_parser, start_cluster
 from bench.storage.update_load import UpdateLoad
@@ -76,7 +77,7 @@ def main() -> int:
         run_scenario(Deployment(arguments.baton, arguments.dir), scenario, arguments)
     else:
         run_on_local_cluster(scenario, arguments)
-    return 0 if all([print_report(arguments.output), check_history(arguments.output)]) else 1
+    return 0 if all([print_report(arguments.output), check_history(arguments.output / "history")]) else 1
 
 
 if __name__ == "__main__":

@@ -4,8 +4,6 @@ import collections
 import contextlib
 import json
 import os
-import subprocess
-import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -15,14 +13,12 @@ from typing import Any, TypeVar
 
 from bench.support.cluster import TENANT, LocalCluster
 from bench.storage.update_load import UpdateLoad
-from bench.support.commands import REPOSITORY
+from bench.support.history import record_history
 
 SAMPLE_INTERVAL_SECONDS = 5
 POLL_INTERVAL_SECONDS = 0.1
 WAIT_TIMEOUT_SECONDS = 600
 CHECKER_THINK_MS = 200
-CHECKER_COMMAND = [sys.executable, "-m", "faults"]
-CHECKER_ENVIRONMENT = {**os.environ, "PYTHONPATH": str(REPOSITORY / "tests")}
 
 Item = TypeVar("Item")
 
@@ -107,9 +103,8 @@ class Recording:
 
     @contextlib.contextmanager
     def record_run(self) -> Iterator[None]:
-        arguments = [f"--output={self.output_directory / 'history'}", "--seconds=1e6", f"--think-ms={CHECKER_THINK_MS}"]
-        command = [*CHECKER_COMMAND, *arguments, "--record", self.cluster.get_url()]
-        with subprocess.Popen(command, env=CHECKER_ENVIRONMENT) as recorder, ThreadPoolExecutor(1) as executor:
+        history = record_history(self.cluster.get_url(), self.output_directory / "history", CHECKER_THINK_MS)
+        with history, ThreadPoolExecutor(1) as executor:
             sampler = executor.submit(self.record_samples)
             try:
                 with self.load.run_clients():
@@ -121,11 +116,5 @@ class Recording:
                 self.load.verify_table()
                 self.record_sample()
             finally:
-                recorder.terminate()
                 self.stop_event.set()
                 sampler.result()
-
-
-def check_history(output_directory: Path) -> bool:
-    command = [*CHECKER_COMMAND, "--check", str(output_directory / "history")]
-    return subprocess.run(command, env=CHECKER_ENVIRONMENT).returncode == 0

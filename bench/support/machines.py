@@ -11,16 +11,21 @@ EXCHANGE_TIMEOUT_SECONDS = 3600
 
 
 class Machines:
-    """`hosts` is one machine, or the primary's followed by each zone's storage and then each zone's client machine."""
+    """`hosts` is one machine, or the primary's followed by each zone's storage and then each zone's client machine.
+
+    Any further machine runs another agent.
+    """
 
     def __init__(self, hosts: list[str], own_host: str, port: int) -> None:
         self.hosts, self.own_host = hosts, own_host
         self.primary_host = hosts[0]
         self.storage_hosts = hosts[1 : 1 + ZONE_COUNT] or hosts * ZONE_COUNT
-        self.client_hosts = hosts[1 + ZONE_COUNT :] or hosts
+        self.client_hosts = hosts[1 + ZONE_COUNT : 1 + 2 * ZONE_COUNT] or hosts
+        self.agent_hosts = [hosts[0], *hosts[1 + 2 * ZONE_COUNT :]]
         self.is_primary = own_host == self.primary_host
         self.is_client = own_host in self.client_hosts
         self.is_first_client = own_host == self.client_hosts[0]
+        self.is_last_client = own_host == self.client_hosts[-1]
         self.streams = [self.open_stream(connection) for connection in self.connect_machines(port)]
 
     def connect_machines(self, port: int) -> list[socket.socket]:

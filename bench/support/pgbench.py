@@ -1,11 +1,14 @@
 """The SQL load generator."""
 
+import contextlib
 import functools
 import random
+import signal
 import subprocess
 import tempfile
 import time
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -71,3 +74,19 @@ def run_load(url: str, load: Load, warmup_seconds: int, seconds: int) -> LoadRes
             for thread_result in pool.map(parse, Path(log_directory).iterdir()):
                 result.merge_result(thread_result)
     return result
+
+
+@contextlib.contextmanager
+def run_background_load(url: str, script: str, client_count: int, *flags: str) -> Iterator[None]:
+    """Repeats `script` until the block ends, and then waits for the running transactions."""
+    command = ["pgbench", "-n", "-f-", "-T86400", f"-c{client_count}", f"-j{min(client_count, 4)}", *flags, url]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, text=True) as process:
+        assert process.stdin is not None
+        process.stdin.write(script)
+        process.stdin.close()
+        try:
+            yield
+        finally:
+            process.send_signal(signal.SIGALRM)
+    if process.returncode != 0:
+        raise RuntimeError(f"pgbench exited with status {process.returncode}: script={script!r}")

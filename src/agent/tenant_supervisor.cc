@@ -119,6 +119,7 @@ Task<StatusOr<proto::Writer>> TenantSupervisor::start_primary(Term replaces_term
       co_return make_error(StatusCode::kDeadlineExceeded, "no primary above term {} became ready",
                            replaces_term);
     }
+    if (starting_) starting_->expedite_swap(replaces_term, reason, drain);
     policy_.request_primary(replaces_term, reason, now + kRequestLifetime, drain);
     reconcile();
     co_await changed_.wait(now + kRequestLifetime / 2);
@@ -129,13 +130,17 @@ Status TenantSupervisor::keep_spare(const std::string& warm_cache_plan) {
   RETURN_IF_ERROR(check_can_elect());
   // The spare has become this agent's primary.
   if (starting_ || running_) return OkStatus();
+  return get_standby().renew(tenant_, warm_cache_plan);
+}
+
+Standby& TenantSupervisor::get_standby() {
   if (!standby_) {
     standby_ = std::make_shared<Standby>(
         context_, [weak_self = weak_from_this()](Term term, const std::string& reason) {
           if (const auto self = weak_self.lock()) self->request_replacement(term, reason, {});
         });
   }
-  return standby_->renew(tenant_, warm_cache_plan);
+  return *standby_;
 }
 
 Status TenantSupervisor::check_options_applied(const proto::CheckOptionsAppliedRequest& request) const {
@@ -217,7 +222,7 @@ void TenantSupervisor::collect_starting_primary() {
       settings_fallback_.handle_failure(starting_->get_fallback_settings(), *cause, Clock::now());
     }
     if (auto spare = starting_->take_unused_compute(); spare && standby_ && !running_)
-      standby_->return_spare(std::move(spare));
+      standby_->adopt_spare(tenant_, std::move(spare));
     starting_.reset();
     if (term) count_term_end("failed_start");
     if (absl::IsAborted(*cause)) {
@@ -250,6 +255,9 @@ void TenantSupervisor::collect_running_primary() {
   policy_.handle_writer_end(term, *cause);
   ended_term_ = term;
   spare_ = std::exchange(running_, nullptr)->take_spare();
+  // Another agent has taken over, and will probably ask this one for a spare.
+  if (spare_ && absl::IsAborted(*cause) && !starting_ && check_can_elect().ok())
+    get_standby().adopt_spare(tenant_, std::exchange(spare_, nullptr));
 }
 
 void TenantSupervisor::launch_primary(consensus::SwapPolicy::Decision decision) {
@@ -283,6 +291,7 @@ void TenantSupervisor::launch_primary(consensus::SwapPolicy::Decision decision) 
 
 void TenantSupervisor::request_replacement(Term term, const std::string& reason,
                                            consensus::DrainOptions drain) {
+  if (starting_) starting_->expedite_swap(term, reason, drain);
   policy_.request_primary(term, reason, Clock::now() + kRequestLifetime, drain);
   schedule_reconcile();
 }

@@ -47,6 +47,7 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   void request_replacement(Term term, const std::string& reason, consensus::DrainOptions drain);
   void request_restart(Term term);
   void update_replicas();
+  Standby& get_standby();
 
   [[nodiscard]] const consensus::QuorumView& get_view() const;
   [[nodiscard]] bool is_candidate() const;
@@ -61,7 +62,7 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   consensus::SwapPolicy policy_;
   /// Created by the first report.
   std::unique_ptr<DegradationDetector> degradation_detector_;
-  /// Created by the first keep_spare.
+  /// Created by get_standby.
   std::shared_ptr<Standby> standby_;
   SettingsFallback settings_fallback_;
   /// The record that `starting_` was launched with.

@@ -20,6 +20,11 @@ constexpr Duration kReconnectDelay = 100ms;
 constexpr Duration kWatchTimeout = 50ms;
 /// After saving the cache file, the next save waits this many times as long as that one took.
 constexpr int kSaveDelayFactor = 10;
+constexpr Duration kMaxSaveDelay = 2s;
+/// A longer series of saves, as during the repair of a zone, continues with kMaxSaveDelay.
+constexpr int kMaxPromptSaveCount = 16;
+/// This long without a change ends a series.
+constexpr Duration kSaveSeriesGap = 200ms;
 
 template <class Map, class Key>
 typename Map::mapped_type find_record(const Map& records, const Key& key) {
@@ -263,16 +268,19 @@ struct CatalogCache::Implementation {
   }
 
   void save_changes() {
-    while (true) {
+    for (int consecutive_count = 0;; ++consecutive_count) {
       {
         std::unique_lock lock(background_mutex);
-        background_event.wait(lock, [this] { return has_unsaved_changes || is_stopping; });
+        const auto has_work = [this] { return has_unsaved_changes || is_stopping; };
+        if (!background_event.wait_for(lock, kSaveSeriesGap, has_work)) consecutive_count = 0;
+        background_event.wait(lock, has_work);
         if (!std::exchange(has_unsaved_changes, false)) return;
       }
       const TimePoint start_time = Clock::now();
       const Status status = write_message_file(cache_file, get_snapshot());
       if (!status.ok()) spdlog::warn("cannot save the catalog: {}", status);
-      wait_for_delay(std::min<Duration>(kSaveDelayFactor * (Clock::now() - start_time), 2s));
+      const Duration delay = std::min(kSaveDelayFactor * (Clock::now() - start_time), kMaxSaveDelay);
+      wait_for_delay(consecutive_count < kMaxPromptSaveCount ? delay : kMaxSaveDelay);
     }
   }
 

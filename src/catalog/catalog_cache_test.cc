@@ -43,7 +43,7 @@ class CatalogCacheTest : public testing::Test {
       endpoints_.push_back(get_url(index));
       members_.push_back(
           spawn_process(
-              {.arguments = {"/usr/bin/etcd", fmt::format("--name={}", index),
+              {.arguments = {get_install_directory() / "bin/etcd", fmt::format("--name={}", index),
                              fmt::format("--data-dir={}/etcd/{}", directory_.get_path().string(), index),
                              "--listen-client-urls=" + get_url(index),
                              "--advertise-client-urls=" + get_url(index),

@@ -149,10 +149,10 @@ struct EtcdClient::Implementation {
     if (value) operation["value"] = absl::Base64Escape(*value);
     Json transaction;
     transaction["success"][0][value ? "request_put" : "request_delete_range"] = operation;
-    if (key.starts_with(kCatalogPrefix))
+    const bool changes_tenant = key.starts_with(kTenantPrefix) || key.starts_with(kDeletionPrefix);
+    if (changes_tenant || key.starts_with(kCatalogPrefix))
       transaction["success"][1]["request_put"] = select_key(kLastChangeKey);
-    if (key.starts_with(kTenantPrefix))
-      transaction["success"][2]["request_put"] = select_key(kLastTenantChangeKey);
+    if (changes_tenant) transaction["success"][2]["request_put"] = select_key(kLastTenantChangeKey);
     if (expected_revision) {
       Json comparison = select_key(key);
       comparison.update({{"target", "MOD"}, {"result", "EQUAL"}, {"mod_revision", *expected_revision}});

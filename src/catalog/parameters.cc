@@ -7,12 +7,19 @@
 #include <algorithm>
 #include <array>
 
+#include "common/units.h"
+
 namespace baton::catalog {
 namespace {
 
 constexpr size_t kMaxNameLength = 127;
 constexpr size_t kMaxValueLength = 4096;
 constexpr int kMinConnectionCount = 5;
+/// pg_cron's launcher and the default of cron.max_running_jobs.
+constexpr int kCronWorkerCount = 1 + 5;
+/// The pool grows to max_connections while its backends wait for pages. Each needs about 4 MB, so together
+/// they take a quarter of the memory limit, beside half for shared_buffers.
+constexpr uint64_t kLimitBytesPerConnection = 16 * kMiB;
 constexpr const char* kPreloadParameter = "shared_preload_libraries";
 
 struct Refusal {
@@ -110,6 +117,7 @@ const Parameters& get_default_parameters() {
   static const Parameters parameters = {
       {"datestyle", "iso, mdy"},
       {"default_text_search_config", "pg_catalog.english"},
+      {"default_toast_compression", "lz4"},
       {"effective_io_concurrency", "32"},
       {"hot_standby_feedback", "on"},
       {"log_checkpoints", "off"},
@@ -162,8 +170,19 @@ bool has_logical_wal(const proto::TenantRecord& tenant) {
   });
 }
 
+bool preloads_cron(const proto::TenantRecord& tenant) {
+  return std::any_of(tenant.settings().begin(), tenant.settings().end(), [](const auto& setting) {
+    return absl::EqualsIgnoreCase(setting.first, kPreloadParameter) &&
+           absl::StrContains(setting.second, "pg_cron");
+  });
+}
+
 Parameters get_effective_parameters(const proto::TenantRecord& tenant) {
   Parameters parameters = get_default_parameters();
+  if (tenant.memory_limit_bytes() != 0) {
+    parameters["max_connections"] = std::to_string(std::min<uint64_t>(
+        std::stoull(parameters["max_connections"]), tenant.memory_limit_bytes() / kLimitBytesPerConnection));
+  }
   const bool is_logical = has_logical_wal(tenant);
   if (is_logical) {
     parameters["max_logical_replication_workers"] = "8";
@@ -171,6 +190,13 @@ Parameters get_effective_parameters(const proto::TenantRecord& tenant) {
     // The default, those workers and their launcher.
     parameters["max_worker_processes"] = "22";
     parameters["wal_retrieve_retry_interval"] = "1s";
+  }
+  if (preloads_cron(tenant)) {
+    parameters["cron.database_name"] = tenant.name();
+    // A compute accepts connections only from proxies.
+    parameters["cron.use_background_workers"] = "on";
+    std::string& worker_count = parameters["max_worker_processes"];
+    worker_count = std::to_string(std::stoi(worker_count) + kCronWorkerCount);
   }
   for (const auto& [name, value] : tenant.settings()) parameters[absl::AsciiStrToLower(name)] = value;
   for (const auto& [name, value] : get_fixed_parameters()) parameters[name] = value;

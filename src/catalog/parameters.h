@@ -29,6 +29,8 @@ Parameters get_effective_parameters(const proto::TenantRecord& tenant);
 
 /// Returns whether the tenant sets wal_level=logical.
 bool has_logical_wal(const proto::TenantRecord& tenant);
+/// Returns whether shared_preload_libraries has pg_cron.
+bool preloads_cron(const proto::TenantRecord& tenant);
 
 /// Returns `parameters` in the syntax of postgresql.conf.
 std::string render_configuration(const Parameters& parameters);

@@ -1,6 +1,17 @@
 #include "catalog/records.h"
 
+#include "common/ids.h"
+
 namespace baton::catalog {
+
+std::string get_deletion_key(const proto::TenantRecord& tenant) {
+  return kDeletionPrefix + to_string(TimelineId(tenant.timeline()));
+}
+
+bool is_retained(const proto::TenantRecord& tenant) {
+  const std::chrono::microseconds age(get_unix_time_us() - tenant.history_end().time_us());
+  return tenant.has_history_end() && std::cmp_less(age / 1s, tenant.retention_seconds());
+}
 
 Status register_node(EtcdClient& etcd, const proto::NodeRecord& record) {
   const auto replace_record = [&](std::optional<proto::NodeRecord>& current) {
@@ -23,6 +34,7 @@ StatusOr<proto::CatalogSnapshot> decode_catalog(const KeyRange& range) {
     google::protobuf::Message* record = nullptr;
     if (entry.key.starts_with(kTenantPrefix)) record = snapshot.add_tenants();
     if (entry.key.starts_with(kNodePrefix)) record = snapshot.add_nodes();
+    if (entry.key.starts_with(kDeletionPrefix)) record = snapshot.add_deletions();
     if (entry.key == kIdentityKey) record = &identity;
     if (entry.key == kLastTenantChangeKey) snapshot.set_tenant_revision(entry.revision);
     if (record != nullptr)
@@ -37,6 +49,14 @@ StatusOr<proto::CatalogSnapshot> decode_catalog(const KeyRange& range) {
 StatusOr<proto::CatalogSnapshot> read_catalog(EtcdClient& etcd) {
   ASSIGN_OR_RETURN(const KeyRange range, etcd.get_prefix(kCatalogPrefix));
   return decode_catalog(range);
+}
+
+StatusOr<proto::CatalogSnapshot> read_catalog_with_deletions(EtcdClient& etcd) {
+  ASSIGN_OR_RETURN(const KeyRange range, etcd.get_prefix("/baton/v1/"));
+  ASSIGN_OR_RETURN(proto::CatalogSnapshot snapshot, decode_catalog(range));
+  if (snapshot.catalog_id() != 0) return snapshot;
+  return absl::FailedPreconditionError(
+      "etcd has no catalog: start a controller, or run `baton catalog restore` if etcd lost its data");
 }
 
 }  // namespace baton::catalog

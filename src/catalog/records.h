@@ -13,17 +13,23 @@ namespace baton::catalog {
 
 /// Every node watches this prefix. Frequently written keys belong elsewhere under /baton/v1/.
 inline constexpr const char* kCatalogPrefix = "/baton/v1/catalog/";
-/// EtcdClient writes this key together with any key under kCatalogPrefix, so its revision is the catalog's.
+/// EtcdClient writes this key together with any key under kCatalogPrefix or kDeletionPrefix, so its
+/// revision is the catalog's.
 inline constexpr const char* kLastChangeKey = "/baton/v1/last_catalog_change";
 inline constexpr const char* kIdentityKey = "/baton/v1/catalog/identity";
-/// EtcdClient writes this key together with any key under kTenantPrefix. Its revision exposes an etcd that
-/// was restored from an older copy, however many nodes have registered there since.
+/// EtcdClient writes this key together with any key under kTenantPrefix or kDeletionPrefix. Its revision
+/// exposes an etcd that was restored from an older copy, however many nodes have registered there since.
 inline constexpr const char* kLastTenantChangeKey = "/baton/v1/catalog/last_tenant_change";
 inline constexpr const char* kNodePrefix = "/baton/v1/catalog/nodes/";
 inline constexpr const char* kTenantPrefix = "/baton/v1/catalog/tenants/";
+inline constexpr const char* kDeletionPrefix = "/baton/v1/deletions/";
 
 inline std::string get_node_key(const std::string& id) { return kNodePrefix + id; }
 inline std::string get_tenant_key(const std::string& name) { return kTenantPrefix + name; }
+std::string get_deletion_key(const proto::TenantRecord& tenant);
+
+/// Returns whether `tenant` was deleted or replaced by a restore, and its retention has not ended since.
+bool is_retained(const proto::TenantRecord& tenant);
 
 template <class Record>
 struct VersionedRecord {
@@ -64,7 +70,7 @@ StatusOr<std::optional<Record>> modify_record(EtcdClient& etcd, const std::strin
 /// Creates or updates a node's record, keeping its is_draining flag.
 Status register_node(EtcdClient& etcd, const proto::NodeRecord& record);
 
-/// Decodes entries under kCatalogPrefix. Keys that a later version added are ignored.
+/// Decodes entries under kCatalogPrefix and kDeletionPrefix, and ignores any other key.
 StatusOr<proto::CatalogSnapshot> decode_catalog(const KeyRange& range);
 
 /// Orders copies of one catalog by the age of their tenant records.
@@ -81,5 +87,7 @@ inline Version get_version(const proto::CatalogSnapshot& snapshot) {
 
 /// Reads the whole catalog at one revision.
 StatusOr<proto::CatalogSnapshot> read_catalog(EtcdClient& etcd);
+/// Also reads the deletions at that revision. Returns FailedPrecondition if etcd has no catalog.
+StatusOr<proto::CatalogSnapshot> read_catalog_with_deletions(EtcdClient& etcd);
 
 }  // namespace baton::catalog

@@ -1,5 +1,7 @@
 set(roles baton_agent baton_blob baton_controller baton_keeper baton_pageserver baton_proxy)
-baton_add_library(cli DEPENDS ${roles} baton_log_client baton_node baton_cluster_status baton_wal libpq nlohmann_json::nlohmann_json)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+baton_add_library(cli SOURCES ${sources}
+                  DEPENDS ${roles} baton_log_client baton_node baton_cluster_status baton_wal libpq nlohmann_json::nlohmann_json)
 target_compile_definitions(baton_cli PUBLIC BATON_VERSION="${PROJECT_VERSION}")
 
 add_executable(baton main.cc)

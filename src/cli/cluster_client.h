@@ -19,6 +19,8 @@ inline constexpr Duration kControllerTimeout = 120s;
 class ClusterClient {
  public:
   static constexpr const char* kClusterFile = "cluster.toml";
+  /// The settings of a deployment's nodes.
+  static constexpr const char* kSiteFile = "site.toml";
 
   static StatusOr<std::unique_ptr<ClusterClient>> open(const std::filesystem::path& directory);
 

@@ -42,6 +42,10 @@ inline CLI::App& add_group(CLI::App& app, const std::string& name, const std::st
   return *app.add_subcommand(name, description)->require_subcommand(1);
 }
 
+inline void add_json_flag(CLI::App* command, bool& is_json) {
+  command->add_flag("--json", is_json, "Print the result as JSON");
+}
+
 /// Does the work of `baton up` and returns the URL of tenant main. The console's address goes to stderr.
 StatusOr<std::string> start_cluster(const std::filesystem::path& directory, const UpOptions& options);
 /// Adds --host and --base-port.
@@ -66,6 +70,7 @@ void add_cutover_command(CLI::App& tenant, CommandLine& command_line);
 void add_logs_command(CLI::App& tenant, CommandLine& command_line);
 void add_monitoring_commands(CLI::App& app, CLI::App& tenant, CommandLine& command_line);
 void add_recovery_commands(CLI::App& app, CLI::App& tenant, CommandLine& command_line);
+void add_backup_commands(CLI::App& app, CommandLine& command_line);
 void add_demo_command(CLI::App& app, CommandLine& command_line);
 void add_blob_commands(CLI::App& app, CommandLine& command_line);
 

@@ -40,7 +40,6 @@ constexpr std::array<Listener, 11> kListeners = {{{"proxy", "primary_listen", 0}
 constexpr int kHttpPortDistance = 10;
 constexpr int kFirstComputeOffset = 100;
 constexpr std::array<std::string_view, 3> kObjectStoreRoles = {"keeper", "pageserver", "controller"};
-constexpr const char* kSiteFile = "site.toml";
 
 /// Returns the keys of the site that apply to `role`: those of its table, then the shared ones.
 Values select_site_values(const Values& site, const std::string& role) {
@@ -74,7 +73,7 @@ StatusOr<std::string> format_etcd_members(const std::vector<std::string>& endpoi
 
 /// Returns the keys of site.toml and cluster.toml, and the defaults that follow from them.
 StatusOr<Values> read_site_values(const fs::path& directory) {
-  ASSIGN_OR_RETURN(const Settings site, Settings::load(directory / kSiteFile, {}));
+  ASSIGN_OR_RETURN(const Settings site, Settings::load(directory / ClusterClient::kSiteFile, {}));
   ASSIGN_OR_RETURN(Settings cluster, Settings::load(directory / ClusterClient::kClusterFile, {}));
   ASSIGN_OR_RETURN(const std::string members, format_etcd_members(cluster.get_list("etcd")));
   Values values = site.get_values();

@@ -2,6 +2,7 @@
 #include <map>
 
 #include "cli/commands.h"
+#include "cli/table.h"
 #include "cli/tenant_access.h"
 
 namespace baton::cli {
@@ -17,13 +18,14 @@ struct Options {
   std::string name;
   UrlOptions url;
   std::string format = "plain";
+  bool is_json = false;
 };
 
 Status print_url(ClusterClient& cluster, const Options& options) {
   ASSIGN_OR_RETURN(const auto tenant, cluster.find_tenant(options.name));
   ASSIGN_OR_RETURN(const std::string url,
                    format_tenant_url(cluster, tenant, options.url, kUrlFormats.at(options.format)));
-  fmt::print("{}\n", url);
+  options.is_json ? print_json({{"name", options.name}, {"url", url}}) : fmt::print("{}\n", url);
   return OkStatus();
 }
 
@@ -60,6 +62,7 @@ void add_connection_commands(CLI::App& app, CLI::App& tenant, CommandLine& comma
       tenant, "url", "Print a tenant's connection URL",
       [options](ClusterClient& cluster) { return print_url(cluster, *options); });
   add_url_options(url, *options);
+  add_json_flag(url, options->is_json);
   url->add_option("--format", options->format,
                   "libpq, rails and jdbc add timeouts that skip a dead proxy; list prints one URL per proxy")
       ->check(CLI::IsMember(kUrlFormats));

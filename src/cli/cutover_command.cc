@@ -1,7 +1,9 @@
 #include <thread>
 
 #include "cli/commands.h"
+#include "cli/import_cron.h"
 #include "cli/import_stream.h"
+#include "cli/table.h"
 #include "cli/tenant_access.h"
 
 namespace baton::cli {
@@ -12,6 +14,7 @@ struct CutoverOptions {
   /// It is not read from the subscription, because a tenant's superuser can change that.
   std::string source_url;
   std::string timeout = "30s";
+  bool is_json = false;
   bool is_check_only = false;
 };
 
@@ -137,7 +140,10 @@ Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
   RETURN_IF_ERROR(check_schema(stream));
   RETURN_IF_ERROR(stream.wait_until_current(Clock::now() + timeout));
   fmt::print(stderr, "tenant {} is current\n", options.name);
-  if (options.is_check_only) return OkStatus();
+  if (options.is_check_only) {
+    if (options.is_json) print_json({{"name", options.name}, {"write_pause_ms", nullptr}});
+    return OkStatus();
+  }
 
   ASSIGN_OR_RETURN(const std::string unblock_statement, run_query(stream.source_url, kUnblockQuery));
   fmt::print(stderr,
@@ -155,9 +161,12 @@ Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
   if (status.ok()) status = stream.drop_slot();
   fmt::print(stderr, "tenant {} has all data, {} ms after writes stopped: point the clients at it\n",
              options.name, to_milliseconds(pause));
-  return add_context(status,
-                     fmt::format("cannot drop subscription {}, or the source's slot and publication {}",
-                                 kImportSubscription, stream.slot_name));
+  if (options.is_json) print_json({{"name", options.name}, {"write_pause_ms", to_milliseconds(pause)}});
+  status =
+      add_context(status, fmt::format("cannot drop subscription {}, or the source's slot and publication {}",
+                                      kImportSubscription, stream.slot_name));
+  status.Update(start_cron_jobs(cluster, options.name, options.source_url));
+  return status;
 }
 
 }  // namespace
@@ -172,6 +181,7 @@ void add_cutover_command(CLI::App& tenant, CommandLine& command_line) {
   command->add_option("--timeout", options->timeout, "Limits each wait for the tenant to catch up")
       ->type_name("DURATION")
       ->capture_default_str();
+  add_json_flag(command, options->is_json);
   command->add_flag("--check", options->is_check_only, "Only compare the schemas and show the lag");
 }
 

@@ -144,7 +144,7 @@ StatusOr<std::vector<std::string>> make_etcd_arguments(Settings& settings) {
   if (members.empty()) members.push_back(id + "=" + peer_url);
 
   std::vector<std::string> arguments = {
-      "etcd", "--name=" + id, "--data-dir=" + data_directory,
+      get_install_directory() / "bin/etcd", "--name=" + id, "--data-dir=" + data_directory,
       "--listen-client-urls=https://" + to_string(client_address),
       "--advertise-client-urls=https://" + to_string(HostPort{advertised_host, client_address.port}),
       "--listen-peer-urls=https://" + to_string(peer_address), "--initial-advertise-peer-urls=" + peer_url,
@@ -166,11 +166,8 @@ StatusOr<std::vector<std::string>> make_etcd_arguments(Settings& settings) {
 }
 
 Status run_etcd(Settings& settings) {
-  ASSIGN_OR_RETURN(auto arguments, make_etcd_arguments(settings));
+  ASSIGN_OR_RETURN(const auto arguments, make_etcd_arguments(settings));
   umask(S_IRWXG | S_IRWXO);
-  // A relocatable build carries its own etcd; otherwise env searches PATH.
-  if (const auto bundled = get_install_directory() / "bin/etcd"; fs::exists(bundled)) arguments[0] = bundled;
-  arguments.insert(arguments.begin(), "/usr/bin/env");
   return supervise_member(settings, arguments);
 }
 

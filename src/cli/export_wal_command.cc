@@ -1,4 +1,5 @@
 #include "cli/commands.h"
+#include "cli/table.h"
 #include "common/file.h"
 #include "log_client/log_reader.h"
 #include "wal/segment.h"
@@ -12,6 +13,7 @@ struct ExportOptions {
   std::string tenant_name;
   std::string output_directory;
   std::string start_lsn = "0/0";
+  bool is_json = false;
 };
 
 Status create_output_directory(const std::filesystem::path& path) {
@@ -58,7 +60,8 @@ Status export_wal(ClusterClient& cluster, const ExportOptions& options) {
   RETURN_IF_ERROR(wal::write_segment_files(options.output_directory, wal::get_segment_start(start_lsn),
                                            wal::make_segment_prefix(/*system_identifier=*/0, start_lsn)));
   RETURN_IF_ERROR(copy_wal(cluster, tenant, start_lsn, end_lsn, options.output_directory));
-  fmt::print("--start={} --end={}\n", start_lsn, end_lsn);
+  options.is_json ? print_json({{"start_lsn", to_string(start_lsn)}, {"end_lsn", to_string(end_lsn)}})
+                  : fmt::print("--start={} --end={}\n", start_lsn, end_lsn);
   return OkStatus();
 }
 
@@ -72,6 +75,7 @@ void add_export_wal_command(CLI::App& tenant, CommandLine& command_line) {
       [options](ClusterClient& cluster) { return export_wal(cluster, *options); });
   command->add_option("name", options->tenant_name, "The tenant")->required();
   command->add_option("directory", options->output_directory, "A new or empty directory")->required();
+  add_json_flag(command, options->is_json);
   command->add_option("--start", options->start_lsn, "Begin with the segment that contains this LSN");
 }
 

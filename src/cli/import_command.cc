@@ -11,8 +11,10 @@
 #include <thread>
 
 #include "cli/commands.h"
+#include "cli/import_cron.h"
 #include "cli/import_roles.h"
 #include "cli/import_stream.h"
+#include "cli/table.h"
 #include "cli/tenant_access.h"
 #include "common/crypto.h"
 #include "protocol/controller.pb.h"
@@ -26,6 +28,7 @@ struct ImportOptions {
   std::string work_directory = std::filesystem::temp_directory_path();
   unsigned job_count = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
   bool ignores_locale = false;
+  bool is_json = false;
   bool follows_source = false;
   proto::TenantOptions tenant_options;
   uint32_t shard_count = 0;
@@ -164,6 +167,7 @@ Status import_tenant(ClusterClient& cluster, const ImportOptions& options) {
   creation.set_name(options.name);
   *creation.mutable_options() = options.tenant_options;
   creation.set_shard_count(options.shard_count);
+  RETURN_IF_ERROR(add_cron_settings(options.source_url, *creation.mutable_options()));
   if (options.follows_source) {
     RETURN_IF_ERROR(check_followable(options.source_url));
     (*creation.mutable_options()->mutable_settings())["wal_level"] = "logical";
@@ -175,9 +179,16 @@ Status import_tenant(ClusterClient& cluster, const ImportOptions& options) {
   std::optional<ImportStream> stream;
   Status status = copy_database(cluster, tenant, options, stream);
   if (status.ok()) {
-    if (!stream) return status;
-    fmt::print(stderr, "the tenant follows the source until \"tenant cutover\", also if this command ends\n");
-    return stream->wait_until_current(TimePoint::max());
+    if (stream) {
+      fmt::print(stderr,
+                 "the tenant follows the source until \"tenant cutover\", also if this command ends\n");
+      RETURN_IF_ERROR(stream->wait_until_current(TimePoint::max()));
+    } else {
+      RETURN_IF_ERROR(start_cron_jobs(cluster, options.name, options.source_url));
+    }
+    if (options.is_json)
+      print_json({{"name", options.name}, {"slot_name", stream ? Json(stream->slot_name) : Json()}});
+    return OkStatus();
   }
   if (stream && !stream->drop_slot().ok())
     fmt::print(stderr, "drop the slot and publication {} in the source\n", stream->slot_name);
@@ -203,6 +214,7 @@ void add_import_command(CLI::App& tenant, CommandLine& command_line) {
       ->check(CLI::ExistingDirectory)
       ->capture_default_str();
   command->add_flag("--follow", options->follows_source, "Apply the source's changes until tenant cutover");
+  add_json_flag(command, options->is_json);
   add_creation_options(command, options->tenant_options, options->shard_count);
   command->add_flag("--ignore-locale", options->ignores_locale, "Use C.UTF-8 instead of the source's locale");
 }

@@ -72,6 +72,9 @@ constexpr std::string_view kDatabaseStatements = R"(
     FROM source, aclexplode(datacl) LEFT JOIN copied_role ON grantee = copied_role.oid
     WHERE grantee = 0 OR rolname IS NOT NULL
   UNION ALL
+  -- The script of an extension such as postgis_topology has set parameters of the database.
+  SELECT 1, 'DELETE FROM pg_db_role_setting'
+  UNION ALL
   -- ALTER ROLE ... SET would need different quoting for each parameter that is a list.
   SELECT 3, format('INSERT INTO pg_db_role_setting SELECT %s, %L::regrole, %L FROM pg_database WHERE datname = %L',
                    CASE setdatabase WHEN 0 THEN '0' ELSE 'oid' END, coalesce(quote_ident(rolname), '-'),

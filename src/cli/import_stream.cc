@@ -11,9 +11,9 @@ namespace {
 constexpr Duration kMaxCurrentLag = 2s;
 
 /// A publication makes UPDATE and DELETE fail on a table without a replica identity.
-constexpr const char* kObstacleQuery = R"(
+constexpr const char* kIncompatibilityQuery = R"(
   WITH user_table AS (SELECT * FROM pg_class WHERE relkind = 'r' AND oid >= 16384)
-  SELECT string_agg(obstacle, '; ') FROM (
+  SELECT string_agg(incompatibility, '; ') FROM (
     SELECT 'its wal_level is not logical' WHERE current_setting('wal_level') <> 'logical'
     UNION ALL SELECT format('table %s needs a primary key or REPLICA IDENTITY FULL', oid::regclass)
       FROM user_table t WHERE relpersistence = 'p' AND relreplident <> 'f' AND NOT EXISTS (
@@ -24,7 +24,7 @@ constexpr const char* kObstacleQuery = R"(
       FROM user_table t JOIN pg_roles r ON relowner = r.oid
       WHERE relrowsecurity AND relforcerowsecurity AND NOT rolsuper AND NOT rolbypassrls
     UNION ALL SELECT 'it has large objects' WHERE EXISTS (SELECT FROM pg_largeobject_metadata)
-  ) AS obstacles(obstacle))";
+  ) AS incompatibilities(incompatibility))";
 
 /// Runs the statement that PostgreSQL's format() makes of `pattern` and `value`.
 Status run_formatted(const std::string& url, const std::string& pattern, const std::string& value) {
@@ -44,9 +44,9 @@ Status subscribe(const ImportStream& stream, std::string_view options) {
 }  // namespace
 
 Status check_followable(const std::string& source_url) {
-  ASSIGN_OR_RETURN(const std::string obstacles, run_query(source_url, kObstacleQuery));
-  if (obstacles.empty()) return OkStatus();
-  return make_error(StatusCode::kFailedPrecondition, "cannot follow the source: {}", obstacles);
+  ASSIGN_OR_RETURN(const std::string incompatibilities, run_query(source_url, kIncompatibilityQuery));
+  if (incompatibilities.empty()) return OkStatus();
+  return make_error(StatusCode::kFailedPrecondition, "cannot follow the source: {}", incompatibilities);
 }
 
 StatusOr<ImportStream::Snapshot> ImportStream::create_slot() const {
@@ -91,7 +91,7 @@ Status ImportStream::wait_for_commits(TimePoint deadline) const {
     if (lag.empty()) return make_error(StatusCode::kNotFound, "the source has no slot {}", slot_name);
     if (Clock::now() >= deadline) {
       return make_error(StatusCode::kDeadlineExceeded,
-                        "the tenant lags by {} of WAL; its agent's log has the subscription's errors", lag);
+                        "the tenant lags by {} of WAL; `tenant logs` has the subscription's errors", lag);
     }
     if (Clock::now() < report_time) continue;
     fmt::print(stderr, "lag: {} of WAL\n", lag);

@@ -17,7 +17,7 @@ inline std::string make_import_slot_name(TimelineId timeline) {
   return fmt::format("{}_{}", kImportSubscription, timeline);
 }
 
-/// Fails, naming each obstacle, unless a subscription would get every change to the database's rows.
+/// Fails, naming each incompatibility, unless a subscription would get every change to the database's rows.
 Status check_followable(const std::string& source_url);
 
 /// The logical replication from the source of `tenant import --follow` to its tenant.

@@ -2,6 +2,7 @@
 #include <absl/strings/str_split.h>
 
 #include "cli/commands.h"
+#include "cli/table.h"
 #include "protocol/tenant_log.pb.h"
 
 namespace baton::cli {
@@ -12,6 +13,7 @@ constexpr Duration kReadTimeout = 5s;
 struct LogOptions {
   std::string name;
   size_t max_line_count = SIZE_MAX;
+  bool is_json = false;
 };
 
 struct LogLine {
@@ -60,8 +62,11 @@ Status print_log(ClusterClient& cluster, const LogOptions& options) {
     return make_error(StatusCode::kUnavailable, "cannot read the log of tenant {:?}: no agent answers",
                       options.name);
   std::ranges::stable_sort(lines, {}, &LogLine::time_us);
+  Json entries = Json::array();
   for (const LogLine& line : std::span(lines).last(std::min(lines.size(), options.max_line_count)))
-    fmt::print("{}\n", line.text);
+    options.is_json ? entries.push_back({{"time_us", line.time_us}, {"text", line.text}})
+                    : fmt::print("{}\n", line.text);
+  if (options.is_json) print_json(entries);
   return OkStatus();
 }
 
@@ -73,6 +78,7 @@ void add_logs_command(CLI::App& tenant, CommandLine& command_line) {
       tenant, "logs", "Print the PostgreSQL log of a tenant's current and earlier computes",
       [options](ClusterClient& cluster) { return print_log(cluster, *options); });
   logs->add_option("NAME", options->name)->required();
+  add_json_flag(logs, options->is_json);
   logs->add_option("--tail", options->max_line_count, "Print only the last N lines")
       ->check(CLI::PositiveNumber);
 }

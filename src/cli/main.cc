@@ -1,3 +1,4 @@
+#include <google/protobuf/descriptor.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -28,6 +29,7 @@ int run_command(int argument_count, char** arguments) {
   add_node_commands(app, command_line);
   add_monitoring_commands(app, tenant, command_line);
   add_recovery_commands(app, tenant, command_line);
+  add_backup_commands(app, command_line);
   add_demo_command(app, command_line);
   add_blob_commands(app, command_line);
   add_credentials_command(app, command_line);
@@ -53,6 +55,9 @@ int run_command(int argument_count, char** arguments) {
 }  // namespace
 
 int main(int argument_count, char** arguments) {
+  // ThreadSanitizer cannot see the guard of this static variable in Debian's protobuf, so no thread may
+  // create it.
+  google::protobuf::DescriptorPool::generated_pool();
   const int exit_status = run_command(argument_count, arguments);
   // A node that failed to start may have running threads, so static destructors must not run.
   _exit(std::fflush(stdout) == 0 ? exit_status : 1);

@@ -10,6 +10,7 @@ constexpr Duration kRecoveryTimeout = 1h;
 
 struct RecoveryOptions {
   std::string name;
+  bool is_json = false;
   bool accepts_data_loss = false;
   bool skips_unreachable_keepers = false;
 };
@@ -34,7 +35,7 @@ void warn_of_unconfirmed_nodes(const proto::TenantRecovery& recovery) {
 }
 
 void print_plan(const std::string& name, const proto::TenantRecovery& plan) {
-  fmt::print("Tenant {} has no quorum of keepers. What remains of timeline {}:\n\n", name,
+  fmt::print("The keepers cannot continue the log of tenant {}. What remains of timeline {}:\n\n", name,
              TimelineId(plan.old_timeline()));
   Json sources = Json::array();
   for (const auto& source : plan.sources()) {
@@ -60,22 +61,36 @@ void print_plan(const std::string& name, const proto::TenantRecovery& plan) {
   std::fflush(stdout);
 }
 
+Json describe_recovery(const std::string& name, const proto::TenantRecovery& recovery) {
+  const auto& node_ids = recovery.unconfirmed_nodes();
+  return {{"name", name},
+          {"is_recovered", recovery.new_timeline() != 0},
+          {"committed_lsn", to_string(Lsn(recovery.committed_lsn()))},
+          {"end_lsn", to_string(Lsn(recovery.end_lsn()))},
+          {"unconfirmed_nodes", std::vector<std::string>(node_ids.begin(), node_ids.end())}};
+}
+
 Status recover_tenant(ClusterClient& cluster, const RecoveryOptions& options) {
   proto::RecoverTenantRequest request;
   request.set_name(options.name);
   ASSIGN_OR_RETURN(const auto plan,
                    cluster.call_role<proto::TenantRecovery>("controller", request, kRecoveryTimeout));
-  print_plan(options.name, plan);
+  if (!options.is_json) print_plan(options.name, plan);
   if (!options.accepts_data_loss) {
+    if (options.is_json) print_json(describe_recovery(options.name, plan));
     return absl::FailedPreconditionError(
         "the tenant is unchanged; if the keepers cannot return, repeat the command with --accept-data-loss");
   }
   request.set_abandoned_timeline(plan.old_timeline());
   ASSIGN_OR_RETURN(const auto result,
                    cluster.call_role<proto::TenantRecovery>("controller", request, kRecoveryTimeout));
-  fmt::print("\nTenant {} continues on timeline {} from {}.\n", options.name,
-             TimelineId(result.new_timeline()), Lsn(result.end_lsn()));
-  warn_of_unconfirmed_nodes(result);
+  if (options.is_json) {
+    print_json(describe_recovery(options.name, result));
+  } else {
+    fmt::print("\nTenant {} continues on timeline {} from {}.\n", options.name,
+               TimelineId(result.new_timeline()), Lsn(result.end_lsn()));
+    warn_of_unconfirmed_nodes(result);
+  }
   cluster.invalidate_catalog();
   ASSIGN_OR_RETURN(const auto tenant, cluster.find_tenant(options.name));
   return wait_until_serving(cluster, tenant);
@@ -94,6 +109,7 @@ void add_recovery_commands(CLI::App& app, CLI::App& tenant, CommandLine& command
   CLI::App* recover = command_line.add_cluster_command(
       tenant, "recover", "Continue on a new timeline after the loss of a keeper majority",
       [options](ClusterClient& cluster) { return recover_tenant(cluster, *options); });
+  add_json_flag(recover, options->is_json);
   recover->add_option("NAME", options->name)->required();
   recover->add_flag("--accept-data-loss", options->accepts_data_loss,
                     "Recover the tenant; without it, only print what may be lost");

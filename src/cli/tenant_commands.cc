@@ -299,7 +299,7 @@ void add_tenant_commands(CLI::App& tenant, CommandLine& command_line) {
                                Status (*action)(ClusterClient&, const Arguments&)) {
     CLI::App* command = command_line.add_cluster_command(
         tenant, name, description, [=](ClusterClient& cluster) { return action(cluster, *arguments); });
-    command->add_flag("--json", arguments->is_json, "Print the result as JSON");
+    add_json_flag(command, arguments->is_json);
     return command;
   };
   const auto add_name = [&](CLI::App* command) {
@@ -346,6 +346,7 @@ void add_tenant_commands(CLI::App& tenant, CommandLine& command_line) {
   CLI::App* undeletion =
       add_name(add_command("undelete", "Recreate a deleted tenant with its data and URL", create_tenant));
   undeletion->preparse_callback([arguments](size_t) { arguments->is_undeletion = true; });
+  undeletion->add_flag("--if-not-exists", arguments->is_repeatable, "Accept an existing tenant of that name");
   undeletion->add_option("--at", arguments->branch_point, "An earlier point than the deletion")
       ->type_name("TIME|LSN");
   CLI::App* restore_point =

@@ -1,17 +1,20 @@
 #include "common/background_rate.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace baton {
 namespace {
 
-constexpr size_t kMinSampleCount = 5;
+constexpr int kMinSampleCount = 5;
 /// Below this increase, scheduling noise would look like congestion.
 constexpr Duration kMinQueueingDelay = 250us;
-/// The baseline moves by these fractions of its distance per window. A lasting change of the latency, as
-/// after a failover to another zone, stops being congestion within about a minute.
-constexpr int kBaselineDivisor = 32;
-constexpr int kCongestedBaselineDivisor = 256;
+/// The baseline moves by these fractions of its distance per window. It rises slowly, so that a load does not
+/// become the baseline, but a lasting change, as after a failover to another zone, does within a minute.
+constexpr int kFallingBaselineDivisor = 8;
+constexpr int kRisingBaselineDivisor = 256;
+/// A single stall, which no lower rate would have prevented, counts as this multiple of the baseline.
+constexpr int kMaxLatencyFactor = 4;
 /// With many writers, a few are always slow for reasons of their own.
 constexpr uint64_t kCongestedShareDivisor = 2;
 constexpr uint64_t kRateIncreaseDivisor = 8;
@@ -19,14 +22,14 @@ constexpr uint64_t kRateIncreaseDivisor = 8;
 }  // namespace
 
 void CongestionDetector::record_latency(Duration latency, TimePoint now) {
-  latencies_.push_back(latency);
-  if (now < window_start_time_ + kCongestionWindow || latencies_.size() < kMinSampleCount) return;
-  const auto tail = latencies_.begin() + std::ssize(latencies_) * 9 / 10;
-  std::ranges::nth_element(latencies_, tail);
-  const Duration baseline = baseline_.value_or(*tail);
-  is_congested_ = *tail > baseline + std::max(baseline / 5, kMinQueueingDelay);
-  baseline_ = baseline + (*tail - baseline) / (*is_congested_ ? kCongestedBaselineDivisor : kBaselineDivisor);
-  latencies_.clear();
+  latency_sum_ +=
+      baseline_ ? std::min(latency, kMaxLatencyFactor * (*baseline_ + kMinQueueingDelay)) : latency;
+  if (++sample_count_ < kMinSampleCount || now < window_start_time_ + kCongestionWindow) return;
+  const Duration mean = std::exchange(latency_sum_, {}) / std::exchange(sample_count_, 0);
+  const Duration baseline = baseline_.value_or(mean);
+  is_congested_ = mean > baseline + std::max(baseline / 2, kMinQueueingDelay);
+  baseline_ =
+      baseline + (mean - baseline) / (mean < baseline ? kFallingBaselineDivisor : kRisingBaselineDivisor);
   window_start_time_ = now;
 }
 

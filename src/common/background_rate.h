@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <optional>
-#include <vector>
 
 #include "common/units.h"
 
@@ -20,7 +19,8 @@ inline uint64_t get_stricter_limit(uint64_t left, uint64_t right) {
   return left != 0 && right != 0 ? std::min(left, right) : left + right;
 }
 
-/// Tells whether commits are queueing, by comparing the tail of their latencies with its usual value.
+/// Tells whether commits are queueing, by comparing their mean latency with its usual value. A quantile of
+/// one window's few samples would be mostly noise.
 class CongestionDetector {
  public:
   void record_latency(Duration latency, TimePoint now);
@@ -28,9 +28,10 @@ class CongestionDetector {
   [[nodiscard]] std::optional<bool> get_verdict(TimePoint now) const;
 
  private:
-  std::vector<Duration> latencies_;
+  Duration latency_sum_{};
+  int sample_count_ = 0;
   TimePoint window_start_time_;
-  /// Follows the windows' 90th percentiles, but only slowly while they are congested.
+  /// Follows the lower ones of the windows' means.
   std::optional<Duration> baseline_;
   std::optional<bool> is_congested_;
 };
@@ -49,12 +50,17 @@ class BackgroundRate {
   }
   /// Call it at least once per kCongestionWindow.
   void update_rate(TimePoint now);
-  [[nodiscard]] uint64_t get_rate_bytes() const { return rate_bytes_; }
+  /// Continues from the minimum rate.
+  void reset_rate() { rate_bytes_ = min_rate_bytes_; }
+  void set_consumer_count(uint64_t count) { consumer_count_ = std::max<uint64_t>(count, 1); }
+  /// Returns each consumer's share.
+  [[nodiscard]] uint64_t get_rate_bytes() const { return rate_bytes_ / consumer_count_; }
 
  private:
   uint64_t min_rate_bytes_;
   uint64_t max_rate_bytes_;
   uint64_t rate_bytes_;
+  uint64_t consumer_count_ = 1;
   TimePoint window_end_time_;
   uint64_t verdict_count_ = 0;
   uint64_t congested_count_ = 0;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 namespace baton {
 namespace {
 
@@ -55,6 +57,19 @@ TEST_F(BackgroundRateTest, ReachesMaximumOnceCommitsStop) {
   for (int index = 0; index < 10; ++index) rate_.update_rate(now_ += kCongestionWindow);
   EXPECT_EQ(detector_.get_verdict(now_), std::nullopt);
   EXPECT_EQ(rate_.get_rate_bytes(), kMaxRateBytes);
+}
+
+TEST_F(BackgroundRateTest, JitterAndSingleStallsAreNoCongestion) {
+  std::mt19937 generator(1);
+  std::lognormal_distribution<double> jitter(0, 0.4);
+  int congested_count = 0;
+  for (int index = 1; index <= 10'000; ++index) {
+    const auto latency =
+        index % 200 == 0 ? 50ms : std::chrono::duration_cast<Duration>(3ms * jitter(generator));
+    detector_.record_latency(latency, now_ += 4ms);
+    congested_count += detector_.get_verdict(now_).value_or(false) ? 1 : 0;
+  }
+  EXPECT_LT(congested_count, 500);
 }
 
 }  // namespace

@@ -2,13 +2,17 @@
 
 #include <zstd.h>
 
+#include <memory>
+
 namespace baton {
 
 std::string compress_bytes(std::string_view content) {
   constexpr int kCompressionLevel = 1;
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                                  ZSTD_freeCCtx);
   std::string frame(ZSTD_compressBound(content.size()), '\0');
-  const size_t size_bytes =
-      ZSTD_compress(frame.data(), frame.size(), content.data(), content.size(), kCompressionLevel);
+  const size_t size_bytes = ZSTD_compressCCtx(context.get(), frame.data(), frame.size(), content.data(),
+                                              content.size(), kCompressionLevel);
   BATON_CHECK(ZSTD_isError(size_bytes) == 0, "{}", ZSTD_getErrorName(size_bytes));
   frame.resize(size_bytes);
   return frame;

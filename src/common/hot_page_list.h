@@ -15,8 +15,7 @@ struct HotPageExtent {
   uint32_t database;
   uint32_t relation;
   uint16_t fork;
-  /// 0 for reused pages: the previous export saw them too, and they were used since. 1 for the others, such
-  /// as the pages of an append-only table, whose insertions raise their usage counts just as much.
+  /// Always 0. Release 0.1.0 also listed pages that were not reused, at the end and with 1.
   uint16_t tier;
   uint32_t first_block;
   /// How many pages of this fork and tier the list has.

@@ -22,11 +22,10 @@ struct SchedulingAttributes {
 
 }  // namespace
 
-void request_short_time_slice() {
-  constexpr int kShortestSliceNs = 100'000;
+void request_time_slice(Duration slice) {
   SchedulingAttributes attributes{};
   if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0) return;
-  attributes.runtime_ns = kShortestSliceNs;
+  attributes.runtime_ns = slice / 1ns;
   // A failure leaves the default slice.
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }

@@ -16,6 +16,7 @@
 #include "compute/log/reply_dependency.h"
 #include "compute/log/request_log.h"
 #include "compute/logical/logical_replication.h"
+#include "compute/long_statements.h"
 #include "compute/replica/replay_progress.h"
 #include "compute/replica/wal_receiver.h"
 #include "compute/sandbox.h"
@@ -23,6 +24,7 @@
 #include "compute/spec.h"
 #include "compute/sql/allowed_extensions.h"
 #include "compute/sql/commit_visibility.h"
+#include "compute/sql/cron_schema.h"
 #include "compute/sql/lost_transaction.h"
 #include "compute/sql/unsupported.h"
 #include "compute/start_gate.h"
@@ -61,8 +63,10 @@ void init_compute() {
   init_client_admission();
   init_unsupported_checks();
   init_allowed_extensions();
+  init_cron_schema();
   init_lost_transactions();
   init_full_disk_handling();
+  init_long_statements();
   init_storage();
   init_statistics();
   define_replay_settings();

@@ -62,6 +62,7 @@ struct alignas(PG_CACHE_LINE_SIZE) UnflushedCommits {
   /// 0 until `start_time` is valid.
   Counter lsn;
   TimePoint start_time;
+  std::atomic<TimePoint> ack_deferral_end_time;
 };
 
 struct SharedStatistics {
@@ -139,9 +140,11 @@ void record_quorum_flush(Lsn commit_lsn) {
   UnflushedCommits& commits = shared->unflushed_commits;
   uint64_t lsn = commits.lsn;
   if (lsn == 0 || lsn > commit_lsn.value || !commits.lsn.compare_exchange_strong(lsn, 0)) return;
-  const Duration latency = Clock::now() - commits.start_time;
+  const Duration latency = Clock::now() - std::max(commits.start_time, commits.ack_deferral_end_time.load());
   get_stripe().commit_latency.observe(latency, commits.count.exchange(0));
 }
+
+void record_ack_deferral_end(TimePoint now) { shared->unflushed_commits.ack_deferral_end_time = now; }
 
 void record_page_wait(Duration duration) { get_stripe().page_wait.observe(duration); }
 

@@ -16,6 +16,7 @@ Proposer::Proposer(proto::AttachRequest attach, Lsn end_lsn, Lsn commit_lsn, Pro
       view_(attach_.configuration()),
       retained_lsn_(end_lsn),
       end_lsn_(end_lsn),
+      requested_ack_lsn_(end_lsn),
       commit_lsn_(commit_lsn) {
   BATON_CHECK(!attach_.history().empty() && attach_.history().rbegin()->term() == attach_.writer().term());
   term_start_lsn_ = Lsn(attach_.history().rbegin()->start_lsn());
@@ -84,6 +85,7 @@ void Proposer::handle_ack(size_t index, const proto::AppendAck& ack, TimePoint n
   if (!stream.is_attached || ack.term() != append_.term() || ack.generation() != append_.generation()) return;
   stream.receive_time = now;
   if (is_isolated_) update_isolation(now);
+  if (ack.has_gap() && relies_on_forwarder(keepers_[index])) request_acks();
   if (ack.has_pressure()) stream.pressure = ack.pressure();
 
   const Lsn flush_lsn(ack.flush_lsn());
@@ -102,11 +104,12 @@ void Proposer::handle_ack(size_t index, const proto::AppendAck& ack, TimePoint n
   }
 }
 
-void Proposer::extend_log(Lsn boundary_lsn) {
+void Proposer::extend_log(Lsn boundary_lsn, bool is_ack_deferred) {
   if (boundary_lsn <= end_lsn_) return;
   const Lsn last_split_lsn = split_lsns_.empty() ? retained_lsn_ : split_lsns_.back();
   if (boundary_lsn - last_split_lsn >= options_.frame_size_bytes) split_lsns_.push_back(boundary_lsn);
   end_lsn_ = boundary_lsn;
+  if (!is_ack_deferred) request_acks();
 }
 
 void Proposer::set_retained_lsn(Lsn lsn) {
@@ -139,7 +142,9 @@ std::optional<Proposer::Append> Proposer::take_append(size_t index, TimePoint no
   Stream& stream = keepers_[index].stream;
   if (!stream.is_attached || is_fenced_) return std::nullopt;
   const Append append{.message = &append_, .start_lsn = stream.sent_lsn, .end_lsn = find_frame_end(stream)};
-  if (append.start_lsn == append.end_lsn) {
+  const bool has_wal = append.start_lsn < append.end_lsn;
+  const bool is_heartbeat = !has_wal || relies_on_forwarder(keepers_[index]);
+  if (is_heartbeat) {
     if (now < get_next_deadline(index)) return std::nullopt;
     update_isolation(now);
   }
@@ -148,7 +153,19 @@ std::optional<Proposer::Append> Proposer::take_append(size_t index, TimePoint no
   stream.sent_lsn = append.end_lsn;
   stream.sent_commit_lsn = commit_lsn_;
   stream.send_time = now;
-  track_congestion(append.start_lsn < append.end_lsn ? append.end_lsn : Lsn(), now);
+  const bool is_ack_deferred = !is_heartbeat &&
+                               stream.deferred_start_lsn.value_or(append.start_lsn) >= requested_ack_lsn_ &&
+                               append.start_lsn >= requested_ack_lsn_;
+  // Forwarding the append between two deferred ones keeps the second from overtaking it.
+  append_.set_should_forward(has_wal && (append.end_lsn > requested_ack_lsn_ || stream.deferred_start_lsn) &&
+                             &keepers_[index] == find_forwarder());
+  if (!is_ack_deferred) {
+    stream.deferred_start_lsn.reset();
+  } else if (!stream.deferred_start_lsn) {
+    stream.deferred_start_lsn = append.start_lsn;
+  }
+  track_congestion(!is_heartbeat && !is_ack_deferred ? append.end_lsn : Lsn(), now);
+  append_.set_is_ack_deferred(is_ack_deferred);
   append_.set_start_lsn(append.start_lsn.value);
   append_.set_commit_lsn(commit_lsn_.value);
   append_.set_retained_lsn(retained_lsn_.value);
@@ -163,7 +180,10 @@ TimePoint Proposer::get_next_deadline(size_t index) const {
   }
   if (!stream.is_attached) return stream.attach_time;
   if (is_isolated_) return stream.send_time + options_.isolation_timeout;
+  if (stream.deferred_start_lsn && *stream.deferred_start_lsn < requested_ack_lsn_) return stream.send_time;
   const bool is_commit_due = is_commit_awaited_ && stream.sent_commit_lsn < commit_lsn_;
+  if (!is_commit_due && stream.pressure.is_crowded())
+    return stream.send_time + 2 * options_.heartbeat_interval;
   return stream.send_time +
          (is_commit_due ? options_.commit_notification_delay : options_.heartbeat_interval);
 }
@@ -210,6 +230,7 @@ proto::LogPressure Proposer::get_pressure() const {
     result.set_ingested_lsn(std::max(result.ingested_lsn(), pressure.ingested_lsn()));
     result.set_quota_usage(std::max(result.quota_usage(), pressure.quota_usage()));
     result.set_has_replica(result.has_replica() || pressure.has_replica());
+    result.set_is_crowded(result.is_crowded() || pressure.is_crowded());
     result.set_has_active_neighbor(result.has_active_neighbor() || pressure.has_active_neighbor());
     result.set_background_rate_bytes(
         get_stricter_limit(result.background_rate_bytes(), pressure.background_rate_bytes()));
@@ -235,6 +256,22 @@ const Proposer::Keeper& Proposer::find_keeper(const std::string& keeper_id) cons
   });
   BATON_CHECK(keeper != keepers_.end(), "keeper_id={}", keeper_id);
   return *keeper;
+}
+
+const Proposer::Keeper* Proposer::find_forwarder() const {
+  const auto forwarder = std::ranges::find_if(keepers_, [&](const Keeper& keeper) {
+    return keeper.stream.is_attached && keeper.node.zone() == options_.zone;
+  });
+  return forwarder == keepers_.end() ? nullptr : &*forwarder;
+}
+
+bool Proposer::relies_on_forwarder(const Keeper& keeper) const {
+  const Stream& stream = keeper.stream;
+  if (stream.sent_lsn < requested_ack_lsn_ || stream.sent_lsn >= end_lsn_ ||
+      !stream.pressure.has_forwarded_wal())
+    return false;
+  const Keeper* forwarder = find_forwarder();
+  return forwarder != nullptr && forwarder != &keeper;
 }
 
 Lsn Proposer::find_frame_end(const Stream& stream) const {

@@ -12,6 +12,7 @@
 namespace baton::consensus {
 
 struct ProposerOptions {
+  /// Twice as long for a keeper that reports is_crowded.
   Duration heartbeat_interval = 100ms;
   /// How long an awaited commit position waits for an append to carry it before an early heartbeat does.
   Duration commit_notification_delay = 1ms;
@@ -29,6 +30,9 @@ struct ProposerOptions {
   /// The limit while a keeper is sent WAL that is already committed. A full window of that backlog would
   /// occupy the writer's thread and its link, ahead of the appends that commits wait for.
   uint64_t catch_up_window_size_bytes = kMiB;
+  /// The writer's zone. A keeper there forwards WAL with deferred acknowledgements to the other keepers, on
+  /// connections that all its logs share. The writer repeats that WAL when it requests the acknowledgements.
+  std::optional<std::string> zone;
 };
 
 /// Replicates the log of an elected term and computes its commit position. It works on LSN ranges: the
@@ -72,7 +76,11 @@ class Proposer {
 
   /// Declares that the driver has the WAL up to `boundary_lsn`, a record end or a page boundary. Frames
   /// end only at declared positions, so consecutive ones must be at most 16 MiB apart.
-  void extend_log(Lsn boundary_lsn);
+  /// With `is_ack_deferred`, the WAL is sent and synced as usual, but get_commit_lsn may lag behind it until
+  /// the next heartbeat, request_acks, or extend_log without that flag.
+  void extend_log(Lsn boundary_lsn, bool is_ack_deferred = false);
+  /// Makes the keepers acknowledge the whole log as soon as they have synced it.
+  void request_acks() { requested_ack_lsn_ = end_lsn_; }
   /// Declares that the driver can no longer send WAL below `lsn`, which must be committed.
   void set_retained_lsn(Lsn lsn);
   /// Adopts `configuration` if it is newer.
@@ -95,6 +103,8 @@ class Proposer {
   /// Never decreases.
   [[nodiscard]] Lsn get_commit_lsn() const { return commit_lsn_; }
   [[nodiscard]] Lsn get_end_lsn() const { return end_lsn_; }
+  /// No acknowledgement below this position is deferred.
+  [[nodiscard]] Lsn get_requested_ack_lsn() const { return requested_ack_lsn_; }
   [[nodiscard]] Term get_term() const { return Term(attach_.writer().term()); }
   [[nodiscard]] const proto::AttachRequest& get_attach_request() const { return attach_; }
   /// Whether this term can never commit again. Once true it stays true.
@@ -125,6 +135,8 @@ class Proposer {
     TimePoint progress_time = TimePoint::min();
     Lsn sent_lsn;
     Lsn sent_commit_lsn;
+    /// The start of the appends with is_ack_deferred, if no other message has followed them.
+    std::optional<Lsn> deferred_start_lsn;
     Lsn flush_lsn;
     /// The position of the last retransmission. Each dropped frame reports the same gap.
     std::optional<Lsn> gap_lsn;
@@ -138,6 +150,9 @@ class Proposer {
   };
 
   [[nodiscard]] const Keeper& find_keeper(const std::string& keeper_id) const;
+  [[nodiscard]] const Keeper* find_forwarder() const;
+  /// Whether the keeper's unsent WAL is expected to reach it through the forwarder.
+  [[nodiscard]] bool relies_on_forwarder(const Keeper& keeper) const;
   [[nodiscard]] Lsn find_frame_end(const Stream& stream) const;
   void update_isolation(TimePoint now);
   void record_state(size_t index, const proto::LogState& state);
@@ -157,6 +172,7 @@ class Proposer {
   Lsn term_start_lsn_;
   Lsn retained_lsn_;
   Lsn end_lsn_;
+  Lsn requested_ack_lsn_;
   Lsn commit_lsn_;
   /// Declared boundaries above retained_lsn_, at least frame_size_bytes apart.
   std::vector<Lsn> split_lsns_;

@@ -57,11 +57,24 @@ class ProposerTest : public ::testing::Test {
     return frames;
   }
 
+  /// Sends a deferred append to keeper 0, after keeper 1 has reported that it receives that keeper's copies.
+  void forward_frame() {
+    attach_all_keepers();
+    proto::AppendAck ack = make_ack(kTerm, kTermStart, 1);
+    ack.mutable_pressure()->set_has_forwarded_wal(true);
+    proposer_.handle_ack(1, ack, now_);
+    proposer_.extend_log(Lsn(1010), /*is_ack_deferred=*/true);
+    EXPECT_TRUE(proposer_.take_append(0, now_).value().message->should_forward());
+    EXPECT_THAT(take_frames(1), IsEmpty());
+    EXPECT_FALSE(proposer_.take_append(2, now_).value().message->should_forward());
+  }
+
   TimePoint now_ = kStartTime;
-  Proposer proposer_{make_attach_request(),
-                     Lsn(kTermStart),
-                     Lsn(),
-                     {.frame_size_bytes = 100, .window_size_bytes = 300, .catch_up_window_size_bytes = 100}};
+  Proposer proposer_{
+      make_attach_request(),
+      Lsn(kTermStart),
+      Lsn(),
+      {.frame_size_bytes = 100, .window_size_bytes = 300, .catch_up_window_size_bytes = 100, .zone = ""}};
 };
 
 TEST_F(ProposerTest, CommitsWhatAMajorityHasFlushed) {
@@ -88,6 +101,54 @@ TEST_F(ProposerTest, PipelinesAppendsWithoutWaitingForAcknowledgements) {
   EXPECT_THAT(take_frames(0), ElementsAre(Pair(1000, 1010)));
   proposer_.extend_log(Lsn(1030));
   EXPECT_THAT(take_frames(0), ElementsAre(Pair(1010, 1030)));
+}
+
+TEST_F(ProposerTest, RequestsDeferredAcksWithOneHeartbeat) {
+  attach_all_keepers();
+  proposer_.extend_log(Lsn(1010), /*is_ack_deferred=*/true);
+  EXPECT_TRUE(proposer_.take_append(0, now_).value().message->is_ack_deferred());
+  EXPECT_THAT(take_frames(0), IsEmpty());
+  proposer_.request_acks();
+  EXPECT_FALSE(proposer_.take_append(0, now_).value().message->is_ack_deferred());
+  EXPECT_THAT(take_frames(0), IsEmpty());
+}
+
+TEST_F(ProposerTest, NextAppendCarriesAPendingAckRequest) {
+  attach_all_keepers();
+  proposer_.extend_log(Lsn(1010), /*is_ack_deferred=*/true);
+  take_frames(0);
+  proposer_.request_acks();
+  proposer_.extend_log(Lsn(1020), /*is_ack_deferred=*/true);
+  for (const size_t index : {0, 1}) {
+    EXPECT_FALSE(proposer_.take_append(index, now_).value().message->is_ack_deferred());
+    EXPECT_THAT(take_frames(index), IsEmpty());
+  }
+}
+
+TEST_F(ProposerTest, RepeatsForwardedWalWithTheAckRequest) {
+  forward_frame();
+  proposer_.extend_log(Lsn(1020));
+  EXPECT_THAT(take_frames(1), ElementsAre(Pair(1000, 1020)));
+}
+
+TEST_F(ProposerTest, RepeatsForwardedWalWithTheHeartbeat) {
+  forward_frame();
+  now_ += 100ms;
+  EXPECT_THAT(take_frames(1), ElementsAre(Pair(1000, 1010)));
+}
+
+TEST_F(ProposerTest, RepeatsForwardedWalWhenTheForwarderDisconnects) {
+  forward_frame();
+  proposer_.handle_disconnect(0);
+  EXPECT_THAT(take_frames(1), ElementsAre(Pair(1000, 1010)));
+}
+
+TEST_F(ProposerTest, RepeatsForwardedWalAfterAGap) {
+  forward_frame();
+  proto::AppendAck ack = make_ack(kTerm, kTermStart, 1);
+  ack.set_has_gap(true);
+  proposer_.handle_ack(1, ack, now_);
+  EXPECT_THAT(take_frames(1), ElementsAre(Pair(1000, 1010)));
 }
 
 TEST_F(ProposerTest, SplitsABacklogAtDeclaredBoundariesWithinTheWindow) {

@@ -137,11 +137,18 @@ std::string describe_missing_quorum(const QuorumView& view) {
       return "no quorum of keepers: their logs have diverged; run `baton tenant recover`";
   }
   std::vector<std::string> causes;
+  bool is_damaged_everywhere = true;
   for (const auto& keeper : list_keepers(view.get_configuration())) {
-    if (view.find_eligible_state(keeper.id()) != nullptr) continue;
-    causes.push_back(keeper.id() +
-                     (view.find_state(keeper.id()) == nullptr ? " is unreachable" : " is recovering"));
+    const proto::LogState* state = view.find_state(keeper.id());
+    is_damaged_everywhere &= state != nullptr && state->has_damaged_wal();
+    if (state == nullptr) {
+      causes.push_back(keeper.id() + " is unreachable");
+    } else if (view.find_eligible_state(keeper.id()) == nullptr) {
+      causes.push_back(keeper.id() + (state->has_damaged_wal() ? " has damaged WAL" : " is recovering"));
+    }
   }
+  if (is_damaged_everywhere && !causes.empty())
+    return "no quorum of keepers: the WAL is damaged on every keeper. Run `baton tenant recover`";
   return fmt::format("no quorum of keepers: {}", fmt::join(causes, ", "));
 }
 

@@ -16,11 +16,19 @@ constexpr int kSmoothingFactor = 8;
 /// waits.
 constexpr Duration kRoundIntervalPerTicket = 50us;
 constexpr Duration kMaxRoundInterval = 250us;
+/// With this many rounds in flight, and at most this far apart, the network dominates a busy tenant's
+/// latency. Every voter is then pinged, so that no reply waits for one delayed packet.
+constexpr int kHedgedRoundCount = 4;
+constexpr Duration kMaxHedgedRoundInterval = 1ms;
 constexpr Duration kReportRenewalInterval = kReportDuration / 2;
 /// With this many commits in a renewal interval, reports serve several commits each. Every voter then
 /// reports, so that no commit waits for one slow disk.
 constexpr int kBusyCommitCount = 4;
 constexpr Duration kAllPositionsInterval = 500ms;
+/// With more streams, few primaries share a ping. Each one's pings are then spaced by the queueing delay, up
+/// to the maximum, so that an overloaded network gets fewer.
+constexpr size_t kMaxUnpacedStreamCount = 6;
+constexpr Duration kMaxQueueingDelay = kReportRenewalInterval;
 
 /// Returns the keeper's state if it allows the keeper to confirm `term`, or null.
 const proto::LogState* find_confirming_state(const QuorumView& view, const std::string& keeper_id,
@@ -132,6 +140,7 @@ void TermCheck::handle_pong(const std::string& keeper_id, uint64_t ping_id, Time
   const auto ping = std::ranges::find(stream.unanswered_pings, ping_id, &SentPing::id);
   if (ping == stream.unanswered_pings.end()) return;
   stream.round_trip_time += (now - ping->send_time - stream.round_trip_time) / kSmoothingFactor;
+  stream.min_round_trip_time = std::min(stream.min_round_trip_time, now - ping->send_time);
   stream.unanswered_pings.erase(stream.unanswered_pings.begin(), ping + 1);
   stream.answered_ping_id = ping_id;
 
@@ -171,8 +180,9 @@ TimePoint TermCheck::poll(TimePoint now) {
   const auto is_due = [&](const Primary* primary) { return get_next_ping_time(*primary) <= now; };
   if (std::ranges::any_of(waiting_primaries_, is_due)) {
     for (Primary* primary : waiting_primaries_) {
-      if (primary->requested_ticket_ > primary->pinged_ticket_ || is_due(primary))
-        select_keepers(*primary, now);
+      const bool can_join = primary->requested_ticket_ > primary->pinged_ticket_ &&
+                            now >= primary->ping_time_ + primary->queueing_delay_;
+      if (can_join || is_due(primary)) select_keepers(*primary, now);
     }
     send_round(now);
   }
@@ -186,7 +196,8 @@ TimePoint TermCheck::get_next_ping_time(const Primary& primary) const {
   if (primary.awaits_ticket() && primary.requested_ticket_ > primary.pinged_ticket_) {
     const bool has_unanswered_round = primary.fallback_time_ != TimePoint::max();
     return std::max(round_time_ + round_interval_,
-                    has_unanswered_round ? primary.ping_time_ + kMaxRoundInterval : TimePoint::min());
+                    primary.ping_time_ + primary.queueing_delay_ +
+                        (has_unanswered_round ? kMaxRoundInterval : Duration()));
   }
   const TimePoint renewal_time =
       primary.awaits_commit() ? primary.ping_time_ + kReportRenewalInterval : TimePoint::max();
@@ -195,11 +206,13 @@ TimePoint TermCheck::get_next_ping_time(const Primary& primary) const {
 
 /// Starts the next renewal interval if it is due. Returns whether every voter should report in it.
 bool TermCheck::Primary::renew_reports(TimePoint now) {
-  if (now < renewal_time_ + kReportRenewalInterval) return false;
+  const Duration interval = kReportRenewalInterval + 4 * queueing_delay_;
+  if (now < renewal_time_ + interval) return false;
   renewal_time_ = now;
-  const bool is_busy = std::exchange(commit_request_count_, 0) >= kBusyCommitCount;
+  const bool is_busy =
+      std::exchange(commit_request_count_, 0) >= kBusyCommitCount * interval / kReportRenewalInterval;
   const bool is_late = commit_lsn_ < std::exchange(renewal_lsn_, requested_commit_lsn_) ||
-                       (awaits_commit() && now >= ping_time_ + kReportRenewalInterval);
+                       (awaits_commit() && now >= ping_time_ + interval);
   return is_busy || is_late;
 }
 
@@ -207,7 +220,10 @@ void TermCheck::select_keepers(Primary& primary, TimePoint now) {
   const proto::Configuration& configuration = primary.view_->get_configuration();
   const Duration expected_delay = std::max(select_majority(primary, configuration.members(), now),
                                            select_majority(primary, configuration.new_members(), now));
-  if (primary.renew_reports(now) || now >= primary.fallback_time_ || expected_delay == Duration::max()) {
+  const bool is_hedged =
+      now < primary.ping_time_ + std::min(expected_delay / kHedgedRoundCount, kMaxHedgedRoundInterval);
+  if (primary.renew_reports(now) || is_hedged || now >= primary.fallback_time_ ||
+      expected_delay == Duration::max()) {
     for (auto& [keeper_id, stream] : streams_) {
       if (is_voter(configuration, keeper_id)) stream.select(primary.timeline_);
     }
@@ -220,7 +236,7 @@ void TermCheck::select_keepers(Primary& primary, TimePoint now) {
 }
 
 /// Returns the expected delay of the slowest selected member, or Duration::max() without a majority.
-Duration TermCheck::select_majority(const Primary& primary, const Members& members, TimePoint now) {
+Duration TermCheck::select_majority(Primary& primary, const Members& members, TimePoint now) {
   if (members.empty()) return Duration::zero();
   absl::InlinedVector<std::pair<Duration, Stream*>, 8> candidates;
   for (const proto::NodeAddress& member : members) {
@@ -245,7 +261,11 @@ Duration TermCheck::select_majority(const Primary& primary, const Members& membe
                    }));
     next->second->select(primary.timeline_);
   }
-  return candidates[majority_count - 1].second->estimate_delay(now);
+  const Stream& slowest = *candidates[majority_count - 1].second;
+  const Duration max_delay = streams_.size() > kMaxUnpacedStreamCount ? kMaxQueueingDelay : Duration();
+  primary.queueing_delay_ =
+      std::clamp(slowest.round_trip_time - slowest.min_round_trip_time, Duration(), max_delay);
+  return slowest.estimate_delay(now);
 }
 
 void TermCheck::Stream::select(TimelineId timeline) {

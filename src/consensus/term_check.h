@@ -76,6 +76,8 @@ class TermCheck {
     /// When every voter is pinged unless pinged_ticket_ has been confirmed.
     TimePoint fallback_time_ = TimePoint::max();
     TimePoint ping_time_ = TimePoint::min();
+    /// By how much load lengthens the round trip to the selected quorum. It is 0 with few streams.
+    Duration queueing_delay_{};
     /// The start of the current renewal interval, requested_commit_lsn_ then, and its increases since.
     TimePoint renewal_time_ = TimePoint::min();
     Lsn renewal_lsn_;
@@ -133,7 +135,8 @@ class TermCheck {
   void handle_disconnect(const std::string& keeper_id);
 
   /// Sends the pings that are due: to the fastest quorum of each waiting primary, and to all of its
-  /// voters once that quorum is late. Returns when to call again, or TimePoint::max().
+  /// voters once that quorum is late or if many rounds are in flight. Returns when to call again, or
+  /// TimePoint::max().
   TimePoint poll(TimePoint now);
   /// Pings every connected keeper, which measures round-trip times, finds dead streams and keeps the commit
   /// positions of idle primaries recent.
@@ -153,6 +156,7 @@ class TermCheck {
     std::deque<SentPing> unanswered_pings;
     uint64_t answered_ping_id = 0;
     Duration round_trip_time{};
+    Duration min_round_trip_time = Duration::max();
     bool is_selected = false;
     /// The next round's message.
     proto::Ping ping;
@@ -171,7 +175,7 @@ class TermCheck {
   [[nodiscard]] TimePoint get_next_ping_time(const Primary& primary) const;
   void handle_view_change(TimelineId timeline, const std::string* keeper_id);
   void select_keepers(Primary& primary, TimePoint now);
-  Duration select_majority(const Primary& primary, const Members& members, TimePoint now);
+  Duration select_majority(Primary& primary, const Members& members, TimePoint now);
   void send_round(TimePoint now);
 
   Output& output_;

@@ -88,6 +88,27 @@ class TermCheckTest : public testing::Test, public TermCheck::Output {
   TermCheck::Primary& primary_ = check_.add_primary(kTimeline, kTerm, configuration_);
 };
 
+TEST_F(TermCheckTest, SpacesPingsByTheQueueingDelayOnlyWithManyStreams) {
+  const auto is_second_ping_delayed = [&](Duration round_trip_time) {
+    for (int index = 0; index < 50; ++index) {
+      start_check();
+      now_ += round_trip_time;
+      answer_pings({"a", "b", "c"});
+    }
+    start_check();
+    check_.request_ticket(primary_);
+    now_ += 1ms;
+    const bool is_delayed = poll_pinged_keepers().empty();
+    EXPECT_TRUE(!is_delayed || next_poll_time_ < now_ + round_trip_time);
+    return is_delayed;
+  };
+  EXPECT_FALSE(is_second_ping_delayed(2ms));
+  EXPECT_FALSE(is_second_ping_delayed(8ms));
+  for (const std::string id : {"d", "e", "f", "g"}) check_.handle_connect(id);
+  EXPECT_TRUE(is_second_ping_delayed(8ms));
+  EXPECT_FALSE(is_second_ping_delayed(2ms));
+}
+
 TEST_F(TermCheckTest, ConfirmsTicketOnlyOnQuorum) {
   const uint64_t ticket = start_check();
   answer_pings({"a"});
@@ -211,6 +232,22 @@ TEST_F(TermCheckTest, RequestsDuringAnUnansweredRoundShareTheNextRound) {
   answer_pings(keeper_ids);
   EXPECT_TRUE(primary_.is_confirmed(ticket));
   EXPECT_EQ(check_.poll(now_), TimePoint::max());
+}
+
+TEST_F(TermCheckTest, PingsEveryVoterOnlyWithManyRoundsInFlight) {
+  for (int sample_index = 0; sample_index < 50; ++sample_index) {
+    start_check();
+    now_ += 3ms;
+    answer_pings({"a", "b", "c"});
+  }
+  const auto count_pings_after = [&](Duration interval) {
+    now_ += interval;
+    check_.request_ticket(primary_);
+    return poll_pinged_keepers().size();
+  };
+  EXPECT_EQ(count_pings_after(1ms), 2);
+  EXPECT_EQ(count_pings_after(1ms), 2);
+  EXPECT_EQ(count_pings_after(300us), 3);
 }
 
 TEST_F(TermCheckTest, SingleClientNeverWaitsForARound) {

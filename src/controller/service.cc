@@ -77,6 +77,7 @@ class ControllerService : public node::Service {
     cluster_ = std::make_unique<Cluster>(node);
     cluster_->min_keeper_count = min_keeper_count_;
     add_operation(create_tenant);
+    add_operation(adopt_history);
     add_operation(update_tenant);
     add_operation(delete_tenant);
     add_operation(flush_tenant);

@@ -64,6 +64,8 @@ class Transfer {
     curl_easy_setopt(handle_, CURLOPT_PROTOCOLS_STR, "http,https");
     curl_easy_setopt(handle_, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
     curl_easy_setopt(handle_, CURLOPT_NOSIGNAL, 1L);
+    // Where the system prefers P-384, a handshake takes several milliseconds of CPU time on each side.
+    curl_easy_setopt(handle_, CURLOPT_SSL_EC_CURVES, "X25519:P-256:P-384:P-521");
     curl_easy_setopt(handle_, CURLOPT_CONNECTTIMEOUT_MS, kConnectTimeoutMs);
     curl_easy_setopt(handle_, CURLOPT_TCP_KEEPALIVE, 1L);
     curl_easy_setopt(handle_, CURLOPT_TCP_KEEPIDLE, 5L);

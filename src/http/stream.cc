@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <poll.h>
 #include <sys/sendfile.h>
@@ -17,30 +16,25 @@ namespace baton::http {
 namespace {
 
 constexpr char kTlsHandshakeRecordType = 22;
-/// Bounds the argument of one OpenSSL call, and the buffer for a file's content.
+/// Bounds the buffer for a file's content.
 constexpr size_t kPieceBytes = 256 * kKiB;
 
 }  // namespace
 
 StatusOr<TlsContext> make_tls_context(const TlsIdentity& identity) {
   namespace ssl = boost::asio::ssl;
-  const auto owner = std::make_shared<ssl::context>(ssl::context::tls_server);
+  TlsContext context = rpc::make_tls_context();
+  SSL_CTX_up_ref(context.get());
+  ssl::context loader(context.get());
   try {
-    owner->use_certificate_chain(boost::asio::buffer(identity.certificate));
-    owner->use_private_key(boost::asio::buffer(identity.private_key), ssl::context::pem);
+    loader.use_certificate_chain(boost::asio::buffer(identity.certificate));
+    loader.use_private_key(boost::asio::buffer(identity.private_key), ssl::context::pem);
   } catch (const boost::system::system_error& error) {
     return make_error(StatusCode::kInvalidArgument, "invalid certificate or key: {}", error.code().message());
   }
-  SSL_CTX* context = owner->native_handle();
-  if (SSL_CTX_check_private_key(context) != 1)
+  if (SSL_CTX_check_private_key(context.get()) != 1)
     return absl::InvalidArgumentError("the key does not belong to the certificate");
-  SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
-  SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
-  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_num_tickets(context, 0);
-  SSL_CTX_set_mode(context, SSL_MODE_ENABLE_PARTIAL_WRITE);
-  SSL_CTX_set_read_ahead(context, 1);
-  return TlsContext(owner, context);
+  return context;
 }
 
 Stream::Stream(FileDescriptor socket) : socket_(std::move(socket)) {
@@ -50,22 +44,31 @@ Stream::Stream(FileDescriptor socket) : socket_(std::move(socket)) {
 }
 
 Stream::~Stream() {
-  if (tls_ != nullptr && !has_failed_) SSL_shutdown(tls_);
-  SSL_free(tls_);
+  if (tls_ != nullptr && !has_failed_) tls_->send_close_alert();
+}
+
+size_t Stream::check_system_call(ssize_t result) {
+  has_failed_ |= result == 0 || (result < 0 && errno != EAGAIN && errno != EINTR);
+  return std::max<ssize_t>(result, 0);
+}
+
+size_t Stream::read_socket(std::span<char> output) {
+  return check_system_call(recv(socket_.get(), output.data(), output.size(), 0));
+}
+
+size_t Stream::write_socket(std::string_view data) {
+  return check_system_call(send(socket_.get(), data.data(), data.size(), 0));
 }
 
 size_t Stream::complete_operation(short socket_event, TimePoint deadline, const auto& operation) {
+  using enum rpc::TlsConnection::StopReason;
   while (!has_failed_ && Clock::now() < deadline) {
-    ERR_clear_error();
-    const ssize_t result = operation();
-    if (result > 0) return result;
+    if (const size_t result = operation(); result > 0) return result;
     if (tls_ != nullptr) {
-      const int error = SSL_get_error(tls_, static_cast<int>(result));
-      if (error != SSL_ERROR_WANT_READ && error != SSL_ERROR_WANT_WRITE) break;
-      socket_event = error == SSL_ERROR_WANT_READ ? POLLIN : POLLOUT;
-    } else if (result == 0 || (errno != EAGAIN && errno != EINTR)) {
-      break;
+      has_failed_ |= tls_->get_stop_reason() == kClosedByPeer || tls_->get_stop_reason() == kFailed;
+      socket_event = tls_->get_stop_reason() == kNeedsInput ? POLLIN : POLLOUT;
     }
+    if (has_failed_) break;
     pollfd request = {.fd = socket_.get(), .events = socket_event};
     poll(&request, 1, static_cast<int>(std::max<int64_t>(to_milliseconds(deadline - Clock::now()), 1)));
   }
@@ -75,13 +78,13 @@ size_t Stream::complete_operation(short socket_event, TimePoint deadline, const 
 
 bool Stream::accept_optional_tls(const TlsContext& context, TimePoint deadline) {
   char first_byte = 0;
-  if (complete_operation(POLLIN, deadline, [&] { return recv(socket_.get(), &first_byte, 1, MSG_PEEK); }) ==
-      0)
+  if (complete_operation(POLLIN, deadline, [&] {
+        return check_system_call(recv(socket_.get(), &first_byte, 1, MSG_PEEK));
+      }) == 0)
     return false;
   if (first_byte != kTlsHandshakeRecordType) return true;
-  tls_ = SSL_new(context.get());
-  BATON_CHECK(tls_ != nullptr && SSL_set_fd(tls_, socket_.get()) == 1);
-  return complete_operation(POLLIN, deadline, [&] { return SSL_accept(tls_); }) > 0;
+  tls_ = std::make_unique<rpc::TlsConnection>(context, /*is_server=*/true, static_cast<Socket&>(*this));
+  return complete_operation(POLLIN, deadline, [&] { return tls_->advance_handshake(); }) > 0;
 }
 
 bool Stream::is_remote_plaintext() const {
@@ -93,17 +96,15 @@ bool Stream::is_remote_plaintext() const {
 }
 
 size_t Stream::read(std::span<char> output, TimePoint deadline) {
-  return complete_operation(POLLIN, deadline, [&]() -> ssize_t {
-    if (tls_ == nullptr) return recv(socket_.get(), output.data(), output.size(), 0);
-    return SSL_read(tls_, output.data(), static_cast<int>(std::min(output.size(), kPieceBytes)));
-  });
+  return complete_operation(POLLIN, deadline,
+                            [&] { return tls_ != nullptr ? tls_->read(output) : read_socket(output); });
 }
 
 bool Stream::write(std::string_view bytes, Duration idle_timeout, int send_flags) {
   while (!bytes.empty() && !has_failed_) {
-    bytes.remove_prefix(complete_operation(POLLOUT, Clock::now() + idle_timeout, [&]() -> ssize_t {
-      if (tls_ == nullptr) return send(socket_.get(), bytes.data(), bytes.size(), send_flags);
-      return SSL_write(tls_, bytes.data(), static_cast<int>(std::min(bytes.size(), kPieceBytes)));
+    bytes.remove_prefix(complete_operation(POLLOUT, Clock::now() + idle_timeout, [&] {
+      if (tls_ != nullptr) return tls_->write(bytes);
+      return check_system_call(send(socket_.get(), bytes.data(), bytes.size(), send_flags));
     }));
   }
   return !has_failed_;
@@ -115,7 +116,7 @@ bool Stream::write_file(std::string_view prefix, FileRange range, Duration idle_
   auto offset = static_cast<off_t>(range.offset);
   while (range.size_bytes > 0 && !has_failed_) {
     range.size_bytes -= complete_operation(POLLOUT, Clock::now() + idle_timeout, [&] {
-      return sendfile(socket_.get(), range.descriptor, &offset, range.size_bytes);
+      return check_system_call(sendfile(socket_.get(), range.descriptor, &offset, range.size_bytes));
     });
   }
   return !has_failed_;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <openssl/types.h>
-
 #include <memory>
 #include <span>
 #include <string_view>
@@ -9,10 +7,11 @@
 #include "common/certificates.h"
 #include "common/file.h"
 #include "common/units.h"
+#include "rpc/tls_connection.h"
 
 namespace baton::http {
 
-using TlsContext = std::shared_ptr<SSL_CTX>;
+using rpc::TlsContext;
 
 /// Returns a server context for TLS 1.2 and later. identity.certificate may be a chain.
 StatusOr<TlsContext> make_tls_context(const TlsIdentity& identity);
@@ -24,11 +23,11 @@ struct FileRange {
 };
 
 /// An accepted TCP connection, with or without TLS. Methods block; after a failure the stream is unusable.
-class Stream {
+class Stream final : rpc::TlsConnection::Socket {
  public:
   explicit Stream(FileDescriptor socket);
   Stream(const Stream&) = delete;
-  ~Stream();
+  ~Stream() override;
 
   /// Performs the handshake if the peer's first byte starts one.
   bool accept_optional_tls(const TlsContext& context, TimePoint deadline);
@@ -43,12 +42,16 @@ class Stream {
   void shut_down();
 
  private:
-  /// Repeats a nonblocking system call or OpenSSL call until it succeeds. Returns its result, or 0.
+  size_t read_socket(std::span<char> output) override;
+  size_t write_socket(std::string_view data) override;
+  /// Returns the bytes that a nonblocking system call has transferred, and records a failure.
+  size_t check_system_call(ssize_t result);
+  /// Repeats a nonblocking operation until it makes progress. Returns its result, or 0.
   size_t complete_operation(short socket_event, TimePoint deadline, const auto& operation);
   bool encrypt_file(FileRange range, Duration idle_timeout);
 
   FileDescriptor socket_;
-  SSL* tls_ = nullptr;
+  std::unique_ptr<rpc::TlsConnection> tls_;
   bool has_failed_ = false;
 };
 

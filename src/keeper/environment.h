@@ -122,6 +122,9 @@ class Environment {
                          PayloadReplyHandler<proto::FetchWalReply> handler) = 0;
   /// The notification may be lost.
   virtual void send_upload_progress(const proto::NodeAddress& peer, proto::UploadProgress progress) = 0;
+  /// Drops the message unless it can be sent at once.
+  virtual void forward_append(const proto::NodeAddress& peer, const proto::ForwardedAppend& message,
+                              std::string_view wal) = 0;
 
   /// The journal is unusable, so the keeper acknowledges nothing further. The process must exit.
   virtual void report_fatal_error(const Status& error) = 0;

@@ -6,6 +6,7 @@
 
 #include "consensus/fork_detection.h"
 #include "consensus/quorum.h"
+#include "keeper/serving/forwarding.h"
 
 namespace baton::keeper {
 namespace {
@@ -82,7 +83,7 @@ Status Keeper::start() {
 
 void Keeper::tick() {
   silence_detector_.tick(environment_.get_time());
-  background_rate_.update_rate(environment_.get_time());
+  congestion_.update_rate(environment_.get_time());
   scheduler_.release_appends();
   read_server_.tick();
   uploader_.tick();
@@ -267,9 +268,28 @@ void Keeper::handle_append(ConnectionId connection, const proto::Append& append,
     return;
   }
   silence_detector_.record_message(*log, environment_.get_time());
+  if (append.should_forward()) forward_append(environment_, options_.keeper_id, *log, append, wal);
+  accept_append(connection, *log, append, wal);
+}
+
+void Keeper::handle_forwarded_append(const proto::ForwardedAppend& message, std::string_view wal) {
+  const proto::Append& append = message.append();
+  Log* log = store_.find_log(TimelineId(append.timeline()));
+  if (log == nullptr || !log->is_active() || scheduler_.has_deferred_appends(*log)) return;
+  // The copy is accepted only where the original would be.
+  const std::optional<ConnectionId> connection = streams_.find_writer(log->timeline, Term(append.term()));
+  if (connection && is_from_writer(*connection, *log, append) &&
+      record_forwarded_append(*log, append, wal, environment_.get_time()))
+    accept_append(*connection, *log, append, wal);
+}
+
+void Keeper::accept_append(ConnectionId connection, Log& log, const proto::Append& append,
+                           std::string_view wal) {
   congestion_.record_append(append, environment_.get_time());
-  if (wal.empty()) return apply_append(connection, *log, append, wal);
-  dropped_append_count_ += scheduler_.submit(connection, *log, append, wal) ? 0 : 1;
+  streams_.record_append(connection, append);
+  if (wal.empty()) return apply_append(connection, log, append, wal);
+  crowding_.record_wal(log.timeline, environment_.get_time());
+  dropped_append_count_ += scheduler_.submit(connection, log, append, wal) ? 0 : 1;
 }
 
 bool Keeper::is_from_writer(ConnectionId connection, const Log& log, const proto::Append& append) const {
@@ -326,6 +346,7 @@ void Keeper::handle_reader_progress(const proto::ReaderProgress& progress) {
   const StatusOr<Log*> log = get_hosted_log(progress.timeline());
   if (!log.ok()) return;
   readers_.record_progress(progress, environment_.get_time());
+  streams_.report_ingest_progress(**log);
   space_manager_.add_changed_log(**log);
 }
 
@@ -337,6 +358,7 @@ void Keeper::handle_poll_peer(const proto::PollPeerRequest& request,
 void Keeper::handle_fetch_wal(const proto::FetchWalRequest& request,
                               PayloadReplyHandler<proto::FetchWalReply> handler) {
   const StatusOr<Log*> log = get_hosted_log(request.timeline());
+  congestion_.record_fetch(environment_.get_time());
   log.ok() ? read_server_.fetch_wal(**log, request, std::move(handler)) : handler(log.status(), {});
 }
 
@@ -418,6 +440,8 @@ proto::LogPressure Keeper::get_pressure(Log& log) {
   pressure.set_quota_usage(space_manager_.get_quota_usage(log));
   pressure.set_background_rate_bytes(congestion_.get_rate_limit_bytes(environment_.get_time()));
   pressure.set_has_active_neighbor(congestion_.has_active_neighbor(log.timeline, environment_.get_time()));
+  pressure.set_is_crowded(crowding_.is_crowded(environment_.get_time()));
+  pressure.set_has_forwarded_wal(environment_.get_time() < log.forwarding_expiry_time);
   return pressure;
 }
 

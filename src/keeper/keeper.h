@@ -5,6 +5,7 @@
 
 #include "keeper/journal/append_scheduler.h"
 #include "keeper/recovery/synchronizer.h"
+#include "keeper/serving/crowding_detector.h"
 #include "keeper/serving/read_server.h"
 #include "keeper/serving/silence_detector.h"
 #include "keeper/serving/streams.h"
@@ -70,6 +71,7 @@ class Keeper {
   void handle_poll_peer(const proto::PollPeerRequest& request, ReplyHandler<proto::PollPeerReply> handler);
   void handle_fetch_wal(const proto::FetchWalRequest& request,
                         PayloadReplyHandler<proto::FetchWalReply> handler);
+  void handle_forwarded_append(const proto::ForwardedAppend& message, std::string_view wal);
   void handle_upload_progress(const proto::UploadProgress& progress);
 
   /// Whether CreateLogRequest.is_new can succeed.
@@ -94,6 +96,7 @@ class Keeper {
   StatusOr<Log*> get_hosted_log(uint64_t timeline) const;
   [[nodiscard]] bool is_from_writer(ConnectionId connection, const Log& log,
                                     const proto::Append& append) const;
+  void accept_append(ConnectionId connection, Log& log, const proto::Append& append, std::string_view wal);
   void apply_append(ConnectionId connection, Log& log, const proto::Append& append, std::string_view wal);
   void reply_when_durable(TimelineId timeline, ReplyHandler<proto::LogState> handler);
   void handle_log_change(Log& log);
@@ -104,6 +107,7 @@ class Keeper {
   const Options options_;
   Environment& environment_;
   BackgroundRate background_rate_{options_.min_background_rate_bytes, options_.max_background_rate_bytes};
+  CrowdingDetector crowding_;
   CongestionTracker congestion_{background_rate_};
   LogStore store_;
   WalReader reader_;

@@ -9,6 +9,7 @@ namespace baton::keeper {
 namespace {
 
 constexpr Duration kConnectTimeout = 1s;
+constexpr size_t kMaxForwardingBacklogBytes = kMiB;
 
 template <class Reply, class Request>
 Task<> call_peer(rpc::Client* client, std::string address, Request request, Duration timeout,
@@ -86,6 +87,14 @@ void NodeEnvironment::fetch_wal(const proto::NodeAddress& peer, proto::FetchWalR
 
 void NodeEnvironment::send_upload_progress(const proto::NodeAddress& peer, proto::UploadProgress progress) {
   spawn(node_.executor, notify_peer(node_.client.get(), peer.address(), std::move(progress)));
+}
+
+void NodeEnvironment::forward_append(const proto::NodeAddress& peer, const proto::ForwardedAppend& message,
+                                     std::string_view wal) {
+  // The exchange of markers keeps a connection to each live peer open.
+  rpc::Connection* connection = node_.client->find_connection(peer.address());
+  if (connection != nullptr && connection->get_pending_output_bytes() < kMaxForwardingBacklogBytes)
+    connection->send(message, {wal});
 }
 
 void NodeEnvironment::report_fatal_error(const Status& error) {

@@ -35,6 +35,8 @@ class NodeEnvironment : public Environment {
   void fetch_wal(const proto::NodeAddress& peer, proto::FetchWalRequest request, Duration timeout,
                  PayloadReplyHandler<proto::FetchWalReply> handler) override;
   void send_upload_progress(const proto::NodeAddress& peer, proto::UploadProgress progress) override;
+  void forward_append(const proto::NodeAddress& peer, const proto::ForwardedAppend& message,
+                      std::string_view wal) override;
   void report_fatal_error(const Status& error) override;
 
  private:

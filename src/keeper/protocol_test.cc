@@ -42,6 +42,50 @@ TEST_F(ProtocolTest, CommitsOnEveryKeeper) {
   for (size_t index = 0; index < 3; ++index) EXPECT_TRUE(has_committed_wal(index, writer));
 }
 
+TEST_F(ProtocolTest, SyncsWalAtOnceAndDefersItsAckUntilTheHeartbeat) {
+  SimulatedWriter& writer = elect_writer();
+  writer.get_proposer().set_commit_awaited(false);
+  ASSERT_TRUE(commit_frames(writer, 1, 100));
+  cluster.run_for(30ms);
+  writer.write(100, /*is_ack_deferred=*/true);
+  cluster.run_for(30ms);
+  for (size_t index = 0; index < 3; ++index)
+    EXPECT_EQ(Lsn(get_state(index).flush_lsn()), writer.get_proposer().get_end_lsn());
+  EXPECT_FALSE(writer.is_committed());
+  cluster.run_for(100ms);
+  EXPECT_TRUE(writer.is_committed());
+}
+
+TEST_F(ProtocolTest, DeferredAppendDoesNotDelayTheAckOfAnEarlierOne) {
+  SimulatedWriter& writer = elect_writer();
+  writer.get_proposer().set_commit_awaited(false);
+  writer.write(100);
+  const Lsn awaited_lsn = writer.get_proposer().get_end_lsn();
+  writer.write(100, /*is_ack_deferred=*/true);
+  cluster.run_for(30ms);
+  EXPECT_GE(writer.get_proposer().get_commit_lsn(), awaited_lsn);
+}
+
+TEST_F(ProtocolTest, AcceptsForwardedAppendOnlyInThePromisedTerm) {
+  SimulatedWriter& writer = elect_writer();
+  ASSERT_TRUE(commit_frames(writer, 1, 100));
+  cluster.run_for(30ms);
+  const auto is_copy_stored = [&] {
+    const Lsn lsn(get_state(0).flush_lsn());
+    const Term term = writer.get_proposer().get_term();
+    proto::ForwardedAppend message;
+    message.mutable_append()->set_timeline(kTimeline.value);
+    message.mutable_append()->set_term(term.value);
+    message.mutable_append()->set_start_lsn(lsn.value);
+    hosts[0].get_keeper().handle_forwarded_append(message, make_wal(term, {lsn, lsn + 100}));
+    cluster.run_for(30ms);
+    return Lsn(get_state(0).flush_lsn()) > lsn;
+  };
+  EXPECT_TRUE(is_copy_stored());
+  ASSERT_TRUE(is_granted(make_vote(9, 22)));
+  EXPECT_FALSE(is_copy_stored());
+}
+
 TEST_F(ProtocolTest, StoresFrameLargerThanSegment) {
   SimulatedWriter& writer = elect_writer();
   ASSERT_TRUE(commit_frames(writer, 2, 300 * kKiB));

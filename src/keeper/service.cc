@@ -159,6 +159,10 @@ class KeeperService : public node::Service {
         [this](const Responder& responder, proto::Append&& append, std::string_view wal) {
           keeper_->handle_append(get_connection_id(responder), append, wal);
         });
+    router.add_handler<proto::ForwardedAppend>(
+        [this](const Responder&, proto::ForwardedAppend&& message, std::string_view wal) {
+          keeper_->handle_forwarded_append(message, wal);
+        });
   }
 
   ConnectionId get_connection_id(const Responder& responder) {

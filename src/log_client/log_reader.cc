@@ -119,7 +119,8 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read(Lsn lsn, Duration wait) {
   request.set_is_local_only(archive_.has_value());
 
   Status error = make_error(StatusCode::kUnavailable, "timeline {} has no keepers", timeline_);
-  bool is_trimmed_everywhere = !keepers_.empty();
+  bool is_missing_everywhere = !keepers_.empty();
+  bool is_uploaded = false;
   for (size_t attempt = 0; attempt < keepers_.size(); ++attempt, ++keeper_index_) {
     const std::string address = keepers_[keeper_index_ % keepers_.size()].address();
     auto response =
@@ -138,7 +139,8 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read(Lsn lsn, Duration wait) {
     error = response.status();
     // Beyond a fork, object storage can have WAL of either history.
     if (absl::IsAborted(error)) co_return absl::UnavailableError(error.message());
-    is_trimmed_everywhere &= absl::IsOutOfRange(error);
+    is_missing_everywhere &= absl::IsOutOfRange(error) || absl::IsDataLoss(error);
+    is_uploaded |= absl::IsOutOfRange(error);
     if (absl::IsDeadlineExceeded(error)) {
       unresponsive_address_ = address;
       unresponsive_until_ = Clock::now() + kUnresponsiveKeeperDelay;
@@ -151,8 +153,12 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read(Lsn lsn, Duration wait) {
   auto wal = co_await run_blocking(blocking_executor_,
                                    [archive = *archive_, lsn] { return archive.read_from(lsn); });
   if (absl::IsNotFound(wal.status())) {
-    co_return make_error(is_trimmed_everywhere ? StatusCode::kOutOfRange : StatusCode::kUnavailable, "{}; {}",
-                         error, wal.status());
+    if (!is_missing_everywhere) co_return make_error(StatusCode::kUnavailable, "{}; {}", error, wal.status());
+    co_return make_error(StatusCode::kOutOfRange,
+                         "neither the keepers nor object storage have the WAL from lsn={}, {}", lsn,
+                         is_uploaded ? "as when the bucket was replaced by an older copy. Restore a newer "
+                                       "copy, or branch the tenant at that position"
+                                     : "because it is damaged on every keeper. Run `baton tenant recover`");
   }
   CO_RETURN_IF_ERROR(wal.status());
   commit_lsn_ = std::max(commit_lsn_, lsn + wal->size());

@@ -4,111 +4,95 @@
 #include <spdlog/spdlog.h>
 
 #include "consensus/watch_table.h"
-#include "rpc/reconnection.h"
-#include "rpc/router.h"
+#include "rpc/async_channel_set.h"
 
 namespace baton::log_client {
 namespace {
 
 constexpr Duration kProbeInterval = 500ms;
-/// Counted in probes and not in time, so that a pause of this process closes no stream.
-constexpr int kMaxUnansweredProbeCount = 6;
+constexpr Duration kReceiveTimeout = 3s;
 
 }  // namespace
 
-struct LogWatcher::Implementation : std::enable_shared_from_this<Implementation> {
-  Implementation(Executor loop, rpc::Credential keeper_credential, ChangeHandler change_handler)
+struct LogWatcher::Implementation final : std::enable_shared_from_this<Implementation>,
+                                          rpc::ChannelSet::Listener {
+  Implementation(Executor loop, rpc::Credential credential, ChangeHandler change_handler)
       : executor(std::move(loop)),
-        credential(std::move(keeper_credential)),
-        handle_change(std::move(change_handler)) {}
+        handle_change(std::move(change_handler)),
+        channels(rpc::AsyncChannelSet::start(executor, this, std::move(credential), kReceiveTimeout)) {}
 
   void send_request(const std::string& keeper_id, const proto::WatchLogsRequest& request) {
-    const auto [stream, is_new] = streams.try_emplace(keeper_id);
-    if (is_new) {
-      // Posted, because spawn may start the task inline while the table is being modified.
-      asio::post(executor, [self = shared_from_this(), keeper_id] {
-        spawn(self->executor, maintain_stream(self, keeper_id));
-      });
-    } else if (stream->second != nullptr) {
-      stream->second->send(request);
+    const auto [entry, is_new] = indexes.try_emplace(keeper_id, keeper_ids.size());
+    if (is_new) keeper_ids.push_back(keeper_id);
+    const size_t index = entry->second;
+    if (rpc::Channel* channel = channels->find_channel(index)) channel->queue_notification(request);
+    // Posted, because the table is being modified.
+    asio::post(executor, [self = shared_from_this(), index] { self->update_node(index); });
+  }
+
+  /// Keeps a connection for as long as a watched log includes the keeper.
+  void update_node(size_t index) const {
+    proto::NodeAddress node;
+    node.set_id(keeper_ids[index]);
+    if (const auto* keeper = table.find_keeper(node.id())) node.set_address(keeper->address);
+    channels->set_node(index, &node);
+  }
+
+  static Task<> probe_keepers(std::shared_ptr<Implementation> self) {
+    for (; !self->is_stopped; co_await sleep_for(kProbeInterval)) {
+      for (size_t index = 0; index < self->keeper_ids.size(); ++index) {
+        self->update_node(index);
+        if (rpc::Channel* channel = self->channels->find_channel(index))
+          channel->queue_notification(proto::Ping());
+      }
     }
   }
 
-  bool is_needed(const std::string& keeper_id) const {
-    return !is_stopped && table.find_keeper(keeper_id) != nullptr;
+  void handle_connect(size_t index) override {
+    if (const auto* keeper = table.find_keeper(keeper_ids[index]))
+      channels->find_channel(index)->queue_notification(keeper->make_initial_request());
   }
 
-  static std::shared_ptr<rpc::Router> make_router(const std::shared_ptr<Implementation>& self,
-                                                  const std::string& keeper_id) {
-    auto router = std::make_shared<rpc::Router>();
-    router->add_handler<proto::LogState>(
-        [self, keeper_id](const rpc::Responder&, proto::LogState&& state, std::string_view) {
-          if (self->table.update_state(keeper_id, state)) self->report_change(TimelineId(state.timeline()));
-        });
-    router->add_handler<proto::Pong>([](const rpc::Responder&, proto::Pong&&, std::string_view) {});
-    return router;
+  void handle_disconnect(size_t index) override {
+    for (const TimelineId timeline : table.clear_states(keeper_ids[index])) report_change(timeline);
+  }
+
+  Status handle_frame(size_t index, const rpc::Frame& frame, TimePoint /*now*/) override {
+    if (!frame.holds<proto::LogState>()) return OkStatus();
+    proto::LogState state;
+    RETURN_IF_ERROR(frame.parse(state));
+    if (table.update_state(keeper_ids[index], state)) report_change(TimelineId(state.timeline()));
+    return OkStatus();
+  }
+
+  void report_reachability(const proto::NodeAddress& keeper, const Status& status) override {
+    spdlog::debug("the watch stream to {}: {}", keeper.id(), status);
   }
 
   void report_change(TimelineId timeline) const {
-    if (!is_stopped && table.find_view(timeline) != nullptr) {
-      handle_change(timeline);
-    }
-  }
-
-  /// Reconnects for as long as a watched log includes the keeper.
-  static Task<> maintain_stream(std::shared_ptr<Implementation> self, std::string keeper_id) {
-    const auto find_address = [&] {
-      return self->is_needed(keeper_id) ? std::optional(self->table.find_keeper(keeper_id)->address)
-                                        : std::nullopt;
-    };
-    co_await rpc::maintain_connection(find_address, self->credential, make_router(self, keeper_id),
-                                      std::bind_front(&Implementation::run_stream, self, keeper_id));
-    self->streams.erase(keeper_id);
-  }
-
-  Task<> run_stream(std::string keeper_id, rpc::ConnectionPtr connection) {
-    const auto closed = std::make_shared<AsyncCondition>(executor);
-    connection->add_close_handler([closed, keeper_id](const Status& reason) {
-      if (!absl::IsCancelled(reason)) spdlog::debug("the watch stream to {} closed: {}", keeper_id, reason);
-      closed->notify_all();
-    });
-    streams[keeper_id] = connection;
-    connection->send(table.find_keeper(keeper_id)->make_initial_request());
-
-    int unanswered_probe_count = 0;
-    while (connection->is_open() && is_needed(keeper_id)) {
-      const uint64_t frame_count = connection->get_received_frame_count();
-      connection->send(proto::Ping());
-      co_await closed->wait(Clock::now() + kProbeInterval);
-      unanswered_probe_count =
-          connection->get_received_frame_count() == frame_count ? unanswered_probe_count + 1 : 0;
-      if (unanswered_probe_count == kMaxUnansweredProbeCount) {
-        connection->close(absl::DeadlineExceededError("the keeper does not answer pings"));
-      }
-    }
-    if (connection->is_open()) connection->close(absl::CancelledError("no watched log includes the keeper"));
-    streams[keeper_id] = nullptr;
-    for (const TimelineId timeline : table.clear_states(keeper_id)) report_change(timeline);
+    if (!is_stopped && table.find_view(timeline) != nullptr) handle_change(timeline);
   }
 
   Executor executor;
-  rpc::Credential credential;
   ChangeHandler handle_change;
   consensus::WatchTable table{
       [this](const auto& keeper_id, const auto& request) { send_request(keeper_id, request); }};
-  /// Has an entry while maintain_stream runs for the keeper; the entry is null between connections.
-  absl::flat_hash_map<std::string, rpc::ConnectionPtr> streams;
+  std::shared_ptr<rpc::AsyncChannelSet> channels;
+  /// By the index in `channels`.
+  std::vector<std::string> keeper_ids;
+  absl::flat_hash_map<std::string, size_t> indexes;
   bool is_stopped = false;
 };
 
 LogWatcher::LogWatcher(Executor executor, rpc::Credential credential, ChangeHandler handle_change)
     : implementation_(std::make_shared<Implementation>(std::move(executor), std::move(credential),
-                                                       std::move(handle_change))) {}
+                                                       std::move(handle_change))) {
+  spawn(implementation_->executor, Implementation::probe_keepers(implementation_));
+}
 
 LogWatcher::~LogWatcher() {
   implementation_->is_stopped = true;
-  // Each connection's router refers to the implementation.
-  implementation_->streams.clear();
+  implementation_->channels->stop();
 }
 
 void LogWatcher::watch(TimelineId timeline, const proto::Configuration& configuration) {

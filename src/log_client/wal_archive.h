@@ -44,9 +44,9 @@ class WalArchive {
   /// Deletes the objects that end at or below `lsn`.
   Status remove_below(Lsn lsn) const;
 
- private:
   [[nodiscard]] std::string get_key(const Segment& segment) const;
 
+ private:
   std::shared_ptr<object_store::ObjectStore> store_;
   TimelineId timeline_;
   std::string prefix_;

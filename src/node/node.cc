@@ -56,14 +56,6 @@ StatusOr<FileDescriptor> claim_data_directory(const Node& node) {
   return lock;
 }
 
-StatusOr<std::shared_ptr<object_store::ObjectStore>> open_object_store(object_store::S3Options options,
-                                                                       const rpc::ClusterSecret& secret) {
-  // The blob role's certificate derives from the cluster secret.
-  ASSIGN_OR_RETURN(TlsIdentity identity, secret.get_http_identity());
-  options.extra_authorities = std::move(identity.authority_certificate);
-  return object_store::make_s3_store(std::move(options));
-}
-
 Task<StatusOr<proto::EventList>> list_events(Node* node, proto::ListEventsRequest request) {
   co_return node->events->list_events(request);
 }

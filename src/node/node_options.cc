@@ -15,6 +15,8 @@ bool is_encrypted_or_local(const std::string& url) {
   return is_loopback_host(parse_address(authority).value_or(HostPort{authority}).host);
 }
 
+}  // namespace
+
 object_store::S3Options read_object_store_options(Settings& settings) {
   object_store::S3Options options = {.endpoint = settings.get_required_string("object_store.endpoint"),
                                      .bucket = settings.get_required_string("object_store.bucket"),
@@ -40,7 +42,13 @@ object_store::S3Options read_object_store_options(Settings& settings) {
   return options;
 }
 
-}  // namespace
+StatusOr<std::shared_ptr<object_store::ObjectStore>> open_object_store(object_store::S3Options options,
+                                                                       const rpc::ClusterSecret& secret) {
+  // The blob role's certificate derives from the cluster secret.
+  ASSIGN_OR_RETURN(TlsIdentity identity, secret.get_http_identity());
+  options.extra_authorities = std::move(identity.authority_certificate);
+  return object_store::make_s3_store(std::move(options));
+}
 
 HostPort read_address(Settings& settings, const std::string& key) {
   const auto address = parse_address(settings.get_required_string(key));

@@ -7,6 +7,7 @@
 
 #include "common/address.h"
 #include "object_store/object_store.h"
+#include "rpc/credential.h"
 #include "runtime/settings.h"
 
 namespace baton::node {
@@ -33,6 +34,12 @@ struct NodeOptions {
 
 /// Records invalid values in `settings`.
 NodeOptions read_node_options(const std::string& role, Settings& settings);
+
+/// Returns the keys of the table "object_store".
+object_store::S3Options read_object_store_options(Settings& settings);
+/// Performs no request.
+StatusOr<std::shared_ptr<object_store::ObjectStore>> open_object_store(object_store::S3Options options,
+                                                                       const rpc::ClusterSecret& secret);
 
 /// Returns the required key "etcd". Only a loopback endpoint may be unencrypted.
 std::vector<std::string> read_etcd_endpoints(Settings& settings);

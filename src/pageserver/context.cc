@@ -59,6 +59,7 @@ Context::Context(Options node_options, const std::filesystem::path& data_directo
       values(options.page_cache_bytes),
       storage{layers, values, *redo, get_max_layer_bytes(options),
               std::max<size_t>(options.memtable_bytes / 8 / kPageSize, kMinBulkPageCount)},
+      compression_pool("ps-compress", 2 * options.serving_thread_count),
       seal_pool("ps-seal", 2 * options.ingest_thread_count),
       startup_pool("ps-startup", 2 * options.serving_thread_count),
       compaction_pool("ps-compact", options.compaction_thread_count, 10) {}

@@ -40,6 +40,8 @@ struct Context {
   FairPool upload_pool{"ps-upload", 16};
   /// Downloads that nothing waits for.
   FairPool warming_pool{"ps-warm", 4, 10};
+  /// Replies for a slow network.
+  FairPool compression_pool;
   FairPool seal_pool;
   FairPool startup_pool;
   FairPool compaction_pool;

@@ -115,17 +115,21 @@ class ReadHandlers {
     if (responder.get_connection()->get_pending_output_bytes() > output_limit_bytes) {
       return shed_request("the client is not reading its replies");
     }
+    const bool should_compress =
+        request.accepts_compression() ||
+        (request.accepts_adaptive_compression() && responder.get_connection()->is_network_busy());
     thread_local const auto pages = std::make_unique_for_overwrite<char[]>(kMaxBlockCount * kPageSize);
-    if (try_read(target,
-                 [&](ViewReader& reader, Lsn lsn) { return reader.read_pages(keys, lsn, pages.get()); })) {
-      send_pages(responder, {pages.get(), keys.size() * kPageSize}, request.accepts_compression());
+    if (!should_compress && try_read(target, [&](ViewReader& reader, Lsn lsn) {
+          return reader.read_pages(keys, lsn, pages.get());
+        })) {
+      send_pages(responder, {pages.get(), keys.size() * kPageSize}, keys.size(), false);
       return OkStatus();
     }
     if (!deferred_reads_.try_admit(target.key.timeline, keys.size(), request.is_prefetch())) {
       return shed_request("too many reads are waiting");
     }
     spawn(responder.get_connection()->get_executor(),
-          serve_deferred_pages(responder, target, std::move(keys), request.accepts_compression()));
+          serve_deferred_pages(responder, target, std::move(keys), should_compress));
     return OkStatus();
   }
 
@@ -149,11 +153,11 @@ class ReadHandlers {
     return make_error(StatusCode::kResourceExhausted, "the page server is overloaded: {}", cause);
   }
 
-  static void send_pages(const rpc::Responder& responder, std::string_view pages, bool should_compress) {
+  static void send_pages(const rpc::Responder& responder, std::string_view payload, size_t page_count,
+                         bool is_compressed) {
     proto::GetPagesReply reply;
-    reply.set_is_compressed(should_compress);
-    should_compress ? responder.reply(reply, {compress_bytes(pages)}) : responder.reply(reply, {pages});
-    const size_t page_count = pages.size() / kPageSize;
+    reply.set_is_compressed(is_compressed);
+    responder.reply(reply, {payload});
     get_metrics().pages.Increment(static_cast<double>(page_count));
   }
 
@@ -185,8 +189,17 @@ class ReadHandlers {
           if (!pages) pages = std::make_unique_for_overwrite<char[]>(keys.size() * kPageSize);
           return reader.read_pages(keys, std::min(target.request_lsn, ingested_lsn), pages.get());
         });
-    status.ok() ? send_pages(responder, {pages.get(), keys.size() * kPageSize}, should_compress)
-                : responder.fail(status);
+    const size_t size_bytes = keys.size() * kPageSize;
+    if (!status.ok()) {
+      responder.fail(status);
+    } else if (should_compress) {
+      // Compression takes several times as long as the read, and would delay the event loop's other clients.
+      const std::string frame = co_await context_.compression_pool.run(
+          target.key.timeline, [&] { return compress_bytes({pages.get(), size_bytes}); });
+      send_pages(responder, frame, keys.size(), true);
+    } else {
+      send_pages(responder, {pages.get(), size_bytes}, keys.size(), false);
+    }
     deferred_reads_.release(target.key.timeline, keys.size());
     get_metrics().deferred_pages.Increment(static_cast<double>(keys.size()));
     get_metrics().deferred_latency.Observe(to_seconds(Clock::now() - start_time));

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kFlushTimeout = 60s;
 constexpr Duration kIngesterPollInterval = 2ms;
+/// Exceeds the WAL that a term writes before it serves clients.
+constexpr uint64_t kTermStartBytes = kMiB;
 
 proto::TimelineStatus get_status(const Timeline& timeline) {
   proto::TimelineStatus status;
@@ -66,6 +68,11 @@ class StateHandlers {
     if (key.shard.index != 0)
       co_return make_error(StatusCode::kInvalidArgument, "only shard 0 has start-up archives");
     const Lsn lsn(request.lsn());
+    CO_RETURN_IF_ERROR(co_await run_on_timeline(key, Lsn(), [&](TimelinePtr timeline) -> Task<Status> {
+      timeline->compute_start_lsn = std::max(timeline->compute_start_lsn, lsn + kTermStartBytes);
+      timeline->changed.notify_all();
+      co_return OkStatus();
+    }));
     std::shared_ptr<const wal::StartupState> state;
     CO_RETURN_IF_ERROR(co_await run_on_timeline(key, lsn, [&](TimelinePtr timeline) -> Task<Status> {
       CO_RETURN_IF_ERROR(co_await wait_for_ingester(timeline, lsn));

@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kKeeperTimeout = 3s;
 /// An unused stream stays open for a while, because short sessions would otherwise keep reopening it.
 constexpr Duration kUnusedTimeout = 10s;
+/// In a large fleet, a probe of every keeper on every tick would outnumber the pings for requests.
+constexpr Duration kProbeIntervalPerKeeper = 25ms;
+constexpr Duration kMaxProbeInterval = kKeeperTimeout / 4;
 
 }  // namespace
 
@@ -44,7 +47,11 @@ TimePoint KeeperStreams::flush() {
 void KeeperStreams::probe_keepers() {
   channels_.poll(Duration::zero());
   update_keepers();
-  term_check_.ping_all_keepers(now_);
+  if (now_ >= next_probe_time_) {
+    next_probe_time_ =
+        now_ + std::min<Duration>(kProbeIntervalPerKeeper * std::ssize(streams_), kMaxProbeInterval);
+    term_check_.ping_all_keepers(now_);
+  }
   position_counter_.Increment(static_cast<double>(std::exchange(unreported_position_count_, 0)));
   ping_counter_.Increment(static_cast<double>(std::exchange(unreported_ping_count_, 0)));
 }

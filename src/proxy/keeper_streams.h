@@ -58,6 +58,7 @@ class KeeperStreams final : private consensus::TermCheck::Output,
   /// By the index in channels_.
   std::deque<Stream> streams_;
   std::map<std::string, size_t> indexes_;
+  TimePoint next_probe_time_;
   bool has_new_keeper_ = false;
   uint64_t unreported_ping_count_ = 0;
   uint64_t unreported_position_count_ = 0;

@@ -8,13 +8,18 @@
 
 #include <array>
 
+#include "common/units.h"
+
 namespace baton::proxy {
 namespace {
+
+using StopReason = rpc::TlsConnection::StopReason;
 
 constexpr int kKeepaliveProbeCount = 3;
 /// PostgreSQL's own maximum. libpq may read only this much of a larger record, and an asynchronous client
 /// then waits on its socket for bytes that OpenSSL has already buffered.
 constexpr long kMaxTlsRecordBytes = 8192;
+constexpr size_t kMaxBatchBytes = 15 * kMaxTlsRecordBytes;
 
 Status make_tls_error(std::string_view operation, const std::filesystem::path& path) {
   std::array<char, 256> cause{};
@@ -34,21 +39,9 @@ int select_application_protocol(SSL*, const unsigned char** output, unsigned cha
   return result == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
 }
 
-TlsContext make_tls_context() {
-  TlsContext context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
-  BATON_CHECK(context != nullptr);
-  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
-  SSL_CTX_set_options(context.get(),
-                      SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET | SSL_OP_IGNORE_UNEXPECTED_EOF);
-  SSL_CTX_set_mode(context.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
+TlsContext make_postgres_context() {
+  TlsContext context = rpc::make_tls_context();
   SSL_CTX_set_max_send_fragment(context.get(), kMaxTlsRecordBytes);
-  // PostgreSQL offers only P-256. A client that prefers P-384 would cost 3 ms of CPU time per handshake.
-  BATON_CHECK(SSL_CTX_set1_groups_list(context.get(), "X25519:P-256") == 1);
-  // PostgreSQL clients do not resume sessions.
-  SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_num_tickets(context.get(), 0);
-  // Reads a record's header and body with one system call.
-  SSL_CTX_set_read_ahead(context.get(), 1);
   return context;
 }
 
@@ -60,7 +53,7 @@ void set_option(int socket, int level, int name, int value) {
 
 StatusOr<TlsContext> load_tls_context(const std::filesystem::path& certificate_file,
                                       const std::filesystem::path& key_file) {
-  TlsContext context = make_tls_context();
+  TlsContext context = make_postgres_context();
   if (SSL_CTX_use_certificate_chain_file(context.get(), certificate_file.c_str()) != 1) {
     return make_tls_error("tls_certificate_file", certificate_file);
   }
@@ -74,7 +67,7 @@ StatusOr<TlsContext> load_tls_context(const std::filesystem::path& certificate_f
 
 const TlsContext& get_compute_tls_context() {
   static const TlsContext context = [] {
-    TlsContext created = make_tls_context();
+    TlsContext created = make_postgres_context();
     BATON_CHECK(SSL_CTX_set_min_proto_version(created.get(), TLS1_3_VERSION) == 1 &&
                 SSL_CTX_set_alpn_protos(created.get(), kProtocols, sizeof(kProtocols) - 1) == 0);
     return created;
@@ -116,6 +109,12 @@ size_t Transport::read_socket(std::span<char> output) {
 }
 
 size_t Transport::write_socket(std::string_view data) {
+  if (batch_plaintext_bytes_ == 0) return send_bytes(data);
+  batch_records_.append(data);
+  return data.size();
+}
+
+size_t Transport::send_bytes(std::string_view data) {
   if (!is_writable_ || has_failed_) return 0;
   const ssize_t result = send(socket_.get(), data.data(), data.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
   is_writable_ = result == static_cast<ssize_t>(data.size());
@@ -132,16 +131,14 @@ size_t Transport::read(std::span<char> output) {
   }
   size_t total_bytes = 0;
   do {
-    size_t size_bytes = 0;
-    const int result =
-        SSL_read_ex(tls_.get(), &output[total_bytes], output.size() - total_bytes, &size_bytes);
-    if (result != 1) {
-      has_input_ended_ = !check_tls_retry(result);
+    const size_t size_bytes = tls_->read(output.subspan(total_bytes));
+    if (size_bytes == 0) {
+      has_input_ended_ = !check_tls_retry();
       has_buffered_input_ = false;
       break;
     }
     total_bytes += size_bytes;
-    has_buffered_input_ = SSL_has_pending(tls_.get()) == 1;
+    has_buffered_input_ = tls_->has_buffered_input();
   } while (can_read() && total_bytes < output.size());
   return total_bytes;
 }
@@ -150,10 +147,13 @@ size_t Transport::write(std::string_view data) {
   if (tls_ == nullptr) return write_socket(data);
   size_t total_bytes = 0;
   while (is_writable_ && !has_failed_ && total_bytes < data.size()) {
-    size_t size_bytes = 0;
-    const int result = SSL_write_ex(tls_.get(), &data[total_bytes], data.size() - total_bytes, &size_bytes);
-    if (result != 1) {
-      has_failed_ |= !check_tls_retry(result);
+    if (batch_plaintext_bytes_ > 0 || data.size() - total_bytes > kMaxTlsRecordBytes) {
+      total_bytes += write_record_batch(data.substr(total_bytes));
+      continue;
+    }
+    const size_t size_bytes = tls_->write(data.substr(total_bytes));
+    if (size_bytes == 0) {
+      has_failed_ |= !check_tls_retry();
       break;
     }
     total_bytes += size_bytes;
@@ -161,66 +161,52 @@ size_t Transport::write(std::string_view data) {
   return total_bytes;
 }
 
-bool Transport::check_tls_retry(int result) {
-  const int error = SSL_get_error(tls_.get(), result);
-  if (error == SSL_ERROR_WANT_WRITE) return !has_failed_;
-  if (error == SSL_ERROR_WANT_READ) return !has_socket_ended_;
-  has_failed_ |= error != SSL_ERROR_ZERO_RETURN;
-  ERR_clear_error();
+size_t Transport::write_record_batch(std::string_view data) {
+  if (batch_plaintext_bytes_ == 0) {
+    data = data.substr(0, kMaxBatchBytes);
+    batch_plaintext_bytes_ = data.size();
+    batch_records_.reserve(data.size() + kKiB);
+    while (!data.empty() && !has_failed_) {
+      const size_t size_bytes = tls_->write(data);
+      has_failed_ = size_bytes == 0;
+      data.remove_prefix(size_bytes);
+    }
+  }
+  batch_records_.erase(0, send_bytes(batch_records_));
+  if (!batch_records_.empty() || has_failed_) return 0;
+  batch_records_.shrink_to_fit();
+  return std::exchange(batch_plaintext_bytes_, 0);
+}
+
+bool Transport::check_tls_retry() {
+  const StopReason reason = tls_->get_stop_reason();
+  if (reason == StopReason::kNeedsOutput) return !has_failed_;
+  if (reason == StopReason::kNeedsInput) return !has_socket_ended_;
+  has_failed_ |= reason == StopReason::kFailed;
   return false;
 }
 
 void Transport::shutdown_output() {
-  if (tls_ != nullptr && !has_failed_ && SSL_shutdown(tls_.get()) < 0) ERR_clear_error();
+  if (tls_ != nullptr && !has_failed_) tls_->send_close_alert();
   shutdown(socket_.get(), SHUT_WR);
 }
 
-/// OpenSSL does its I/O through read_socket and write_socket, so it too avoids calls that cannot succeed.
-const BIO_METHOD* Transport::get_bio_method() {
-  static const BIO_METHOD* const method = [] {
-    BIO_METHOD* result = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "baton transport");
-    BIO_meth_set_read_ex(result, [](BIO* bio, char* output, size_t capacity, size_t* size_bytes) -> int {
-      *size_bytes = static_cast<Transport*>(BIO_get_data(bio))->read_socket({output, capacity});
-      BIO_clear_retry_flags(bio);
-      if (*size_bytes == 0) BIO_set_retry_read(bio);
-      return *size_bytes > 0;
-    });
-    BIO_meth_set_write_ex(
-        result, [](BIO* bio, const char* data, size_t data_bytes, size_t* size_bytes) -> int {
-          *size_bytes = static_cast<Transport*>(BIO_get_data(bio))->write_socket({data, data_bytes});
-          BIO_clear_retry_flags(bio);
-          if (*size_bytes == 0) BIO_set_retry_write(bio);
-          return *size_bytes > 0;
-        });
-    BIO_meth_set_ctrl(result,
-                      [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
-    return result;
-  }();
-  return method;
-}
-
 void Transport::start_tls(const TlsContext& context, bool is_server) {
-  tls_.reset(SSL_new(context.get()));
-  BIO* bio = BIO_new(get_bio_method());
-  BATON_CHECK(tls_ != nullptr && bio != nullptr);
-  BIO_set_data(bio, this);
-  BIO_set_init(bio, 1);
-  SSL_set_bio(tls_.get(), bio, bio);
-  is_server ? SSL_set_accept_state(tls_.get()) : SSL_set_connect_state(tls_.get());
+  tls_ = std::make_unique<rpc::TlsConnection>(context, is_server, static_cast<Socket&>(*this));
 }
 
 Transport::TlsProgress Transport::advance_handshake() {
-  const int result = SSL_do_handshake(tls_.get());
-  if (result == 1) {
-    has_buffered_input_ = SSL_has_pending(tls_.get()) == 1;
+  if (tls_->advance_handshake()) {
+    has_buffered_input_ = tls_->has_buffered_input();
     return TlsProgress::kComplete;
   }
-  if (!check_tls_retry(result)) return TlsProgress::kFailed;
-  return SSL_want_read(tls_.get()) ? TlsProgress::kNeedsInput : TlsProgress::kNeedsOutput;
+  if (!check_tls_retry()) return TlsProgress::kFailed;
+  return tls_->get_stop_reason() == StopReason::kNeedsInput ? TlsProgress::kNeedsInput
+                                                            : TlsProgress::kNeedsOutput;
 }
 
 std::string Transport::get_peer_public_key() const {
-  const X509* certificate = SSL_get0_peer_certificate(tls_.get());
+  const X509* certificate = SSL_get0_peer_certificate(get_tls());
   const ASN1_BIT_STRING* key = certificate == nullptr ? nullptr : X509_get0_pubkey_bitstr(certificate);
   if (key == nullptr || EVP_PKEY_get_id(X509_get0_pubkey(certificate)) != EVP_PKEY_ED25519) return {};
   return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(key)),
@@ -229,7 +215,7 @@ std::string Transport::get_peer_public_key() const {
 
 std::string Transport::get_channel_binding() const {
   if (tls_ == nullptr) return {};
-  X509* certificate = SSL_get_certificate(tls_.get());
+  X509* certificate = SSL_get_certificate(get_tls());
   int algorithm = NID_undef;
   X509_get_signature_info(certificate, &algorithm, nullptr, nullptr, nullptr);
   const EVP_MD* digest =

@@ -9,10 +9,11 @@
 #include <string_view>
 
 #include "common/file.h"
+#include "rpc/tls_connection.h"
 
 namespace baton::proxy {
 
-using TlsContext = std::shared_ptr<SSL_CTX>;
+using rpc::TlsContext;
 
 /// Loads a PEM certificate chain and its key for serving TLS 1.2 and later.
 StatusOr<TlsContext> load_tls_context(const std::filesystem::path& certificate_file,
@@ -29,7 +30,7 @@ inline constexpr uint32_t kTransportEvents = EPOLLIN | EPOLLRDHUP | EPOLLET;
 
 /// A client's non-blocking socket, with or without TLS, for edge-triggered readiness events. A short transfer
 /// proves that the socket is drained or full, so no system call follows until the next event.
-class Transport {
+class Transport final : rpc::TlsConnection::Socket {
  public:
   /// Disables Nagle's algorithm and enables keepalive probes after `keepalive_idle_seconds`.
   Transport(FileDescriptor socket, int keepalive_idle_seconds);
@@ -57,7 +58,7 @@ class Transport {
   TlsProgress advance_handshake();
   [[nodiscard]] bool is_encrypted() const { return tls_ != nullptr; }
   /// Returns null without TLS.
-  [[nodiscard]] const SSL* get_tls() const { return tls_.get(); }
+  [[nodiscard]] const SSL* get_tls() const { return tls_ ? tls_->get_handle() : nullptr; }
   /// Returns the raw Ed25519 key that the peer has proved to own, or an empty string.
   [[nodiscard]] std::string get_peer_public_key() const;
   /// Returns the hash of this end's certificate to which SCRAM binds (tls-server-end-point of RFC 5929). It
@@ -65,14 +66,19 @@ class Transport {
   [[nodiscard]] std::string get_channel_binding() const;
 
  private:
-  static const BIO_METHOD* get_bio_method();
-  size_t read_socket(std::span<char> output);
-  size_t write_socket(std::string_view data);
+  size_t read_socket(std::span<char> output) override;
+  size_t write_socket(std::string_view data) override;
+  size_t send_bytes(std::string_view data);
+  /// Encrypts several records for one system call. Returns their plaintext size once all are sent, else 0.
+  size_t write_record_batch(std::string_view data);
   /// Returns whether the failed TLS operation only has to wait for the socket.
-  bool check_tls_retry(int result);
+  bool check_tls_retry();
 
   FileDescriptor socket_;
-  std::unique_ptr<SSL, decltype(&SSL_free)> tls_{nullptr, SSL_free};
+  std::unique_ptr<rpc::TlsConnection> tls_;
+  /// The unsent records of a batch, and the size of the whole batch's plaintext, which is 0 without one.
+  std::string batch_records_;
+  size_t batch_plaintext_bytes_ = 0;
   bool is_readable_ = true;
   bool is_writable_ = true;
   /// The end of the stream raises no further event, so a short read proves nothing after this.

@@ -117,6 +117,8 @@ void ChannelSet::close_connection(size_t index, const Status& reason) {
   Peer& peer = peers_[index];
   if (!std::exchange(peer.is_failure_reported, true)) listener_->report_reachability(peer.node, reason);
   if (!peer.channel) return;
+  // Closing does not end the events of a socket that a forked child process still has open.
+  watch_descriptor(EPOLL_CTL_DEL, peer.channel->get_descriptor(), 0, index).IgnoreError();
   peer.channel.reset();
   listener_->handle_disconnect(index);
 }

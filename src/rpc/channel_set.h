@@ -41,6 +41,10 @@ class ChannelSet {
   [[nodiscard]] Channel* find_channel(size_t index);
   /// Also returns null if the channel's output buffer is full.
   [[nodiscard]] Channel* find_writable_channel(size_t index);
+  /// Whether the node has a connection, and a frame has arrived since its last failure, if any.
+  [[nodiscard]] bool is_reachable(size_t index) const {
+    return index < peers_.size() && peers_[index].channel && !peers_[index].is_failure_reported;
+  }
   /// Is readable whenever poll has work.
   [[nodiscard]] int get_descriptor() const { return epoll_.get(); }
 

@@ -36,4 +36,11 @@ Task<StatusOr<ConnectionPtr>> Client::get_connection(std::string address, Durati
   co_return peer->connection;
 }
 
+Connection* Client::find_connection(const std::string& address) const {
+  const auto entry = peers_.find(address);
+  if (entry == peers_.end() || !entry->second->connection.ok()) return nullptr;
+  Connection* connection = entry->second->connection->get();
+  return connection->is_open() ? connection : nullptr;
+}
+
 }  // namespace baton::rpc

@@ -42,6 +42,8 @@ class Client {
 
   /// Returns the open connection to `address`; concurrent callers share one attempt.
   Task<StatusOr<ConnectionPtr>> get_connection(std::string address, Duration timeout);
+  /// Returns the open connection to `address`, or null. It starts no attempt.
+  [[nodiscard]] Connection* find_connection(const std::string& address) const;
 
   [[nodiscard]] const Executor& get_executor() const { return executor_; }
   [[nodiscard]] const Credential& get_credential() const { return credential_; }

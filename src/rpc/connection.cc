@@ -1,5 +1,9 @@
 #include "rpc/connection.h"
 
+#include <linux/sockios.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
+
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
@@ -196,6 +200,20 @@ Task<Status> Connection::exchange(uint32_t request_type, const google::protobuf:
   pending_calls_.erase(request_id);
   co_return make_error(StatusCode::kDeadlineExceeded, "{} did not answer a {} within {} ms", peer_address_,
                        request->GetDescriptor()->name(), to_milliseconds(timeout + 500us));
+}
+
+bool Connection::is_network_busy() {
+  constexpr int kMinUnacknowledgedBytes = 64 * kKiB;
+  constexpr uint32_t kMinRoundTripMicroseconds = 1000;
+  tcp_info state{};
+  socklen_t state_bytes = sizeof(state);
+  getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &state, &state_bytes);
+  if (state.tcpi_rtt < kMinRoundTripMicroseconds) return false;
+  int queued_bytes = 0;
+  int unsent_bytes = 0;
+  ioctl(socket_.native_handle(), SIOCOUTQ, &queued_bytes);
+  ioctl(socket_.native_handle(), SIOCOUTQNSD, &unsent_bytes);
+  return queued_bytes - unsent_bytes >= kMinUnacknowledgedBytes;
 }
 
 void Connection::queue_frame(FrameKind kind, uint32_t type, uint64_t request_id,

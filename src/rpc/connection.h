@@ -78,6 +78,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   [[nodiscard]] size_t get_pending_output_bytes() const {
     return plaintext_.size() + output_.size() + output_in_flight_.size();
   }
+  /// Returns whether the network will be busy with earlier output for about a millisecond or longer.
+  [[nodiscard]] bool is_network_busy();
   /// Counts received frames; a change shows that the peer is responsive.
   [[nodiscard]] uint64_t get_received_frame_count() const { return received_frame_count_; }
   /// The only timeline that the peer may access, or 0 for a node of the cluster.

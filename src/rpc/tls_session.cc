@@ -1,10 +1,7 @@
 #include "rpc/tls_session.h"
 
 #include <netinet/in.h>
-#include <openssl/err.h>
 #include <openssl/ssl.h>
-
-#include <algorithm>
 
 #include "common/crypto.h"
 
@@ -12,8 +9,6 @@ namespace baton::rpc {
 namespace {
 
 constexpr size_t kInputBytes = 64 * kKiB;
-/// Plaintext is encrypted in pieces, which bounds OpenSSL's output buffer.
-constexpr size_t kEncryptionPieceBytes = 128 * kKiB;
 
 unsigned copy_key(const Credential& credential, unsigned char* key, unsigned max_key_bytes) {
   return compute_sha256(credential.token).copy(reinterpret_cast<char*>(key), max_key_bytes);
@@ -35,12 +30,6 @@ std::optional<Credential> find_credential(const ClusterSecret& cluster_secret, s
   return std::nullopt;
 }
 
-void move_output(BIO* source, std::string& output) {
-  const size_t size = BIO_ctrl_pending(source);
-  output.resize(output.size() + size);
-  BIO_read(source, output.data() + output.size() - size, static_cast<int>(size));
-}
-
 }  // namespace
 
 bool requires_encryption(const sockaddr* peer) {
@@ -53,14 +42,13 @@ bool requires_encryption(const sockaddr* peer) {
          !(IN6_IS_ADDR_V4MAPPED(&address) && address.s6_addr[12] == IN_LOOPBACKNET);
 }
 
-SSL_CTX* TlsSession::get_context() {
-  static SSL_CTX* const context = [] {
-    SSL_CTX* created = SSL_CTX_new(TLS_method());
-    BATON_CHECK(created != nullptr && SSL_CTX_set_min_proto_version(created, TLS1_3_VERSION) == 1 &&
+const TlsContext& TlsSession::get_context() {
+  // It is never freed, because a process can exit while other threads use it.
+  static const TlsContext* const context = [] {
+    const auto* result = new TlsContext(make_tls_context());
+    SSL_CTX* created = result->get();
+    BATON_CHECK(SSL_CTX_set_min_proto_version(created, TLS1_3_VERSION) == 1 &&
                 SSL_CTX_set_ciphersuites(created, "TLS_AES_128_GCM_SHA256") == 1);
-    // Where the system prefers P-384, a handshake takes 4 ms of CPU time: too long to query 400 nodes.
-    BATON_CHECK(SSL_CTX_set1_groups_list(created, "X25519:P-256") == 1);
-    SSL_CTX_set_num_tickets(created, 0);
     SSL_CTX_set_psk_client_callback(
         created, [](SSL* ssl, const char*, char* identity, unsigned max_identity_bytes, unsigned char* key,
                     unsigned max_key_bytes) {
@@ -78,23 +66,21 @@ SSL_CTX* TlsSession::get_context() {
           const std::optional<Credential> credential = find_credential(*session.server_secret_, identity);
           return credential ? copy_key(*credential, key, max_key_bytes) : 0;
         });
-    return created;
+    return result;
   }();
-  return context;
+  return *context;
 }
 
-TlsSession::TlsSession(bool is_server) : ssl_(SSL_new(get_context())), input_(kInputBytes, '\0') {
-  BATON_CHECK(ssl_ != nullptr);
-  SSL_set_app_data(ssl_, this);
-  SSL_set_bio(ssl_, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
-  is_server ? SSL_set_accept_state(ssl_) : SSL_set_connect_state(ssl_);
+TlsSession::TlsSession(bool is_server)
+    : connection_(get_context(), is_server, *this), input_(kInputBytes, '\0') {
+  SSL_set_app_data(connection_.get_handle(), this);
 }
 
 TlsSession::TlsSession(Credential client_credential) : TlsSession(/*is_server=*/false) {
   client_credential_ = std::move(client_credential);
   // No authority is trusted, so a server that answers with a certificate instead of the key is refused.
-  SSL_set_verify(ssl_, SSL_VERIFY_PEER, nullptr);
-  SSL_do_handshake(ssl_);
+  SSL_set_verify(connection_.get_handle(), SSL_VERIFY_PEER, nullptr);
+  connection_.advance_handshake();
 }
 
 TlsSession::TlsSession(ClusterSecret server_secret) : TlsSession(/*is_server=*/true) {
@@ -105,40 +91,42 @@ TlsSession::TlsSession(std::vector<Credential> accepted_credentials) : TlsSessio
   accepted_credentials_ = std::move(accepted_credentials);
 }
 
-TlsSession::~TlsSession() { SSL_free(ssl_); }
-
-bool TlsSession::is_established() const { return SSL_is_init_finished(ssl_) == 1; }
-
 std::span<char> TlsSession::prepare_input() { return input_; }
 
-Status TlsSession::check_result(int result) const {
-  if (result > 0 || SSL_get_error(ssl_, result) == SSL_ERROR_WANT_READ) return OkStatus();
-  const char* reason = ERR_reason_error_string(ERR_get_error());
-  ERR_clear_error();
+size_t TlsSession::read_socket(std::span<char> output) {
+  const size_t size_bytes = unread_input_.copy(output.data(), output.size());
+  unread_input_.remove_prefix(size_bytes);
+  return size_bytes;
+}
+
+size_t TlsSession::write_socket(std::string_view data) {
+  output_.append(data);
+  return data.size();
+}
+
+Status TlsSession::make_tls_error() const {
   return make_error(is_established() ? StatusCode::kUnavailable : StatusCode::kUnauthenticated,
-                    "TLS failed ({}); both ends need the same cluster secret",
-                    reason != nullptr ? reason : "closed");
+                    "TLS failed ({}); both ends need the same cluster secret", connection_.get_error_text());
 }
 
 Status TlsSession::commit_input(size_t size_bytes, FrameReader& reader) {
-  BIO_write(SSL_get_rbio(ssl_), input_.data(), static_cast<int>(size_bytes));
-  ERR_clear_error();
-  while (true) {
-    const std::span<char> space = reader.prepare();
-    const int result = SSL_read(ssl_, space.data(), static_cast<int>(space.size()));
-    if (result <= 0) return check_result(result);
-    reader.commit(result);
-  }
+  unread_input_ = {input_.data(), size_bytes};
+  while (const size_t plaintext_bytes = connection_.read(reader.prepare())) reader.commit(plaintext_bytes);
+  return connection_.get_stop_reason() == TlsConnection::StopReason::kNeedsInput ? OkStatus()
+                                                                                 : make_tls_error();
 }
 
 Status TlsSession::encrypt(std::string& plaintext, std::string& output) {
-  move_output(SSL_get_wbio(ssl_), output);
+  output.append(output_);
+  output_.clear();
   if (!is_established()) return OkStatus();
-  for (size_t offset = 0; offset < plaintext.size(); offset += kEncryptionPieceBytes) {
-    const size_t size = std::min(kEncryptionPieceBytes, plaintext.size() - offset);
-    RETURN_IF_ERROR(check_result(SSL_write(ssl_, plaintext.data() + offset, static_cast<int>(size))));
-    move_output(SSL_get_wbio(ssl_), output);
-  }
+  std::string_view remaining = plaintext;
+  // The records go directly to the caller's buffer.
+  output_.swap(output);
+  for (size_t size_bytes = 1; size_bytes > 0 && !remaining.empty(); remaining.remove_prefix(size_bytes))
+    size_bytes = connection_.write(remaining);
+  output_.swap(output);
+  if (!remaining.empty()) return make_tls_error();
   plaintext.clear();
   return OkStatus();
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <openssl/types.h>
 #include <sys/socket.h>
 
 #include <memory>
@@ -10,6 +9,7 @@
 
 #include "rpc/credential.h"
 #include "rpc/frame.h"
+#include "rpc/tls_connection.h"
 
 namespace baton::rpc {
 
@@ -18,15 +18,14 @@ bool requires_encryption(const sockaddr* peer);
 
 /// One end of a TLS 1.3 connection whose pre-shared key derives from the client's Credential, so both
 /// ends are authenticated without certificates. Performs no I/O. After an error it is unusable.
-class TlsSession {
+class TlsSession final : TlsConnection::Socket {
  public:
   explicit TlsSession(Credential client_credential);
   explicit TlsSession(ClusterSecret server_secret);
   explicit TlsSession(std::vector<Credential> accepted_credentials);
   TlsSession(const TlsSession&) = delete;
-  ~TlsSession();
 
-  [[nodiscard]] bool is_established() const;
+  [[nodiscard]] bool is_established() const { return connection_.is_established(); }
 
   /// Returns space for received bytes.
   std::span<char> prepare_input();
@@ -38,14 +37,18 @@ class TlsSession {
 
  private:
   explicit TlsSession(bool is_server);
-  static SSL_CTX* get_context();
-  [[nodiscard]] Status check_result(int result) const;
+  static const TlsContext& get_context();
+  size_t read_socket(std::span<char> output) override;
+  size_t write_socket(std::string_view data) override;
+  [[nodiscard]] Status make_tls_error() const;
 
-  SSL* ssl_;
+  TlsConnection connection_;
   Credential client_credential_;
   std::optional<ClusterSecret> server_secret_;
   std::vector<Credential> accepted_credentials_;
   std::string input_;
+  std::string_view unread_input_;
+  std::string output_;
 };
 
 }  // namespace baton::rpc

@@ -15,7 +15,7 @@ namespace baton::wal {
 /// its compute is lost. docs/formats/request-record.md specifies the encoding.
 struct RequestRecord {
   /// The limit on `reply`, and on `state_changes`.
-  static constexpr size_t kMaxFieldBytes = 4096;
+  static constexpr size_t kMaxFieldBytes = 32768;
 
   uint64_t session_key = 0;
   uint64_t request_number = 0;

@@ -40,6 +40,7 @@ def parse_arguments():
     parser.add_argument("--output", type=Path, help="a new directory for the history and logs (default: temporary)")
     parser.add_argument("--processes", type=int, default=1, help="client processes per tenant")
     parser.add_argument("--think-ms", type=float, default=20, help="mean pause between the actions of a client")
+    parser.add_argument("--subscriber", action="store_true", help="also replicate to a PostgreSQL server, and compare")
     parser.add_argument("--node-option", action="append", default=[], metavar="ROLE.KEY=VALUE")
     arguments = parser.parse_args()
     if arguments.record and not arguments.output:

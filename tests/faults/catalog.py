@@ -177,9 +177,16 @@ def replace_primaries_of_proxy_without_keepers(injector):
 
 @register_fault(EXCLUSIVE, (12, 14), needs_partitions=True)
 def partition_agent_from_pageservers(injector):
-    """The compute keeps its keepers and proxies, so nothing has crashed, but it cannot read pages."""
-    injector.partition([injector.tenant["primary"]["agent"]], injector.deployment.list_node_ids("pageserver"))
-    injector.fault.has_no_pageserver = injector.fault.is_outage = True
+    """The compute keeps its keepers and proxies, but only the other candidates can read pages."""
+    injector.partition([injector.expect_swap()["agent"]], injector.deployment.list_node_ids("pageserver"))
+
+
+@register_fault(EXCLUSIVE, (0, 1), needs_partitions=True)
+def swap_primary_without_pageservers(injector):
+    """A planned swap must not wait for the clean stop of a primary that cannot read pages."""
+    partition_agent_from_pageservers(injector)
+    time.sleep(1.5)
+    injector.commands.swap_primary(injector.tenant["name"])
 
 
 @register_fault(EXCLUSIVE, (4, 14), needs_partitions=True)

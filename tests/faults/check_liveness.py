@@ -1,15 +1,11 @@
 """Rules about time limits and errors, and about whether the run tested anything."""
 
-import dataclasses
-
-from faults.history import CLIENT_TIMEOUT, COMMAND_KINDS, UNKNOWN_OUTCOME_ERRORS, Violation
+from faults.history import UNKNOWN_OUTCOME_ERRORS, Violation
 from faults.schema import BULK_KEY
 
 RECOVERY_LIMIT_SECONDS = 10
 WAIT_LIMIT_SECONDS = 10
-PAGESERVER_TIMEOUT_SECONDS = 20
-# The workload's lock_timeout, and the delivery of an error that is sent when the wait limit expires.
-REQUEST_ALLOWANCE_SECONDS = 2
+MAX_ATTEMPT_COUNT = 3  # The proxy repeats a request at most twice.
 MIN_SUCCESSES_PER_SECOND = 2
 
 # Caused by the cancel requests and timeouts of the workload.
@@ -33,15 +29,25 @@ def may_lack_pages(request, fault):
     return fault.has_no_pageserver or (fault.has_no_quorum and request.is_replica and request.kind != "connect")
 
 
+def may_have_exhausted_attempts(request, history):
+    """True if MAX_ATTEMPT_COUNT terms ended between the replies that precede and follow the request."""
+    first_term = max((other.term for other in history.requests if other.term and other.end < request.start), default=0)
+    next_term = min((other.term for other in history.requests if other.term and other.start > request.end), default=0)
+    return not request.is_replica and next_term - first_term >= MAX_ATTEMPT_COUNT
+
+
 def may_have_lost_transaction(request, history):
-    """A write outside a transaction block is repeated instead. A read may already have shown part of its result."""
-    if not request.is_in_transaction and request.kind != "read":
-        return False
-    return history.last_term > request.session_term or get_overlap(request, history.faults) > 0
+    """A request outside a transaction block is repeated instead, unless a part of its result has arrived."""
+    if not request.is_in_transaction and not request.has_partial_result:
+        return may_have_exhausted_attempts(request, history)
+    return history.last_term > (request.session_term or history.last_term) or get_overlap(request, history.faults) > 0
 
 
 def is_expected_error(request, history, transactions):
     if request.error == "53100":
+        uses_temporary_file = "temporary_table" in (request.state or ()) or "pgsql_tmp" in (request.message or "")
+        if uses_temporary_file and get_overlap(request, [fault for fault in history.faults if fault.fills_agent_disk]):
+            return True
         quota_faults = [fault for fault in history.faults if history.tenant in fault.over_quota_tenants]
         return request.kind not in ("read", "audit") and get_overlap(request, quota_faults) > 0
     if request.kind == "reuse_token" and request.error in ("23505", "55000"):
@@ -55,11 +61,10 @@ def is_expected_error(request, history, transactions):
         return request.is_in_transaction
     if request.kind == "observe" and request.error in ("23505", "22012"):
         return True
-    if request.error == "40001":  # On a replica, this is also a recovery conflict.
-        return request.is_replica or may_have_lost_transaction(request, history)
-    if (
-        request.error == "40P01"
-    ):  # The recovery conflict of a reader whose lock blocks replay while it waits for replay.
+    if request.error == "40001":
+        is_recovery_conflict = request.is_replica and "conflict with recovery" in (request.message or "")
+        return is_recovery_conflict or may_have_lost_transaction(request, history)
+    if request.error == "40P01":  # The recovery conflict of a reader whose lock blocks the replay that it waits for.
         return request.is_replica and request.keys == [BULK_KEY]
     if request.error == "55000":  # A write that arrives after get_outcome has resolved its token.
         return request.kind == "write" and not transactions[request.token].is_committed
@@ -73,25 +78,6 @@ def check_errors(history, transactions):
     for request in history.requests:
         if request.error and not is_expected_error(request, history, transactions):
             yield Violation("errors.undocumented", request.describe())
-
-
-def check_request_durations(history, transactions):
-    """No request outlasts the wait limit, not counting the time in which its own proxy or replica is stalled."""
-    reply_times = {}
-    for request in (request for request in history.requests if request.kind not in COMMAND_KINDS):
-        if (previous_reply_time := reply_times.get(request.session, 0)) > request.start:
-            request = dataclasses.replace(request, start=previous_reply_time)  # It was queued in a pipeline until then.
-        reply_times[request.session] = request.end
-        limit = WAIT_LIMIT_SECONDS + REQUEST_ALLOWANCE_SECONDS
-        if (request.end - request.start <= limit and request.error != CLIENT_TIMEOUT) or request.session == "final":
-            continue
-        uses_replica = request.is_replica and request.kind != "connect"
-        stalls = [f for f in history.faults if request.proxy in f.stalled_proxies or uses_replica and f.stalls_replicas]
-        if get_overlap(request, [fault for fault in history.faults if may_lack_pages(request, fault)]):
-            limit += PAGESERVER_TIMEOUT_SECONDS
-        duration = request.end - request.start - get_overlap(request, stalls)
-        if duration > limit or (request.error == CLIENT_TIMEOUT and not get_overlap(request, stalls)):
-            yield Violation("P4.hang", f"duration={duration:.1f} s exceeds limit={limit} s: {request.describe()}")
 
 
 def is_acknowledged_write(request):

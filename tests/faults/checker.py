@@ -8,6 +8,7 @@ import os
 from concurrent.futures import ProcessPoolExecutor
 
 from faults import check_commands, check_content, check_liveness, check_order, check_partitions, check_sessions, slot
+from faults.check_durations import check_request_durations
 from faults.history import Violation, get_tenant, list_history_names, read_faults, read_history
 from faults.transactions import index_transactions
 
@@ -30,7 +31,7 @@ CHECKS = [
     check_sessions.check_connections,
     check_sessions.check_new_connections,
     check_liveness.check_errors,
-    check_liveness.check_request_durations,
+    check_request_durations,
     check_liveness.check_availability,
     check_liveness.check_stable_terms,
     check_liveness.check_coverage,
@@ -102,5 +103,6 @@ def check_directory(directory):
         summaries, violations, digests = zip(*(results[name] for name in names if get_tenant(name) == tenant))
         print(f"{tenant}: {merge_summaries(summaries)}")
         violation_count += print_violations(tenant, sum(violations, list(check_partitions.check_digests(digests))))
-    print(f"{'FAILED' if violation_count else 'PASSED'}: {len(faults)} faults, {violation_count} violations")
+    fault_count = sum(fault.tenants is None for fault in faults)  # The others are derived from these.
+    print(f"{'FAILED' if violation_count else 'PASSED'}: {fault_count} faults, {violation_count} violations")
     return violation_count

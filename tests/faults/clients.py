@@ -20,6 +20,7 @@ class SharedState:
         self.is_paused = False  # The clients disconnect, so that the tenant is suspended.
         self.has_written = False
         self.latest_term = 0
+        self.sessions = {}  # The current one of each client.
         self.recent_keys = collections.deque([schema.HOT_KEY_COUNT], maxlen=2000)
         self.recent_writes = collections.deque(maxlen=200)
         self.interrupted_writes = collections.deque(maxlen=200)
@@ -48,6 +49,7 @@ class Client:
                 self.shared.sleep(0.02)
                 continue
             self.session = Session(f"{self.name}-{next(self.counter)}", self.shared.writer, self.proxy, self.is_replica)
+            self.shared.sessions[self.name] = self.session
             synchronous_commit = self.random.choice(["on", "off"])
             options = f"-c synchronous_commit={synchronous_commit} {self.settings}"
             application_name = "history_check_" + type(self).__name__.removesuffix("Client").lower()

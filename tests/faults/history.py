@@ -38,9 +38,11 @@ class Request:
     keys: list = None
     is_autocommit: bool = False
     has_old_snapshot: bool = False  # A later statement of a REPEATABLE READ transaction.
+    has_partial_result: bool = False  # A row or the start of a COPY arrived before the error.
+    execution: list = None  # [statement_timestamp(), seconds since then] by the compute's clock, if it was slow.
     term: int = None
     postmaster: str = None  # pg_postmaster_start_time()
-    pid: int = None  # pg_backend_pid()
+    pid: int = None  # PQbackendPID(), or pg_backend_pid() if the reply has it.
     xid: int = None
     rows: list = None  # [key, version, token, is_intact] of each register read or written.
     value: object = None
@@ -64,6 +66,7 @@ class Fault:
     active_start: float = None
     active_end: float = None
     targets: list = field(default_factory=list)
+    tenants: list = None  # If set, the fault is no part of other tenants' histories.
     evidence: str = None  # The observed effect. A fault without one fails the run.
     fenced_tenants: list = field(default_factory=list)  # The clients must see a later term of each.
     stable_tenants: list = field(default_factory=list)  # No primary of these may be replaced.
@@ -72,6 +75,7 @@ class Fault:
     has_no_quorum: bool = False
     has_no_pageserver: bool = False
     stalled_proxies: list = field(default_factory=list)  # These cannot answer their clients.
+    degraded_proxies: list = field(default_factory=list)  # Packets to their clients are delayed or lost.
     stalls_replicas: bool = False
     may_disconnect: bool = False  # It affects a proxy or its connections, so portable sessions may end.
     fills_agent_disk: bool = False
@@ -161,4 +165,5 @@ def get_tenant(name):
 def read_history(directory, name):
     final_path = directory / f"{name}.final.json"
     final = json.loads(final_path.read_text()) if final_path.exists() else None
-    return History(get_tenant(name), read_requests(directory, name), read_faults(directory), final)
+    faults = [fault for fault in read_faults(directory) if fault.tenants is None or get_tenant(name) in fault.tenants]
+    return History(get_tenant(name), read_requests(directory, name), faults, final)

@@ -9,6 +9,8 @@ import subprocess
 from pathlib import Path
 
 CLONE_NEWNET = 0x40000000
+# With one address on both ends, a link needs no ARP, whose settings a namespace inherits from the machine.
+MAC = "02:00:00:00:00:01"
 ROUTER_ADDRESS = "10.0.0.1"
 libc = ctypes.CDLL(None, use_errno=True)
 
@@ -67,12 +69,12 @@ class NamespaceNetwork:
         call_libc("setns", self.router_descriptor, CLONE_NEWNET)
         host, link = f"10.0.0.{len(self.hosts) + 2}", f"link{len(self.hosts)}"
         self.hosts[node_id], self.namespace_paths[node_id] = host, path
-        router_commands = f"""link add name {link} type veth peer name eth0 netns {path}
+        router_commands = f"""link add name {link} address {MAC} type veth peer name eth0 address {MAC} netns {path}
             address add {ROUTER_ADDRESS} peer {host} dev {link}
-            link set dev {link} up mtu {self.mtu}"""
+            link set dev {link} arp off up mtu {self.mtu}"""
         node_commands = f"""link set dev lo up
             address add {host} peer {ROUTER_ADDRESS} dev eth0
-            link set dev eth0 up mtu {self.mtu}
+            link set dev eth0 arp off up mtu {self.mtu}
             route add default via {ROUTER_ADDRESS}"""
         run_command("ip", "-batch", "-", script=router_commands + "\n")
         run_command(*self.get_command_prefix(node_id), "ip", "-batch", "-", script=node_commands + "\n")

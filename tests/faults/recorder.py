@@ -14,6 +14,7 @@ import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from faults import schema
+from faults.activity import ActivityClient, ReplicaActivityClient
 from faults.clients import BulkClient, IdleClient, LoadClient, MixedClient, ProbeClient, ReplicaClient, SharedState
 from faults.history import RecordWriter, Request, read_requests
 from faults.session import KEEPALIVE_OPTIONS
@@ -78,15 +79,17 @@ def pause_clients(shared, seconds):
 
 def list_placements(target, seed):
     """Returns the type and the proxy of each client."""
+    samplers = [(ActivityClient, proxy) for proxy in split_url(target.url)]
     if target.partition:
-        return [(LoadClient, proxy) for proxy in split_url(target.url)] * LOAD_CLIENTS_PER_PROXY
+        return [(LoadClient, proxy) for proxy in split_url(target.url)] * LOAD_CLIENTS_PER_PROXY + samplers
     placements = [(client_type, proxy) for client_type in CLIENT_TYPES for proxy in split_url(target.url)]
     placements.append((BulkClient, random.Random(f"{seed}-{target.get_tenant()}").choice(split_url(target.url))))
     if target.has_slot:
         placements.append((SlotClient, placements[-1][1]))
     if target.replica_url:
         placements += [(ReplicaClient, proxy) for proxy in split_url(target.replica_url)]
-    return placements
+        placements += [(ReplicaActivityClient, proxy) for proxy in split_url(target.replica_url)]
+    return placements + samplers
 
 
 def run_clients(target, directory, process_index, seed, think_seconds, stop_connection):
@@ -94,7 +97,8 @@ def run_clients(target, directory, process_index, seed, think_seconds, stop_conn
     run_id = int(time.time())  # A tenant keeps the tokens of earlier runs.
     writer = RecordWriter(directory / f"{target.get_name()}.{process_index}.requests.jsonl")
     placements = list_placements(target, seed)
-    think_seconds = len(placements) / target.write_rate if target.partition else think_seconds
+    if target.partition:
+        think_seconds = sum(client_type is LoadClient for client_type, _ in placements) / target.write_rate
     shared = SharedState(writer, stop_event, think_seconds, target.get_schema_name())
     with concurrent.futures.ThreadPoolExecutor(len(placements)) as executor:
         futures = [

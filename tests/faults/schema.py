@@ -10,6 +10,14 @@ BULK_KEY = KEY_COUNT  # Its writes also replace the content of the table bulk.
 BULK_METHODS = ["truncate", "recreate", "delete"]
 MAINTENANCE_STATEMENTS = ["VACUUM bulk", "VACUUM (FREEZE) bulk", "VACUUM FULL bulk", "LOCK bulk; REINDEX TABLE bulk"]
 
+
+def format_execution(start):
+    """Returns an expression for Request.execution. It is NULL below 0.1 s, which keeps the history small."""
+    elapsed = f"date_part('epoch', clock_timestamp() - {start})"
+    return f"CASE WHEN abs({elapsed}) > 0.1 THEN json_build_array(date_part('epoch', {start}), {elapsed}) END"
+
+
+EXECUTION_FIELD = f"'execution', {format_execution('statement_timestamp()')}"  # Must be the object's last field.
 NAME = "history_check"
 CREATE_OBJECTS = f"""
 CREATE SEQUENCE counter;
@@ -36,7 +44,8 @@ BEGIN
       VALUES (next_key, new_version, new_token, baton.get_term(), nextval('counter'), make_payload(new_token));
     written := written || json_build_array(next_key, new_version, new_token, true);
   END LOOP;
-  RETURN json_build_object('term', baton.get_term(), 'xid', pg_current_xact_id()::text::bigint, 'rows', written);
+  RETURN json_build_object('term', baton.get_term(), 'xid', pg_current_xact_id()::text::bigint, 'rows', written,
+    {EXECUTION_FIELD});
 END $$;
 CREATE FUNCTION apply_write(new_token text, keys int[]) RETURNS json LANGUAGE plpgsql AS $$
 BEGIN
@@ -121,16 +130,16 @@ ANALYZE register;
 """
 
 IDENTITY_FIELDS = "'term', baton.get_term(), 'postmaster', pg_postmaster_start_time(), 'pid', pg_backend_pid()"
-IDENTIFY = f"SELECT json_build_object({IDENTITY_FIELDS})"
-AUDIT = """SELECT json_build_object('value', json_build_array(
-  (SELECT sum(version) FROM register), (SELECT count(*) FROM entry)))"""
+IDENTIFY = f"SELECT json_build_object({IDENTITY_FIELDS}, {EXECUTION_FIELD})"
+AUDIT = f"""SELECT json_build_object('value', json_build_array(
+  (SELECT sum(version) FROM register), (SELECT count(*) FROM entry)), {EXECUTION_FIELD})"""
 TERMINATE_BACKEND = """SELECT FROM (
   SELECT pg_terminate_backend(pid) FROM (
     SELECT pid FROM pg_stat_activity
     WHERE application_name = 'history_check_mixed' AND pid <> pg_backend_pid()
     ORDER BY wait_event = 'WalSync' DESC NULLS LAST, state = 'active' DESC LIMIT 1) victim) result"""
 SELECT_POSITION = "SELECT json_build_object('value', baton.get_session_lsn())"
-GET_STATE = f"SELECT json_build_object({IDENTITY_FIELDS}, 'value', get_session_state())"
+GET_STATE = f"SELECT json_build_object({IDENTITY_FIELDS}, 'value', get_session_state(), {EXECUTION_FIELD})"
 STATEFUL_WRITE = "SELECT apply_stateful_write($1, $2, $3, $4)"
 SELECT_ENTRIES = "SELECT key, version, token, term, sequence_value FROM entry"
 SELECT_REGISTERS = "SELECT content FROM register_row WHERE version > 0 AND key >= %s AND key < %s"
@@ -155,8 +164,9 @@ def format_read(keys, is_replica):
     rows = f"(SELECT json_agg(content) FROM register_row WHERE key = ANY({format_keys(keys)}))"
     if keys == [BULK_KEY]:
         rows = "read_bulk()"
-    return f"SELECT json_build_object('term', {'NULL' if is_replica else 'baton.get_term()'}, 'rows', {rows})"
+    term = "NULL" if is_replica else "baton.get_term()"
+    return f"SELECT json_build_object('term', {term}, 'rows', {rows}, {EXECUTION_FIELD})"
 
 
 def format_value_query(expression):
-    return f"SELECT json_build_object('term', baton.get_term(), 'value', {expression})"
+    return f"SELECT json_build_object('term', baton.get_term(), 'value', {expression}, {EXECUTION_FIELD})"

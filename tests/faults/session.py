@@ -36,7 +36,7 @@ class Session:
         self.name, self.writer, self.proxy, self.is_replica = name, writer, proxy, is_replica
         self.term = self.transaction_term = None
         self.is_portable = False
-        self.pgconn = None
+        self.pgconn = self.outstanding_request = None
 
     def make_request(self, kind, **fields):
         fields.update(proxy=self.proxy, is_replica=self.is_replica, session_term=self.term)
@@ -46,7 +46,8 @@ class Session:
         return Request(kind, self.name, time.monotonic(), **fields)
 
     def record(self, request):
-        request.end = time.monotonic()
+        request.end, self.outstanding_request = time.monotonic(), None
+        request.has_partial_result &= request.error is not None
         self.term = request.term or self.term
         self.writer.append(request)
         self.transaction_term = (request.term or self.transaction_term) if self.is_in_transaction() else None
@@ -83,20 +84,26 @@ class Session:
         statement is SQL text, or a function that sends the request on a PGconn.
         """
         request = self.make_request(kind, sends_cancel=cancel_delay is not None, **fields)
-        has_result = False
+        has_result, row_result = False, None
         try:
             with self.translate_errors():
+                request.pid, self.outstanding_request = self.pgconn.backend_pid, request
                 if callable(statement):
                     statement(self.pgconn)
                 else:
                     self.pgconn.send_query(statement.encode())
+                    self.pgconn.set_single_row_mode()  # Otherwise libpq discards the rows that precede an error.
                 if cancel_delay is not None:
                     schedule_cancel(self.pgconn.get_cancel(), cancel_delay)
                 while result := self.read_result(request):
                     if result.status == ExecStatus.COPY_OUT:
+                        request.has_partial_result = True
                         self.read_copy(request)
+                    elif result.status == ExecStatus.SINGLE_TUPLE:
+                        request.has_partial_result, row_result = True, result
                     elif not has_result:
-                        self.store_result(request, result)
+                        is_end_of_rows = row_result and result.status == ExecStatus.TUPLES_OK
+                        self.store_result(request, row_result if is_end_of_rows else result)
                         has_result = True
                 if self.pgconn.status != ConnStatus.OK:
                     raise SessionClosed()
@@ -118,6 +125,7 @@ class Session:
                     self.pgconn.send_query_params(statement.encode(), None)
                     self.pgconn.pipeline_sync()
                 while outstanding:
+                    outstanding[0].pid, self.outstanding_request = self.pgconn.backend_pid, outstanding[0]
                     result = self.read_result(outstanding[0])
                     if result is None and self.pgconn.status != ConnStatus.OK:
                         raise SessionClosed()

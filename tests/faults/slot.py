@@ -10,7 +10,7 @@ from faults.history import Request, Violation
 # The last position of a batch of whole transactions, and [key, version, token] of each entry that they insert.
 PEEK_CHANGES = rf"""SELECT json_build_object('value', json_build_array(max(lsn), coalesce(
     json_agg(json_build_array(fields[1]::int, fields[2]::int, fields[3]) ORDER BY ordinality)
-      FILTER (WHERE fields IS NOT NULL), '[]')))
+      FILTER (WHERE fields IS NOT NULL), '[]')), {schema.EXECUTION_FIELD})
   FROM pg_logical_slot_peek_changes('{schema.NAME}', NULL, 20000) WITH ORDINALITY,
     LATERAL (SELECT CASE WHEN data LIKE 'table {schema.NAME}.entry: INSERT%' THEN ARRAY[
       split_part(split_part(data, ':', 4), ' ', 1), split_part(split_part(data, ':', 5), ' ', 1),

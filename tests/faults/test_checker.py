@@ -5,7 +5,8 @@ import pytest
 from faults.check_liveness import check_faults
 from faults.check_partitions import check_digests, make_digest
 from faults.checker import check_directory, find_violations
-from faults.history import CLIENT_TIMEOUT, COMMAND_KINDS, Fault, History, RecordWriter, Request, read_requests
+from faults.history import CLIENT_TIMEOUT, COMMAND_KINDS, Fault, History, RecordWriter, Request
+from faults.history import read_history, read_requests
 
 
 class HistoryBuilder:
@@ -364,6 +365,83 @@ def test_reports_hang_unless_the_proxy_is_stalled(history):
     assert history.get_rules() == set()
 
 
+@pytest.mark.parametrize(
+    "duration, execution_seconds, expected",
+    [(10.4, 0, set()), (10.6, 0, {"P4.hang"}), (11, 1, set()), (11.9, 1, {"P4.hang"}), (12.1, 12, {"P4.hang"})],
+)
+def test_short_statement_exceeds_the_wait_limit_only_by_its_execution(history, duration, execution_seconds, expected):
+    history.read(3, {0: (2, "b")}, duration=duration, execution=[1000, execution_seconds])
+    assert history.get_rules() == expected
+
+
+@pytest.mark.parametrize("proxy, duration, is_correct", [("proxy", 12, True), ("proxy", 13, False), ("b", 12, False)])
+def test_only_a_degraded_link_to_its_own_proxy_delays_an_error(history, proxy, duration, is_correct):
+    history.add_fault(4, 15, degraded_proxies=[proxy])
+    history.add("read", 3, duration=duration, error="08007")
+    assert history.get_rules() == (set() if is_correct else {"P4.hang"})
+
+
+@pytest.mark.parametrize(
+    "execution, samples, is_correct",
+    [
+        pytest.param([1000, 25], [], True, id="running"),
+        pytest.param(None, [], False, id="no_evidence"),
+        pytest.param([1000, 19], [], False, id="held_for_11_seconds"),
+        pytest.param([1020, 10], [(18, 7, [1000, 15])], True, id="repeated_after_a_swap"),
+        pytest.param([1020, 10], [(18, 8, [1000, 15])], False, id="sample_of_another_session"),
+        pytest.param([1020, 10], [(50, 7, [1031, 15])], False, id="sample_of_a_later_request"),
+        pytest.param([1015, 15], [(32, 7, [1015, 14])], False, id="attempt_counts_once"),
+        pytest.param([1000, 86401], [], False, id="clock_shift_without_samples"),
+        pytest.param([1000, 86430], [(4, 7, [1000, 1]), (32, 7, [1000, 86429])], True, id="clock_shift"),
+    ],
+)
+def test_slow_scan_needs_evidence_that_it_was_running(history, execution, samples, is_correct):
+    history.add("audit", 3, duration=30, value=[4, 4], pid=7, execution=execution)
+    history.probe(3, 50)
+    for start, pid, sampled_execution in samples:
+        history.add("activity", start, value=[[pid, sampled_execution, None]])
+    assert history.get_rules() == (set() if is_correct else {"P4.hang"})
+
+
+@pytest.mark.parametrize(
+    "fields, is_correct",
+    [
+        ({}, False),
+        ({"has_partial_result": True}, True),
+        ({"is_in_transaction": True}, True),
+        ({"is_replica": True, "message": "the replica was lost"}, False),
+        ({"is_replica": True, "message": "canceling statement due to conflict with recovery"}, True),
+    ],
+)
+def test_read_without_a_delivered_result_is_repeated_after_a_swap(history, fields, is_correct):
+    history.connect_replica(1.5, "s")
+    history.add_fault(2.5, 3.5)
+    history.add("read", 3, error="40001", **fields)
+    assert history.get_rules() == (set() if is_correct else {"errors.undocumented"})
+
+
+@pytest.mark.parametrize("first_term, next_term, is_correct", [(1, 4, True), (1, 3, False), (2, 4, False)])
+def test_repetitions_end_only_after_three_lost_terms(history, first_term, next_term, is_correct):
+    history.add("identify", 2.5, term=first_term)
+    history.write(3, "c", {0: 3}, is_applied=False, error="40001")
+    history.add("identify", 3.5, term=next_term)
+    history.add("identify", 4, term=9)
+    assert history.get_rules() == (set() if is_correct else {"errors.undocumented"})
+
+
+@pytest.mark.parametrize(
+    "kind, duration, is_correct", [("read", 10.9, True), ("read", 11.1, False), ("connect", 10.6, False)]
+)
+def test_failed_statement_may_have_run_until_its_first_sample(history, kind, duration, is_correct):
+    history.add(kind, 3, duration=duration, error="57P03")
+    assert history.get_rules() == (set() if is_correct else {"P4.hang"})
+
+
+def test_outage_of_one_tenant_excuses_no_other(tmp_path):
+    RecordWriter(tmp_path / "faults.jsonl").append(Fault("is_outage", 1, 2, tenants=["main"], is_outage=True))
+    assert [len(read_history(tmp_path, name).faults) for name in ("main", "main+1", "other")] == [1, 1, 0]
+
+
 def test_only_a_replica_read_may_wait_for_pages_without_quorum(history):
     history.connect_replica(1.5, "s")
     history.add_fault(3, 16, is_outage=True, has_no_quorum=True)
@@ -410,6 +488,13 @@ def test_reports_read_that_fails_at_the_quota(history):
     history.add_fault(2.5, 3.5, over_quota_tenants=["main"])
     history.add("read", 3, error="53100")
     assert history.get_rules() == {"errors.undocumented"}
+
+
+@pytest.mark.parametrize("name, expected", [("temporary_table", set()), ("setting", {"errors.undocumented"})])
+def test_full_agent_disk_fails_only_temporary_files(history, name, expected):
+    history.add_fault(2.5, 3.5, fills_agent_disk=True)
+    history.add("set_state", 3, error="53100", state={name: "1"})
+    assert history.get_rules() == expected
 
 
 def test_reports_primary_behind_the_position_of_a_replica(history):

@@ -33,6 +33,13 @@ def test_promises_hold_in_scenario(scenario):
     shutil.rmtree(output_directory)
 
 
+def test_subscriber_ends_with_the_tenants_content():
+    result, output_directory = run_checker("--faults", "kill_keeper+kill_primary", "--subscriber")
+
+    assert "PASSED" in result.stdout and result.stdout.count("The subscriber of") == 3
+    shutil.rmtree(output_directory)
+
+
 def test_checker_reports_a_rollback_of_every_disk():
     result, output_directory = run_checker("--faults", "roll_back_cluster", check=False)
 

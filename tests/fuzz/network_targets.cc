@@ -6,15 +6,13 @@
 #include "link/codec.h"
 #include "protocol/keeper.pb.h"
 #include "proxy/login/startup_packet.h"
-#include "proxy/session/client_session.h"
+#include "proxy/pg_protocol.h"
 #include "rpc/credential.h"
 #include "rpc/frame.h"
 #include "targets.h"
 
 namespace baton::fuzz {
 namespace {
-
-using namespace std::string_literals;
 
 /// See docs/formats/rpc.md.
 void repair_frame_checksums(std::span<char> bytes) {
@@ -120,58 +118,10 @@ std::vector<std::string> make_packets() {
   return {packet + '\0', proxy::encode_uint32(80877102) + "12345678"};
 }
 
-struct DiscardingOutput final : proxy::ClientSession::Output {
-  void send_open(uint64_t, const proxy::PortableState::Entries&) override { sent_bytes = 0; }
-  void send_data(std::string_view bytes) override { sent_bytes += bytes.size(); }
-  void send_cancel(uint64_t) override {}
-  void send_credit(size_t) override {}
-  void send_close() override {}
-  void report_error(std::string_view) override {}
-
-  uint64_t sent_bytes = 0;
-};
-
-/// The input is pieces, each after a byte with its direction in the lowest bit and its size in the others. An
-/// empty reply stands for the loss of the compute.
-bool track_session(std::string_view input) {
-  DiscardingOutput output;
-  proxy::ClientSession session(output, {.window_bytes = kMiB});
-  while (!input.empty()) {
-    if (session.needs_compute()) session.attach(1, nullptr, nullptr);
-    const auto header = static_cast<uint8_t>(input[0]);
-    const std::string_view piece = input.substr(1, header / 2);
-    input.remove_prefix(1 + piece.size());
-    if (header % 2 == 0) {
-      session.handle_client_bytes(piece);
-    } else if (piece.empty()) {
-      session.handle_compute_loss();
-    } else {
-      proxy::ReplyChunk chunk{.bytes = piece};
-      if (piece.starts_with('Z')) chunk.consumed_input_bytes = output.sent_bytes;
-      session.handle_reply(chunk);
-    }
-  }
-  return session.is_established();
-}
-
-std::vector<std::string> make_sessions() {
-  std::string bytes;
-  const auto add_message = [&](bool is_reply, char type, const std::string& body) {
-    const std::string message = proxy::encode_message(type, body);
-    bytes += static_cast<char>(2 * message.size() + (is_reply ? 1 : 0)) + message;
-  };
-  add_message(true, 'K', "12345678");
-  add_message(true, 'Z', "I");
-  for (const char type : "QESc"s) add_message(false, type, "");
-  for (const char type : "GCNE"s) add_message(true, type, "SFATAL\0VFATAL\0C57P01\0Mcause\0\0"s);
-  return {bytes};
-}
-
 }  // namespace
 
 const Target kRpcFrameTarget = {parse_frames, make_frames};
 const Target kLinkBatchTarget = {parse_link_batch, make_link_batches};
 const Target kStartupPacketTarget = {parse_packet, make_packets};
-const Target kSessionMessageTarget = {track_session, make_sessions};
 
 }  // namespace baton::fuzz

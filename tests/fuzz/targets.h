@@ -19,6 +19,7 @@ struct Target {
 extern const Target kRpcFrameTarget;
 extern const Target kLinkBatchTarget;
 extern const Target kStartupPacketTarget;
+extern const Target kScramTarget;
 extern const Target kSessionMessageTarget;
 extern const Target kJournalTarget;
 extern const Target kLayerIndexTarget;
@@ -31,6 +32,7 @@ extern const Target kRequestRecordTarget;
 inline const std::map<std::string, const Target*> kTargets = {{"rpc_frame", &kRpcFrameTarget},
                                                               {"link_batch", &kLinkBatchTarget},
                                                               {"startup_packet", &kStartupPacketTarget},
+                                                              {"scram", &kScramTarget},
                                                               {"session_message", &kSessionMessageTarget},
                                                               {"journal", &kJournalTarget},
                                                               {"layer_index", &kLayerIndexTarget},

@@ -86,7 +86,8 @@ size_t ProposerDriver::find_index(const std::string& keeper_id) const {
 Compute::Compute(World& world, size_t machine_index, const proto::AttachRequest& attach, Lsn start_lsn,
                  std::function<void()> handle_exit)
     : Process(world, machine_index),
-      proposer_(attach, start_lsn, start_lsn, {.frame_size_bytes = 4 * kKiB, .window_size_bytes = 64 * kKiB}),
+      proposer_(attach, start_lsn, start_lsn,
+                {.frame_size_bytes = 4 * kKiB, .window_size_bytes = 64 * kKiB, .zone = ""}),
       driver_(*this, proposer_, false, [this] { poll_proposer(); }),
       timer_(*this, [this] { poll_proposer(); }),
       handle_exit_(std::move(handle_exit)),
@@ -102,7 +103,8 @@ void Compute::write_frame() {
 
 Lsn Compute::append_wal(uint64_t size_bytes) {
   frame_ends_.push_back(proposer_.get_end_lsn() + size_bytes);
-  proposer_.extend_log(frame_ends_.back());
+  proposer_.extend_log(frame_ends_.back(), proposer_.get_term().value % 3 == 0 && !world_.pick_event(4));
+  if (world_.pick_event(16)) proposer_.request_acks();
   timer_.set_deadline(world_.get_time());
   return proposer_.get_end_lsn();
 }

@@ -29,11 +29,15 @@ def make_etcd_context(cluster):
     return context
 
 
-def call_etcd(cluster, path, request):
+def send_etcd_request(cluster, method, path, body=None):
     address = (cluster.host, cluster.base_port + ETCD_PORT_OFFSET)
     with contextlib.closing(http.client.HTTPSConnection(*address, context=make_etcd_context(cluster))) as client:
-        client.request("POST", f"/v3/{path}", json.dumps(request))
+        client.request(method, path, body)
         return json.load(client.getresponse())
+
+
+def call_etcd(cluster, path, request):
+    return send_etcd_request(cluster, "POST", f"/v3/{path}", json.dumps(request))
 
 
 def list_etcd_keys(cluster, prefix):

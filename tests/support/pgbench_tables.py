@@ -27,6 +27,6 @@ def count_history_rows(url):
     return execute_on(url, "SELECT count(*) FROM pgbench_history")[0][0]
 
 
-def compute_table_digests(url):
+def compute_table_digests(url, tables=TABLES):
     """pgbench_history has no key, so its digest also reveals a transaction that was applied twice."""
-    return [execute_on(url, f"SELECT count(*), sum(hashtextextended(t::text, 0)) FROM {table} t") for table in TABLES]
+    return [execute_on(url, f"SELECT count(*), sum(hashtextextended(t::text, 0)) FROM {table} t") for table in tables]

@@ -1,4 +1,4 @@
-"""The bundled PostgreSQL without Baton: one dedicated backend per connection."""
+"""PostgreSQL without Baton: the result of `postgres/build --stock` if there is one, else the bundled server."""
 
 import contextlib
 import os
@@ -7,7 +7,10 @@ import tempfile
 from pathlib import Path
 
 from support.addresses import BASE_PORT, reserve_loopback_host
-from support.cluster import POSTGRES_BIN_DIRECTORY, run_program
+from support.cluster import POSTGRES_BIN_DIRECTORY, REPOSITORY, run_program
+
+STOCK_DIRECTORY = REPOSITORY / "build/postgres-stock/install"
+PLAIN_DIRECTORY = STOCK_DIRECTORY if STOCK_DIRECTORY.exists() else POSTGRES_BIN_DIRECTORY.parent
 
 
 @contextlib.contextmanager
@@ -17,11 +20,12 @@ def run_plain_postgres(superuser, **settings):
     with tempfile.TemporaryDirectory(prefix="baton-plain-") as directory:
         # The server's user may be unable to reach the repository.
         installation = Path(directory) / "postgres"
-        shutil.copytree(POSTGRES_BIN_DIRECTORY.parent, installation, ignore=shutil.ignore_patterns("include", "*.a"))
+        shutil.copytree(PLAIN_DIRECTORY, installation, ignore=shutil.ignore_patterns("include", "*.a", "baton*"))
         os.chmod(directory, 0o777)
 
         def run_server_program(name, *arguments):
-            run_program(installation / "bin" / name, "-D", "data", *arguments, cwd=directory, user=user)
+            options = {"cwd": directory, "user": user, "env": {**os.environ, "HOME": directory}}
+            run_program(installation / "bin" / name, "-D", "data", *arguments, **options)
 
         locale = ["--locale=C.UTF-8", "--locale-provider=builtin"]
         run_server_program("initdb", "-U", superuser, "-A", "trust", "--no-sync", "-c", "timezone=UTC", *locale)

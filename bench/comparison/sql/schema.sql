@@ -1,5 +1,5 @@
 SET client_min_messages = warning;
-DROP TABLE IF EXISTS account, transfer, counter, job, finished_job, document;
+DROP TABLE IF EXISTS account, transfer, counter, job, finished_job, document, imported_scan;
 
 CREATE TABLE account AS SELECT id, 0::bigint AS balance FROM generate_series(1, 200000) AS id;
 ALTER TABLE account ADD PRIMARY KEY (id);
@@ -16,5 +16,7 @@ SELECT id, jsonb_object_agg('key' || key, md5(random()::text)) || '{"revision": 
 FROM generate_series(1, 5000) AS id, generate_series(1, 200) AS key
 GROUP BY id;
 ALTER TABLE document ADD PRIMARY KEY (id);
+
+CREATE TABLE imported_scan (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, parcel_id int, label text);
 
 VACUUM (ANALYZE) account, counter, job, document;

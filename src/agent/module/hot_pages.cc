@@ -55,7 +55,7 @@ constexpr uint32_t kAgedUsageCount = 3;
 constexpr size_t kBatchExtentCount = 16;
 /// Starting a worker costs as much as loading several hundred pages.
 constexpr size_t kMinExtentsPerWorker = 64;
-/// All workers load the reused pages, for at most this long. One worker then continues at the background
+/// All workers load pages for at most this long. One worker then continues at the background
 /// rate.
 constexpr int kFullSpeedDurationMs = 1500;
 
@@ -96,6 +96,7 @@ void age_usage_count(BufferDesc* buffer, uint32_t state) {
 std::span<Extent> list_hot_pages() {
   auto* pages = static_cast<Extent*>(palloc_extended(NBuffers * sizeof(Extent), MCXT_ALLOC_HUGE));
   size_t page_count = 0;
+  size_t used_page_count = 0;
   const std::span<uint32_t> previous_hashes = get_previous_tag_hashes();
   for (int index = 0; index < NBuffers; ++index) {
     BufferDesc* buffer = GetBufferDescriptor(index);
@@ -106,27 +107,30 @@ std::span<Extent> list_hot_pages() {
     const uint32_t hash = BufTableHashCode(&tag);
     const uint32_t previous_hash = std::exchange(previous_hashes[index], hash);
     if (BUF_STATE_GET_USAGECOUNT(state) < kMinUsageCount) continue;
+    ++used_page_count;
+    // Insertions give the pages of an append-only table a high count too, so only reuse makes a page hot.
     // Running backends cache the catalogs, but the next primary's new ones read them again.
     const bool is_reused = tag.relNumber < FirstNormalObjectId ||
                            (previous_hash == hash && BUF_STATE_GET_USAGECOUNT(state) > kAgedUsageCount);
     age_usage_count(buffer, state);
+    if (!is_reused) continue;
     const uint32_t offset = tag.blockNum % kExtentBlockCount;
     pages[page_count++] = {tag.spcOid,
                            tag.dbOid,
                            tag.relNumber,
                            static_cast<uint16_t>(tag.forkNum),
-                           !is_reused,
+                           /*tier=*/0,
                            tag.blockNum - offset,
                            0,
                            uint64_t{1} << offset};
   }
-  return {pages, page_count};
+  return {pages, used_page_count < kMinPageCount ? 0 : page_count};
 }
 
-/// Merges in place. Within a tier, the forks with the fewest pages come first.
+/// Merges in place. The forks with the fewest pages come first.
 std::span<Extent> merge_extents(std::span<Extent> pages) {
   const auto get_key = [](const Extent& extent) {
-    return std::tuple(extent.tier, extent.fork_page_count, extent.get_fork_key(), extent.first_block);
+    return std::tuple(extent.fork_page_count, extent.get_fork_key(), extent.first_block);
   };
   std::ranges::sort(pages, {}, get_key);
   size_t extent_count = 0;
@@ -236,8 +240,7 @@ void start_workers(dsm_handle segment_handle, int worker_count) {
 /// export_hot_pages() returns bytea; empty if there are too few.
 Datum export_hot_pages(PG_FUNCTION_ARGS) {
   (void)fcinfo;
-  const std::span<Extent> pages = list_hot_pages();
-  const std::span<Extent> extents = merge_extents(pages.size() < kMinPageCount ? pages.first(0) : pages);
+  const std::span<Extent> extents = merge_extents(list_hot_pages());
   const size_t size_bytes = extents.empty() ? 0 : sizeof(kHotPageListVersion) + extents.size_bytes();
   auto* output = static_cast<bytea*>(palloc(VARHDRSZ + sizeof(kHotPageListVersion) + extents.size_bytes()));
   std::memcpy(VARDATA(output), &kHotPageListVersion, sizeof(kHotPageListVersion));
@@ -281,17 +284,16 @@ void run_prewarm_worker(Datum segment_handle) {
   // Prewarming never evicts a page.
   while (have_free_buffer()) {
     const size_t index = pg_atomic_fetch_add_u64(&state->next_index, kBatchExtentCount);
-    if (index >= extents.size()) break;
+    if (index >= extents.size() || extents[index].tier > 0) break;
     const TimestampTz batch_time = GetCurrentTimestamp();
     const std::span<Extent> batch =
         extents.subspan(index, std::min(kBatchExtentCount, extents.size() - index));
+    // Loading clears the block masks, so the wait comes first.
+    if (is_throttled) wait_for_background_rate(batch);
     load_batch(batch);
-    const bool has_reused_pages = extents.front().tier == 0;
-    if ((has_reused_pages && extents[index].tier > 0) ||
-        TimestampDifferenceExceeds(state->start_time, batch_time, kFullSpeedDurationMs)) {
+    if (TimestampDifferenceExceeds(state->start_time, batch_time, kFullSpeedDurationMs)) {
       is_throttled = is_throttled || pg_atomic_test_set_flag(&state->has_throttled_worker);
       if (!is_throttled) break;
-      wait_for_background_rate(batch);
     }
     CHECK_FOR_INTERRUPTS();
   }

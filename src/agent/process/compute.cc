@@ -121,6 +121,7 @@ Task<Status> Compute::install_archive(std::string archive, proto::AttachRequest 
   if (!is_replica()) {
     *spec_.mutable_keepers() = attach.configuration();
     *spec_.mutable_attach() = std::move(attach);
+    spec_.set_zone(context_.node.record.node().zone());
   }
   co_return OkStatus();
 }
@@ -238,6 +239,7 @@ SqlConnection Compute::make_connection(std::string database) const {
 
 proto::ComputeInfo Compute::get_info() const {
   proto::ComputeInfo info;
+  info.mutable_system_pids()->Assign(system_pids_.begin(), system_pids_.end());
   info.set_timeline(spec_.timeline());
   info.set_is_replica(is_replica());
   info.set_term(spec_.attach().writer().term());

@@ -14,6 +14,7 @@ std::string format_size(uint64_t size_bytes) { return fmt::format("{}kB", size_b
 proto::TenantRecord select_settings(const proto::TenantRecord& tenant,
                                     const FallbackSettings& fallback_settings) {
   proto::TenantRecord selected;
+  selected.set_name(tenant.name());
   selected.set_memory_limit_bytes(tenant.memory_limit_bytes());
   selected.set_default_buffers_bytes(tenant.default_buffers_bytes());
   if (fallback_settings) {

@@ -22,6 +22,18 @@ constexpr const char* kCreateSchema = R"(
   CREATE FUNCTION baton_agent.export_hot_pages() RETURNS bytea LANGUAGE c AS 'baton_saved_state';
   CREATE FUNCTION baton_agent.import_hot_pages(bytea, int) RETURNS void STRICT LANGUAGE c AS 'baton_saved_state')";
 
+/// pg_dump omits the members of an extension. Version 0.1.0 created the schema without this.
+constexpr const char* kJoinExtension = R"(
+  ALTER EXTENSION baton ADD SCHEMA baton_agent;
+  ALTER EXTENSION baton ADD TABLE baton_agent.saved_state;
+  ALTER EXTENSION baton ADD FUNCTION baton_agent.export_counters;
+  ALTER EXTENSION baton ADD FUNCTION baton_agent.import_counters;
+  ALTER EXTENSION baton ADD FUNCTION baton_agent.export_hot_pages;
+  ALTER EXTENSION baton ADD FUNCTION baton_agent.import_hot_pages)";
+constexpr const char* kFindExtensionToJoin = R"(
+  SELECT FROM pg_extension WHERE extname = 'baton' AND NOT EXISTS (SELECT FROM pg_depend
+    WHERE classid = 'pg_namespace'::regclass AND objid = 'baton_agent'::regnamespace))";
+
 constexpr const char* kExportCounters = R"(
   baton_agent.export_counters(oid, reltoastrelid) FROM pg_class WHERE oid = 'baton_agent.saved_state'::regclass)";
 
@@ -61,6 +73,8 @@ Task<Status> SavedState::restore_state() {
   is_restored_ = true;
   counters_due_time_ = get_due_time(kCountersInterval, 0);
   if (prewarm_worker_count_ > 0) pages_due_time_ = get_due_time(kFirstPagesInterval, 0);
+  CO_ASSIGN_OR_RETURN(const auto extensions, co_await connection_->execute(kFindExtensionToJoin));
+  if (!extensions.empty()) CO_RETURN_IF_ERROR((co_await connection_->execute(kJoinExtension)).status());
   co_return co_await read_hot_pages();
 }
 

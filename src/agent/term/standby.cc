@@ -26,9 +26,9 @@ std::shared_ptr<Compute> Standby::take_spare() {
   return spare_.take();
 }
 
-void Standby::return_spare(std::shared_ptr<Compute> compute) {
+void Standby::adopt_spare(catalog::TenantPtr tenant, std::shared_ptr<Compute> compute) {
   spare_.adopt(std::move(compute));
-  renew(tenant_, "").IgnoreError();
+  renew(std::move(tenant), "").IgnoreError();
 }
 
 Task<> Standby::watch_primary(std::shared_ptr<Standby> self) {

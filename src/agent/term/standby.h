@@ -18,8 +18,8 @@ class Standby : public std::enable_shared_from_this<Standby> {
   Status renew(catalog::TenantPtr tenant, const std::string& warm_cache_plan);
   /// Ends the standby. Returns null if there is no spare.
   std::shared_ptr<Compute> take_spare();
-  /// Continues with a spare that an abandoned swap did not use.
-  void return_spare(std::shared_ptr<Compute> compute);
+  /// Continues with a spare that an abandoned swap or a replaced primary did not use.
+  void adopt_spare(catalog::TenantPtr tenant, std::shared_ptr<Compute> compute);
 
  private:
   static Task<> watch_primary(std::shared_ptr<Standby> self);

@@ -1,5 +1,7 @@
 #include "agent/term/suspension.h"
 
+#include "agent/term/scheduled_jobs.h"
+
 namespace baton::agent {
 namespace {
 
@@ -34,6 +36,8 @@ Task<StatusOr<std::optional<IdleMonitor::FinalState>>> IdleMonitor::try_stop_com
   if (absl::IsFailedPrecondition(stop_lsn.status())) co_return std::nullopt;
   if (!stop_lsn.ok()) idle_start_.reset();
   CO_RETURN_IF_ERROR(stop_lsn.status());
+  // A session may have scheduled a job just before the stop.
+  if ((co_await has_scheduled_jobs(compute_, connection_)).value_or(true)) co_return std::nullopt;
   FinalState state{*stop_lsn, (co_await read_login_verifiers(connection_)).value_or(std::nullopt)};
   // Another position means that the compute resumed meanwhile.
   if (co_await wait_for_clean_stop() != stop_lsn) co_return std::nullopt;
@@ -57,6 +61,8 @@ Task<StatusOr<bool>> IdleMonitor::is_idle_timeout_reached() {
       !idle_start_)
     idle_start_ = Clock::now();
   if (status.session_count() > 0) idle_start_.reset();
+  if (is_expired() && (co_await has_scheduled_jobs(compute_, connection_)).value_or(true))
+    idle_start_.reset();
   co_return is_expired();
 }
 

@@ -1,20 +1,14 @@
 #include "agent/term/term_driver.h"
 
-#include "rpc/reconnection.h"
+#include "log_client/proposer_frames.h"
 
 namespace baton::agent {
 namespace {
 
 /// The state machines retransmit sooner; a late reply is still useful to them.
 constexpr Duration kVoteTimeout = 3s;
-constexpr Duration kAttachTimeout = 10s;
 /// Lets the last request reach the keepers that the quorum did not wait for.
 constexpr Duration kCloseDelay = 100ms;
-
-Task<> close_connection_later(rpc::ConnectionPtr connection) {
-  co_await sleep_for(kCloseDelay);
-  connection->close(absl::CancelledError("the agent has finished replicating"));
-}
 
 }  // namespace
 
@@ -23,30 +17,7 @@ TermDriver::TermDriver(node::Node& node, consensus::TermSequence sequence, Phase
       sequence_(std::move(sequence)),
       handle_phase_change_(std::move(handle_phase_change)),
       phase_changed_(node.executor),
-      timer_(node.executor),
-      router_(std::make_shared<rpc::Router>()) {}
-
-void TermDriver::start() {
-  const auto make_handler = [weak_self = weak_from_this()](auto handle_message) {
-    return
-        [weak_self, handle_message](const rpc::Responder& responder, const auto& message, std::string_view) {
-          const auto self = weak_self.lock();
-          if (const auto index = self ? self->find_link(responder.get_connection()) : std::nullopt) {
-            handle_message(self->sequence_.get_proposer(), *index, message);
-            self->poll_sequence();
-          }
-        };
-  };
-  router_->add_handler<proto::LogState>(
-      make_handler([](consensus::Proposer& proposer, size_t index, const proto::LogState& state) {
-        proposer.handle_state_notification(index, state);
-      }));
-  router_->add_handler<proto::AppendAck>(
-      make_handler([](consensus::Proposer& proposer, size_t index, const proto::AppendAck& ack) {
-        proposer.handle_ack(index, ack, Clock::now());
-      }));
-  poll_sequence();
-}
+      timer_(node.executor) {}
 
 Task<Status> TermDriver::wait_for_phase(Phase phase) {
   co_await phase_changed_.wait_until([&] { return sequence_.get_phase() >= phase; });
@@ -83,7 +54,7 @@ void TermDriver::poll_sequence() {
     report_phase();
     send_messages(now);
   } while (sequence_.advance(now));
-  if (!sequence_.is_replicating()) close_links();
+  if (!sequence_.is_replicating()) close_connections();
   timer_.expires_at(sequence_.get_next_deadline());
   timer_.async_wait([weak_self = weak_from_this()](const boost::system::error_code& error) {
     if (const auto self = weak_self.lock(); self && !error) self->poll_sequence();
@@ -102,49 +73,35 @@ void TermDriver::send_messages(TimePoint now) {
       spawn(node_.executor, request_vote(shared_from_this(), std::move(request)));
     }
   } else if (sequence_.is_replicating()) {
-    while (links_.size() < sequence_.get_proposer().get_keeper_count())
-      links_.push_back(std::make_shared<Link>());
-    for (size_t index = 0; index < links_.size(); ++index) send_to_keeper(index, now);
+    if (!channels_) {
+      channels_ = rpc::AsyncChannelSet::start(node_.executor, this, node_.client->get_credential(),
+                                              log_client::kProposerReceiveTimeout);
+    }
+    for (size_t index = 0; index < sequence_.get_proposer().get_keeper_count(); ++index)
+      send_to_keeper(index, now);
   }
 }
 
 void TermDriver::send_to_keeper(size_t index, TimePoint now) {
   consensus::Proposer& proposer = sequence_.get_proposer();
-  Link& link = *links_[index];
   if (!proposer.is_in_configuration(index)) return;
-  if (!link.connection) {
-    if (!std::exchange(link.is_in_use, true)) {
-      auto find_address = [link = links_[index], address = proposer.get_keeper(index).address()] {
-        return link->is_in_use ? std::optional(address) : std::nullopt;
-      };
-      spawn(node_.executor,
-            rpc::maintain_connection(std::move(find_address), node_.client->get_credential(), router_,
-                                     std::bind_front(use_link, shared_from_this(), index, links_[index])));
-    }
-    return;
-  }
+  channels_->set_node(index, &proposer.get_keeper(index));
+  rpc::Channel* channel = channels_->find_channel(index);
+  if (channel == nullptr) return;
   if (const proto::AttachRequest* request = proposer.take_attach_request(index, now)) {
-    spawn(node_.executor, request_attach(shared_from_this(), link.connection, *request));
+    channel->queue_request(log_client::kAttachRequestId, *request);
   }
   while (const auto append = proposer.take_append(index, now)) {
     std::string_view wal;
     if (append->end_lsn > append->start_lsn) {
       wal = std::string_view(term_start_wal_).substr(append->start_lsn - sequence_.get_term_start_lsn());
     }
-    link.connection->send(*append->message, {wal});
+    channel->queue_notification(*append->message, {wal});
   }
 }
 
-void TermDriver::close_links() {
-  for (const LinkPtr& link : std::exchange(links_, {})) {
-    link->is_in_use = false;
-    if (link->connection) spawn(node_.executor, close_connection_later(std::move(link->connection)));
-  }
-}
-
-std::optional<size_t> TermDriver::find_link(const rpc::ConnectionPtr& connection) const {
-  const auto link = std::ranges::find(links_, connection, &Link::connection);
-  return link == links_.end() ? std::nullopt : std::optional<size_t>(link - links_.begin());
+void TermDriver::close_connections() {
+  if (channels_) std::exchange(channels_, nullptr)->stop(kCloseDelay);
 }
 
 Task<> TermDriver::request_vote(std::shared_ptr<TermDriver> self, consensus::Election::Request request) {
@@ -158,29 +115,16 @@ Task<> TermDriver::request_vote(std::shared_ptr<TermDriver> self, consensus::Ele
   self->poll_sequence();
 }
 
-Task<> TermDriver::use_link(std::shared_ptr<TermDriver> self, size_t index, LinkPtr link,
-                            rpc::ConnectionPtr connection) {
-  link->connection = connection;
-  self->sequence_.get_proposer().handle_connect(index);
-  self->poll_sequence();
-  const auto closed = std::make_shared<AsyncCondition>(self->node_.executor);
-  connection->add_close_handler([closed](const Status&) { closed->notify_all(); });
-  co_await closed->wait_until([&] { return !connection->is_open(); });
-  link->connection.reset();
-  if (link->is_in_use) self->sequence_.get_proposer().handle_disconnect(index);
+void TermDriver::handle_connect(size_t index) {
+  sequence_.get_proposer().handle_connect(index);
+  // The phase handler can release the last other reference to this driver.
+  shared_from_this()->poll_sequence();
 }
 
-Task<> TermDriver::request_attach(std::shared_ptr<TermDriver> self, rpc::ConnectionPtr connection,
-                                  proto::AttachRequest request) {
-  const auto state = co_await connection->call<proto::LogState>(std::move(request), kAttachTimeout);
-  const std::optional<size_t> index = self->find_link(connection);
-  if (!index) co_return;
-  if (state.ok()) {
-    self->sequence_.get_proposer().handle_attach_reply(*index, *state, Clock::now());
-  } else {
-    self->sequence_.get_proposer().handle_attach_error(*index, Clock::now());
-  }
-  self->poll_sequence();
+Status TermDriver::handle_frame(size_t index, const rpc::Frame& frame, TimePoint now) {
+  RETURN_IF_ERROR(log_client::dispatch_keeper_frame(sequence_.get_proposer(), index, frame, now));
+  shared_from_this()->poll_sequence();
+  return OkStatus();
 }
 
 }  // namespace baton::agent

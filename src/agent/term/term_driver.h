@@ -7,19 +7,21 @@
 
 #include "consensus/term_sequence.h"
 #include "node/node.h"
+#include "rpc/async_channel_set.h"
 
 namespace baton::agent {
 
 /// Connects a TermSequence to the keepers and the clock.
-class TermDriver : public std::enable_shared_from_this<TermDriver> {
+class TermDriver final : public std::enable_shared_from_this<TermDriver>, private rpc::ChannelSet::Listener {
  public:
   using Phase = consensus::TermSequence::Phase;
   /// Runs after each change, with the phase that has ended.
   using PhaseHandler = std::function<void(Phase previous_phase)>;
 
   TermDriver(node::Node& node, consensus::TermSequence sequence, PhaseHandler handle_phase_change);
+  ~TermDriver() { close_connections(); }
 
-  void start();
+  void start() { poll_sequence(); }
   /// Returns OK once `phase` has been reached, or the cause of the term's abandonment.
   Task<Status> wait_for_phase(Phase phase);
 
@@ -33,24 +35,18 @@ class TermDriver : public std::enable_shared_from_this<TermDriver> {
   [[nodiscard]] const consensus::TermSequence& get_sequence() const { return sequence_; }
 
  private:
-  struct Link {
-    rpc::ConnectionPtr connection;
-    bool is_in_use = false;
-  };
-  using LinkPtr = std::shared_ptr<Link>;
-
   void poll_sequence();
   void report_phase();
   void send_messages(TimePoint now);
   void send_to_keeper(size_t index, TimePoint now);
-  void close_links();
-  [[nodiscard]] std::optional<size_t> find_link(const rpc::ConnectionPtr& connection) const;
+  void close_connections();
+
+  void handle_connect(size_t index) override;
+  void handle_disconnect(size_t index) override { sequence_.get_proposer().handle_disconnect(index); }
+  Status handle_frame(size_t index, const rpc::Frame& frame, TimePoint now) override;
+  void report_reachability(const proto::NodeAddress& /*keeper*/, const Status& /*status*/) override {}
 
   static Task<> request_vote(std::shared_ptr<TermDriver> self, consensus::Election::Request request);
-  static Task<> use_link(std::shared_ptr<TermDriver> self, size_t index, LinkPtr link,
-                         rpc::ConnectionPtr connection);
-  static Task<> request_attach(std::shared_ptr<TermDriver> self, rpc::ConnectionPtr connection,
-                               proto::AttachRequest request);
 
   node::Node& node_;
   consensus::TermSequence sequence_;
@@ -58,9 +54,8 @@ class TermDriver : public std::enable_shared_from_this<TermDriver> {
   Phase reported_phase_ = Phase::kElecting;
   AsyncCondition phase_changed_;
   asio::steady_timer timer_;
-  std::shared_ptr<rpc::Router> router_;
-  /// By the proposer's keeper index.
-  std::vector<LinkPtr> links_;
+  /// By the proposer's keeper index. Null unless the sequence is replicating.
+  std::shared_ptr<rpc::AsyncChannelSet> channels_;
   std::string term_start_wal_;
 };
 

@@ -5,12 +5,14 @@
 #include <string>
 
 #include "common/bytes.h"
+#include "compute/gateway/cpu_binding.h"
 #include "compute/log/reply_dependency.h"
 #include "wal/request_record.h"
 
 #include "compute/postgres_api.h"
 
 extern "C" {
+#include "access/xact.h"
 #include "libpq/libpq.h"
 #include "libpq/protocol.h"
 #include "tcop/tcopprot.h"
@@ -43,7 +45,9 @@ void wait_until(absl::FunctionRef<bool()> is_ready, uint32_t wait_event, void (*
       wait_for_wakeup();
       pgstat_report_wait_end();
     }
-    own_backend->is_sleeping.store(false, std::memory_order_relaxed);
+    if (own_backend->is_sleeping.exchange(false)) continue;
+    const int waking_count = --shared_state.gateway->waking_count;
+    update_cpu_binding(own_backend - shared_state.backends.data(), IsTransactionBlock() ? waking_count : 0);
   }
 }
 
@@ -111,7 +115,7 @@ void (*ready_for_query_handler)() = nullptr;
 int put_message(char type, const char* data, size_t size_bytes) {
   if (is_writing) return 0;
   std::string_view body(data, size_bytes);
-  if (claimed_session == nullptr) {
+  if (claimed_session == nullptr || claimed_session->task == SessionTask::kReadLogin) {
     if (type == PqMsg_ErrorResponse) report_backend_error(body);
     return 0;
   }

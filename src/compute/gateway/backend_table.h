@@ -37,6 +37,8 @@ class BackendTable {
   static void interrupt_backend(uint32_t backend_index);
   /// Returns whether the backend waits for a lock, a page, a timer or its client.
   static bool is_backend_blocked(uint32_t backend_index);
+  /// Becomes false when the heavyweight lock is granted, even if the backend has not run since.
+  static bool is_waiting_for_lock(uint32_t backend_index);
 
   void read_events(uint32_t backend_index, EventHandler handle_event);
 
@@ -44,7 +46,7 @@ class BackendTable {
   struct Backend {
     FileDescriptor connection;
     /// The beginning of an event that has not been written completely.
-    std::string events;
+    std::string partial_event;
     std::string error_response;
   };
 

@@ -1,7 +1,10 @@
 #include "compute/gateway/gateway.h"
 
+#include <thread>
+
 #include "compute/client_admission.h"
 #include "compute/gateway/mailbox.h"
+#include "compute/log/quorum_flush.h"
 #include "compute/log/reply_dependency.h"
 #include "compute/spec.h"
 
@@ -19,8 +22,12 @@ using link::MessageType;
 constexpr Duration kHelloTimeout = 10s;
 /// For the rare waits that nothing wakes the gateway from: a drain, and the retirement of a link.
 constexpr Duration kRecheckInterval = 500us;
+/// Limits each of the two waits that keep a listener from missing a notification.
+constexpr Duration kNotificationTimeout = 750ms;
 /// Proxies learn of commits from the keepers. The gateway's own report is a fallback.
 constexpr Duration kFlushReportDelay = 5ms;
+/// The short delay costs a lightly loaded tenant a wake-up and a packet per commit.
+constexpr Duration kCrowdedFlushReportDelay = 250ms;
 
 }  // namespace
 
@@ -31,6 +38,13 @@ Gateway::Gateway(Scheduler::Limits limits) : sessions_(poller_, limits) {
 }
 
 std::span<const epoll_event> Gateway::wait_for_events() {
+  // The mode stays kRunning, so backends make no system call to publish their replies.
+  const TimePoint polling_end_time = sessions_.get_scheduler().get_polling_end_time();
+  for (TimePoint now = now_; now < polling_end_time; now = Clock::now()) {
+    const std::span<const epoll_event> events = poller_.wait_for_events(Duration::zero());
+    if (!events.empty() || sessions_.has_backend_events() || now >= wake_time_) return events;
+    std::this_thread::yield();
+  }
   std::atomic<GatewayMode>& mode = shared_state.gateway->mode;
   const bool is_polling = sessions_.get_scheduler().is_saturated();
   mode = is_polling ? GatewayMode::kPolling : GatewayMode::kSleeping;
@@ -177,6 +191,7 @@ void Gateway::finish_retirement(Link& link) {
     if (std::ranges::any_of(link_ids, [&](uint64_t link_id) { return sessions_.has_sessions(link_id); }))
       return;
     link.retired_end_lsn = link_ids.empty() ? Lsn() : get_latest_commit_lsn();
+    request_flush_ack(*link.retired_end_lsn);
   }
   proto::link::HelloReply reply;
   reply.set_retired_end_lsn(get_quorum_flush_lsn().value);
@@ -188,6 +203,7 @@ void Gateway::finish_retirement(Link& link) {
 void Gateway::flush_links() {
   const Lsn flush_lsn = get_quorum_flush_lsn();
   const Lsn commit_lsn = get_latest_commit_lsn();
+  const Duration report_delay = are_keepers_crowded() ? kCrowdedFlushReportDelay : kFlushReportDelay;
   for (auto& [descriptor, link] : links_) {
     link::Connection& connection = link.connection;
     if (link.phase == LinkPhase::kRetiringLinks) {
@@ -202,11 +218,11 @@ void Gateway::flush_links() {
     const bool has_messages = !connection.get_batch().empty();
     if (has_messages) link.dependency_bound_lsn = commit_lsn;
     if (link.error.ok() && (has_messages || connection.has_pending_output() ||
-                            (is_report_owed() && now_ >= link.send_time + kFlushReportDelay))) {
+                            (is_report_owed() && now_ >= link.send_time + report_delay))) {
       link.send_time = now_;
       fail_link(link, connection.flush(flush_lsn));
     }
-    if (is_report_owed()) wake_by(link.send_time + kFlushReportDelay);
+    if (is_report_owed()) wake_by(link.send_time + report_delay);
     if (!link.error.ok()) wake_by(now_);
     if (link.is_awaiting_writable != connection.has_pending_output()) {
       link.is_awaiting_writable = connection.has_pending_output();
@@ -223,9 +239,8 @@ void Gateway::flush_links() {
 
 void Gateway::advance_drain() {
   if (handover_phase_ == HandoverPhase::kNone) {
-    const SessionTable::Activity activity = sessions_.get_activity();
-    const Drain::Action action =
-        drain_->choose_action(now_, activity.oldest_transaction_start_time, activity.has_immovable_session);
+    const Drain::Activity activity = sessions_.sample_activity();
+    const Drain::Action action = drain_->choose_action(now_, activity);
     sessions_.set_paused(action == Drain::Action::kPause || action == Drain::Action::kHandOver);
     if (action == Drain::Action::kAbandon) {
       return finish_drain(activity.has_immovable_session
@@ -233,12 +248,27 @@ void Gateway::advance_drain() {
                               : "a long transaction is open");
     }
     if (action != Drain::Action::kHandOver) return;
+    handover_phase_ = HandoverPhase::kInterrupting;
+    handover_phase_deadline_ = now_ + kNotificationTimeout;
+    interrupt_sessions(SessionTable::Selection::kInTransaction);
+  }
+  const auto is_notification_possible = [this] {
+    const Drain::Activity activity = sessions_.sample_activity();
+    return activity.has_listener && activity.has_open_transaction();
+  };
+  if (handover_phase_ == HandoverPhase::kInterrupting) {
+    // An interrupted transaction can commit a notification until its backend has exited. No listener may
+    // continue without it.
+    if (is_notification_possible()) {
+      if (now_ < handover_phase_deadline_) return;
+      interrupt_sessions(SessionTable::Selection::kListening);
+    }
     handover_phase_ = HandoverPhase::kFlushingNotifications;
-    notification_deadline_ = now_ + Drain::kLongTransactionTime;
+    handover_phase_deadline_ = now_ + kNotificationTimeout;
     sessions_.flush_notifications();
   }
   if (handover_phase_ == HandoverPhase::kFlushingNotifications) {
-    if (sessions_.get_activity().oldest_transaction_start_time && now_ < notification_deadline_) return;
+    if (is_notification_possible() && now_ < handover_phase_deadline_) return;
     abandon_all_sessions();
   }
   if (get_quorum_flush_lsn() < handover_lsn_) return;
@@ -246,19 +276,28 @@ void Gateway::advance_drain() {
   finish_drain("");
 }
 
+void Gateway::interrupt_sessions(SessionTable::Selection selection) {
+  for (auto& [descriptor, link] : links_) {
+    if (link.phase != LinkPhase::kOpen || link.hello.is_agent()) continue;
+    const std::vector<uint64_t> keys = sessions_.abandon_sessions(link.hello.link_id(), selection);
+    if (!link.handover) link.handover.emplace();
+    link.handover->mutable_interrupted_session_keys()->Add(keys.begin(), keys.end());
+  }
+}
+
 void Gateway::abandon_all_sessions() {
+  interrupt_sessions(SessionTable::Selection::kAll);
   for (auto& [descriptor, link] : links_) {
     if (link.hello.is_agent() || link.phase == LinkPhase::kAwaitingHello || link.phase == LinkPhase::kRefused)
       continue;
     if (link.phase == LinkPhase::kRetiringLinks)
       fail_link(link, absl::UnavailableError("a handover has begun"));
-    const std::vector<uint64_t> keys = sessions_.abandon_sessions(link.hello.link_id());
-    link.handover.emplace().mutable_interrupted_session_keys()->Assign(keys.begin(), keys.end());
     link.phase = LinkPhase::kRefused;
     link.accept_time = now_;
   }
   handover_phase_ = HandoverPhase::kFlushingWal;
   handover_lsn_ = get_latest_commit_lsn();
+  request_flush_ack(handover_lsn_);
 }
 
 void Gateway::send_handover() {

@@ -38,7 +38,7 @@ class Gateway {
   };
 
   /// The steps of a drain that has found its moment.
-  enum class HandoverPhase : uint8_t { kNone, kFlushingNotifications, kFlushingWal, kDone };
+  enum class HandoverPhase : uint8_t { kNone, kInterrupting, kFlushingNotifications, kFlushingWal, kDone };
 
   std::span<const epoll_event> wait_for_events();
   void read_mailbox();
@@ -52,6 +52,8 @@ class Gateway {
   void flush_links();
 
   void advance_drain();
+  /// Ends sessions, and adds those that cannot be handed over to the Handover of their link.
+  void interrupt_sessions(SessionTable::Selection selection);
   void abandon_all_sessions();
   void send_handover();
   void finish_drain(const std::string& error);
@@ -69,7 +71,7 @@ class Gateway {
 
   std::optional<Drain> drain_;
   HandoverPhase handover_phase_ = HandoverPhase::kNone;
-  TimePoint notification_deadline_;
+  TimePoint handover_phase_deadline_;
   Lsn handover_lsn_;
 };
 

@@ -2,9 +2,12 @@
 
 #include <netdb.h>
 
+#include <thread>
 #include <vector>
 
 #include "compute/gateway/backend_io.h"
+#include "compute/gateway/cpu_binding.h"
+#include "compute/gateway/poll_budget.h"
 #include "compute/log/reply_dependency.h"
 #include "compute/log/request_log.h"
 #include "compute/replica/replay_progress.h"
@@ -31,11 +34,15 @@ using session::Pin;
 
 /// A session that pipelines its transactions returns to the end of the run queue after this many.
 constexpr int kMaxConsecutiveTransactionCount = 16;
+/// With this many queued sessions, as after a swap, backends would contend for the locks of the statistics.
+constexpr size_t kMinBacklogSessionCount = 8;
 
 /// The number of transactions that the claimed session has started.
 int transaction_count = 0;
 /// An error in an interrupt handler can unwind that wait, which must then continue.
 bool is_awaiting_command = false;
+PollBudget poll_budget;
+bool has_deferred_statistics = false;
 
 IndexQueue& get_run_queue() { return shared_state.pools[own_backend->pool_index].run_queue; }
 
@@ -55,6 +62,7 @@ void handle_session_signal(int /*signal_number*/) {
 }
 
 void start_request(uint64_t request_number) {
+  count_request_for_binding();
   begin_reply();
   begin_request({claimed_session->key, request_number, get_retained_reply, is_next_message_sync});
 }
@@ -153,8 +161,26 @@ void release_session(Pin pin) {
   if (pin == Pin::kNone) {
     session::detach_session();
     claimed_session = nullptr;
+    has_deferred_statistics = get_run_queue().get_size() >= kMinBacklogSessionCount;
+    if (!has_deferred_statistics) session::flush_statistics_within_budget();
   }
   queue_event(EventKind::kReleased, static_cast<uint32_t>(pin));
+}
+
+/// Waits for a session without sleeping, if the pool is polled. The gateway counts this time as running.
+std::optional<uint32_t> poll_run_queue() {
+  PoolSlot& pool = shared_state.pools[own_backend->pool_index];
+  std::optional<uint32_t> index;
+  if (!pool.is_polled) return index;
+  publish_events(Urgency::kImmediate);
+  const TimePoint deadline = poll_budget.start_polling(Clock::now());
+  // An interrupt of the idle backend must not affect its next session.
+  while (!InterruptPending && own_backend->command == Command::kNone &&
+         !(index = pool.run_queue.pop_index()) && Clock::now() < deadline) {
+    std::this_thread::yield();
+  }
+  poll_budget.stop_polling(Clock::now());
+  return index;
 }
 
 void claim_session() {
@@ -162,11 +188,14 @@ void claim_session() {
   std::optional<uint32_t> index;
   Urgency urgency = Urgency::kWithinPollInterval;
   while (own_backend->command == Command::kYield || !(index = get_run_queue().pop_index())) {
+    // The gateway reads the claim before it next acts on the session.
+    urgency = Urgency::kNone;
+    index = poll_run_queue();
+    if (index) break;
+    if (std::exchange(has_deferred_statistics, false)) session::flush_statistics_within_budget();
     queue_event(EventKind::kIdle);
     publish_events(get_run_queue().is_empty() ? Urgency::kImmediate : Urgency::kWithinPollInterval);
     wait_for_run_command();
-    // The gateway reads the claim before it next acts on the session.
-    urgency = Urgency::kNone;
   }
   claimed_session = &shared_state.sessions[*index];
   queue_event(EventKind::kClaimed, *index);

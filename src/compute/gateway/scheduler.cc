@@ -9,6 +9,17 @@ Name make_name(std::string_view text) {
   return name;
 }
 
+constexpr std::string_view kTooManyConnections = "53300";
+/// The others are a SIGTERM that removes unused backends from a database, unreachable page servers, and a
+/// conflict with a replica's replay.
+constexpr std::string_view kTemporaryStartErrors[] = {kTooManyConnections, "57P01", "58030", "40001",
+                                                      "40P01"};
+
+std::string_view find_sqlstate(std::string_view error_response) {
+  const size_t offset = error_response.find(std::string_view("\0C", 2), /*pos=*/5);
+  return offset == std::string_view::npos ? "" : error_response.substr(offset + 2, 5);
+}
+
 }  // namespace
 
 Scheduler::Scheduler(Host& host, SharedState state, Limits limits)
@@ -86,9 +97,12 @@ void Scheduler::handle_exit(uint32_t backend_index, std::string_view start_error
   backend_allocator_.free_index(backend_index);
   next_cleanup_time_ = std::min(next_cleanup_time_, now + kIdleTimeout);
   if (backend.state == BackendState::kExiting) --exiting_count_;
+  const std::string_view sqlstate = find_sqlstate(start_error);
+  if (sqlstate == kTooManyConnections) pool.limit_time = now;
+  const bool is_temporary = start_error.empty() || std::ranges::count(kTemporaryStartErrors, sqlstate) != 0;
   if (backend.state != BackendState::kStarting) {
     next_start_time_ = now;
-  } else if (start_error.empty() || std::ranges::any_of(pool.backend_indexes, [&](uint32_t index) {
+  } else if (is_temporary || std::ranges::any_of(pool.backend_indexes, [&](uint32_t index) {
                return backends_[index].state != BackendState::kStarting;
              })) {
     next_start_time_ = now + kStartRetryDelay;
@@ -138,27 +152,48 @@ void Scheduler::withdraw_sessions(Pool& pool) {
   pool.observed_pop_count = run_queue.get_pop_count();
 }
 
+void Scheduler::expire_sessions(Pool& pool, TimePoint now) {
+  const size_t queued_count = pool.queue.size();
+  remove_claimed_sessions(pool);
+  if (pool.queue.size() < queued_count) pool.claim_time = now;
+  const bool is_at_backend_limit = now - pool.limit_time < kObservationLifetime;
+  // The CPUs are overloaded. That makes dedicated backends slow too, but ends no session.
+  if (!is_at_backend_limit && now - pool.claim_time < kObservationLifetime) return;
+  const auto has_expired_session = [&] {
+    return !pool.queue.empty() && now - pool.queue.front().enqueue_time >= pool.queue.front().timeout;
+  };
+  if (has_expired_session()) withdraw_sessions(pool);
+  for (; has_expired_session(); pool.queue.pop_front())
+    host_.expire_session(pool.queue.front().index, is_at_backend_limit);
+}
+
+void Scheduler::extend_timeouts(Duration freeze_time) {
+  for (Pool* pool : active_pools_) {
+    pool->limit_time += freeze_time;
+    for (QueuedSession& session : pool->queue) {
+      if (session.enqueue_time <= dispatch_time_) session.enqueue_time += freeze_time;
+    }
+  }
+}
+
 TimePoint Scheduler::dispatch_sessions(TimePoint now) {
   TimePoint next_time = TimePoint::max();
   is_saturated_ = has_starved_pool_ = false;
+  if (dispatch_time_ && now - *dispatch_time_ >= kMinFreezeTime) extend_timeouts(now - *dispatch_time_);
+  dispatch_time_.reset();
   if (is_paused_) return next_time;
   // At the backend limit, the smallest pool gets the next free slot. Equal pools get it in round-robin order.
   std::ranges::sort(active_pools_, {}, [](const Pool* pool) {
     return std::pair(pool->backend_indexes.size(), pool->backend_start_time);
   });
   std::erase_if(active_pools_, [&](Pool* pool) {
-    remove_claimed_sessions(*pool);
-    const auto has_expired_session = [&] {
-      return !pool->queue.empty() && now - pool->queue.front().enqueue_time >= pool->queue.front().timeout;
-    };
-    if (has_expired_session()) withdraw_sessions(*pool);
-    for (; has_expired_session(); pool->queue.pop_front())
-      host_.reject_session(pool->queue.front().index, {});
+    expire_sessions(*pool, now);
     publish_sessions(*pool);
     pool->is_active = !pool->queue.empty();
     if (pool->is_active) next_time = std::min(next_time, adjust_backends(*pool, now));
     return !pool->is_active;
   });
+  if (!active_pools_.empty()) dispatch_time_ = now;
   if (now >= next_cleanup_time_) remove_unused_backends(now);
   return std::min(next_time, next_cleanup_time_);
 }
@@ -184,6 +219,22 @@ Scheduler::Load Scheduler::measure_load(Pool& pool, TimePoint now) {
   return load;
 }
 
+bool Scheduler::update_polling(Pool& pool, const Load& load, TimePoint now) {
+  if (const Duration elapsed = now - pool.window_start_time; elapsed >= kClaimRateWindow) {
+    const auto claim_count = static_cast<double>(pool.observed_pop_count - pool.window_pop_count);
+    pool.has_high_claim_rate = claim_count >= kMinPolledClaimRate * to_seconds(elapsed);
+    pool.window_start_time = now;
+    pool.window_pop_count = pool.observed_pop_count;
+  }
+  // Where most backends are blocked, the running ones do not return to the queue soon either.
+  const bool is_polled = limits_.core_count >= kMinPollingCoreCount && pool.has_high_claim_rate &&
+                         load.running_count >= load.blocked_count;
+  std::atomic<bool>& flag = state_.pools[pool.index].is_polled;
+  if (flag != is_polled) flag = is_polled;
+  if (is_polled) polling_end_time_ = now + kGatewayPollingTime;
+  return is_polled;
+}
+
 TimePoint Scheduler::adjust_backends(Pool& pool, TimePoint now) {
   Load load = measure_load(pool, now);
   const Duration wait_time = now - pool.queue.front().enqueue_time;
@@ -192,7 +243,12 @@ TimePoint Scheduler::adjust_backends(Pool& pool, TimePoint now) {
   };
   // Where many backends are blocked, a woken one will block too, for example after BEGIN. A target of
   // `core_count` would start at most that many transactions per wake-up latency.
-  const size_t wake_target_count = limits_.core_count + load.blocked_count;
+  size_t wake_target_count = limits_.core_count + load.blocked_count;
+  // Running backends usually empty a polled queue before a woken one gets a CPU.
+  if (update_polling(pool, load, now)) {
+    const bool is_overdue = load.running_count == 0 || wait_time >= kPolledWakeDelay;
+    wake_target_count = std::min(wake_target_count, is_overdue ? load.running_count + kPolledWakeCount : 0);
+  }
   for (; !pool.idle_backend_indexes.empty() && needs_backend(load.waking_count, wake_target_count);
        ++load.waking_count) {
     const uint32_t index = pool.idle_backend_indexes.back();
@@ -201,8 +257,9 @@ TimePoint Scheduler::adjust_backends(Pool& pool, TimePoint now) {
     host_.send_command(index, Command::kRun);
   }
   // A small pool grows at the first contention, so that a few sessions run in parallel.
-  if (wait_time >= kStartDelay || load.running_count + load.waking_count == 0 ||
-      (2 * pool.backend_indexes.size() < limits_.core_count && load.starting_count == 0)) {
+  const bool should_grow = wait_time >= kStartDelay || load.running_count + load.waking_count == 0 ||
+                           (2 * pool.backend_indexes.size() < limits_.core_count && load.starting_count == 0);
+  if (should_grow && pool.idle_backend_indexes.empty()) {
     while (needs_backend(load.waking_count + load.starting_count, limits_.core_count) &&
            start_backend(pool, now)) {
       ++load.starting_count;
@@ -215,8 +272,10 @@ TimePoint Scheduler::adjust_backends(Pool& pool, TimePoint now) {
 }
 
 bool Scheduler::start_backend(Pool& pool, TimePoint now) {
-  // Dedicated connections also count toward max_connections, so a failed start indicates the limit too.
-  if (backend_indexes_.size() == limits_.max_backend_count || now < next_start_time_) {
+  const bool is_at_backend_limit = backend_indexes_.size() == limits_.max_backend_count;
+  if (is_at_backend_limit) pool.limit_time = now;
+  // Dedicated connections also count toward max_connections, so a failed start can indicate the limit too.
+  if (is_at_backend_limit || now < next_start_time_) {
     free_backend_slot(pool, now);
     return false;
   }

@@ -33,8 +33,9 @@ class Scheduler {
     virtual void send_command(uint32_t backend_index, Command command) = 0;
     /// Returns whether the backend waits for a lock, a page, a timer or its client.
     virtual bool is_backend_blocked(uint32_t backend_index) = 0;
-    /// Ends a session that has left the queue. An empty `error_response` means that it timed out.
+    /// These end a session that has left the queue, because no backend can start or after its timeout.
     virtual void reject_session(uint32_t session_index, std::string_view error_response) = 0;
+    virtual void expire_session(uint32_t session_index, bool is_at_backend_limit) = 0;
   };
 
   struct Limits {
@@ -51,13 +52,27 @@ class Scheduler {
   /// After this wait, a pool without backends gets the slot of the next idle backend of any pool.
   static constexpr Duration kStarvationTimeout = 100ms;
   static constexpr Duration kIdleTimeout = 20s;
+  /// For this long, a claim shows that a queue advances, and a refused start that the backend limit applies.
+  static constexpr Duration kObservationLifetime = 1s;
+  /// A call of dispatch_sessions() that is this late shows that the compute was frozen. That time does not
+  /// count toward any timeout.
+  static constexpr Duration kMinFreezeTime = 500ms;
+  /// Backends poll a run queue from which they claim this many sessions per second, on a machine with at
+  /// least this many cores. On a smaller one, polling would take the core that another process needs.
+  static constexpr double kMinPolledClaimRate = 30'000;
+  static constexpr size_t kMinPollingCoreCount = 16;
+  static constexpr Duration kClaimRateWindow = 20ms;
+  /// After this wait in a polled run queue, this many sleeping backends at a time are woken.
+  static constexpr Duration kPolledWakeDelay = 300us;
+  static constexpr size_t kPolledWakeCount = 2;
+  static constexpr Duration kGatewayPollingTime = 500us;
 
   Scheduler(Host& host, SharedState state, Limits limits);
 
   /// Returns the index of the pool of `key`, which is valid until the matching release_pool().
   uint32_t acquire_pool(const PoolKey& key);
   void release_pool(uint32_t pool_index);
-  /// Queues a session until a backend claims it or Host::reject_session is called.
+  /// Queues a session until a backend claims it or the host is told to end it.
   void enqueue_session(uint32_t pool_index, uint32_t session_index, TimePoint now, Duration timeout);
   /// Keeps backends from claiming a queued session until dispatch_sessions(). Returns false if one has
   /// claimed it.
@@ -68,7 +83,7 @@ class Scheduler {
   /// Call it when a backend starts a request, or has started up.
   void handle_progress(uint32_t backend_index, TimePoint now);
   void handle_idle(uint32_t backend_index, TimePoint now);
-  /// `start_error` is the ErrorResponse of a start-up that must not be retried, or empty. It ends the queued
+  /// `start_error` is the ErrorResponse of a failed start-up, or empty. A permanent one ends the queued
   /// sessions unless another backend can serve them.
   void handle_exit(uint32_t backend_index, std::string_view start_error, TimePoint now);
 
@@ -79,6 +94,8 @@ class Scheduler {
   TimePoint dispatch_sessions(TimePoint now);
   /// Whether the last dispatch_sessions() left every running backend further sessions to claim.
   [[nodiscard]] bool is_saturated() const { return is_saturated_; }
+  /// Returns until when the gateway polls instead of sleeping, because a polled pool has been active.
+  [[nodiscard]] TimePoint get_polling_end_time() const { return polling_end_time_; }
   /// Whether a queued session is outside the shared run queue, and no backend has claimed it.
   [[nodiscard]] bool is_withdrawn(uint32_t session_index) const { return is_withdrawn_[session_index]; }
   [[nodiscard]] const std::vector<uint32_t>& get_backend_indexes() const { return backend_indexes_; }
@@ -111,6 +128,13 @@ class Scheduler {
     std::vector<uint32_t> idle_backend_indexes;
     /// When the pool last started a backend.
     TimePoint backend_start_time;
+    TimePoint claim_time;
+    /// When the backend limit last prevented a start.
+    TimePoint limit_time;
+    /// The start of the current kClaimRateWindow, and `observed_pop_count` then.
+    TimePoint window_start_time;
+    uint64_t window_pop_count = 0;
+    bool has_high_claim_rate = false;
     bool is_active = false;
   };
 
@@ -124,7 +148,11 @@ class Scheduler {
   void remove_claimed_sessions(Pool& pool);
   void publish_sessions(Pool& pool);
   void withdraw_sessions(Pool& pool);
+  void expire_sessions(Pool& pool, TimePoint now);
+  void extend_timeouts(Duration freeze_time);
   Load measure_load(Pool& pool, TimePoint now);
+  /// Sets PoolSlot::is_polled and returns it.
+  bool update_polling(Pool& pool, const Load& load, TimePoint now);
   /// Returns when the pool needs the next call.
   TimePoint adjust_backends(Pool& pool, TimePoint now);
   bool start_backend(Pool& pool, TimePoint now);
@@ -146,7 +174,10 @@ class Scheduler {
   IndexAllocator pool_allocator_;
   IndexAllocator backend_allocator_;
   TimePoint next_start_time_;
+  TimePoint polling_end_time_;
   TimePoint next_cleanup_time_ = TimePoint::max();
+  /// When dispatch_sessions() last left sessions in a queue.
+  std::optional<TimePoint> dispatch_time_;
   size_t exiting_count_ = 0;
   /// At the backend limit, this pool gives its next idle backend up for a smaller pool.
   std::optional<uint32_t> shrinking_pool_index_;

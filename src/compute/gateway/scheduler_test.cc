@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "compute/gateway/poll_budget.h"
+
 namespace baton::compute::gateway {
 namespace {
 
@@ -19,6 +21,9 @@ constexpr Duration kTimeout = 5s;
 /// Plays the gateway and the backends.
 class SchedulerTest : public testing::Test, public Scheduler::Host {
  protected:
+  explicit SchedulerTest(size_t core_count = kLimits.core_count)
+      : scheduler(*this, {&gateway, sessions, pools, backends}, {core_count, kLimits.max_backend_count}) {}
+
   bool start_backend(uint32_t backend_index) override {
     starting_backends.push_back(backend_index);
     return true;
@@ -29,6 +34,18 @@ class SchedulerTest : public testing::Test, public Scheduler::Host {
   }
   void reject_session(uint32_t session_index, std::string_view error_response) override {
     rejections[session_index] = error_response;
+  }
+  void expire_session(uint32_t session_index, bool is_at_backend_limit) override {
+    rejections[session_index] = is_at_backend_limit ? "limit" : "timeout";
+  }
+
+  static std::string make_error(std::string_view sqlstate) {
+    return std::string("E\0\0\0\0SFATAL\0C", 13).append(sqlstate);
+  }
+
+  /// Backends that this starts do not finish their start-up.
+  void dispatch_for(Duration duration) {
+    for (const TimePoint end_time = now + duration; now < end_time;) scheduler.dispatch_sessions(now += 20ms);
   }
 
   void enqueue_sessions(uint32_t pool_index, size_t session_count) {
@@ -63,7 +80,7 @@ class SchedulerTest : public testing::Test, public Scheduler::Host {
   std::vector<SessionSlot> sessions{kSessionCount};
   std::vector<PoolSlot> pools{8};
   std::vector<BackendSlot> backends{kLimits.max_backend_count};
-  Scheduler scheduler{*this, {&gateway, sessions, pools, backends}, kLimits};
+  Scheduler scheduler;
   uint32_t pool = scheduler.acquire_pool({"main", "app", 16384});
   TimePoint now = TimePoint() + 1h;
   uint32_t next_session_index = 0;
@@ -93,6 +110,69 @@ TEST_F(SchedulerTest, WakesMostRecentlyUsedBackendAtOnce) {
   enqueue_sessions(pool, 1);
   advance_time(0ms);
   EXPECT_THAT(commands, ElementsAre(Pair(0, Command::kRun)));
+}
+
+/// Backend 0 of a large machine serves a high rate, and the other backends sleep.
+class PolledPoolTest : public SchedulerTest {
+ protected:
+  explicit PolledPoolTest(size_t core_count = Scheduler::kMinPollingCoreCount) : SchedulerTest(core_count) {
+    enqueue_sessions(pool, kLimits.max_backend_count);
+    advance_time();
+    for (const TimePoint end_time = now + Scheduler::kClaimRateWindow; now <= end_time;) {
+      enqueue_sessions(pool, 1);
+      advance_time(25us);
+      claim_session(0);
+    }
+    for (uint32_t index = 1; index < kLimits.max_backend_count; ++index) claim_session(index);
+    enqueue_sessions(pool, 10);
+  }
+};
+
+TEST_F(PolledPoolTest, WakesFewBackendsAfterDelay) {
+  advance_time(Scheduler::kPolledWakeDelay / 2);
+  EXPECT_TRUE(pools[pool].is_polled);
+  EXPECT_EQ(scheduler.get_polling_end_time(), now + Scheduler::kGatewayPollingTime);
+  EXPECT_THAT(commands, IsEmpty());
+  advance_time(Scheduler::kPolledWakeDelay / 2);
+  EXPECT_THAT(commands, SizeIs(Scheduler::kPolledWakeCount));
+}
+
+TEST_F(PolledPoolTest, WakesAtOnceWithoutRunningBackend) {
+  scheduler.handle_idle(0, now);
+  advance_time(0us);
+  EXPECT_THAT(commands, SizeIs(Scheduler::kPolledWakeCount));
+}
+
+TEST_F(PolledPoolTest, StopsPollingWhenMostBackendsAreBlocked) {
+  blocked_backends = {0};
+  advance_time(0us);
+  EXPECT_FALSE(pools[pool].is_polled);
+  EXPECT_THAT(commands, SizeIs(kLimits.max_backend_count - 1));
+}
+
+TEST_F(PolledPoolTest, StopsPollingAtLowClaimRate) {
+  advance_time(Scheduler::kClaimRateWindow);
+  EXPECT_FALSE(pools[pool].is_polled);
+}
+
+class SmallMachineTest : public PolledPoolTest {
+ protected:
+  SmallMachineTest() : PolledPoolTest(Scheduler::kMinPollingCoreCount - 1) {}
+};
+
+TEST_F(SmallMachineTest, NeverPolls) {
+  advance_time(0us);
+  EXPECT_LT(scheduler.get_polling_end_time(), now);
+  EXPECT_FALSE(pools[pool].is_polled);
+}
+
+TEST(PollBudgetTest, LimitsPollingToTheTimeWorked) {
+  PollBudget budget;
+  const TimePoint start_time = TimePoint() + 1h;
+  const TimePoint deadline = budget.start_polling(start_time);
+  EXPECT_EQ(deadline, start_time + PollBudget::kMaxBalance);
+  budget.stop_polling(deadline + 5ms);
+  EXPECT_EQ(budget.start_polling(deadline + 5ms + 50us), deadline + 5ms + 100us);
 }
 
 TEST_F(SchedulerTest, ReplacesBlockedBackend) {
@@ -132,11 +212,47 @@ TEST_F(SchedulerTest, SurplusBackendsYieldWhenTheyRunAgain) {
 TEST_F(SchedulerTest, RejectsOnlyExpiredSessionsAtBackendLimit) {
   enqueue_sessions(pool, 7);
   grow_to_backend_limit();
-  advance_time(kTimeout / 2);
+  dispatch_for(kTimeout / 2);
   enqueue_sessions(pool, 1);
-  advance_time(kTimeout / 2);
-  EXPECT_THAT(rejections, ElementsAre(Pair(6, "")));
+  dispatch_for(kTimeout / 2);
+  EXPECT_THAT(rejections, ElementsAre(Pair(6, "limit")));
   EXPECT_EQ(claim_session(0), 7);
+}
+
+TEST_F(SchedulerTest, StartWithoutPageServerIsRetriedAndIsNoBackendLimit) {
+  enqueue_sessions(pool, 1);
+  dispatch_for(kTimeout / 2);
+  scheduler.handle_exit(0, make_error("58030"), now);
+  EXPECT_THAT(rejections, IsEmpty());
+  dispatch_for(kTimeout / 2);
+  EXPECT_THAT(rejections, ElementsAre(Pair(0, "timeout")));
+}
+
+TEST_F(SchedulerTest, DedicatedConnectionsCountTowardBackendLimit) {
+  enqueue_sessions(pool, 1);
+  dispatch_for(kTimeout - 100ms);
+  scheduler.handle_exit(0, make_error("53300"), now);
+  dispatch_for(100ms);
+  EXPECT_THAT(rejections, ElementsAre(Pair(0, "limit")));
+}
+
+TEST_F(SchedulerTest, FreezeOfComputeExpiresNoSession) {
+  enqueue_sessions(pool, 1);
+  dispatch_for(20ms);
+  now += 2 * kTimeout;
+  dispatch_for(kTimeout / 2);
+  EXPECT_THAT(rejections, IsEmpty());
+  EXPECT_EQ(claim_session(0), 0);
+}
+
+TEST_F(SchedulerTest, AdvancingQueueBelowBackendLimitExpiresNoSession) {
+  enqueue_sessions(pool, kSessionCount);
+  advance_time();
+  for (uint32_t index = kLimits.core_count; index < kSessionCount; ++index) {
+    ASSERT_EQ(claim_session(index % kLimits.core_count), index);
+    advance_time(9ms);
+  }
+  EXPECT_THAT(rejections, IsEmpty());
 }
 
 TEST_F(SchedulerTest, BusyPoolGivesBackendUpForStarvedPool) {

@@ -314,22 +314,36 @@ void SessionTable::destroy_session(Session& session) {
 
 void SessionTable::reject_session(uint32_t session_index, std::string_view error_response) {
   Session& session = *sessions_[session_index];
-  const std::string timeout_error = make_fatal_error(
-      "53300", fmt::format("sorry, too many clients already: no backend became free within {} ms, and "
-                           "max_connections is {}",
-                           to_milliseconds(session.backend_timeout), MaxConnections));
-  report_session_end(session, error_response.empty() ? timeout_error : error_response);
+  report_session_end(session, error_response);
   destroy_session(session);
 }
 
-std::vector<uint64_t> SessionTable::abandon_sessions(uint64_t link_id) {
+void SessionTable::expire_session(uint32_t session_index, bool is_at_backend_limit) {
+  const auto timeout_ms = to_milliseconds(sessions_[session_index]->backend_timeout);
+  const std::string message =
+      is_at_backend_limit
+          ? fmt::format(
+                "sorry, too many clients already: no backend became free within {} ms, and "
+                "max_connections is {}",
+                timeout_ms, MaxConnections)
+          : fmt::format(
+                "the compute could not start a backend within {} ms: it may lack a page server, or a "
+                "system catalog is locked",
+                timeout_ms);
+  reject_session(session_index, make_fatal_error(is_at_backend_limit ? "53300" : "57P03", message));
+}
+
+std::vector<uint64_t> SessionTable::abandon_sessions(uint64_t link_id, Selection selection) {
   std::vector<uint64_t> interrupted_keys;
   for (const std::unique_ptr<Session>& session : sessions_) {
     if (session == nullptr || session->origin.link_id != link_id) continue;
     // A queued session that has left the run queue is active, although its kClaimed has not been read.
     const bool is_active = session->phase == Phase::kActive ||
                            (session->phase == Phase::kQueued && !scheduler_.is_withdrawn(session->index));
-    if (is_active && !session->is_login) interrupted_keys.push_back(session->key);
+    if (!is_active && selection == Selection::kInTransaction) continue;
+    if (selection == Selection::kListening && session->pin != Pin::kMovableAtHandover) continue;
+    if ((is_active || selection == Selection::kListening) && !session->is_login)
+      interrupted_keys.push_back(session->key);
     shared_state.sessions[session->index].is_terminated = true;
     disconnect_session(*session);
     interrupt_backend(*session);
@@ -343,17 +357,22 @@ bool SessionTable::has_sessions(uint64_t link_id) const {
       sessions_, [&](const auto& session) { return session && session->origin.link_id == link_id; });
 }
 
-SessionTable::Activity SessionTable::get_activity() const {
-  Activity activity;
+Drain::Activity SessionTable::sample_activity() {
+  Drain::Activity activity;
   for (const std::unique_ptr<Session>& session : sessions_) {
     if (session == nullptr) continue;
-    activity.has_immovable_session |=
-        session->pin == Pin::kImmovable && session->origin.connection != nullptr;
-    std::optional<TimePoint>& oldest_time = activity.oldest_transaction_start_time;
-    if (session->phase == Phase::kActive) {
-      oldest_time = std::min(oldest_time.value_or(now_), session->transaction_start_time);
+    if (session->origin.connection != nullptr) {
+      activity.has_immovable_session |= session->pin == Pin::kImmovable;
+      activity.has_listener |= session->pin == Pin::kMovableAtHandover;
+    }
+    if (session->phase == Phase::kActive &&
+        BackendTable::is_waiting_for_lock(session->backend_index.value())) {
+      activity.has_lock_waiter = true;
+      session->transaction_start_time = now_;
+    } else if (session->phase == Phase::kActive) {
+      activity.add_running_transaction(now_ - session->transaction_start_time);
     } else if (session->phase == Phase::kQueued && !scheduler_.is_withdrawn(session->index)) {
-      oldest_time = oldest_time.value_or(now_);
+      activity.add_running_transaction(0ms);
     }
   }
   return activity;
@@ -445,10 +464,7 @@ void SessionTable::handle_backend_exit(uint32_t backend_index) {
     report_session_end(*session, session->is_login ? error : "");
     destroy_session(*session);
   }
-  // The connection limit, and a SIGTERM that removes unused backends from a database, are temporary.
-  const bool is_temporary =
-      error.find("\0C53300\0"sv) != std::string::npos || error.find("\0C57P01\0"sv) != std::string::npos;
-  scheduler_.handle_exit(backend_index, is_temporary ? "" : error, now_);
+  scheduler_.handle_exit(backend_index, error, now_);
 }
 
 }  // namespace baton::compute::gateway

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "compute/gateway/backend_table.h"
+#include "compute/gateway/drain.h"
 #include "compute/gateway/scheduler.h"
 #include "link/connection.h"
 
@@ -21,10 +22,7 @@ struct Origin {
 /// Owns the sessions, and moves their bytes between the links and the pooled backends.
 class SessionTable final : Scheduler::Host {
  public:
-  struct Activity {
-    std::optional<TimePoint> oldest_transaction_start_time;
-    bool has_immovable_session = false;
-  };
+  enum class Selection : uint8_t { kAll, kInTransaction, kListening };
 
   SessionTable(Poller& poller, Scheduler::Limits limits);
 
@@ -43,11 +41,12 @@ class SessionTable final : Scheduler::Host {
   void handle_backend_exit(uint32_t backend_index);
 
   /// Ends the sessions of a link without sending it anything more. Returns the keys of those that were
-  /// inside a transaction.
-  std::vector<uint64_t> abandon_sessions(uint64_t link_id);
+  /// inside a transaction, or of all with kListening.
+  std::vector<uint64_t> abandon_sessions(uint64_t link_id, Selection selection = Selection::kAll);
   /// Returns whether a backend may still execute a request that came from this link.
   [[nodiscard]] bool has_sessions(uint64_t link_id) const;
-  [[nodiscard]] Activity get_activity() const;
+  /// Restarts the run time of each transaction that waits for a lock.
+  Drain::Activity sample_activity();
   [[nodiscard]] proto::link::GatewayStatus get_status() const;
 
   /// While paused, no session starts a transaction.
@@ -73,6 +72,7 @@ class SessionTable final : Scheduler::Host {
     bool is_wakeup_pending = false;
     /// Set while it is active or pinned.
     std::optional<uint32_t> backend_index;
+    /// During a drain, a lock wait restarts it.
     TimePoint transaction_start_time;
     Duration backend_timeout{};
     /// Input that did not fit into the ring, from `backlog_offset` on.
@@ -90,6 +90,7 @@ class SessionTable final : Scheduler::Host {
     return BackendTable::is_backend_blocked(backend_index);
   }
   void reject_session(uint32_t session_index, std::string_view error_response) override;
+  void expire_session(uint32_t session_index, bool is_at_backend_limit) override;
 
   Status open_session(Origin origin, const link::Message& message);
   void move_session(Session& session, Origin origin);

@@ -74,6 +74,7 @@ void wake_queued_backends() {
     if (!index) return;
     BackendSlot& backend = shared_state.backends[*index];
     if (!backend.is_sleeping.exchange(false)) continue;
+    ++shared_state.gateway->waking_count;
     Latch* latch = &GetPGProcByNumber(backend.process_number)->procLatch;
     SetLatch(latch);
     wake_futex(&latch->is_set);

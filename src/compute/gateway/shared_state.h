@@ -53,7 +53,9 @@ struct PoolSlot {
   Name database_name;
   Name role_name;
   uint32_t role_oid;
-  IndexQueue run_queue;
+  /// Whether backends poll the empty run queue before they sleep.
+  std::atomic<bool> is_polled;
+  alignas(kCacheLineBytes) IndexQueue run_queue;
 };
 
 enum class EventKind : uint8_t {
@@ -108,6 +110,8 @@ struct GatewaySlot {
   std::atomic<bool> has_exited;
   /// The backends to wake. A wake-up takes about 10 us in a virtual machine, so backends share that work.
   IndexQueue wake_queue;
+  /// The backends that have been woken and still wait for a CPU.
+  alignas(kCacheLineBytes) std::atomic<int> waking_count;
 };
 
 struct SharedState {

@@ -32,8 +32,17 @@ constexpr Duration kMaxSleepDuration = 10ms;
 constexpr Duration kBurstDuration = 5ms;
 /// Every bulk write is throttled briefly, until the ingest rate is known. That is not reported.
 constexpr Duration kReportDelay = 1s;
+/// A page server can become slow at any moment, and a swap then waits for all WAL that it has not ingested.
+/// At 5 MiB/s these windows take 5 s and 8 s.
+constexpr uint64_t kBulkIngestWindowBytes = 24 * kMiB;
+constexpr uint64_t kSmallIngestWindowBytes = 40 * kMiB;
+/// Per WAL page beyond the window, so that lost feedback cannot stall a writer for good.
+constexpr Duration kIngestWindowTimeout = 1s;
+constexpr Duration kIngestWindowPollInterval = 2ms;
 
 struct Throttle {
+  /// Writers wait while their WAL ends beyond this position.
+  std::atomic<XLogRecPtr> window_end_lsn = UINT64_MAX;
   /// Bytes per second; 0 without throttling.
   std::atomic<uint64_t> rate_limit;
   /// When the WAL charged so far has drained at the rate limit.
@@ -70,6 +79,7 @@ BackpressureState* state = nullptr;
 int max_ingest_lag_mb = 0;
 /// WAL that this process has inserted under throttling and not yet waited for.
 uint64_t uncharged_bytes = 0;
+XLogRecPtr uncharged_end_lsn = 0;
 
 bool is_vacuuming() { return (MyProc->statusFlags & PROC_IN_VACUUM) != 0; }
 
@@ -88,9 +98,18 @@ void record_filled_pages(XLogRecPtr start_lsn, XLogRecPtr end_lsn) {
     SetLatch(ProcGlobal->walwriterLatch);
   }
   const uint64_t size_bytes = (end_lsn / XLOG_BLCKSZ - start_lsn / XLOG_BLCKSZ) * XLOG_BLCKSZ;
-  if (state->bulk.rate_limit.load(std::memory_order_relaxed) == 0) return;
+  if (state->bulk.rate_limit == 0 && end_lsn <= state->bulk.window_end_lsn) return;
+  uncharged_end_lsn = end_lsn;
   uncharged_bytes += size_bytes;
   InterruptPending = true;
+}
+
+/// The interrupted code may depend on the state of the latch, so this function does not use it.
+void sleep_throttled(Duration duration) {
+  pgstat_report_wait_start(WAIT_EVENT_WAL_WRITE);
+  pg_usleep(duration / 1us);
+  pgstat_report_wait_end();
+  CHECK_FOR_INTERRUPTS();
 }
 
 void throttle_writer() {
@@ -98,14 +117,13 @@ void throttle_writer() {
   if (size_bytes == 0 || !is_writing()) return;
   check_log_quota();
   Throttle& throttle = is_bulk_transaction() ? state->bulk : state->small;
-  const TimePoint deadline = throttle.charge_bytes(size_bytes);
-  // The interrupted code may depend on the state of the latch, so this loop does not use it.
-  for (TimePoint now = Clock::now(); now < deadline && throttle.rate_limit != 0; now = Clock::now()) {
-    pgstat_report_wait_start(WAIT_EVENT_WAL_WRITE);
-    pg_usleep(std::min(deadline - now, kMaxSleepDuration) / 1us);
-    pgstat_report_wait_end();
-    CHECK_FOR_INTERRUPTS();
+  for (const TimePoint deadline = Clock::now() + kIngestWindowTimeout;
+       uncharged_end_lsn > throttle.window_end_lsn && Clock::now() < deadline;) {
+    sleep_throttled(kIngestWindowPollInterval);
   }
+  const TimePoint deadline = throttle.charge_bytes(size_bytes);
+  for (TimePoint now = Clock::now(); now < deadline && throttle.rate_limit != 0; now = Clock::now())
+    sleep_throttled(std::min(deadline - now, kMaxSleepDuration));
 }
 
 void report_mode(const WritePressure& pressure, const WriteRateLimits& limits, TimePoint now) {
@@ -161,6 +179,9 @@ void update_backpressure(Lsn commit_lsn, const proto::LogPressure& pressure, Tim
                                         .has_live_page_server = pressure.ingested_lsn() != 0,
                                         .quota_usage = pressure.quota_usage()};
   const WriteRateLimits limits = compute_write_rate_limits(write_pressure);
+  state->bulk.window_end_lsn = ingested_lsn.value + kBulkIngestWindowBytes;
+  state->small.window_end_lsn =
+      write_pressure.has_live_page_server ? ingested_lsn.value + kSmallIngestWindowBytes : UINT64_MAX;
   state->has_active_neighbor = pressure.has_active_neighbor();
   state->background_rate_bytes = pressure.background_rate_bytes();
   state->bulk.set_rate_limit(

@@ -9,6 +9,8 @@ constexpr Duration kLongWindow = 1500ms;
 constexpr Duration kShortWindow = 90ms;
 /// Exceeds the time from a commit to a healthy page server's report of it.
 constexpr Duration kMaxFeedbackDelay = 400ms;
+/// A page server may take longer to read and report this much WAL, which saves messages.
+constexpr uint64_t kMaxQuietLagBytes = 256 * kKiB;
 
 }  // namespace
 
@@ -28,7 +30,7 @@ uint64_t IngestRateEstimator::measure_rate(Duration window) const {
 
 void IngestRateEstimator::record_positions(Lsn commit_lsn, Lsn ingested_lsn, TimePoint now) {
   add_sample(commit_samples_, {now, commit_lsn}, kMaxFeedbackDelay);
-  const bool is_behind = ingested_lsn < commit_samples_.front().lsn;
+  const bool is_behind = ingested_lsn + kMaxQuietLagBytes < commit_samples_.front().lsn;
   if (!is_behind && commit_samples_.front().lsn + kMiB > commit_lsn) {
     // Time without work says nothing about the server.
     ingest_samples_.clear();

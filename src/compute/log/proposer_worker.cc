@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "common/scheduling.h"
+#include "compute/log/ack_policy.h"
 #include "compute/log/backpressure.h"
 #include "compute/log/batch_pacer.h"
 #include "compute/log/bulk_window.h"
@@ -14,7 +15,9 @@
 #include "compute/log/replica_feedback.h"
 #include "compute/log/wal_ring.h"
 #include "compute/spec.h"
+#include "compute/statistics.h"
 #include "consensus/proposer.h"
+#include "log_client/proposer_frames.h"
 
 #include "compute/postgres_api.h"
 
@@ -32,12 +35,9 @@ namespace {
 constexpr size_t kRingCapacityBytes = 32 * kMiB;
 /// Leaves at least half of the ring to committed WAL that the slowest keeper lacks.
 constexpr size_t kMaxUncommittedBytes = kRingCapacityBytes / 2;
-/// Keepers answer every heartbeat. A new connection avoids TCP's backoff after a partition.
-constexpr Duration kKeeperTimeout = 3s;
 constexpr Duration kPressureInterval = 10ms;
 /// Commit positions are announced promptly for at least this long after a page request.
 constexpr Duration kPageRequestInterval = 200ms;
-constexpr uint64_t kAttachRequestId = 1;
 
 /// The postmaster treats this exit status as a crash and, with restart_after_crash off, stops everything.
 [[noreturn]] void terminate_compute() { _exit(2); }
@@ -50,8 +50,8 @@ class ProposerWorker final : KeeperListener {
       : start_lsn_(spec.start_lsn()),
         published_commit_lsn_(start_lsn_),
         ring_(start_lsn_, kRingCapacityBytes),
-        proposer_(spec.attach(), start_lsn_, start_lsn_),
-        connections_(this, get_credential, kKeeperTimeout) {
+        proposer_(spec.attach(), start_lsn_, start_lsn_, {.zone = spec.zone()}),
+        connections_(this, get_credential, log_client::kProposerReceiveTimeout) {
     connections_.add_wake_source(get_proposer_wake_descriptor());
     connections_.add_wake_source(postmaster_alive_fds[POSTMASTER_FD_WATCH]);
     proposer_.update_configuration(spec.keepers());
@@ -64,11 +64,13 @@ class ProposerWorker final : KeeperListener {
       exit_if_fenced();
       const TimePoint now = Clock::now();
       publish_commits(now);
-      if (now >= pacer_.get_next_batch_time()) copy_inserted_wal(now);
       update_commit_demand(now);
+      if (now >= pacer_.get_next_batch_time()) copy_inserted_wal(now);
+      if ((has_deferred_acks() && needs_prompt_acks()) || now >= ack_policy_.get_request_deadline())
+        request_acks(now);
       const TimePoint deadline = send_messages(now);
       if (now >= pressure_time_) apply_pressure(now);
-      wait_for_events(deadline);
+      wait_for_events(std::min(deadline, ack_policy_.get_request_deadline()));
     }
   }
 
@@ -77,21 +79,7 @@ class ProposerWorker final : KeeperListener {
   void handle_disconnect(size_t index) override { proposer_.handle_disconnect(index); }
 
   Status handle_frame(size_t index, const rpc::Frame& frame, TimePoint now) override {
-    if (frame.holds<proto::AppendAck>()) [[likely]] {
-      RETURN_IF_ERROR(frame.parse(ack_));
-      proposer_.handle_ack(index, ack_, now);
-    } else if (frame.kind == rpc::FrameKind::kError) {
-      proposer_.handle_attach_error(index, now);
-    } else {
-      proto::LogState state;
-      RETURN_IF_ERROR(frame.parse(state));
-      if (frame.kind == rpc::FrameKind::kReply) {
-        proposer_.handle_attach_reply(index, state, now);
-      } else {
-        proposer_.handle_state_notification(index, state);
-      }
-    }
-    return OkStatus();
+    return log_client::dispatch_keeper_frame(proposer_, index, frame, now);
   }
 
   void wait_for_events(TimePoint deadline) {
@@ -102,6 +90,7 @@ class ProposerWorker final : KeeperListener {
       deadline = std::min(deadline, pacer_.get_next_batch_time());
     }
     const TimePoint now = Clock::now();
+    if (has_deferred_acks() && needs_prompt_acks()) deadline = now;
     connections_.poll(std::max(deadline, now) - now);
     set_proposer_sleeping(false);
   }
@@ -154,14 +143,39 @@ class ProposerWorker final : KeeperListener {
                   server_start_lsn, start_lsn_);
     }
     if (proposer_.is_flushed_on_all_keepers()) ring_.clear();
+    const bool is_ack_deferred =
+        !needs_prompt_acks() && ack_policy_.can_defer_ack(limit - published_commit_lsn_, now);
+    if (is_ack_deferred) {
+      ack_policy_.record_deferral(now);
+    } else {
+      request_acks(now);
+      publish_requested_ack_lsn(limit);
+      pacer_.record_batch(limit, now);
+    }
     publish_batch(limit);
-    pacer_.record_batch(limit, now);
     for (Lsn lsn = ring_.get_end_lsn(); lsn < limit; lsn = ring_.get_end_lsn()) {
       const size_t size_bytes = std::min<size_t>(limit - lsn, XLOG_BLCKSZ - lsn.value % XLOG_BLCKSZ);
       ring_.append({XLogGetUnflushedBytes(lsn.value), size_bytes});
-      proposer_.extend_log(ring_.get_end_lsn());
+      proposer_.extend_log(ring_.get_end_lsn(), is_ack_deferred);
     }
     proposer_.set_retained_lsn(ring_.get_start_lsn());
+  }
+
+  [[nodiscard]] bool has_deferred_acks() const {
+    return proposer_.get_requested_ack_lsn() < proposer_.get_end_lsn();
+  }
+
+  [[nodiscard]] bool needs_prompt_acks() const {
+    return !are_keepers_crowded() || is_commit_awaited_ ||
+           get_awaited_flush_lsn() > proposer_.get_requested_ack_lsn();
+  }
+
+  void request_acks(TimePoint now) {
+    ack_policy_.record_request(now);
+    if (!has_deferred_acks()) return;
+    record_ack_deferral_end(now);
+    proposer_.request_acks();
+    publish_requested_ack_lsn(proposer_.get_end_lsn());
   }
 
   /// Announcing a commit position that no reader awaits would double a lightly loaded tenant's messages.
@@ -170,7 +184,8 @@ class ProposerWorker final : KeeperListener {
       page_request_check_time_ = now + kPageRequestInterval;
       had_page_request_ = clear_page_request();
     }
-    proposer_.set_commit_awaited(has_replica_ || had_page_request_ || has_page_request());
+    is_commit_awaited_ = has_replica_ || has_bulk_writer_ || had_page_request_ || has_page_request();
+    proposer_.set_commit_awaited(is_commit_awaited_);
   }
 
   /// Returns when the next message or connection attempt is due.
@@ -185,6 +200,7 @@ class ProposerWorker final : KeeperListener {
     connections_.flush_all();
 
     TimePoint deadline = connections_.connect_nodes(now);
+    if (has_bulk_writer_) deadline = std::min(deadline, now + kPressureInterval);
     for (size_t index = 0; index < keeper_count; ++index) {
       if (connections_.find_writable_channel(index) == nullptr) continue;
       deadline = std::min(deadline, proposer_.get_next_deadline(index));
@@ -195,7 +211,7 @@ class ProposerWorker final : KeeperListener {
   void queue_messages(size_t index, TimePoint now) {
     while (rpc::Channel* channel = connections_.find_writable_channel(index)) {
       if (const proto::AttachRequest* request = proposer_.take_attach_request(index, now)) {
-        channel->queue_request(kAttachRequestId, *request);
+        channel->queue_request(log_client::kAttachRequestId, *request);
       }
       const std::optional<consensus::Proposer::Append> append = proposer_.take_append(index, now);
       if (!append) return;
@@ -209,22 +225,27 @@ class ProposerWorker final : KeeperListener {
     pressure_time_ = now + kPressureInterval;
     const proto::LogPressure pressure = proposer_.get_pressure();
     update_backpressure(published_commit_lsn_, pressure, now);
-    proposer_.set_has_bulk_writer(has_recent_bulk_write(now));
+    has_bulk_writer_ = has_recent_bulk_write(now);
+    proposer_.set_has_bulk_writer(has_bulk_writer_);
     apply_replica_xmin(pressure.replica_xmin());
     has_replica_ = pressure.has_replica();
+    set_keepers_crowded(pressure.is_crowded());
   }
 
   const Lsn start_lsn_;
   Lsn published_commit_lsn_;
   TimePoint pressure_time_;
+  /// Such a writer may be waiting for a page server's progress, so that feedback must not be delayed.
+  bool has_bulk_writer_ = false;
   TimePoint page_request_check_time_;
   bool had_page_request_ = false;
   bool has_replica_ = false;
+  bool is_commit_awaited_ = false;
+  AckPolicy ack_policy_;
   WalRing ring_;
   BatchPacer pacer_;
   consensus::Proposer proposer_;
   rpc::ChannelSet connections_;
-  proto::AppendAck ack_;
 };
 
 void handle_signal(int signal_number) {

@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 #include <unistd.h>
 
+#include "common/atomic.h"
 #include "compute/log/lsn_wait_queue.h"
 #include "compute/shared_memory.h"
 #include "compute/spec.h"
@@ -25,9 +26,12 @@ struct FlushState {
 
   LsnWaitQueue commits;
   alignas(PG_CACHE_LINE_SIZE) std::atomic<uint64_t> batch_end_lsn;
+  std::atomic<uint64_t> requested_ack_lsn;
+  std::atomic<uint64_t> awaited_lsn;
   std::atomic<uint32_t> batch_count;
   std::atomic<bool> is_proposer_sleeping;
   alignas(PG_CACHE_LINE_SIZE) std::atomic<bool> has_page_request;
+  std::atomic<bool> are_keepers_crowded;
 };
 
 FlushState* state = nullptr;
@@ -54,11 +58,17 @@ void request_flush(Lsn lsn) {
   if (lsn.value > state->batch_end_lsn) wake_sleeping_proposer();
 }
 
+void request_flush_ack(Lsn lsn) {
+  if (state == nullptr || lsn.value <= state->requested_ack_lsn) return;
+  raise_atomic(state->awaited_lsn, lsn.value);
+  wake_sleeping_proposer();
+}
+
 void wait_for_flush(Lsn lsn) {
   const bool is_unsent = lsn.value > state->batch_end_lsn;
   // The waiters of one batch are acknowledged together, so they share a group.
   const uint32_t group = state->batch_count + (is_unsent ? 1 : 0);
-  if (is_unsent) wake_sleeping_proposer();
+  request_flush_ack(lsn);
 
   pgstat_report_wait_start(WAIT_EVENT_WAL_SYNC);
   while (!state->commits.wait(lsn, group, kPostmasterCheckInterval)) {
@@ -67,6 +77,10 @@ void wait_for_flush(Lsn lsn) {
   }
   pgstat_report_wait_end();
 }
+
+bool are_keepers_crowded() { return state != nullptr && state->are_keepers_crowded; }
+
+void set_keepers_crowded(bool is_crowded) { state->are_keepers_crowded = is_crowded; }
 
 int get_proposer_wake_descriptor() { return wake_descriptor; }
 
@@ -87,6 +101,10 @@ void publish_batch(Lsn end_lsn) {
   ++state->batch_count;
   state->batch_end_lsn = end_lsn.value;
 }
+
+Lsn get_awaited_flush_lsn() { return Lsn(state->awaited_lsn); }
+
+void publish_requested_ack_lsn(Lsn lsn) { state->requested_ack_lsn = lsn.value; }
 
 void publish_commit_lsn(Lsn lsn) {
   XLogSetFlushResult(lsn.value);

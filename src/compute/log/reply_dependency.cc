@@ -4,6 +4,7 @@
 #include <array>
 #include <atomic>
 
+#include "common/atomic.h"
 #include "compute/log/quorum_flush.h"
 #include "compute/log/request_log.h"
 #include "compute/shared_memory.h"
@@ -15,6 +16,7 @@ extern "C" {
 #include "access/xact.h"
 #include "access/xloginsert.h"
 #include "libpq/libpq.h"
+#include "replication/logicalworker.h"
 #include "storage/buf_internals.h"
 #include "storage/pmsignal.h"
 #include "storage/proc.h"
@@ -38,7 +40,7 @@ struct DependencyState {
 enum class WaitMode {
   /// A commit waits before it is visible, and output waits in this process.
   kBeforeSend,
-  /// Only the proxy waits.
+  /// Only the proxy waits, or the source of a subscription.
   kInProxy,
   /// Any observation can leave the compute at once, so this process waits whenever it makes one.
   kAtObservation,
@@ -53,12 +55,6 @@ XLogRecPtr observed_lsn = InvalidXLogRecPtr;
 Lsn pending_lsn;
 XLogRecPtr own_commit_lsn = InvalidXLogRecPtr;
 bool is_flush_request_due = false;
-
-void raise_lsn(std::atomic<uint64_t>& target, XLogRecPtr lsn) {
-  uint64_t current_lsn = target;
-  while (current_lsn < lsn && !target.compare_exchange_weak(current_lsn, lsn)) {
-  }
-}
 
 std::atomic<uint64_t>& get_page_cleanup_lsn(Buffer buffer) {
   const BufferTag& tag = GetBufferDescriptor(buffer - 1)->tag;
@@ -95,19 +91,23 @@ bool has_unflushed_cleanup(Buffer buffer) {
 void publish_observations(Buffer buffer) {
   // Only this session reads a local buffer, and its replies are released in order.
   if (BufferIsLocal(buffer)) return;
-  raise_lsn(buffer == InvalidBuffer ? state->index_cleanup_lsn : get_page_cleanup_lsn(buffer),
-            find_unflushed_end(observed_lsn).value);
+  raise_atomic(buffer == InvalidBuffer ? state->index_cleanup_lsn : get_page_cleanup_lsn(buffer),
+               find_unflushed_end(observed_lsn).value);
 }
 
 XLogRecPtr insert_commit_record(uint8 info) {
   if ((info & XLOG_XACT_OPMASK) == XLOG_XACT_COMMIT) register_request_record();
   own_commit_lsn = XLogInsert(RM_XACT_ID, info);
   observed_lsn = std::max(observed_lsn, own_commit_lsn);
-  raise_lsn(state->latest_commit_lsn, own_commit_lsn);
+  raise_atomic(state->latest_commit_lsn, own_commit_lsn);
   return own_commit_lsn;
 }
 
-bool can_skip_flush() { return is_flush_request_due = wait_mode == WaitMode::kInProxy; }
+bool can_skip_flush() {
+  // A source that waits for this subscription would get its confirmation only after wal_writer_delay.
+  if (IsLogicalWorker() && synchronous_commit != SYNCHRONOUS_COMMIT_OFF) return false;
+  return is_flush_request_due = wait_mode == WaitMode::kInProxy;
+}
 
 /// The request follows the release of the locks, because waking the proposer can preempt this process.
 void request_commit_flush(ResourceReleasePhase phase, bool /*is_commit*/, bool /*is_top_level*/,
@@ -121,7 +121,7 @@ void flush_pending_wal() {
   const Lsn lsn = std::exchange(pending_lsn, Lsn());
   if (lsn <= get_published_commit_lsn()) return;
   if (wait_mode != WaitMode::kInProxy) return flush_to(lsn);
-  raise_lsn(state->latest_commit_lsn, lsn.value);
+  raise_atomic(state->latest_commit_lsn, lsn.value);
   observe_commits(lsn.value);
   request_flush(lsn);
 }
@@ -160,6 +160,8 @@ void reset_reply_dependency() {
   wait_mode = WaitMode::kInProxy;
   observed_lsn = own_commit_lsn = InvalidXLogRecPtr;
 }
+
+void allow_unflushed_commits() { wait_mode = WaitMode::kInProxy; }
 
 void add_reply_dependency(Lsn lsn) {
   pending_lsn = std::max(pending_lsn, lsn);

@@ -16,6 +16,9 @@ void init_reply_dependency();
 /// Starts a request of a pooled backend. It need not inherit a dependency from the session's earlier
 /// requests, because the proxy releases a session's replies in order.
 void reset_reply_dependency();
+/// Lets this process commit without waiting. It must itself compare whatever it sends with the flush
+/// position.
+void allow_unflushed_commits();
 /// Keeps later output from a client until the WAL below `lsn`, the end of a record, is committed.
 void add_reply_dependency(Lsn lsn);
 /// Waits for the current dependency, and makes the rest of the request wait for each further one at once.

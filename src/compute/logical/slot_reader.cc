@@ -22,7 +22,7 @@ std::string_view fetched_wal;
 Lsn fetched_lsn;
 
 void fetch_wal(Lsn lsn) {
-  static auto* const poller = new WalPoller(WalPoller::Source::kKeepersAndObjectStorage);
+  static auto* const poller = new WalPoller();
   fetched_wal = {};
   fetched_lsn = lsn;
   // Keepers serve WAL only up to the commit position that they know.

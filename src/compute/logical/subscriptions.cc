@@ -4,6 +4,7 @@
 
 #include "common/ids.h"
 #include "common/units.h"
+#include "compute/log/reply_dependency.h"
 #include "compute/shared_memory.h"
 #include "compute/spec.h"
 
@@ -17,6 +18,7 @@ extern "C" {
 #include "catalog/pg_authid_d.h"
 #include "catalog/pg_shdescription.h"
 #include "replication/logicalworker.h"
+#include "replication/worker_internal.h"
 #include "utils/acl.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
@@ -67,6 +69,10 @@ void admit_worker(XactEvent event, void* /*argument*/) {
     ereport(FATAL, errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
             errmsg("subscriptions do not run before the tenant is provisioned"));
   }
+  // PostgreSQL confirms a worker's own commits to the source only once they are flushed, but it takes those
+  // of the worker's predecessor for flushed.
+  XLogFlush(get_latest_commit_lsn().value);
+  if (MyLogicalRepWorker->type == WORKERTYPE_APPLY) allow_unflushed_commits();
   ++state->worker_count;
   on_shmem_exit(
       [](int, Datum) {

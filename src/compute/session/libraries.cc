@@ -24,6 +24,8 @@ constexpr std::string_view kStatelessLibraries[] = {
     "dblink", "isn"};
 /// The same, but they define settings.
 constexpr std::string_view kLibrariesWithSettings[] = {"auto_explain", "pg_prewarm", "pg_trgm", "plpgsql"};
+/// Those of scripts/build-extension, which count as listed in baton.stateless_libraries.
+constexpr std::string_view kOptionalLibraries[] = {"pg_cron", "postgis-3", "postgis_topology-3", "vector"};
 constexpr std::string_view kStatefulFunctions[] = {"dblink_connect", "accept_weak_input"};
 /// The names of PostgreSQL's encoding conversions, such as utf8_and_win, start with one of these.
 constexpr std::string_view kConversionPrefixes[] = {"utf8_and_", "euc_", "latin_and_", "latin2_and_",
@@ -60,7 +62,7 @@ Library classify_library(const std::string& name) {
   const std::vector<std::string> additional_names =
       absl::StrSplit(additional_stateless_libraries, absl::ByAnyChar(", "));
   if (std::ranges::count(kLibrariesWithSettings, name) != 0 ||
-      std::ranges::count(additional_names, name) != 0) {
+      std::ranges::count(kOptionalLibraries, name) != 0 || std::ranges::count(additional_names, name) != 0) {
     return {.name = name, .has_settings = true};
   }
   // No other session may use its cached connections, but it reconnects by itself.

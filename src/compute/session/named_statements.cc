@@ -1,5 +1,6 @@
 #include <absl/container/flat_hash_set.h>
 
+#include "compute/session/literal_environment.h"
 #include "compute/session/named_statements.h"
 #include "compute/session/plan_cache.h"
 #include "compute/session/statement_definition.h"
@@ -61,10 +62,15 @@ void store_statement(const char* name, CachedPlanSource* source, bool is_from_sq
   const StatementDigest digest =
       compute_statement_digest(std::string_view(entry).substr(sizeof(TimestampTz)));
 
+  const uint64_t key = compute_statement_key(truncate_name(name));
+
   save_counters();
+  erase_literal_environment(key);
+  record_literal_environment(source, key);
   add_cached_statement(digest, source);
-  attached_session->statements.emplace(SharedString(truncate_name(name)),
-                                       StoredStatement{.digest = digest, .entry = SharedString(entry)});
+  attached_session->statements.emplace(
+      SharedString(truncate_name(name)),
+      StoredStatement{.digest = digest, .key = key, .entry = SharedString(entry)});
   changed_names.emplace(std::string(truncate_name(name)));
 }
 
@@ -82,6 +88,7 @@ void* fetch_statement(const char* name) {
   if (counted_statement != &statement) {
     save_counters();
     counted_source = get_cached_statement(statement.digest, get_definition(statement));
+    counted_source->statement_key = statement.key;
     // PostgreSQL computes the cost only when it builds the generic plan.
     if (counted_source->gplan != nullptr) statement.counters.generic_cost = counted_source->generic_cost;
     load_counters(statement.counters, counted_source);
@@ -116,6 +123,7 @@ void drop_statement(const char* name) {
                                              : std::pair(statements.begin(), statements.end());
   for (auto stored = first; stored != last; ++stored) {
     release_cached_statement(stored->second.digest);
+    erase_literal_environment(stored->second.key);
     changed_names.emplace(stored->first.c_str());
   }
   statements.erase(first, last);
@@ -134,8 +142,9 @@ void restore_named_statement(std::string_view name, std::string_view entry) {
   EntryReader reader(entry);
   reader.read_value<TimestampTz>();
   const StatementDigest digest = compute_statement_digest(reader.get_remaining());
-  attached_session->statements.emplace(SharedString(name),
-                                       StoredStatement{.digest = digest, .entry = SharedString(entry)});
+  attached_session->statements.emplace(
+      SharedString(name),
+      StoredStatement{.digest = digest, .key = compute_statement_key(name), .entry = SharedString(entry)});
 }
 
 void attach_named_statements() { had_standard_strings_at_request_start = standard_conforming_strings; }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "compute/session/literal_environment.h"
+#include "compute/session/session_registry.h"
 #include "compute/session/setting_records.h"
 
 extern "C" {
@@ -21,6 +23,7 @@ extern "C" {
 #include "tcop/utility.h"
 #include "utils/fmgroids.h"
 #include "utils/inval.h"
+#include "utils/plancache.h"
 #include "utils/syscache.h"
 }
 
@@ -107,22 +110,29 @@ uint64_t hash_setting(config_generic* setting) {
   pg_unreachable();
 }
 
-void stamp_plan(SearchPathMatcher* matcher) {
-  matcher->session_id = PooledSessionId;
+uint64_t get_plan_owner_id() { return attached_session != nullptr ? attached_session->plan_owner_id : 0; }
+
+void stamp_plan(CachedPlanSource* source) {
+  SearchPathMatcher* matcher = source->search_path;
+  matcher->source = source;
+  matcher->session_id = get_plan_owner_id();
+  source->has_dependent_literal = source->literal_count != DependentLiteralCount;
   // A literal such as 'today' has become a constant, which would be stale for a later session.
-  const bool has_relative_time = std::exchange(RelativeTimeDecoded, false);
+  source->has_relative_time = std::exchange(RelativeTimeDecoded, false) && source->has_dependent_literal;
+  record_literal_environment(source, source->statement_key);
   // A later session gets the same temporary schema, with other objects in it.
-  const bool is_private = has_relative_time || OidIsValid(MyProc->tempNamespaceId);
+  const bool is_private = source->has_relative_time || OidIsValid(MyProc->tempNamespaceId);
   matcher->settings_hash = is_private ? 0 : get_plan_settings_hash();
 }
 
 bool check_plan(SearchPathMatcher* matcher) {
-  if (matcher->session_id != PooledSessionId && !named_objects.empty()) return false;
+  if (matcher->session_id != get_plan_owner_id() && !named_objects.empty()) return false;
+  if (matcher->source != nullptr && !matches_literal_environment(*matcher->source)) return false;
   if (matcher->settings_hash == get_plan_settings_hash()) {
-    matcher->session_id = PooledSessionId;
+    matcher->session_id = get_plan_owner_id();
     return true;
   }
-  if (matcher->session_id != PooledSessionId) return false;
+  if (matcher->session_id != get_plan_owner_id()) return false;
   // A session keeps its plans when it changes a setting. It may now plan them under the new value.
   matcher->settings_hash = 0;
   return true;
@@ -169,18 +179,29 @@ void invalidate_all_plans() {
   table_close(schemas, AccessShareLock);
 }
 
+/// PostgreSQL discards the plans of this backend. With a new id, the session also stops using those that
+/// other backends have made for it alone.
+void discard_session_plans(DiscardMode target) {
+  if (attached_session == nullptr || (target != DISCARD_PLANS && target != DISCARD_ALL)) return;
+  clear_literal_environments();
+  attached_session->plan_owner_id = allocate_session_id();
+}
+
 /// An object access hook slows down every function call and disables the cache of search paths, so it
 /// is installed only from a utility statement until the end of its transaction.
 void process_utility(PlannedStmt* statement, const char* text, bool is_tree_read_only,
                      ProcessUtilityContext context, ParamListInfo parameters, QueryEnvironment* environment,
                      DestReceiver* destination, QueryCompletion* completion) {
   const Node* tree = statement->utilityStmt;
+  std::optional<DiscardMode> discard_target;
+  if (IsA(tree, DiscardStmt)) discard_target = castNode(DiscardStmt, tree)->target;
   if (!IsA(tree, TransactionStmt) && !IsA(tree, VariableSetStmt) &&
       !std::exchange(is_object_access_hook_installed, true)) {
     previous_object_access_hook = std::exchange(object_access_hook, record_named_object);
   }
   (previous_utility_hook != nullptr ? previous_utility_hook : standard_ProcessUtility)(
       statement, text, is_tree_read_only, context, parameters, environment, destination, completion);
+  if (discard_target) discard_session_plans(*discard_target);
 }
 
 void handle_transaction_event(XactEvent event, void* /*argument*/) {

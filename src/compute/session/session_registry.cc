@@ -166,7 +166,7 @@ void set_signal_sender(SignalSender send_signal) { signal_sender = send_signal; 
 
 uint64_t allocate_session_id() { return ++registry->last_session_id; }
 
-void register_session(std::string_view moved_entry, const ClientTls& tls) {
+void register_session(std::string_view moved_entry) {
   IdentityEntry entry = {.start_time = GetCurrentTimestamp()};
   if (!moved_entry.empty()) {
     if (moved_entry[0] != kEntryFormatVersion) {
@@ -184,9 +184,6 @@ void register_session(std::string_view moved_entry, const ClientTls& tls) {
               .start_time = entry.start_time,
               .session_key = identity.session_key};
   std::memcpy(&identity.client_address, &MyProcPort->raddr.addr, sizeof(identity.client_address));
-  tls.version.copy(attached_session->tls.ssl_version, NAMEDATALEN - 1);
-  tls.cipher.copy(attached_session->tls.ssl_cipher, NAMEDATALEN - 1);
-  attached_session->tls.ssl_bits = static_cast<int>(tls.key_bits);
 
   LWLockAcquire(&registry->lock, LW_EXCLUSIVE);
   int pid = entry.pid;

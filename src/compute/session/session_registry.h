@@ -14,7 +14,7 @@ uint64_t allocate_session_id();
 
 /// Registers the attached session. It keeps the process id and the start time in `moved_entry`, unless
 /// that is empty. Raises an error if the entry has an unknown version.
-void register_session(std::string_view moved_entry, const ClientTls& tls);
+void register_session(std::string_view moved_entry);
 void unregister_session(const StoredSession& session);
 
 void report_identity(ChangeVisitor visit_change, ReportMode mode);

@@ -1,13 +1,16 @@
 #include "compute/session/session_state.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "compute/session/login.h"
+#include "compute/shared_memory.h"
 
 // These include PostgreSQL's headers.
 #include "compute/session/backend_resources.h"
 #include "compute/session/libraries.h"
 #include "compute/session/listen_channels.h"
+#include "compute/session/literal_environment.h"
 #include "compute/session/named_statements.h"
 #include "compute/session/plan_sharing.h"
 #include "compute/session/sequence_values.h"
@@ -22,12 +25,16 @@ extern "C" {
 namespace baton::compute::session {
 namespace {
 
+/// All backends share the budget of flush_statistics_within_budget().
+std::atomic<TimestampTz>* flush_budget_start_time = nullptr;
+
 StoredSession* get_stored_session(SessionHandle session) { return reinterpret_cast<StoredSession*>(session); }
 
 void prepare_backend() {
   set_system_user();
   install_setting_hooks();
   install_plan_hooks();
+  install_literal_hooks();
   install_named_statement_hooks();
   install_unnamed_statement_hook();
   install_sequence_hooks();
@@ -45,6 +52,8 @@ void begin_attachment(SessionHandle session) {
     __builtin_prefetch(line);
   PooledSessionId = attached_session->id;
   SessionHadTempNamespace = attached_session->had_temporary_schema;
+  TempNamespaceObserved = false;
+  PooledSessionSSL = attached_session->tls.ssl_version[0] != '\0' ? &attached_session->tls : nullptr;
   attach_unnamed_statement();
 }
 
@@ -87,6 +96,9 @@ void restore_entry(const Entry& entry) {
     case EntryKind::kUnnamedStatement:
       attached_session->unnamed_statement = entry.value;
       return;
+    case EntryKind::kLiteralEnvironment:
+      attached_session->literal_environments.emplace(key.read_value<uint64_t>(), SharedString(entry.value));
+      return;
     case EntryKind::kSequenceValue:
       return restore_sequence_value(key.read_value<Oid>(), value.read_value<int64_t>());
     case EntryKind::kLastSequence:
@@ -109,25 +121,13 @@ std::string_view find_entry(std::span<const Entry> entries, EntryKind kind) {
   return entry != entries.end() ? entry->value : std::string_view();
 }
 
-/// A session that continues on another backend expects its counters to have been published, as does
-/// a program that has closed its connection. A busy backend publishes them at PostgreSQL's own interval.
-void flush_statistics_within_budget() {
-  constexpr TimestampTz kIntervalUs = 5000;
-  constexpr int64_t kBurstCount = 20'000;
-  static TimestampTz budget_start_time = 0;
-  const TimestampTz now = GetCurrentStatementStartTimestamp();
-  budget_start_time = std::max(budget_start_time, now - kBurstCount * kIntervalUs);
-  if (budget_start_time + kIntervalUs > now || IsTransactionOrTransactionBlock()) return;
-  budget_start_time += kIntervalUs;
-  pgstat_report_stat(/*force=*/true);
-}
-
 void report_changes(ChangeVisitor visit_change, ReportMode mode) {
   report_identity(visit_change, mode);
   report_libraries(visit_change, mode);
   report_settings(visit_change, mode);
   report_named_statements(visit_change, mode);
   report_unnamed_statement(visit_change, mode);
+  report_literal_environments(visit_change, mode);
   report_sequence_values(visit_change, mode);
   report_random_state(visit_change, mode);
 }
@@ -135,9 +135,11 @@ void report_changes(ChangeVisitor visit_change, ReportMode mode) {
 }  // namespace
 
 void init_session_state() {
+  register_shared_state("baton statistics budget", &flush_budget_start_time);
   init_shared_heap();
   init_session_registry();
   init_plan_sharing();
+  init_literal_environments();
   init_libraries();
   init_listen_channels();
 }
@@ -171,8 +173,12 @@ void drop_unnamed_statement(SessionHandle session, ChangeVisitor visit_change) {
 
 void open_session(SessionHandle session, std::span<const Entry> startup_parameters,
                   std::span<const Entry> moved_entries, const ClientTls& tls) {
+  PgBackendSSLStatus& tls_status = get_stored_session(session)->tls;
+  tls.version.copy(tls_status.ssl_version, NAMEDATALEN - 1);
+  tls.cipher.copy(tls_status.ssl_cipher, NAMEDATALEN - 1);
+  tls_status.ssl_bits = static_cast<int>(tls.key_bits);
   begin_attachment(session);
-  register_session(find_entry(moved_entries, EntryKind::kIdentity), tls);
+  register_session(find_entry(moved_entries, EntryKind::kIdentity));
   std::ranges::for_each(moved_entries, restore_entry);
   install_stored_state();
   if (moved_entries.empty()) run_login(startup_parameters);
@@ -209,16 +215,29 @@ bool peek_state_changes(ChangeVisitor visit_change) {
 Pin get_pin() {
   if (has_backend_resources()) return Pin::kImmovable;
   if (GetListenChannels() != NIL) return std::max(get_library_pin(), Pin::kMovableAtHandover);
-  return std::max(get_library_pin(), has_pinning_setting() ? Pin::kMovable : Pin::kNone);
+  // An empty temporary schema remains only if the session has asked for its name.
+  const bool is_pinned = has_pinning_setting() || OidIsValid(MyProc->tempNamespaceId);
+  return std::max(get_library_pin(), is_pinned ? Pin::kMovable : Pin::kNone);
 }
 
 void detach_session() {
   if (attached_session == nullptr) return;
   hide_backend_activity();
   detach_named_statements();
+  detach_literal_environments();
   detach_sequence_values();
   attached_session = nullptr;
-  flush_statistics_within_budget();
+}
+
+void flush_statistics_within_budget() {
+  constexpr TimestampTz kIntervalUs = 5000;
+  constexpr int64_t kBurstCount = 20'000;
+  const TimestampTz now = GetCurrentStatementStartTimestamp();
+  const TimestampTz start_time = std::max(flush_budget_start_time->load(), now - kBurstCount * kIntervalUs);
+  if (start_time + kIntervalUs > now || IsTransactionOrTransactionBlock()) return;
+  // A lost update only allows a further flush.
+  flush_budget_start_time->store(start_time + kIntervalUs);
+  pgstat_report_stat(/*force=*/true);
 }
 
 }  // namespace baton::compute::session

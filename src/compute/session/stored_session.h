@@ -35,6 +35,7 @@ using StatementDigest = std::array<uint64_t, 2>;
 
 struct StoredStatement {
   StatementDigest digest = {};
+  uint64_t key = 0;
   PlanCounters counters;
   /// The prepare time, then the definition.
   SharedString entry;
@@ -77,6 +78,8 @@ struct SessionIdentity {
 struct StoredSession {
   /// Unique on this compute, and never 0.
   uint64_t id = 0;
+  /// Identifies the plans that only this session may use. DISCARD PLANS replaces it.
+  uint64_t plan_owner_id = id;
   /// Of the server's defaults for the settings that the client was last told in ParameterStatus messages.
   uint64_t reported_defaults_hash = 0;
   bool had_temporary_schema = false;
@@ -88,6 +91,8 @@ struct StoredSession {
   SharedString unnamed_statement;
   /// Increases whenever the client replaces or closes the unnamed statement.
   uint64_t unnamed_statement_version = 0;
+  /// By statement key.
+  SharedMap<uint64_t, SharedString> literal_environments;
 
   SharedMap<Oid, StoredSequence> sequences;
   Oid last_sequence = InvalidOid;

@@ -40,11 +40,21 @@ off_t get_offset(uint32_t slot_index) { return off_t{slot_index / kCacheFileCoun
 }  // namespace
 
 bool read_slot(uint32_t slot_index, void* page) {
-  return pread(get_descriptor(slot_index % kCacheFileCount), page, BLCKSZ, get_offset(slot_index)) == BLCKSZ;
+  // The pool runs another backend only while this one reports a wait.
+  pgstat_report_wait_start(WAIT_EVENT_DATA_FILE_READ);
+  const ssize_t read_bytes =
+      pread(get_descriptor(slot_index % kCacheFileCount), page, BLCKSZ, get_offset(slot_index));
+  pgstat_report_wait_end();
+  return read_bytes == BLCKSZ;
 }
 
 bool write_slot(uint32_t slot_index, const void* page) {
   return pwrite(get_descriptor(slot_index % kCacheFileCount), page, BLCKSZ, get_offset(slot_index)) == BLCKSZ;
+}
+
+void prefetch_slot(uint32_t slot_index) {
+  posix_fadvise(get_descriptor(slot_index % kCacheFileCount), get_offset(slot_index), BLCKSZ,
+                POSIX_FADV_WILLNEED);
 }
 
 void write_back_stripe(uint32_t stripe_index, uint32_t file_index) {

@@ -14,6 +14,8 @@ inline constexpr uint32_t kStripeSlotCount = 16 * kCacheFileCount;
 /// Both return whether they transferred a whole page.
 bool read_slot(uint32_t slot_index, void* page);
 bool write_slot(uint32_t slot_index, const void* page);
+/// Starts to read the slot into the kernel's page cache.
+void prefetch_slot(uint32_t slot_index);
 
 /// Writes one file's part of a stripe to the disk, and waits for that. Gives no durability.
 void write_back_stripe(uint32_t stripe_index, uint32_t file_index);

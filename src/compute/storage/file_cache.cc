@@ -34,6 +34,8 @@ constexpr uint32_t kMinWorkerSlotCount = 4096;
 constexpr Duration kMaintenanceInterval = 250ms;
 /// Limits the worker's writeback to 128 MB/s, one request at a time.
 constexpr Duration kWritebackPause = 1ms;
+/// A stripe is written back this long after its first change, so that a hot page is not written each time.
+constexpr uint32_t kWritebackDelaySeconds = 5;
 /// While disk space is short, the automatic cache releases this many slots at a time.
 constexpr uint32_t kShrinkSlotCount = 4096;
 
@@ -42,12 +44,15 @@ struct SharedCacheState {
   std::array<std::atomic<uint32_t>, 4096> generations;
   std::atomic<bool> has_worker;
   alignas(64) std::atomic<int> admission_count;
-  std::atomic<uint32_t> last_inserted_slot;
 };
 
-/// Both are null if the size is 0.
+/// These are null if the size is 0.
 SharedCacheState* state = nullptr;
 SlotTable* slots = nullptr;
+/// For each stripe, the value of get_time_seconds() at which its writeback is due, or 0 if it is clean.
+std::atomic<uint32_t>* writeback_times = nullptr;
+
+uint32_t get_time_seconds() { return Clock::now().time_since_epoch() / 1s; }
 
 bool is_automatic() { return storage_settings.file_cache_blocks < 0; }
 
@@ -93,7 +98,6 @@ std::optional<uint32_t> admit_page(const PageId& page, bool is_from_ring) {
   if (is_automatic()) --state->admission_count;
   const auto slot_index = slots->begin_insertion(page, !is_automatic() || has_disk_space());
   if (!slot_index) return std::nullopt;
-  state->last_inserted_slot = *slot_index;
   if ((*slot_index + 1) % kMinWorkerSlotCount == 0) start_worker();
   return slot_index;
 }
@@ -106,6 +110,8 @@ void store_page(const PageId& page, Page bytes, bool is_from_ring) {
   const SlotTable::Content content{PageGetLSN(bytes), get_generation(page.fork),
                                    compute_page_checksum(bytes)};
   slots->finish_write(*slot_index, write_slot(*slot_index, bytes) ? std::optional(content) : std::nullopt);
+  std::atomic<uint32_t>& writeback_time = writeback_times[*slot_index / kStripeSlotCount];
+  if (writeback_time == 0) writeback_time = get_time_seconds() + kWritebackDelaySeconds;
 }
 
 /// Only the evicting process stores the page, and its pin delays a drop or truncation of the relation.
@@ -124,46 +130,59 @@ void release_disk_space() {
   if (!is_automatic() || used_count == 0 || measure_disk_space() != DiskSpace::kBelowHalfReserve) return;
   const uint32_t new_count = used_count - std::min(used_count, kShrinkSlotCount);
   slots->shrink_to(new_count);
-  state->last_inserted_slot = 0;
   truncate_cache_files(new_count);
+}
+
+void write_back_if_due(uint32_t stripe_index) {
+  const uint32_t writeback_time = writeback_times[stripe_index];
+  if (writeback_time == 0 || writeback_time > get_time_seconds()) return;
+  writeback_times[stripe_index] = 0;
+  for (uint32_t file_index = 0; file_index < kCacheFileCount; ++file_index) {
+    write_back_stripe(stripe_index, file_index);
+    sleep_in_worker(kWritebackPause);
+  }
+  release_disk_space();
+}
+
+/// PostgreSQL's shared memory becomes huge pages, which would allocate the index of an unused cache.
+void* map_index_memory(size_t size_bytes) {
+  void* memory =
+      mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (memory == MAP_FAILED) ereport(FATAL, errmsg("cannot map the index of baton.file_cache_size: %m"));
+  return memory;
 }
 
 }  // namespace
 
-/// Writes new slots to the disk in small requests. The kernel would write 30 s of them in one burst, and a
-/// keeper's journal on the same disk would wait behind it.
+/// Writes changed slots to the disk in small requests. The kernel would write all of them in one burst after
+/// vm.dirty_expire_centisecs, and a keeper's journal on the same disk would wait behind it.
 extern "C" PGDLLEXPORT void baton_maintain_file_cache(Datum /*argument*/) {
   pqsignal(SIGTERM, die);
   BackgroundWorkerUnblockSignals();
   // A process that pg_stat_activity does not list would prevent the tenant's suspension.
   BackgroundWorkerInitializeConnection(nullptr, nullptr, 0);
-  for (uint32_t stripe_index = 0;;) {
+  while (true) {
+    for (uint32_t stripe_index = 0; stripe_index * kStripeSlotCount < slots->get_used_count(); ++stripe_index)
+      write_back_if_due(stripe_index);
     release_disk_space();
-    if (stripe_index * kStripeSlotCount >= slots->get_used_count()) stripe_index = 0;
-    if (stripe_index == state->last_inserted_slot / kStripeSlotCount) {
-      sleep_in_worker(kMaintenanceInterval);
-      continue;
-    }
-    for (uint32_t file_index = 0; file_index < kCacheFileCount; ++file_index) {
-      write_back_stripe(stripe_index, file_index);
-      sleep_in_worker(kWritebackPause);
-    }
-    ++stripe_index;
+    sleep_in_worker(kMaintenanceInterval);
   }
 }
 
 void init_file_cache() {
   if (get_slot_count() == 0) return;
   register_zeroed_memory("baton file cache", &state);
-  // PostgreSQL's shared memory becomes huge pages, which would allocate the table of an unused cache.
-  void* memory = mmap(nullptr, SlotTable::get_memory_bytes(get_slot_count()), PROT_READ | PROT_WRITE,
-                      MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (memory == MAP_FAILED) ereport(FATAL, errmsg("cannot map the index of baton.file_cache_size: %m"));
-  slots = new SlotTable(memory, get_slot_count());
+  slots = new SlotTable(map_index_memory(SlotTable::get_memory_bytes(get_slot_count())), get_slot_count());
+  writeback_times = static_cast<std::atomic<uint32_t>*>(
+      map_index_memory((get_slot_count() / kStripeSlotCount + 1) * sizeof(*writeback_times)));
   buffer_eviction_hook = handle_eviction;
 }
 
-bool is_page_cached(const ForkId& fork, uint32_t block) { return find_page({fork, block}).has_value(); }
+bool prefetch_cached_page(const ForkId& fork, uint32_t block) {
+  const std::optional<SlotTable::Match> match = find_page({fork, block});
+  if (match) prefetch_slot(match->slot_index);
+  return match.has_value();
+}
 
 bool read_cached_page(const ForkId& fork, uint32_t block, void* page) {
   const std::optional<SlotTable::Match> match = find_page({fork, block});

@@ -15,7 +15,8 @@ namespace baton::compute {
 /// Call it from _PG_init, after the settings are defined.
 void init_file_cache();
 
-bool is_page_cached(const ForkId& fork, uint32_t block);
+/// Returns whether the page is cached, and then starts to read it from the disk.
+bool prefetch_cached_page(const ForkId& fork, uint32_t block);
 /// Returns whether the page is cached. Overwrites `page` also on some misses.
 bool read_cached_page(const ForkId& fork, uint32_t block, void* page);
 

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <cstdint>
 
+#include "common/atomic.h"
 #include "common/ids.h"
 #include "compute/storage/fork_id.h"
 
@@ -22,14 +23,14 @@ class LastWrittenLsns {
   [[nodiscard]] Lsn get_size_lsn(const ForkId& fork) const { return get_page_lsn(fork, kSizeBlock); }
 
   void raise_page_lsn(const ForkId& fork, uint32_t block, Lsn lsn) {
-    raise_slot(page_slots_[get_page_index(fork, block)], lsn);
+    raise_atomic(page_slots_[get_page_index(fork, block)], lsn.value);
   }
   void raise_size_lsn(const ForkId& fork, Lsn lsn) { raise_page_lsn(fork, kSizeBlock, lsn); }
 
   /// Raises the bounds of all pages and sizes of the relation, after a creation, truncation or drop. An
   /// extension then needs no update per page: the new pages also read as zeros at any LSN since `lsn`.
   void raise_relation_lsn(const ForkId& fork, Lsn lsn) {
-    raise_slot(relation_slots_[get_relation_index(fork)], lsn);
+    raise_atomic(relation_slots_[get_relation_index(fork)], lsn.value);
   }
 
  private:
@@ -44,12 +45,6 @@ class LastWrittenLsns {
   }
   static size_t get_relation_index(const ForkId& fork) {
     return fork.get_main_fork().compute_hash() % kRelationSlotCount;
-  }
-
-  static void raise_slot(std::atomic<uint64_t>& slot, Lsn lsn) {
-    uint64_t current = slot.load();
-    while (current < lsn.value && !slot.compare_exchange_weak(current, lsn.value)) {
-    }
   }
 
   std::array<std::atomic<uint64_t>, kPageSlotCount> page_slots_;

@@ -14,7 +14,17 @@ namespace baton::compute {
 namespace {
 
 /// The list of hot pages needs one more access to count a page as reused.
-constexpr uint32_t kUsageCount = 3;
+constexpr uint32_t kHotUsageCount = 3;
+constexpr uint32_t kValidFlags = BM_TAG_VALID | BM_VALID | BM_PERMANENT;
+
+/// A quarter of the buffers stays free, because PostgreSQL's first eviction would sweep all the others.
+size_t get_capacity() { return static_cast<size_t>(NBuffers) / 4 * 3; }
+
+/// Excludes page images, because a clean stop also logs those of unlogged relations.
+bool is_new_page(const wal::Record& record, const wal::BlockReference& block) {
+  return block.will_initialize && !block.applies_image && block.key.kind == KeyKind::kMainFork &&
+         record.resource_manager != RM_SEQ_ID && wal::has_native_redo(record.bytes);
+}
 
 PageKey get_fork_key(PageKey key) {
   key.block = 0;
@@ -66,20 +76,30 @@ wal::PageBytes get_page(int buffer_index) {
 
 void BufferReplay::insert_page(const PageKey& key, std::string_view page) {
   // A block beyond the end of its relation also reads as zeros.
-  if (is_full() || load_value<PageHeaderData>(page.data()).pd_upper == 0) return;
+  Entry* entry = load_value<PageHeaderData>(page.data()).pd_upper == 0 ? nullptr : allocate_buffer(key);
+  if (entry == nullptr) return;
+  page.copy(get_page(entry->buffer_index).data(), kPageSize);
+  mark_page(key);
+}
+
+BufferReplay::Entry* BufferReplay::allocate_buffer(const PageKey& key) {
+  for (; std::max(page_count_, evictable_keys_.size()) >= get_capacity(); evictable_keys_.pop_front()) {
+    if (evictable_keys_.empty()) return nullptr;
+    const Entry* entry = find_entry(evictable_keys_.front());
+    if (entry != nullptr && !entry->age) evict_page(evictable_keys_.front());
+  }
   uint32 state = 0;
   bool is_from_ring = false;
   BufferDesc* descriptor = StrategyGetBuffer(nullptr, &state, &is_from_ring);
   const RelFileLocator locator{key.tablespace, key.database, key.relation};
   InitBufferTag(&descriptor->tag, &locator, MAIN_FORKNUM, key.block);
   BATON_CHECK((state & BM_TAG_VALID) == 0, "buffer {} is in use", descriptor->buf_id);
-  UnlockBufHdr(descriptor, BM_TAG_VALID | BM_VALID | BM_PERMANENT | kUsageCount * BUF_USAGECOUNT_ONE);
+  UnlockBufHdr(descriptor, kValidFlags | BUF_USAGECOUNT_ONE);
   const int previous_index =
       BufTableInsert(&descriptor->tag, BufTableHashCode(&descriptor->tag), descriptor->buf_id);
   BATON_CHECK(previous_index < 0, "{} already has buffer {}", to_string(key), previous_index);
-  page.copy(get_page(descriptor->buf_id).data(), kPageSize);
-  relations_[get_fork_key(key)][key.block] = {descriptor->buf_id};
   ++page_count_;
+  return &(relations_[get_fork_key(key)][key.block] = {descriptor->buf_id});
 }
 
 void BufferReplay::apply_record(const wal::Record& record) {
@@ -91,9 +111,11 @@ void BufferReplay::apply_record(const wal::Record& record) {
   }
   for (const wal::BlockReference& block : record.get_blocks()) {
     const Entry* entry = find_entry(block.key);
-    if (entry == nullptr || redo_block(record, block, get_page(entry->buffer_index))) continue;
-    release_buffer(*entry);
-    relations_[get_fork_key(block.key)].erase(block.key.block);
+    if (entry == nullptr && is_new_page(record, block)) {
+      entry = allocate_buffer(block.key);
+      if (entry != nullptr) evictable_keys_.push_back(block.key);
+    }
+    if (entry != nullptr && !redo_block(record, block, get_page(entry->buffer_index))) evict_page(block.key);
   }
 }
 
@@ -105,29 +127,37 @@ void BufferReplay::evict_all() {
 
 bool BufferReplay::mark_page(const PageKey& key) {
   Entry* entry = find_entry(key);
-  if (entry != nullptr) entry->age = 0;
-  return entry != nullptr;
+  if (entry == nullptr) return false;
+  if (!std::exchange(entry->age, 0)) {
+    pg_atomic_write_u32(&GetBufferDescriptor(entry->buffer_index)->state,
+                        kValidFlags | kHotUsageCount * BUF_USAGECOUNT_ONE);
+  }
+  return true;
 }
 
-void BufferReplay::evict_unmarked_pages() {
+void BufferReplay::age_hot_pages() {
   constexpr int kMaxAge = 4;
   for (auto& [fork, blocks] : relations_) {
-    absl::erase_if(blocks, [&](auto& item) {
-      const bool is_expired = ++item.second.age > kMaxAge;
-      if (is_expired) release_buffer(item.second);
-      return is_expired;
-    });
+    for (auto& [block, entry] : blocks) {
+      if (!entry.age || ++*entry.age <= kMaxAge) continue;
+      entry.age.reset();
+      evictable_keys_.emplace_back(fork).block = block;
+    }
   }
   absl::erase_if(relations_, [](const auto& item) { return item.second.empty(); });
 }
 
-bool BufferReplay::is_full() const { return std::cmp_greater_equal(page_count_, NBuffers / 4 * 3); }
+bool BufferReplay::is_full() const { return page_count_ >= get_capacity() && evictable_keys_.empty(); }
 
 BufferReplay::Entry* BufferReplay::find_entry(const PageKey& key) {
   const auto relation = relations_.find(get_fork_key(key));
   if (relation == relations_.end()) return nullptr;
   const auto item = relation->second.find(key.block);
   return item == relation->second.end() ? nullptr : &item->second;
+}
+
+void BufferReplay::evict_page(const PageKey& key) {
+  release_buffer(relations_[get_fork_key(key)].extract(key.block).mapped());
 }
 
 void BufferReplay::evict_relation(const PageKey& fork) {

@@ -36,7 +36,6 @@ void WalPoller::send_request() {
   request.set_start_lsn(requested_lsn_.value);
   request.set_max_bytes(kMaxReplyBytes);
   request.set_wait_ms(to_milliseconds(kKeeperWait));
-  request.set_is_local_only(source_ == Source::kKeepers);
   channel->queue_request(requested_lsn_.value, request);
 }
 

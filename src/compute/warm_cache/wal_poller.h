@@ -7,13 +7,11 @@
 
 namespace baton::compute {
 
-/// Reads committed WAL from one keeper at a time. Unlike a replica, it makes the keepers retain nothing.
+/// Reads committed WAL from one keeper at a time. Unlike a replica, it makes the keepers retain nothing;
+/// they read trimmed WAL from object storage.
 class WalPoller final : KeeperListener {
  public:
-  enum class Source { kKeepers, kKeepersAndObjectStorage };
-
-  explicit WalPoller(Source source = Source::kKeepers)
-      : connections_(this, get_credential, Duration::max()), source_(source) {}
+  WalPoller() : connections_(this, get_credential, Duration::max()) {}
 
   /// Returns the WAL from `start_lsn` that arrives within `timeout`, possibly none. It is valid until the
   /// next call. An unanswered request stays open for that call, and also goes to the next keeper after
@@ -30,7 +28,6 @@ class WalPoller final : KeeperListener {
   void send_request();
 
   rpc::ChannelSet connections_;
-  Source source_;
   size_t keeper_index_ = 0;
   /// Also the request id.
   Lsn requested_lsn_;

@@ -23,11 +23,14 @@ constexpr Duration kReadInterval = 10ms;
 constexpr Duration kHedgeDelay = 100ms;
 constexpr Duration kFinalHedgeDelay = 15ms;
 constexpr Duration kFinishTimeout = 250ms;
+/// More cannot be replayed within kFinishTimeout.
+constexpr uint64_t kMaxFinalLagBytes = 128 * kMiB;
 /// Pages are fetched only while replay is this close to the commit position.
 constexpr uint64_t kMaxFetchLagBytes = 2 * kMiB;
 /// A spare that is further behind starts again with empty buffers.
 constexpr uint64_t kMaxLagBytes = 512 * kMiB;
-constexpr size_t kMaxFetchBlockCount = 128;
+/// With kReadInterval these limit loading to 100 MB/s, because a new primary needs the same page servers.
+constexpr size_t kMaxFetchBlockCount = 32;
 constexpr size_t kConcurrentFetchCount = 4;
 constexpr Duration kFetchTimeout = 1s;
 
@@ -50,6 +53,7 @@ Duration WarmCache::advance() {
 
 void WarmCache::finish(Lsn start_lsn) {
   cancel_fetches();
+  if (decoder_ && decoder_->get_received_lsn() + kMaxFinalLagBytes < start_lsn) discard_pages();
   const TimePoint deadline = Clock::now() + kFinishTimeout;
   while (buffers_.get_page_count() > 0 && decoder_->get_received_lsn() < start_lsn &&
          Clock::now() < deadline) {
@@ -81,7 +85,7 @@ void WarmCache::load_plan() {
     decoder_.emplace(wal::LogPosition{position.system_identifier(), Lsn(position.record_start_lsn()),
                                       Lsn(position.record_end_lsn())});
   }
-  if (std::exchange(hot_pages_, plan.hot_pages()) != plan.hot_pages()) buffers_.evict_unmarked_pages();
+  if (std::exchange(hot_pages_, plan.hot_pages()) != plan.hot_pages()) buffers_.age_hot_pages();
   queue_missing_pages(hot_pages_);
 }
 

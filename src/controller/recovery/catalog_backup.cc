@@ -1,40 +1,29 @@
 #include "controller/recovery/catalog_backup.h"
 
-#include "common/crypto.h"
+#include "rpc/encrypted_message.h"
 #include "runtime/metrics.h"
 
 namespace baton::controller {
 namespace {
 
 constexpr const char* kBackupKey = "catalog.backup";
-constexpr std::string_view kFormatHeader = "baton catalog backup 1\n";
-constexpr Duration kBackupInterval = 1s;
-
 /// The records contain passwords, which the bucket's other readers must not learn.
-std::string get_encryption_secret(const rpc::ClusterSecret& secret) {
-  return secret.derive_secret("catalog backup");
-}
+constexpr rpc::EncryptedFormat kFormat = {.header = "baton catalog backup 1\n", .purpose = "catalog backup"};
+constexpr Duration kBackupInterval = 1s;
 
 StatusOr<CatalogBackup> read_backup(const node::Node& node) {
   if (!node.object_store) return absl::NotFoundError("this controller has no object_store settings");
   ASSIGN_OR_RETURN(const object_store::Object object, node.object_store->get(kBackupKey));
   CatalogBackup backup{.etag = object.etag};
-  for (const rpc::ClusterSecret& secret : node.secret.list_accepted_secrets()) {
-    if (!object.content.starts_with(kFormatHeader)) break;
-    if (const auto content =
-            decrypt_bytes(get_encryption_secret(secret), object.content.substr(kFormatHeader.size()))) {
-      RETURN_IF_ERROR(decode_stored_message(*content, backup.snapshot));
-      return backup;
-    }
-    backup.has_second_secret = true;
-  }
-  return make_error(StatusCode::kDataLoss,
-                    "object {} is damaged, has an unknown format or belongs to a cluster with another secret",
-                    kBackupKey);
+  const StatusOr<size_t> secret_index =
+      rpc::decrypt_message(kFormat, node.secret.list_accepted_secrets(), object.content, backup.snapshot);
+  RETURN_IF_ERROR(add_context(secret_index.status(), fmt::format("cannot read object {}", kBackupKey)));
+  backup.has_second_secret = *secret_index > 0;
+  return backup;
 }
 
 Status write_backup(const node::Node& node) {
-  proto::CatalogSnapshot snapshot = node.catalog->get_snapshot();
+  ASSIGN_OR_RETURN(proto::CatalogSnapshot snapshot, catalog::read_catalog_with_deletions(*node.etcd));
   const StatusOr<CatalogBackup> stored = read_backup(node);
   if (!absl::IsNotFound(stored.status())) {
     RETURN_IF_ERROR(stored.status());
@@ -45,11 +34,12 @@ Status write_backup(const node::Node& node) {
       snapshot = stored->snapshot;
     }
   }
-  const std::string content = std::string(kFormatHeader) + encrypt_bytes(get_encryption_secret(node.secret),
-                                                                         encode_stored_message(snapshot));
-  return node.object_store
-      ->put_conditionally(kBackupKey, content, stored.ok() ? std::optional(stored->etag) : std::nullopt)
-      .status();
+  const std::string content = rpc::encrypt_message(kFormat, node.secret, snapshot);
+  const auto etag = node.object_store->put_conditionally(
+      kBackupKey, content, stored.ok() ? std::optional(stored->etag) : std::nullopt);
+  if (absl::IsFailedPrecondition(etag.status()))
+    return make_error(StatusCode::kAborted, "object {} was replaced concurrently", kBackupKey);
+  return etag.status();
 }
 
 }  // namespace
@@ -63,7 +53,11 @@ Task<StatusOr<proto::Empty>> back_up_catalog_now(Cluster* cluster, proto::BackUp
   if (!node.object_store) co_return proto::Empty();
   if (node.catalog->get_header().catalog_id() == 0)
     co_return absl::UnavailableError("this controller has no copy of the catalog yet");
-  CO_RETURN_IF_ERROR(co_await run_blocking(node.blocking_executor, [&] { return write_backup(node); }));
+  Status status;
+  do {
+    status = co_await run_blocking(node.blocking_executor, [&] { return write_backup(node); });
+  } while (absl::IsAborted(status));
+  CO_RETURN_IF_ERROR(status);
   co_return proto::Empty();
 }
 
@@ -81,6 +75,7 @@ Task<> back_up_catalog(Cluster* cluster, const LeaderElection* election) {
     if (!election->is_leader() || header.catalog_id() == 0 || catalog::get_version(header) == saved_version)
       continue;
     const Status status = co_await run_blocking(node.blocking_executor, [&] { return write_backup(node); });
+    if (absl::IsAborted(status)) continue;
     if (status.ok()) saved_version = catalog::get_version(header);
     if (!std::exchange(has_failed, !status.ok()) && !status.ok())
       spdlog::warn("cannot back up the catalog: {}", status);

@@ -1,9 +1,11 @@
 #include "controller/recovery/catalog_restoration.h"
 
+#include "consensus/election.h"
 #include "consensus/membership.h"
 #include "controller/placement/placement.h"
 #include "controller/recovery/catalog_backup.h"
 #include "controller/tenant/tenant_creation.h"
+#include "controller/tenant/tenant_deletion.h"
 #include "controller/tenant/tenant_options.h"
 #include "node/catalog_peers.h"
 
@@ -15,6 +17,8 @@ using proto::TenantRecord;
 constexpr Duration kRequestTimeout = 5s;
 /// Each restoration starts owner epochs at a multiple of 2^32, above any that the lost catalog had.
 constexpr int kOwnerEpochShift = 32;
+constexpr std::string_view kRetainedHistoryCorrection =
+    "was deleted or restored after the backup; its former history is retained";
 
 /// What the keepers report about one log.
 struct LogReport {
@@ -22,6 +26,7 @@ struct LogReport {
   uint64_t start_lsn = 0;
   uint64_t credentials_version = 0;
   int keeper_count = 0;
+  bool is_sealed = false;
 };
 
 class Restoration {
@@ -43,6 +48,7 @@ class Restoration {
     CO_RETURN_IF_ERROR(co_await find_newest_copy());
     CO_RETURN_IF_ERROR(co_await query_keepers(skips_unreachable_keepers));
     for (TenantRecord& tenant : *copy_.mutable_tenants()) co_await correct_tenant(&tenant);
+    select_deletions();
     for (const auto& [timeline, log] : logs_)
       CO_RETURN_IF_ERROR(co_await adopt_log(TimelineId(timeline), log));
     CO_RETURN_IF_ERROR(co_await remove_tenant_records(&range));
@@ -81,6 +87,7 @@ class Restoration {
       copy_ = backup->snapshot;
       result_.set_source("object storage");
     }
+    if (backup.ok()) backup_ = backup->snapshot;
     add_nodes(copy_);
     for (const auto& record : copy_.nodes()) nodes_[record.node().id()].set_is_draining(record.is_draining());
     co_return OkStatus();
@@ -119,6 +126,7 @@ class Restoration {
       log.configuration = state.configuration();
     log.start_lsn = std::max(log.start_lsn, state.start_lsn());
     log.credentials_version = std::max(log.credentials_version, state.writer().credentials_version());
+    log.is_sealed |= consensus::is_sealed(state);
     ++log.keeper_count;
   }
 
@@ -163,6 +171,11 @@ class Restoration {
       generate_passwords(*tenant);
       report_correction(*tenant, "its latest passwords are lost, so it has new ones");
     }
+    if (log.is_sealed) {
+      tenant->set_state(TenantRecord::DELETING);
+      tenant->mutable_history_end()->set_time_us(get_unix_time_us());
+      report_correction(*tenant, kRetainedHistoryCorrection);
+    }
   }
 
   /// The target of a begun change is lost, so the change is aborted; the repairer plans it again.
@@ -171,6 +184,24 @@ class Restoration {
                                     ? configuration
                                     : consensus::abort_membership_change(configuration);
     *tenant.mutable_keeper_change()->mutable_target() = configuration.members();
+  }
+
+  /// Gives copy_ its deletions, and removes their logs from logs_.
+  void select_deletions() {
+    *copy_.mutable_deletions() = backup_.deletions();
+    for (const proto::Deletion& deletion : copy_.deletions()) logs_.erase(deletion.tenant().timeline());
+    for (const TenantRecord& tenant : copy_.tenants()) logs_.erase(tenant.abandoned_record().timeline());
+    // A log without a record outlives the backup's record only until the backup has its retained history.
+    for (TenantRecord tenant : backup_.tenants()) {
+      const auto entry = logs_.extract(tenant.timeline());
+      if (!entry) continue;
+      *tenant.mutable_keepers() = entry.mapped().configuration;
+      tenant.mutable_history_end()->set_time_us(get_unix_time_us());
+      *copy_.add_deletions() = make_deletion(tenant);
+      report_correction(tenant, kRetainedHistoryCorrection);
+    }
+    // The restore may have finished since, so adopt_log keeps its timeline.
+    for (TenantRecord& tenant : *copy_.mutable_tenants()) tenant.clear_pending_successor();
   }
 
   /// Returns 0 if object storage has no shard of `timeline`.
@@ -252,6 +283,13 @@ class Restoration {
         shard.set_owner_epoch(uint64_t{identity.restore_count()} << kOwnerEpochShift);
       writes.push_back(create_key(catalog::get_tenant_key(tenant.name()), encode_stored_message(tenant)));
     }
+    // These replace any that an older copy of etcd's data has.
+    for (const proto::Deletion& deletion : copy_.deletions()) {
+      writes.push_back(cluster_.call_etcd([&deletion](catalog::EtcdClient& etcd) {
+        return etcd.put(catalog::get_deletion_key(deletion.tenant()), encode_stored_message(deletion))
+            .status();
+      }));
+    }
     for (const Status& status : co_await await_all(std::move(writes))) CO_RETURN_IF_ERROR(status);
     CO_RETURN_IF_ERROR(co_await create_key(catalog::kIdentityKey, encode_stored_message(identity)));
     result_.set_node_count(nodes_.size());
@@ -263,6 +301,8 @@ class Restoration {
   Cluster& cluster_;
   rpc::Client& client_;
   proto::CatalogSnapshot copy_;
+  /// It may be older than copy_, but no node caches the deletions.
+  proto::CatalogSnapshot backup_;
   std::map<std::string, proto::NodeRecord> nodes_;
   /// By timeline; correct_tenant removes those that have a record.
   std::map<uint64_t, LogReport> logs_;

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "consensus/election.h"
 #include "consensus/fork_detection.h"
 #include "consensus/quorum.h"
 #include "log_client/log_reader.h"
@@ -15,10 +16,52 @@ constexpr Duration kRequestTimeout = 3s;
 constexpr Duration kFlushTimeout = 60s;
 /// Above the 16 MiB that a writer leaves uncommitted, and below the size limit of a request.
 constexpr uint64_t kMaxTailBytes = 24 * kMiB;
+constexpr const char* kDamageRemark = "the WAL is damaged from this position on";
 
 /// A keeper that restarted empty may have copied the same WAL and know less of it as committed.
 auto get_donor_rank(const proto::LogState& state) {
   return std::tuple(state.last_log_term(), state.flush_lsn(), state.commit_lsn());
+}
+
+Task<StatusOr<rpc::Response<proto::FetchWalReply>>> fetch_wal(Cluster& cluster, uint64_t timeline,
+                                                              const std::string& address, Lsn lsn) {
+  proto::FetchWalRequest request;
+  request.set_timeline(timeline);
+  request.set_start_lsn(lsn.value);
+  request.set_max_bytes(kMiB);
+  return cluster.node.client->call_with_payload<proto::FetchWalReply>(address, request, kRequestTimeout);
+}
+
+/// Returns the first position from `lsn` on whose WAL is committed, but neither uploaded nor on any keeper.
+/// Returns nullopt if there is none, or if a keeper that may have that WAL does not answer.
+Task<std::optional<Lsn>> find_damaged_lsn(Cluster* cluster, proto::TenantRecord tenant, Lsn lsn) {
+  const std::vector<proto::NodeAddress> keepers = consensus::list_keepers(tenant.keepers());
+  proto::GetLogStateRequest request;
+  request.set_timeline(tenant.timeline());
+  Lsn end_lsn = consensus::kMaxLsn;
+  // The states are read after each fetch, because keepers may upload and trim the WAL at any time.
+  for (bool is_missing = false;;) {
+    Lsn uploaded_lsn;
+    Lsn commit_lsn;
+    for (const auto& state :
+         co_await cluster->call_live_nodes<proto::LogState>(list_ids(keepers), request, kRequestTimeout)) {
+      if (!state.ok() || state->fork_lsn() != 0) co_return std::nullopt;
+      uploaded_lsn = std::max(uploaded_lsn, Lsn(state->uploaded_lsn()));
+      commit_lsn = std::max(commit_lsn, Lsn(state->commit_lsn()));
+    }
+    if (is_missing && lsn >= uploaded_lsn) co_return lsn;
+    lsn = std::max(lsn, uploaded_lsn);
+    end_lsn = std::min(end_lsn, commit_lsn);
+    if (lsn >= end_lsn) co_return std::nullopt;
+    for (const proto::NodeAddress& keeper : keepers) {
+      const auto response = co_await fetch_wal(*cluster, tenant.timeline(), keeper.address(), lsn);
+      is_missing = absl::IsOutOfRange(response.status()) || absl::IsDataLoss(response.status());
+      if (is_missing) continue;
+      if (!response.ok()) co_return std::nullopt;
+      lsn = lsn + response->payload.size();
+      break;
+    }
+  }
 }
 
 class WalSearch {
@@ -29,20 +72,32 @@ class WalSearch {
     result_.committed_lsn = Lsn(tenant_.start_lsn());
     CO_RETURN_IF_ERROR(co_await read_archive_end());
     CO_RETURN_IF_ERROR(co_await read_ingested_positions());
-    co_await read_keeper_states();
+    // Another page server may be unable to ingest that WAL, because of damage on the keepers.
+    const bool needs_upload = ingested_lsn_ > result_.committed_lsn;
+    const Lsn known_lsn = std::max(result_.committed_lsn, ingested_lsn_);
+    if (const auto damaged_lsn = co_await find_damaged_lsn(&cluster_, tenant_, known_lsn)) {
+      if (needs_upload) CO_RETURN_IF_ERROR(co_await upload_ingested_wal());
+      result_.committed_lsn = *damaged_lsn;
+      add_source("every keeper", damaged_lsn->value, kDamageRemark);
+      co_return std::move(result_);
+    }
+    co_await read_keeper_states(known_lsn);
     if (result_.fork_lsn != Lsn()) {
       CO_RETURN_IF_ERROR(co_await select_longest_fork());
       co_return std::move(result_);
     }
-    if (ingested_lsn_ > result_.committed_lsn) CO_RETURN_IF_ERROR(co_await upload_ingested_wal());
+    if (needs_upload) CO_RETURN_IF_ERROR(co_await upload_ingested_wal());
     // Beyond its own commit position, the donor's WAL may diverge from what another source committed.
     if (Lsn(donor_.commit_lsn()) == result_.committed_lsn) CO_RETURN_IF_ERROR(co_await fetch_tail());
     co_return std::move(result_);
   }
 
-  Task<StatusOr<SurvivingWal>> run_on_keepers(Lsn committed_lsn) {
-    result_.committed_lsn = committed_lsn;
-    co_await read_keeper_states();
+  /// Selects the donor as an election would, with the sealed keepers of `view` as its voters.
+  Task<StatusOr<SurvivingWal>> run_on_sealed_keepers(consensus::QuorumView view) {
+    for (const proto::NodeAddress& keeper : consensus::list_keepers(view.get_configuration())) {
+      const proto::LogState* state = view.find_eligible_state(keeper.id());
+      if (state != nullptr && consensus::is_sealed(*state)) add_donor_candidate(*state, keeper.address());
+    }
     CO_RETURN_IF_ERROR(co_await fetch_tail());
     co_return std::move(result_);
   }
@@ -103,26 +158,18 @@ class WalSearch {
     co_return OkStatus();
   }
 
-  Task<StatusOr<rpc::Response<proto::FetchWalReply>>> fetch_wal(std::string address, Lsn lsn) {
-    proto::FetchWalRequest request;
-    request.set_timeline(tenant_.timeline());
-    request.set_start_lsn(lsn.value);
-    request.set_max_bytes(kMiB);
-    return cluster_.node.client->call_with_payload<proto::FetchWalReply>(address, request, kRequestTimeout);
-  }
-
-  Task<> read_keeper_states() {
+  Task<> read_keeper_states(Lsn known_lsn) {
     proto::GetLogStateRequest request;
     request.set_timeline(tenant_.timeline());
-    const Lsn known_lsn = std::max(result_.committed_lsn, ingested_lsn_);
     for (const proto::NodeAddress& keeper : consensus::list_keepers(tenant_.keepers())) {
       const auto state =
           co_await cluster_.node.client->call<proto::LogState>(keeper.address(), request, kRequestTimeout);
       if (state.ok()) record_keeper_state(*state, keeper.address());
+      if (state.ok() && state->has_damaged_wal()) add_source(keeper.id(), state->flush_lsn(), kDamageRemark);
       if (!state.ok() || state->flush_lsn() <= state->start_lsn()) {
         add_source(keeper.id(), 0, state.ok() ? "has no WAL" : "unreachable");
       } else if (Lsn(state->commit_lsn()) > known_lsn &&
-                 !(co_await fetch_wal(keeper.address(), known_lsn)).ok()) {
+                 !(co_await fetch_wal(cluster_, tenant_.timeline(), keeper.address(), known_lsn)).ok()) {
         add_source(keeper.id(), state->flush_lsn(), fmt::format("unusable: lacks the WAL at {}", known_lsn));
       } else {
         add_source(
@@ -132,13 +179,16 @@ class WalSearch {
                             ? ""
                             : absl::AsciiStrToLower(proto::LogState::Status_Name(state->status())) + "; ",
                         state->last_log_term(), Lsn(state->commit_lsn())));
-        result_.committed_lsn = std::max(result_.committed_lsn, Lsn(state->commit_lsn()));
-        if (get_donor_rank(*state) > get_donor_rank(donor_)) {
-          donor_ = *state;
-          donor_address_ = keeper.address();
-        }
+        add_donor_candidate(*state, keeper.address());
       }
     }
+  }
+
+  void add_donor_candidate(const proto::LogState& state, const std::string& address) {
+    result_.committed_lsn = std::max(result_.committed_lsn, Lsn(state.commit_lsn()));
+    if (get_donor_rank(state) <= get_donor_rank(donor_)) return;
+    donor_ = state;
+    donor_address_ = address;
   }
 
   void record_keeper_state(const proto::LogState& state, const std::string& address) {
@@ -178,7 +228,8 @@ class WalSearch {
     std::optional<uint64_t> history_term;
     while (result_.tail.size() < size_bytes) {
       CO_ASSIGN_OR_RETURN(const auto response,
-                          co_await fetch_wal(donor_address_, result_.committed_lsn + result_.tail.size()));
+                          co_await fetch_wal(cluster_, tenant_.timeline(), donor_address_,
+                                             result_.committed_lsn + result_.tail.size()));
       const uint64_t term = response.message.history_term();
       if (std::exchange(history_term, term).value_or(term) != term)
         co_return make_error(StatusCode::kUnavailable, "the log of {} has changed", donor_.keeper_id());
@@ -199,38 +250,55 @@ class WalSearch {
   std::map<std::string, proto::LogState> states_by_address_;
 };
 
+/// Returns the keepers' durable states after a request to promise kFinalTerm in their latest configuration.
+Task<consensus::QuorumView> request_final_term(Cluster* cluster, proto::TenantRecord tenant) {
+  proto::SetConfigurationRequest request;
+  request.set_timeline(tenant.timeline());
+  request.set_minimum_term(consensus::kFinalTerm.value);
+  consensus::QuorumView view(tenant.keepers());
+  while (request.configuration().generation() != view.get_configuration().generation()) {
+    *request.mutable_configuration() = view.get_configuration();
+    for (const auto& state : co_await cluster->call_live_nodes<proto::LogState>(
+             list_ids(consensus::list_keepers(request.configuration())), request, kRequestTimeout)) {
+      if (state.ok()) view.update_state(*state);
+    }
+  }
+  co_return view;
+}
+
 }  // namespace
 
 Task<StatusOr<SurvivingWal>> find_surviving_wal(Cluster* cluster, proto::TenantRecord tenant) {
-  CO_RETURN_IF_ERROR(co_await check_quorum_is_lost(cluster, tenant));
+  CO_RETURN_IF_ERROR(co_await check_recovery_is_needed(cluster, tenant));
   WalSearch search(*cluster, tenant);
   co_return co_await search.run();
 }
 
-Task<StatusOr<SurvivingWal>> fence_writer(Cluster* cluster, proto::TenantRecord tenant) {
-  CO_ASSIGN_OR_RETURN(const auto states, co_await log_client::read_quorum_states(
-                                             cluster->node.client.get(), TimelineId(tenant.timeline()),
-                                             tenant.keepers(), kRequestTimeout));
-  proto::SetConfigurationRequest request;
-  request.set_timeline(tenant.timeline());
-  *request.mutable_configuration() = *tenant.mutable_keepers() = states.front().configuration();
-  request.set_minimum_term(std::ranges::max(states, {}, &proto::LogState::term).term() + 1);
-  consensus::QuorumView view(tenant.keepers());
-  for (const auto& state : co_await cluster->call_live_nodes<proto::LogState>(
-           list_ids(consensus::list_keepers(tenant.keepers())), request, kRequestTimeout)) {
-    if (state.ok()) view.update_state(*state);
-  }
-  if (!view.has_quorum([&](const proto::LogState& state) { return state.term() >= request.minimum_term(); }))
-    co_return make_error(StatusCode::kUnavailable, "no quorum has promised term {}", request.minimum_term());
+Task<StatusOr<SurvivingWal>> seal_log(Cluster* cluster, proto::TenantRecord tenant) {
+  const consensus::QuorumView view = co_await request_final_term(cluster, tenant);
+  if (!view.has_quorum(consensus::is_sealed)) co_return absl::UnavailableError(describe_missing_quorum(view));
   WalSearch search(*cluster, tenant);
-  co_return co_await search.run_on_keepers(
-      Lsn(std::ranges::max(states, {}, &proto::LogState::commit_lsn).commit_lsn()));
+  co_return co_await search.run_on_sealed_keepers(view);
 }
 
-Task<Status> check_quorum_is_lost(Cluster* cluster, proto::TenantRecord tenant) {
+Task<Status> fence_writers(Cluster* cluster, proto::TenantRecord tenant) {
+  const consensus::QuorumView view = co_await request_final_term(cluster, tenant);
+  const auto rejects_writers = [&](const std::string& keeper_id) {
+    if (const proto::LogState* state = view.find_eligible_state(keeper_id))
+      return consensus::is_sealed(*state);
+    const proto::LogState* state = view.find_state(keeper_id);
+    return state != nullptr && state->status() == proto::LogState::REMOVED;
+  };
+  if (consensus::has_quorum(view.get_configuration(), rejects_writers)) co_return OkStatus();
+  co_return absl::UnavailableError(describe_missing_quorum(view));
+}
+
+Task<Status> check_recovery_is_needed(Cluster* cluster, proto::TenantRecord tenant) {
   const auto states = co_await log_client::read_quorum_states(
       cluster->node.client.get(), TimelineId(tenant.timeline()), tenant.keepers(), kRequestTimeout);
-  if (!states.ok()) co_return OkStatus();
+  // An older copy of the catalog can name a timeline whose log is sealed.
+  if (!states.ok() || std::ranges::any_of(*states, consensus::is_sealed)) co_return OkStatus();
+  if (co_await find_damaged_lsn(cluster, tenant, Lsn(tenant.start_lsn()))) co_return OkStatus();
   co_return make_error(StatusCode::kFailedPrecondition,
                        "tenant {:?} has a quorum of keepers and needs no recovery", tenant.name());
 }

@@ -18,13 +18,17 @@ struct SurvivingWal {
 };
 
 /// Asks the keepers, the page servers and object storage. Its only side effect is that page servers upload
-/// what no other source has. Returns FailedPrecondition if the keepers form a quorum.
+/// what no other source has. Fails if check_recovery_is_needed does.
 Task<StatusOr<SurvivingWal>> find_surviving_wal(Cluster* cluster, proto::TenantRecord tenant);
 
-/// Raises the term on a quorum, and returns the WAL that an election would then adopt.
-Task<StatusOr<SurvivingWal>> fence_writer(Cluster* cluster, proto::TenantRecord tenant);
+/// Seals the log on a quorum, and returns WAL that has every commit that was or will be acknowledged.
+/// Sealing is irreversible, so the catalog must already have deleted or replaced the timeline.
+Task<StatusOr<SurvivingWal>> seal_log(Cluster* cluster, proto::TenantRecord tenant);
 
-/// Returns FailedPrecondition if the tenant's keepers form a quorum.
-Task<Status> check_quorum_is_lost(Cluster* cluster, proto::TenantRecord tenant);
+/// Seals the log like seal_log, but also succeeds if keepers have deleted it.
+Task<Status> fence_writers(Cluster* cluster, proto::TenantRecord tenant);
+
+/// Returns FailedPrecondition if the tenant's keepers form a quorum that can continue its log.
+Task<Status> check_recovery_is_needed(Cluster* cluster, proto::TenantRecord tenant);
 
 }  // namespace baton::controller

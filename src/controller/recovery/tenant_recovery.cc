@@ -20,6 +20,7 @@ constexpr Duration kRetryTimeout = 10s;
 constexpr Duration kPlacementTimeout = 3s;
 constexpr Duration kBranchTimeout = 30min;
 constexpr Duration kConfirmationTimeout = 5s;
+constexpr Duration kFenceTimeout = 3s;
 constexpr std::string_view kMissingKeepersAdvice = "for the new log, first start keepers with empty disks";
 
 /// Returns the nodes through which a client could reach the tenant's computes.
@@ -63,6 +64,8 @@ StatusOr<TenantRecord> place_successor(const Cluster& cluster, const TenantRecor
   TenantRecord successor;
   successor.set_name(tenant.name());
   successor.set_timeline(generate_random_id());
+  successor.set_controller_id(cluster.node.get_id());
+  successor.set_created_at_us(get_unix_time_us());
   successor.set_size_bytes(tenant.size_bytes());
   Inventory inventory = cluster.make_inventory();
   inventory.count_assignments(tenant, -1);
@@ -77,8 +80,8 @@ StatusOr<TenantRecord> place_successor(const Cluster& cluster, const TenantRecor
 
 /// Keeps the name, the passwords and the options.
 void adopt_successor(TenantRecord& tenant, const TenantRecord& successor) {
+  tenant.clear_pending_successor();
   TenantRecord abandoned_record = tenant;
-  abandoned_record.clear_abandoned_record();
   *tenant.mutable_abandoned_record() = std::move(abandoned_record);
   tenant.add_former_timelines(tenant.timeline());
   tenant.set_timeline(successor.timeline());
@@ -91,6 +94,16 @@ void adopt_successor(TenantRecord& tenant, const TenantRecord& successor) {
   tenant.clear_keeper_change();
   tenant.clear_pending_shard_count();
   tenant.clear_obsolete_shard_counts();
+}
+
+Task<Status> reserve_successor(Cluster* cluster, TenantRecord tenant, TenantRecord successor) {
+  const auto result = co_await cluster->modify_active_tenant(tenant, [&](TenantRecord& current) {
+    if (current.has_pending_successor() && current.pending_successor().timeline() != successor.timeline())
+      return absl::FailedPreconditionError("another request is restoring or recovering the tenant");
+    *current.mutable_pending_successor() = successor;
+    return OkStatus();
+  });
+  co_return result.status();
 }
 
 /// Creates the timeline and the log of `successor`, and sets its start_lsn.
@@ -110,19 +123,26 @@ Task<Status> create_successor(Cluster* cluster, TenantRecord tenant, proto::Crea
 Task<StatusOr<TenantRecord>> switch_timeline(Cluster* cluster, TenantRecord tenant,
                                              proto::CreateTimelineRequest source, bool is_restore) {
   if (tenant.has_abandoned_record()) CO_RETURN_IF_ERROR(co_await delete_abandoned_timeline(cluster, tenant));
+  if (has_abandoned_successor(*cluster, tenant))
+    CO_RETURN_IF_ERROR(co_await delete_pending_successor(cluster, tenant));
   const TimePoint deadline = Clock::now() + kPlacementTimeout;
   while (!place_successor(*cluster, tenant).ok() && Clock::now() < deadline) co_await sleep_for(100ms);
   CO_ASSIGN_OR_RETURN(TenantRecord successor, place_successor(*cluster, tenant));
+  const BusyTimeline busy_timeline(*cluster, TimelineId(successor.timeline()));
+  CO_RETURN_IF_ERROR(co_await reserve_successor(cluster, tenant, successor));
   Status status = co_await create_successor(cluster, tenant, std::move(source), &successor);
-  if (status.ok() && !is_restore) status = co_await check_quorum_is_lost(cluster, tenant);
+  if (status.ok() && !is_restore) status = co_await check_recovery_is_needed(cluster, tenant);
   if (!status.ok()) {
+    *tenant.mutable_pending_successor() = successor;
     (co_await abandon_tenant(cluster, successor)).IgnoreError();
+    (co_await delete_pending_successor(cluster, tenant)).IgnoreError();
     co_return status;
   }
   const auto replace_record = [&](OptionalTenant& current) {
     if (current && current->timeline() == successor.timeline()) return OkStatus();
-    if (!current || current->timeline() != tenant.timeline() || current->state() != TenantRecord::ACTIVE)
-      return absl::CancelledError("another request has recovered or deleted the tenant");
+    if (!current || current->pending_successor().timeline() != successor.timeline() ||
+        current->state() != TenantRecord::ACTIVE)
+      return absl::CancelledError("another request has deleted the tenant or its new timeline");
     adopt_successor(*current, successor);
     if (is_restore)
       current->mutable_abandoned_record()->mutable_history_end()->set_time_us(get_unix_time_us());
@@ -148,14 +168,24 @@ Task<Status> replace_timeline(Cluster* cluster, TenantRecord tenant, proto::Crea
                                      description);
   // The repairer repeats this after a failure.
   (co_await delete_abandoned_timeline(cluster, result)).IgnoreError();
-  // Deleting the replaced log fences a writer whose agent and proxies have an outdated catalog.
+  // Sealing the replaced log fences a writer whose agent and proxies have an outdated catalog.
   if (is_restore) (co_await resume_deletions(cluster)).IgnoreError();
   recovery->set_old_timeline(tenant.timeline());
   recovery->set_new_timeline(result.timeline());
   recovery->set_end_lsn(result.start_lsn());
   for (const std::string& node_id : co_await list_unconfirmed_nodes(cluster, tenant))
     recovery->add_unconfirmed_nodes(node_id);
-  co_return OkStatus();
+  if (!is_restore || recovery->unconfirmed_nodes().empty()) co_return OkStatus();
+  if (result.abandoned_record().timeline() == tenant.timeline()) tenant = result.abandoned_record();
+  const Status status =
+      co_await retry_until(Clock::now() + kFenceTimeout, std::bind_front(fence_writers, cluster, tenant));
+  if (status.ok()) co_return status;
+  // A client would repeat the restore after a retryable error.
+  co_return make_error(
+      StatusCode::kFailedPrecondition,
+      "tenant {:?} is restored, but {} may still acknowledge writes on the replaced timeline, "
+      "whose log cannot be sealed yet ({}); stop these nodes or let them reach etcd",
+      tenant.name(), fmt::join(recovery->unconfirmed_nodes(), ", "), status.message());
 }
 
 }  // namespace
@@ -209,10 +239,26 @@ Task<StatusOr<proto::TenantRecovery>> restore_tenant(Cluster* cluster, proto::Re
   co_return recovery;
 }
 
+bool has_abandoned_successor(const Cluster& cluster, const TenantRecord& tenant) {
+  return tenant.has_pending_successor() && is_abandoned(cluster, tenant.pending_successor(), kBranchTimeout);
+}
+
+Task<Status> delete_pending_successor(Cluster* cluster, TenantRecord tenant) {
+  CO_ASSIGN_OR_RETURN(const TenantRecord result,
+                      co_await cluster->modify_active_tenant(tenant, [&](TenantRecord& current) {
+                        if (!current.has_abandoned_record() &&
+                            current.pending_successor().timeline() == tenant.pending_successor().timeline())
+                          current.set_allocated_abandoned_record(current.release_pending_successor());
+                        return OkStatus();
+                      }));
+  co_return result.has_abandoned_record() ? co_await delete_abandoned_timeline(cluster, result) : OkStatus();
+}
+
 Task<Status> delete_abandoned_timeline(Cluster* cluster, TenantRecord tenant) {
   CO_RETURN_IF_ERROR(co_await abandon_tenant(cluster, tenant.abandoned_record()));
-  const auto result = co_await cluster->modify_active_tenant(tenant, [](TenantRecord& current) {
-    current.clear_abandoned_record();
+  const auto result = co_await cluster->modify_active_tenant(tenant, [&](TenantRecord& current) {
+    if (current.abandoned_record().timeline() == tenant.abandoned_record().timeline())
+      current.clear_abandoned_record();
     return OkStatus();
   });
   co_return result.status();

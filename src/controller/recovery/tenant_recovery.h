@@ -13,6 +13,11 @@ Task<StatusOr<proto::TenantRecovery>> recover_tenant(Cluster* cluster, proto::Re
 /// Does the same from an earlier point, and retains the replaced timeline as it was just before that write.
 Task<StatusOr<proto::TenantRecovery>> restore_tenant(Cluster* cluster, proto::RestoreTenantRequest request);
 
+/// Returns whether no controller works on `tenant.pending_successor()` any longer.
+bool has_abandoned_successor(const Cluster& cluster, const proto::TenantRecord& tenant);
+/// Turns it into the abandoned_record, after which its request cannot adopt it, and deletes that.
+Task<Status> delete_pending_successor(Cluster* cluster, proto::TenantRecord tenant);
+
 /// Stores the deletion of `tenant.abandoned_record()`, whose tombstones fence keepers that return.
 Task<Status> delete_abandoned_timeline(Cluster* cluster, proto::TenantRecord tenant);
 

@@ -72,6 +72,9 @@ void Repairer::start_cleanups(const std::vector<catalog::TenantPtr>& tenants) {
     } else if (tenant->has_abandoned_record()) {
       start_job("delete the abandoned timeline of tenant " + tenant->name(), JobClass::kCleanup,
                 delete_abandoned_timeline(&cluster_, *tenant));
+    } else if (has_abandoned_successor(cluster_, *tenant)) {
+      start_job("delete the unfinished timeline of tenant " + tenant->name(), JobClass::kCleanup,
+                delete_pending_successor(&cluster_, *tenant));
     } else if (has_unfinished_split(cluster_, *tenant)) {
       start_job("finish the split of tenant " + tenant->name(), JobClass::kCleanup,
                 resume_split(&cluster_, *tenant));

@@ -15,7 +15,7 @@ constexpr Duration kOptionalCommitTimeout = 3s;
 Task<StatusOr<SurvivingWal>> find_end(Cluster* cluster, TenantRecord tenant, Duration timeout) {
   const proto::HistoryEnd& end = tenant.history_end();
   if (end.lsn() != 0) co_return SurvivingWal{.committed_lsn = Lsn(end.lsn()), .tail = end.tail_wal()};
-  if (tenant.has_history_end()) co_return co_await fence_writer(cluster, tenant);
+  if (tenant.has_history_end()) co_return co_await seal_log(cluster, tenant);
   CO_ASSIGN_OR_RETURN(const Lsn commit_lsn, co_await log_client::find_current_commit_lsn(
                                                 cluster->node.client.get(), TimelineId(tenant.timeline()),
                                                 tenant.keepers(), timeout));

@@ -26,12 +26,13 @@ constexpr Duration kRetryTimeout = 10s;
 /// The first creation runs initdb.
 constexpr Duration kCreateTimelineTimeout = 90s;
 constexpr Duration kCreateLogTimeout = 5s;
-constexpr Duration kMaxCreationDuration = 5min;
 
 struct Creation {
   TenantRecord tenant;
   OptionalTenant source;
   proto::CreateTimelineRequest timeline_request;
+  /// Whether `source` comes from a backup, and has no deletion yet.
+  bool adopts_source = false;
 };
 
 Status make_exists_error(const TenantRecord& tenant) {
@@ -57,7 +58,6 @@ void inherit_passwords(const TenantRecord& source, TenantRecord& branch) {
   branch.add_password_timelines(source.timeline());
 }
 
-/// Checks the request and places the tenant, without any side effect.
 /// The result fits every candidate agent, and shrinks with the buffers of the tenants that prefer the same
 /// one.
 uint64_t choose_buffers_bytes(const Cluster& cluster, const TenantRecord& tenant) {
@@ -78,7 +78,9 @@ uint64_t choose_buffers_bytes(const Cluster& cluster, const TenantRecord& tenant
   return catalog::choose_default_buffers_bytes(free_bytes);
 }
 
-Task<StatusOr<Creation>> plan_creation(Cluster* cluster, proto::CreateTenantRequest request) {
+/// Checks the request and places the tenant, without any side effect.
+Task<StatusOr<Creation>> plan_creation(Cluster* cluster, proto::CreateTenantRequest request,
+                                       OptionalTenant adopted_history) {
   CO_RETURN_IF_ERROR(validate_tenant_name(request.name()));
   CO_RETURN_IF_ERROR(co_await cluster->refresh_catalog());
   CO_RETURN_IF_ERROR(co_await retry_until(Clock::now() + kRetryTimeout, [&]() -> Task<Status> {
@@ -86,13 +88,15 @@ Task<StatusOr<Creation>> plan_creation(Cluster* cluster, proto::CreateTenantRequ
     co_return absl::UnavailableError(
         "etcd has no catalog yet; if it lost its data, run `baton catalog restore`");
   }));
-  Creation creation;
-  if (request.is_undeletion()) {
+  Creation creation{.source = adopted_history, .adopts_source = adopted_history.has_value()};
+  if (request.is_undeletion() && !creation.adopts_source) {
     CO_ASSIGN_OR_RETURN(const auto records, co_await list_retained_records(cluster, request.name()));
     if (records.empty())
       co_return make_error(StatusCode::kNotFound, "no deleted tenant {:?} is within its retention",
                            request.name());
     creation.source = records.front();
+  }
+  if (request.is_undeletion()) {
     request.set_keep_passwords(true);
     request.mutable_options()->set_replica_count(creation.source->replica_agents_size());
   } else if (!request.source_name().empty()) {
@@ -153,6 +157,8 @@ Task<StatusOr<TenantRecord>> run_creation(Cluster* cluster, Creation creation) {
       co_await retry_until(Clock::now() + kRetryTimeout, [&] { return create_log(cluster, tenant); }));
 
   tenant.set_state(TenantRecord::ACTIVE);
+  // Its deletion is stored only now, so that even a retention of 0 cannot end before the branch exists.
+  if (creation.adopts_source) *tenant.mutable_abandoned_record() = *creation.source;
   const auto activate = [&](OptionalTenant& current) {
     if (!current || current->timeline() != tenant.timeline() || current->state() == TenantRecord::DELETING) {
       return absl::CancelledError("another request cancelled the creation");
@@ -164,6 +170,30 @@ Task<StatusOr<TenantRecord>> run_creation(Cluster* cluster, Creation creation) {
     co_return (co_await cluster->modify_tenant(tenant.name(), activate)).status();
   }));
   co_return tenant;
+}
+
+Task<StatusOr<TenantRecord>> plan_and_create(Cluster* cluster, proto::CreateTenantRequest request,
+                                             OptionalTenant adopted_history) {
+  const TimePoint start_time = Clock::now();
+  CO_ASSIGN_OR_RETURN(const Creation creation, co_await plan_creation(cluster, request, adopted_history));
+  const TimelineId timeline(creation.tenant.timeline());
+  const BusyTimeline busy_timeline(*cluster, timeline);
+  cluster->planned_tenants[timeline] = creation.tenant;
+  const absl::Cleanup forget_plan = [&] { cluster->planned_tenants.erase(timeline); };
+  CO_RETURN_IF_ERROR(co_await validate_settings(cluster, creation.tenant));
+
+  const StatusOr<TenantRecord> tenant = co_await run_creation(cluster, creation);
+  if (tenant.ok()) {
+    spdlog::info("created tenant {} with timeline {} in {} ms", request.name(), timeline,
+                 to_milliseconds(Clock::now() - start_time));
+    metrics::get_latency_histogram("baton_controller_create_seconds", "Duration of tenant creations")
+        .Observe(to_seconds(Clock::now() - start_time));
+    co_return tenant;
+  }
+  if (absl::IsAlreadyExists(tenant.status())) co_return tenant;
+  // If this fails too, the repairer finds the abandoned record.
+  (co_await abandon_tenant(cluster, creation.tenant)).IgnoreError();
+  co_return add_context(tenant.status(), fmt::format("cannot create tenant {:?}", request.name()));
 }
 
 }  // namespace
@@ -207,34 +237,29 @@ Task<Status> create_log(Cluster* cluster, TenantRecord tenant) {
 }
 
 Task<StatusOr<TenantRecord>> create_tenant(Cluster* cluster, proto::CreateTenantRequest request) {
-  const TimePoint start_time = Clock::now();
-  CO_ASSIGN_OR_RETURN(const Creation creation, co_await plan_creation(cluster, request));
-  const TimelineId timeline(creation.tenant.timeline());
-  const BusyTimeline busy_timeline(*cluster, timeline);
-  cluster->planned_tenants[timeline] = creation.tenant;
-  const absl::Cleanup forget_plan = [&] { cluster->planned_tenants.erase(timeline); };
-  CO_RETURN_IF_ERROR(co_await validate_settings(cluster, creation.tenant));
-
-  const StatusOr<TenantRecord> tenant = co_await run_creation(cluster, creation);
-  if (tenant.ok()) {
-    spdlog::info("created tenant {} with timeline {} in {} ms", request.name(), timeline,
-                 to_milliseconds(Clock::now() - start_time));
-    metrics::get_latency_histogram("baton_controller_create_seconds", "Duration of tenant creations")
-        .Observe(to_seconds(Clock::now() - start_time));
-    co_return tenant;
-  }
-  if (absl::IsAlreadyExists(tenant.status())) co_return tenant;
-  // If this fails too, the repairer finds the abandoned record.
-  (co_await abandon_tenant(cluster, creation.tenant)).IgnoreError();
-  co_return add_context(tenant.status(), fmt::format("cannot create tenant {:?}", request.name()));
+  return plan_and_create(cluster, std::move(request), std::nullopt);
 }
 
-bool is_abandoned(const Cluster& cluster, const TenantRecord& tenant) {
+Task<StatusOr<proto::Empty>> adopt_history(Cluster* cluster, proto::AdoptHistoryRequest request) {
+  if (!request.is_active()) {
+    CO_RETURN_IF_ERROR(co_await abandon_tenant(cluster, request.record()));
+    co_return proto::Empty();
+  }
+  proto::CreateTenantRequest undeletion;
+  undeletion.set_name(request.record().name());
+  undeletion.set_is_undeletion(true);
+  CO_RETURN_IF_ERROR((co_await plan_and_create(cluster, undeletion, request.record())).status());
+  // The repairer repeats this after a failure.
+  (co_await abandon_tenant(cluster, request.record())).IgnoreError();
+  co_return proto::Empty();
+}
+
+bool is_abandoned(const Cluster& cluster, const TenantRecord& tenant, Duration max_duration) {
   if (tenant.state() == TenantRecord::ACTIVE || cluster.is_busy(TimelineId(tenant.timeline()))) return false;
   const std::string& controller_id = tenant.controller_id();
   return tenant.state() == TenantRecord::DELETING || controller_id == cluster.node.get_id() ||
          !cluster.is_live(controller_id) ||
-         std::chrono::microseconds(get_unix_time_us() - tenant.created_at_us()) > kMaxCreationDuration;
+         std::chrono::microseconds(get_unix_time_us() - tenant.created_at_us()) > max_duration;
 }
 
 }  // namespace baton::controller

@@ -2,12 +2,16 @@
 
 #include "controller/cluster.h"
 #include "protocol/controller.pb.h"
+#include "protocol/disaster_recovery.pb.h"
 
 namespace baton::controller {
 
 /// Reserves the name in state CREATING, creates the timeline and the log, and then stores state ACTIVE.
 /// After a failure the name is free again, and what was created is deleted in the background.
 Task<StatusOr<proto::TenantRecord>> create_tenant(Cluster* cluster, proto::CreateTenantRequest request);
+
+/// Retains a history from a backup, and undeletes it if it was an active tenant's.
+Task<StatusOr<proto::Empty>> adopt_history(Cluster* cluster, proto::AdoptHistoryRequest request);
 
 /// Returns a record with a new timeline, new passwords, no nodes, and the default or `source`'s options.
 proto::TenantRecord make_initial_record(const std::string& name, const OptionalTenant& source);
@@ -17,6 +21,6 @@ Task<Status> create_log(Cluster* cluster, proto::TenantRecord tenant);
 
 /// Returns whether `tenant` is in state CREATING or DELETING and its controller no longer works on it.
 /// A wrong answer is safe: it only makes that creation fail.
-bool is_abandoned(const Cluster& cluster, const proto::TenantRecord& tenant);
+bool is_abandoned(const Cluster& cluster, const proto::TenantRecord& tenant, Duration max_duration = 5min);
 
 }  // namespace baton::controller

@@ -1,6 +1,7 @@
 #include "controller/tenant/tenant_deletion.h"
 
 #include "consensus/quorum.h"
+#include "controller/recovery/catalog_backup.h"
 #include "controller/recovery/surviving_wal.h"
 #include "controller/tenant/tenant_flush.h"
 #include "protocol/pageserver.pb.h"
@@ -8,32 +9,43 @@
 namespace baton::controller {
 namespace {
 
+using catalog::get_deletion_key;
+using catalog::is_retained;
 using proto::TenantRecord;
 
 constexpr Duration kDeleteLogTimeout = 10s;
 constexpr Duration kDeleteTimelineTimeout = 10min;
-/// A longer tail does not fit into etcd, and stays in the fenced log.
+/// A longer tail does not fit into etcd, and stays in the sealed log.
 constexpr size_t kMaxStoredTailBytes = 512 * kKiB;
 
-std::string get_deletion_key(const TenantRecord& tenant) {
-  return kDeletionPrefix + to_string(TimelineId(tenant.timeline()));
-}
-
-Task<Status> store_deletion(Cluster* cluster, proto::Deletion deletion) {
+/// Several requests and controllers can work on one deletion. One that is behind the others must neither
+/// forget the end of a history whose log is deleted, nor retain a history again that was purged.
+Task<Status> store_deletion(Cluster* cluster, proto::Deletion deletion, bool is_first_step = false) {
+  const auto update_record = [&](std::optional<proto::Deletion>& current) {
+    const proto::HistoryEnd& end = deletion.tenant().history_end();
+    if (deletion.tenant().has_history_end()) {
+      if (is_first_step && current) return OkStatus();
+      const bool is_purged = !current || !current->tenant().has_history_end();
+      const uint64_t end_lsn = current ? current->tenant().history_end().lsn() : 0;
+      if (!is_first_step && (is_purged || (end_lsn != 0 && end_lsn != end.lsn())))
+        return absl::AbortedError("another request has advanced the deletion");
+    }
+    current = deletion;
+    return OkStatus();
+  };
   co_return co_await cluster->call_etcd([&](catalog::EtcdClient& etcd) {
-    return etcd.put(get_deletion_key(deletion.tenant()), encode_stored_message(deletion)).status();
+    return catalog::modify_record<proto::Deletion>(etcd, get_deletion_key(deletion.tenant()), update_record)
+        .status();
   });
 }
 
-bool is_retained(const TenantRecord& tenant) {
-  const std::chrono::microseconds age(get_unix_time_us() - tenant.history_end().time_us());
-  return tenant.has_history_end() && std::cmp_less(age / 1s, tenant.retention_seconds());
-}
-
 Task<StatusOr<std::vector<proto::Deletion>>> list_deletions(Cluster* cluster) {
+  // Continuing the deletions of an etcd that was rolled back would make its records look current.
+  if (!cluster->node.catalog->is_current()) CO_RETURN_IF_ERROR(co_await cluster->refresh_catalog());
   CO_ASSIGN_OR_RETURN(const catalog::KeyRange range,
-                      co_await cluster->call_etcd(
-                          [](catalog::EtcdClient& etcd) { return etcd.get_prefix(kDeletionPrefix); }));
+                      co_await cluster->call_etcd([](catalog::EtcdClient& etcd) {
+                        return etcd.get_prefix(catalog::kDeletionPrefix);
+                      }));
   std::vector<proto::Deletion> deletions;
   for (const catalog::KeyValue& entry : range.entries)
     CO_RETURN_IF_ERROR(decode_stored_message(entry.value, deletions.emplace_back()));
@@ -52,25 +64,20 @@ Task<StatusOr<proto::Deletion>> begin_deletion(Cluster* cluster, TenantRecord te
                         if (current->state() == TenantRecord::ACTIVE && !may_be_active)
                           return absl::AlreadyExistsError("the tenant is active");
                         current->set_state(TenantRecord::DELETING);
+                        if (may_be_active) current->clear_history_end();
                         if (tenant.has_history_end()) *current->mutable_history_end() = tenant.history_end();
                         return OkStatus();
                       }));
 
-  proto::Deletion deletion;
-  TenantRecord& record = *deletion.mutable_tenant() = is_same_timeline(marked) ? *marked : tenant;
-  if (!is_retained(record)) {
-    record.clear_owner_password();
-    record.clear_admin_password();
-  }
+  // If a restore has replaced the timeline meanwhile, the successor in `tenant` is no longer pending.
+  tenant.clear_pending_successor();
+  const TenantRecord& record = is_same_timeline(marked) ? *marked : tenant;
   if (record.has_abandoned_record())
     CO_RETURN_IF_ERROR(co_await abandon_tenant(cluster, record.abandoned_record()));
-  record.clear_abandoned_record();
-  for (const auto& keeper : consensus::list_keepers(record.keepers()))
-    deletion.add_pending_keepers(keeper.id());
-  for (const std::string& keeper_id : record.keeper_change().removed_keepers())
-    deletion.add_pending_keepers(keeper_id);
-  deletion.set_has_objects(true);
-  CO_RETURN_IF_ERROR(co_await store_deletion(cluster, deletion));
+  if (record.has_pending_successor())
+    CO_RETURN_IF_ERROR(co_await abandon_tenant(cluster, record.pending_successor()));
+  const proto::Deletion deletion = make_deletion(record);
+  CO_RETURN_IF_ERROR(co_await store_deletion(cluster, deletion, /*is_first_step=*/true));
 
   const auto result = co_await cluster->modify_tenant(tenant.name(), [&](OptionalTenant& current) {
     if (is_same_timeline(current)) current.reset();
@@ -96,10 +103,10 @@ Task<bool> delete_logs(Cluster* cluster, proto::Deletion* deletion) {
   co_return std::cmp_less(deletion->pending_keepers_size(), keeper_ids.size());
 }
 
-/// Deletes the logs once object storage has their WAL.
+/// Deletes the logs once object storage has their WAL, and the catalog's backup has the history's end.
 Task<Status> archive_history(Cluster* cluster, proto::Deletion deletion) {
   if (deletion.tenant().history_end().lsn() == 0) {
-    CO_ASSIGN_OR_RETURN(SurvivingWal wal, co_await fence_writer(cluster, deletion.tenant()));
+    CO_ASSIGN_OR_RETURN(SurvivingWal wal, co_await seal_log(cluster, deletion.tenant()));
     CO_RETURN_IF_ERROR(co_await upload_log(cluster, deletion.tenant(), wal.committed_lsn));
     if (wal.tail.size() > kMaxStoredTailBytes) co_return OkStatus();
     proto::HistoryEnd& end = *deletion.mutable_tenant()->mutable_history_end();
@@ -107,6 +114,11 @@ Task<Status> archive_history(Cluster* cluster, proto::Deletion deletion) {
     end.set_tail_wal(std::move(wal.tail));
     CO_RETURN_IF_ERROR(co_await store_deletion(cluster, deletion));
   }
+  const auto has_log = [&](const std::string& keeper_id) {
+    return std::ranges::count(deletion.pending_keepers(), keeper_id) > 0;
+  };
+  if (!deletion.pending_keepers().empty() && consensus::has_quorum(deletion.tenant().keepers(), has_log))
+    CO_RETURN_IF_ERROR((co_await back_up_catalog_now(cluster, {})).status());
   if (!co_await delete_logs(cluster, &deletion)) co_return OkStatus();
   co_return co_await store_deletion(cluster, deletion);
 }
@@ -131,6 +143,22 @@ Task<Status> delete_data(Cluster* cluster, proto::Deletion deletion) {
 }
 
 }  // namespace
+
+proto::Deletion make_deletion(TenantRecord tenant) {
+  if (!is_retained(tenant)) {
+    tenant.clear_owner_password();
+    tenant.clear_admin_password();
+  }
+  tenant.clear_abandoned_record();
+  tenant.clear_pending_successor();
+  proto::Deletion deletion;
+  for (const auto& keeper : consensus::list_keepers(tenant.keepers()))
+    deletion.add_pending_keepers(keeper.id());
+  deletion.mutable_pending_keepers()->MergeFrom(tenant.keeper_change().removed_keepers());
+  deletion.set_has_objects(true);
+  *deletion.mutable_tenant() = std::move(tenant);
+  return deletion;
+}
 
 Task<StatusOr<proto::Empty>> delete_tenant(Cluster* cluster, proto::DeleteTenantRequest request) {
   std::vector<TenantRecord> records;

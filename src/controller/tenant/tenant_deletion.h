@@ -8,7 +8,8 @@
 /// The objects of a record with a history_end are deleted only after its retention.
 namespace baton::controller {
 
-inline constexpr const char* kDeletionPrefix = "/baton/v1/deletions/";
+/// Returns a deletion of which no step is done.
+proto::Deletion make_deletion(proto::TenantRecord tenant);
 
 /// Succeeds once the name is free. Data on unreachable nodes is deleted by resume_deletions.
 Task<StatusOr<proto::Empty>> delete_tenant(Cluster* cluster, proto::DeleteTenantRequest request);

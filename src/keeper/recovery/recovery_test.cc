@@ -256,6 +256,27 @@ TEST_F(RecoveryTest, RebuiltKeeperRejoinsAtOnceAndItsCatchUpYieldsToSlowCommits)
   EXPECT_FALSE(hosts[2].get_keeper().is_recovering());
 }
 
+TEST(RebuildTest, KeeperReportsRecoveringUntilItHasCopiedTheBacklog) {
+  for (int seed = 1; seed <= 30; ++seed) {
+    ClusterFixture fixture(seed);
+    SimulatedWriter& writer = fixture.elect_writer();
+    fixture.cluster.object_store->has_outage = true;
+    ASSERT_TRUE(fixture.commit_frames(writer, 20, 50000));
+    SimulatedHost& host = fixture.hosts[seed % 3];
+    host.options.max_blocking_lag_bytes = 64 * kKiB;
+    host.options.min_background_rate_bytes = host.options.max_background_rate_bytes = kMiB;
+    host.sync_latency = 200us * (1 + seed * seed % 101);
+    host.wipe();
+    host.start();
+    for (int step = 0; host.get_keeper().is_recovering(); ++step) {
+      ASSERT_LT(step, 100'000) << "seed=" << seed;
+      if (step % (10 + seed % 40) == 0) writer.write(1000);
+      fixture.cluster.run_for(100us);
+    }
+    ASSERT_GE(host.get_keeper().get_statistics().fetched_bytes, 20 * 50000) << "seed=" << seed;
+  }
+}
+
 TEST_F(RecoveryTest, LearnerAtMinimumRateOutpacesFasterWriter) {
   cluster.object_store->has_outage = true;
   hosts[3].options.min_background_rate_bytes = hosts[3].options.max_background_rate_bytes = 2 * kMiB;

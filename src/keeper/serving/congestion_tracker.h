@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 
 #include "common/background_rate.h"
 #include "common/ids.h"
@@ -13,17 +14,11 @@ class CongestionTracker {
  public:
   explicit CongestionTracker(BackgroundRate& rate) : rate_(rate) {}
 
-  void record_append(const proto::Append& append, TimePoint now) {
-    if (!append.has_is_congested()) return;
-    const TimelineId timeline(append.timeline());
-    verdict_expiry_time_ = now + kVerdictLifetime;
-    // A bulk writer sends the most appends, and would outvote the tenants that it delays.
-    if (append.has_bulk_writer() && has_active_neighbor(timeline, now)) return;
-    rate_.record_verdict(append.is_congested());
-    if (append.has_bulk_writer()) return;
-    if (latest_writers_[0].timeline != timeline) latest_writers_[1] = latest_writers_[0];
-    latest_writers_[0] = {timeline, verdict_expiry_time_};
-  }
+  void record_append(const proto::Append& append, TimePoint now);
+  /// A peer has copied WAL for its catch-up.
+  void record_fetch(TimePoint now) { record_consumer(TimelineId(), now); }
+  /// Call it at least once per kCongestionWindow.
+  void update_rate(TimePoint now);
 
   /// Returns whether a log other than `timeline` commits frequently, and without a bulk writer.
   [[nodiscard]] bool has_active_neighbor(TimelineId timeline, TimePoint now) const {
@@ -41,7 +36,12 @@ class CongestionTracker {
     TimePoint expiry_time;
   };
 
+  void record_consumer(TimelineId timeline, TimePoint now);
+
   BackgroundRate& rate_;
+  /// The consumers that share the rate: each log whose bulk writers yield, and as timeline 0 all catch-up.
+  std::map<TimelineId, TimePoint> consumer_expiry_times_;
+  TimePoint next_reset_time_;
   /// Two distinct logs, the latest first.
   std::array<Writer, 2> latest_writers_{};
   TimePoint verdict_expiry_time_;

@@ -14,7 +14,7 @@ class CongestionTrackerTest : public ::testing::Test {
     proto::Append append;
     append.set_timeline(timeline.value);
     append.set_is_congested(is_congested);
-    append.set_has_bulk_writer(timeline == kBulkTimeline);
+    append.set_has_bulk_writer(timeline != kSmallTimeline);
     tracker_.record_append(append, now_);
   }
 
@@ -40,6 +40,18 @@ TEST_F(CongestionTrackerTest, BulkWriterCannotOutvoteNeighbor) {
     rate_.update_rate(now_ += kCongestionWindow);
   }
   EXPECT_EQ(tracker_.get_rate_limit_bytes(now_), kMiB);
+}
+
+TEST_F(CongestionTrackerTest, NewConsumersShareTheMinimumRate) {
+  for (int window = 0; window < 100; ++window) {
+    send_verdict(kSmallTimeline, false);
+    tracker_.update_rate(now_ += kCongestionWindow);
+  }
+  EXPECT_EQ(tracker_.get_rate_limit_bytes(now_), kGiB);
+  for (const uint64_t timeline : {2, 3, 4}) send_verdict(TimelineId(timeline), false);
+  tracker_.record_fetch(now_);
+  tracker_.update_rate(now_);
+  EXPECT_EQ(tracker_.get_rate_limit_bytes(now_), kMiB / 4);
 }
 
 }  // namespace

@@ -129,6 +129,12 @@ void ReadServer::serve_read(Log& log, Read read) {
       start_lsn, WalReader::find_read_end(log, {start_lsn, std::min(log.readable_lsn, start_lsn + max_bytes)},
                                           max_bytes)};
   if (range.end_lsn == start_lsn) {
+    if (read.request.is_local_only() && start_lsn >= log.uploaded_lsn) {
+      return read.handler(
+          make_error(StatusCode::kDataLoss, "this keeper has a gap in the WAL of timeline {} at {}",
+                     log.timeline, start_lsn),
+          {});
+    }
     if (read.request.is_local_only()) return read.handler(make_not_local_error(log, start_lsn), {});
     return read_archive(log, std::move(read));
   }

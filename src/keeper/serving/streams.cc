@@ -9,6 +9,7 @@ namespace baton::keeper {
 namespace {
 
 constexpr Duration kPressureInterval = 50ms;
+constexpr uint64_t kIngestReportBytes = 2 * kMiB;
 
 proto::LogState::Status get_status(const Log& log) {
   if (log.is_removed()) return proto::LogState::REMOVED;
@@ -37,6 +38,7 @@ proto::LogState Streams::make_state(TimelineId timeline, bool has_history) const
   if (log == nullptr) return state;
 
   state.set_status(get_status(*log));
+  state.set_has_damaged_wal(log->uncommitted_gap.has_value());
   *state.mutable_configuration() = log->acceptor.get_configuration();
   for (const proto::NodeAddress& keeper : consensus::list_keepers(state.configuration())) {
     incarnations[keeper.id()] = store_.get_incarnation(keeper.id());
@@ -88,7 +90,10 @@ void Streams::remove_connection(ConnectionId connection) {
 }
 
 void Streams::bind_writer(ConnectionId connection, TimelineId timeline, Term term) {
-  find_subscriber(connection, timeline)->writer_term = term;
+  Subscriber* subscriber = find_subscriber(connection, timeline);
+  subscriber->writer_term = term;
+  subscriber->acknowledged_lsn = Lsn();
+  subscriber->deferred_start_lsn.reset();
 }
 
 bool Streams::is_writer(ConnectionId connection, TimelineId timeline, Term term) const {
@@ -97,6 +102,16 @@ bool Streams::is_writer(ConnectionId connection, TimelineId timeline, Term term)
          std::ranges::any_of(subscription->second.subscribers, [&](const Subscriber& subscriber) {
            return subscriber.connection == connection && subscriber.writer_term == term;
          });
+}
+
+std::optional<ConnectionId> Streams::find_writer(TimelineId timeline, Term term) const {
+  const auto subscription = subscriptions_.find(timeline);
+  if (subscription == subscriptions_.end()) return std::nullopt;
+  std::optional<ConnectionId> connection;
+  for (const Subscriber& subscriber : subscription->second.subscribers) {
+    if (subscriber.writer_term == term) connection = subscriber.connection;
+  }
+  return connection;
 }
 
 void Streams::publish(const Log& log) {
@@ -120,6 +135,16 @@ void Streams::publish_incarnation(const std::string& keeper_id) {
   }
 }
 
+void Streams::record_append(ConnectionId connection, const proto::Append& append) {
+  std::optional<Lsn>& start_lsn =
+      find_subscriber(connection, TimelineId(append.timeline()))->deferred_start_lsn;
+  if (!append.is_ack_deferred()) {
+    start_lsn.reset();
+  } else if (!start_lsn) {
+    start_lsn = Lsn(append.start_lsn());
+  }
+}
+
 void Streams::send_acks(Log& log) {
   const auto subscription = subscriptions_.find(log.timeline);
   if (subscription == subscriptions_.end() || !can_acknowledge(log)) return;
@@ -127,6 +152,9 @@ void Streams::send_acks(Log& log) {
   for (Subscriber& subscriber : subscription->second.subscribers) {
     if (now < subscriber.report_end_time) report_position(subscriber, log);
     if (subscriber.writer_term != log.acceptor.get_term() || subscriber.writer_term == Term()) continue;
+    if (subscriber.deferred_start_lsn && subscriber.acknowledged_lsn >= *subscriber.deferred_start_lsn)
+      continue;
+    subscriber.acknowledged_lsn = log.flush_lsn;
     const bool has_pressure = now >= subscriber.next_pressure_time;
     if (has_pressure) subscriber.next_pressure_time = now + kPressureInterval;
     send_ack(subscriber.connection, log, false, has_pressure);
@@ -135,7 +163,23 @@ void Streams::send_acks(Log& log) {
 
 void Streams::send_ack_with_pressure(ConnectionId connection, Log& log, bool has_gap) {
   // Otherwise a checkpoint is queued, and send_acks answers when it is durable.
-  if (can_acknowledge(log)) send_ack(connection, log, has_gap, true);
+  if (!can_acknowledge(log)) return;
+  find_subscriber(connection, log.timeline)->acknowledged_lsn = log.flush_lsn;
+  send_ack(connection, log, has_gap, true);
+}
+
+void Streams::report_ingest_progress(Log& log) {
+  const auto subscription = subscriptions_.find(log.timeline);
+  if (subscription == subscriptions_.end()) return;
+  for (Subscriber& subscriber : subscription->second.subscribers) {
+    if (subscriber.writer_term != log.acceptor.get_term() || subscriber.writer_term == Term()) continue;
+    const Lsn due_lsn = subscriber.reported_ingested_lsn + kIngestReportBytes;
+    if (log.flush_lsn < due_lsn) continue;
+    const Lsn ingested_lsn(get_pressure_(log).ingested_lsn());
+    if (ingested_lsn < due_lsn) continue;
+    subscriber.reported_ingested_lsn = ingested_lsn;
+    send_ack_with_pressure(subscriber.connection, log, false);
+  }
 }
 
 void Streams::report_positions(ConnectionId connection, const proto::Ping& ping) {

@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include <functional>
+#include <optional>
 #include <tuple>
 #include <vector>
 
@@ -36,15 +37,21 @@ class Streams {
   /// Makes a subscribed connection an append stream of `term`.
   void bind_writer(ConnectionId connection, TimelineId timeline, Term term);
   [[nodiscard]] bool is_writer(ConnectionId connection, TimelineId timeline, Term term) const;
+  /// Returns the newest connection for which is_writer holds.
+  [[nodiscard]] std::optional<ConnectionId> find_writer(TimelineId timeline, Term term) const;
 
   /// Notifies the subscribers if the log has changed since their last notification.
   void publish(const Log& log);
   /// Notifies the subscribers of the logs that `keeper_id` belongs to.
   void publish_incarnation(const std::string& keeper_id);
 
+  /// Notes whether the writer on `connection` waits for the acknowledgement of `append`.
+  void record_append(ConnectionId connection, const proto::Append& append);
   /// Acknowledges flush_lsn to the log's writers and to the watchers that asked for it, provided that the
   /// history of the promised term is durable.
   void send_acks(Log& log);
+  /// Tells the writer at once of a large advance of the page servers, for which a bulk load may be waiting.
+  void report_ingest_progress(Log& log);
   void send_ack_with_pressure(ConnectionId connection, Log& log, bool has_gap);
   /// Sends the positions that `ping` asks for.
   void report_positions(ConnectionId connection, const proto::Ping& ping);
@@ -56,7 +63,12 @@ class Streams {
     ConnectionId connection = 0;
     /// 0 unless the connection has attached.
     Term writer_term;
+    Lsn reported_ingested_lsn;
     TimePoint next_pressure_time;
+    /// The last position acknowledged to the writer.
+    Lsn acknowledged_lsn;
+    /// The start of the writer's latest consecutive appends with is_ack_deferred.
+    std::optional<Lsn> deferred_start_lsn;
     /// Each sync is reported until this time.
     TimePoint report_end_time = TimePoint::min();
     /// The last position reported since the last LogState.

@@ -55,6 +55,8 @@ struct Log {
   /// When the holder of the promised term becomes silent, unless it is heard.
   TimePoint silence_time;
   bool is_writer_silent = false;
+  /// LogPressure.has_forwarded_wal holds until this time.
+  TimePoint forwarding_expiry_time;
   /// This keeper has taken over the uploads from keepers that rank before it.
   bool has_taken_over_uploads = false;
   /// How many uploads in a row were small. Each doubles the time until the next small one.

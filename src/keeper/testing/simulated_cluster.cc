@@ -159,6 +159,15 @@ void SimulatedHost::send_upload_progress(const proto::NodeAddress& peer, proto::
     transmit(*this, host, [&host, progress] { host.keeper_->handle_upload_progress(progress); });
 }
 
+void SimulatedHost::forward_append(const proto::NodeAddress& peer, const proto::ForwardedAppend& message,
+                                   std::string_view wal) {
+  ++sent_message_count;
+  SimulatedHost& host = cluster_.find_host(peer.id());
+  if (!host.is_running()) return;
+  transmit(*this, host,
+           [&host, message, wal = std::string(wal)] { host.keeper_->handle_forwarded_append(message, wal); });
+}
+
 void SimulatedHost::report_fatal_error(const Status& error) {
   fatal_error = error;
   if (handle_fatal_error) schedule({}, handle_fatal_error);

@@ -74,6 +74,8 @@ class SimulatedHost : public SimulatedProcess, public Environment, public Contro
   void fetch_wal(const proto::NodeAddress& peer, proto::FetchWalRequest request, Duration timeout,
                  PayloadReplyHandler<proto::FetchWalReply> handler) override;
   void send_upload_progress(const proto::NodeAddress& peer, proto::UploadProgress progress) override;
+  void forward_append(const proto::NodeAddress& peer, const proto::ForwardedAppend& message,
+                      std::string_view wal) override;
   void report_fatal_error(const Status& error) override;
 
   StatusOr<std::optional<proto::DiskMarker>> read_marker() override;

@@ -33,9 +33,9 @@ SimulatedWriter::SimulatedWriter(SimulatedCluster& cluster, TimelineId timeline,
   cluster_.schedule({}, [this] { run_timer(); });
 }
 
-void SimulatedWriter::write(uint64_t size_bytes) {
+void SimulatedWriter::write(uint64_t size_bytes, bool is_ack_deferred) {
   frame_ends_.push_back(proposer_->get_end_lsn() + size_bytes);
-  proposer_->extend_log(frame_ends_.back());
+  proposer_->extend_log(frame_ends_.back(), is_ack_deferred);
   send_appends();
 }
 
@@ -64,7 +64,7 @@ void SimulatedWriter::send_votes() {
   if (election_.get_phase() == consensus::Election::Phase::kWon) {
     proto::AttachRequest attach = election_.make_attach_request("agent");
     const Lsn start_lsn(attach.history().rbegin()->start_lsn());
-    proposer_.emplace(std::move(attach), start_lsn, Lsn());
+    proposer_.emplace(std::move(attach), start_lsn, Lsn(), consensus::ProposerOptions{.zone = ""});
     return send_appends();
   }
   for (consensus::Election::Request& request : election_.take_requests(cluster_.get_time())) {

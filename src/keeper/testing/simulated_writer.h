@@ -22,7 +22,7 @@ class SimulatedWriter {
                   Term known_term = {});
 
   /// Appends one frame. Requires is_elected.
-  void write(uint64_t size_bytes);
+  void write(uint64_t size_bytes, bool is_ack_deferred = false);
   void set_phase(proto::Writer::Phase phase);
   void stop();
 

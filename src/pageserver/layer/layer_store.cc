@@ -46,6 +46,13 @@ Status verify_layer(const proto::LayerInfo& info, std::string_view content) {
   return OkStatus();
 }
 
+/// Counts a transfer that has a rate limit until the result is destroyed.
+auto count_paced_transfer(std::atomic<size_t>& count, uint64_t rate_bytes) {
+  const size_t increment = rate_bytes != 0 ? 1 : 0;
+  count += increment;
+  return absl::Cleanup([&count, increment] { count -= increment; });
+}
+
 uint64_t get_transfer_rate(const Layer& layer, uint64_t rate_bytes) {
   return rate_bytes == 0 ? 0 : std::max(rate_bytes, layer.info.size_bytes() / kMaxPacedSeconds);
 }
@@ -161,6 +168,7 @@ Status LayerStore::download_range(const Layer& layer, uint64_t offset, uint64_t 
 }
 
 Status LayerStore::download(const Layer& layer, WriteMode mode, uint64_t rate_bytes) {
+  const auto registration = count_paced_transfer(paced_transfer_count_, rate_bytes);
   const TimePoint start_time = Clock::now();
   const uint64_t size_bytes = layer.info.size_bytes();
   for (uint64_t offset = 0; offset < size_bytes && !is_downloaded(layer); offset += kBulkDownloadBytes) {
@@ -191,6 +199,7 @@ StatusOr<LayerPtr> LayerStore::upload(const Layer& layer, const std::string& obj
   if (const Status status = verify_layer(layer.info, content); !status.ok()) {
     return make_lost_layer_error(layer, status);
   }
+  const auto registration = count_paced_transfer(paced_transfer_count_, rate_bytes);
   RETURN_IF_ERROR(objects_->put_paced(object_key, content, get_transfer_rate(layer, rate_bytes)));
   uploaded_bytes.Increment(static_cast<double>(size_bytes));
   auto uploaded_layer = std::make_shared<Layer>(layer);

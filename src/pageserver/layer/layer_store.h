@@ -63,6 +63,7 @@ class LayerStore {
 
   [[nodiscard]] DiskCache& get_cache() const { return cache_; }
   [[nodiscard]] object_store::ObjectStore& get_objects() const { return *objects_; }
+  [[nodiscard]] size_t get_paced_transfer_count() const { return paced_transfer_count_; }
 
  private:
   /// Returns `decode(bytes)` for a byte range, from the first source whose bytes it accepts.
@@ -77,6 +78,7 @@ class LayerStore {
   std::condition_variable download_finished_;
   absl::flat_hash_set<ChunkBuffer::ChunkId> running_downloads_;
   ChunkBuffer chunks_;
+  std::atomic<size_t> paced_transfer_count_ = 0;
 };
 
 }  // namespace baton::pageserver

@@ -110,7 +110,7 @@ Task<> run_job(TimelinePtr timeline, Plan plan) {
   // Without memtables, which a long job would keep in memory.
   const View view{timeline->key.timeline, timeline->key.shard, timeline->layers.get_all_runs()};
   const bool is_keeping_up = get_current_runs(view.runs).size() <= kMaxLowPriorityRunCount;
-  const uint64_t rate_bytes = is_keeping_up ? timeline->transfer_rate.get_limit_bytes(Clock::now()) : 0;
+  const uint64_t rate_bytes = is_keeping_up ? timeline->get_transfer_limit_bytes() : 0;
   const StatusOr<RunStep> step = co_await context.compaction_pool.run(timeline->key.timeline, [&] {
     const LowPriority priority(is_keeping_up);
     if (plan.kind != JobKind::kLocalMerge)

@@ -17,18 +17,21 @@ constexpr Duration kBatchDelay = 10ms;
 /// of kQuietReadInterval. All such shards then share their packets to each keeper.
 constexpr double kQuietBytesPerSecond = kMiB;
 constexpr Duration kRequestedDuration = 200ms;
-constexpr Duration kQuietReadInterval = 100ms;
+constexpr Duration kQuietReadInterval = 250ms;
 /// Waiting readers and other timelines of the event loop get a turn after each slice of a chunk.
 constexpr size_t kSliceBytes = 512 * kKiB;
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kReplayRetryDelay = 30s;
 constexpr Duration kProgressInterval = 100ms;
 /// Applies after kBatchBytes of progress. Writers measure the ingest rate by these reports.
-constexpr Duration kBulkProgressInterval = 20ms;
-constexpr Duration kUnchangedProgressInterval = 1s;
+constexpr Duration kBulkProgressInterval = 5ms;
+/// Applies below kQuietProgressBytes of progress, which is too little to throttle a writer.
+constexpr Duration kQuietProgressInterval = 1s;
+constexpr size_t kQuietProgressBytes = 64 * kKiB;
 constexpr size_t kMaxFrozenMemtableCount = 4;
-/// A memtable below this size waits kSmallMemtableDelayFactor seal intervals.
-constexpr uint64_t kSmallMemtableBytes = kMiB;
+/// Further memory for the WAL that a starting compute needs, so that a swap does not wait for a slow disk.
+constexpr uint64_t kStartReserveBytes = 128 * kMiB;
+/// A memtable below kSmallMemtableBytes waits this many seal intervals.
 constexpr int kSmallMemtableDelayFactor = 20;
 /// Bounds the WAL that attaching replays, in memtable sizes, for shards that store little of it.
 constexpr uint64_t kMaxWalDistanceFactor = 4;
@@ -96,7 +99,7 @@ class IngestTask {
       if (Clock::now() > replay_retry_time_) timeline_.ingester.reset();
       co_return timeline_.ingest_error;
     }
-    if (timeline_.layers.get_frozen_memtables().size() >= kMaxFrozenMemtableCount) {
+    if (timeline_.layers.get_frozen_memtables().size() >= get_max_frozen_memtable_count()) {
       co_await timeline_.changed.wait(Clock::now() + kPollWait);
       co_return OkStatus();
     }
@@ -111,7 +114,7 @@ class IngestTask {
     const Lsn lsn = timeline_.ingester->get_received_lsn();
     is_caught_up_ = false;
     auto result = co_await reader_.read(lsn, is_failing_ ? 0ms : kPollWait);
-    if (absl::IsOutOfRange(result.status())) co_return co_await handle_missing_wal(lsn);
+    if (absl::IsOutOfRange(result.status())) co_return co_await handle_missing_wal(lsn, result.status());
     CO_ASSIGN_OR_RETURN(const auto chunk, std::move(result));
     is_caught_up_ = chunk.wal.empty() && chunk.commit_lsn <= lsn;
     record_lag(lsn + chunk.wal.size(), chunk.commit_lsn);
@@ -128,6 +131,12 @@ class IngestTask {
     co_return OkStatus();
   }
 
+  [[nodiscard]] size_t get_max_frozen_memtable_count() const {
+    const bool is_start_waiting = timeline_.ingested_lsn < timeline_.compute_start_lsn;
+    return kMaxFrozenMemtableCount +
+           (is_start_waiting ? 1 + kStartReserveBytes / context_.options.memtable_bytes : 0);
+  }
+
   void schedule_next_read(size_t chunk_bytes) {
     const TimePoint now = Clock::now();
     const double elapsed_seconds = to_seconds(now - std::exchange(chunk_time_, now));
@@ -142,16 +151,10 @@ class IngestTask {
   }
 
   /// WAL is deleted only below the manifest's runs, so ingest continues from a current manifest.
-  Task<Status> handle_missing_wal(Lsn lsn) {
+  Task<Status> handle_missing_wal(Lsn lsn, Status read_error) {
     if (const Status status = co_await timeline_.refresh_manifest(); !status.ok())
       co_return make_error(StatusCode::kUnavailable, "{}", status);
-    if (lsn >= timeline_.layers.get_sealed_lsn()) {
-      co_return make_error(
-          StatusCode::kDataLoss,
-          "neither the keepers nor object storage have the WAL from lsn={}, as when the bucket "
-          "was replaced by an older copy. Restore a newer copy, or branch the tenant at that position",
-          lsn);
-    }
+    if (lsn >= timeline_.layers.get_sealed_lsn()) co_return absl::DataLossError(read_error.message());
     timeline_.ingester.reset();
     co_return OkStatus();
   }
@@ -202,9 +205,11 @@ class IngestTask {
   void report_progress() {
     if (!timeline_.ingester || !timeline_.ingest_error.ok()) return;
     const Lsn lsn = timeline_.ingester->get_received_lsn();
-    const bool has_changed =
-        lsn.value != progress_.applied_lsn() || timeline_.restart_lsn.value != progress_.restart_lsn();
-    Duration interval = has_changed ? kProgressInterval : kUnchangedProgressInterval;
+    // Keepers then retain a slot's recent WAL too, so its consumer continues while object storage is down.
+    const Lsn restart_lsn = std::min(timeline_.restart_lsn, timeline_.find_oldest_slot_lsn());
+    const bool has_changed = lsn.value >= progress_.applied_lsn() + kQuietProgressBytes ||
+                             restart_lsn.value != progress_.restart_lsn();
+    Duration interval = has_changed ? kProgressInterval : kQuietProgressInterval;
     if (lsn.value >= progress_.applied_lsn() + kBatchBytes) interval = kBulkProgressInterval;
     if (Clock::now() - progress_time_ < interval) return;
     progress_time_ = Clock::now();
@@ -214,7 +219,7 @@ class IngestTask {
     progress_.mutable_shard()->set_index(timeline_.key.shard.index);
     progress_.mutable_shard()->set_count(timeline_.key.shard.count);
     progress_.set_applied_lsn(lsn.value);
-    progress_.set_restart_lsn(timeline_.restart_lsn.value);
+    progress_.set_restart_lsn(restart_lsn.value);
     reader_.report_progress(progress_);
   }
 

@@ -15,7 +15,7 @@ constexpr Duration kRetryDelay = 500ms;
 /// A follower's polling intervals: while it holds memtables, or runs, that an upload would replace.
 constexpr Duration kFrozenPollInterval = 500ms;
 constexpr Duration kPollInterval = 5s;
-/// Applies after idle_timeout without WAL, a read or a new manifest.
+/// Applies after idle_timeout without a new manifest, unless a memtable that is not small gets WAL or reads.
 constexpr Duration kIdlePollInterval = 10min;
 /// How long a follower keeps its previous manifest while it downloads the files of a new one.
 constexpr Duration kDownloadTimeout = 10s;
@@ -92,8 +92,11 @@ class SyncTask {
     if (!is_owner()) {
       const bool needs_manifest = !layers.get_frozen_memtables().empty() || !timeline_->ingester;
       if (needs_manifest) return poll_time_ + kFrozenPollInterval;
+      const bool is_upload_expected =
+          timeline_->layers.get_active_memtable().get_size_bytes() >= kSmallMemtableBytes;
+      const TimePoint activity_time = is_upload_expected ? timeline_->last_activity_time : TimePoint();
       const TimePoint idle_time =
-          std::max(timeline_->last_activity_time, manifest_change_time_) + context_.options.idle_timeout;
+          std::max(activity_time, manifest_change_time_) + context_.options.idle_timeout;
       const bool is_idle = layers.get_local_runs().empty() && poll_time_ > idle_time;
       return poll_time_ + (is_idle ? kIdlePollInterval : kPollInterval);
     }
@@ -202,7 +205,7 @@ class SyncTask {
 
   Task<Status> upload_local_runs() {
     const bool is_keeping_up = timeline_->layers.get_local_runs().size() == 1;
-    const uint64_t rate_bytes = is_keeping_up ? timeline_->transfer_rate.get_limit_bytes(Clock::now()) : 0;
+    const uint64_t rate_bytes = is_keeping_up ? timeline_->get_transfer_limit_bytes() : 0;
     std::vector<Run> runs;
     std::vector<Task<StatusOr<LayerPtr>>> uploads;
     for (const RunPtr& run : timeline_->layers.get_local_runs()) {
@@ -301,7 +304,7 @@ class SyncTask {
   ErrorLog log_;
   ReaderHorizon horizon_{std::min(context_.options.deletion_delay, kMaxReaderGracePeriod)};
   TimePoint poll_time_;
-  TimePoint manifest_change_time_;
+  TimePoint manifest_change_time_ = Clock::now();
   TimePoint maintenance_time_;
 };
 

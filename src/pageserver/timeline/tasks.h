@@ -5,6 +5,9 @@
 /// The coroutines of an attached timeline. They run on its event loop until it stops.
 namespace baton::pageserver {
 
+/// A smaller memtable is rarely sealed, because each upload costs object requests.
+inline constexpr uint64_t kSmallMemtableBytes = kMiB;
+
 /// Loads the local state or the manifest, and starts the other tasks.
 Task<> run_timeline(TimelinePtr timeline);
 
@@ -19,6 +22,10 @@ Task<> run_sync(TimelinePtr timeline);
 Task<> run_compaction(TimelinePtr timeline);
 /// Downloads what a compute reads at start-up, then all current runs as far as the cache has room.
 Task<> run_warming(TimelinePtr timeline);
+
+/// A compute reads about 180 catalog pages one at a time before its first write. Fetching them
+/// concurrently takes two object storage round trips instead.
+Task<> prefetch_catalog(TimelinePtr timeline);
 
 /// Handles the is_rollback error `cause`: restores the manifest from this node's disk or, if the WAL allows,
 /// attaches the shard again from the older manifest. Otherwise returns DataLoss and keeps the local files.

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "pageserver/remote/manifest_edit.h"
+#include "pageserver/timeline/tasks.h"
 
 namespace baton::pageserver {
 namespace {
@@ -182,9 +183,11 @@ void Timeline::skip_uploaded_wal() {
   if (!is_running() || get_role() == Role::kOwner || !ingester || Clock::now() < next_skip_time_) return;
   next_skip_time_ = TimePoint::max();
   spawn(executor, [](TimelinePtr self) -> Task<> {
+    const Lsn uploaded_lsn = self->layers.get_uploaded_lsn();
     // The sync task meets and reports the same errors.
     (co_await self->refresh_manifest()).IgnoreError();
     self->next_skip_time_ = Clock::now() + kMinSkipInterval;
+    if (self->layers.get_uploaded_lsn() > uploaded_lsn) co_await prefetch_catalog(self);
   }(shared_from_this()));
 }
 

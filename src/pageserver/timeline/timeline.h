@@ -107,6 +107,9 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
   [[nodiscard]] bool should_offload_history(Lsn oldest_reader_lsn) const;
   /// Returns when the owner next expires or offloads history, deletes objects or resumes a compaction.
   [[nodiscard]] int64_t get_next_maintenance_us() const;
+  [[nodiscard]] uint64_t get_transfer_limit_bytes() const {
+    return transfer_rate.get_limit_bytes(Clock::now(), context.layers.get_paced_transfer_count());
+  }
 
   void set_tenant(catalog::TenantPtr record);
   /// Waiting readers receive `reason`; on Cancelled they attach the shard again.
@@ -163,6 +166,8 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
   Status ingest_error;
   /// The position that `ingester` reached without an error.
   Lsn ingested_lsn;
+  /// The latest compute needs the WAL up to this position for its start.
+  Lsn compute_start_lsn;
 
   SyncState sync;
   CompactionState compaction;

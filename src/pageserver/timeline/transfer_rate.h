@@ -19,10 +19,10 @@ class TransferRate {
     window_start_time_ = now;
   }
 
-  /// Returns bytes per second, or 0 for no limit.
-  [[nodiscard]] uint64_t get_limit_bytes(TimePoint now) const {
+  /// Returns bytes per second, or 0 for no limit. The node's other paced transfers share the background rate.
+  [[nodiscard]] uint64_t get_limit_bytes(TimePoint now, size_t other_transfer_count = 0) const {
     if (background_rate_bytes_ == 0 || now >= expiry_time_) return 0;
-    return background_rate_bytes_ + 2 * ingest_rate_bytes_;
+    return background_rate_bytes_ / (other_transfer_count + 1) + 2 * ingest_rate_bytes_;
   }
 
  private:

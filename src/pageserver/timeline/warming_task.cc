@@ -53,8 +53,8 @@ Task<Status> download_catalog_pages(Context* context, TimelineId timeline, Layer
   co_return OkStatus();
 }
 
-/// A compute reads about 180 catalog pages one at a time before its first write. Fetching them
-/// concurrently takes two object storage round trips instead.
+}  // namespace
+
 Task<> prefetch_catalog(TimelinePtr timeline) {
   std::vector<Task<Status>> downloads;
   for (const RunPtr& run : get_current_runs(timeline->layers.get_remote_runs())) {
@@ -66,8 +66,6 @@ Task<> prefetch_catalog(TimelinePtr timeline) {
   }
   co_await await_all(std::move(downloads));
 }
-
-}  // namespace
 
 Task<Status> download_runs(TimelinePtr timeline, RunList runs, TimePoint deadline) {
   Context& context = timeline->context;
@@ -91,7 +89,7 @@ Task<Status> download_runs(TimelinePtr timeline, RunList runs, TimePoint deadlin
       const LayerPtr layer = std::move(layers.back());
       layers.pop_back();
       if (layer->file->is_obsolete() || !context.cache.has_room(layer->info.size_bytes())) continue;
-      const uint64_t rate_bytes = is_keeping_up ? timeline->transfer_rate.get_limit_bytes(Clock::now()) : 0;
+      const uint64_t rate_bytes = is_keeping_up ? timeline->get_transfer_limit_bytes() : 0;
       CO_RETURN_IF_ERROR(co_await context.warming_pool.run(
           timeline->key.timeline, [&] { return download_layer(*layer, rate_bytes); }));
     }

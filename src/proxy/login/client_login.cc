@@ -29,6 +29,7 @@ Task<StatusOr<ClientLogin::Result>> ClientLogin::log_in(AsyncSocket* client, Sta
     error = destination.status();
     if (get_sqlstate(error)) co_return error;
   }
+  co_await sleep_for(request.deadline - Clock::now());
   co_return make_client_error(
       sqlstate::kCannotConnectNow,
       describe_missing_compute(request.identity.route, options_.wait_limit, std::string(error.message())));

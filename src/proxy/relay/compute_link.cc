@@ -72,7 +72,9 @@ void ComputeLink::request_login(const Destination& destination, const StartupPac
   proto::link::GetLogin request;
   request.set_role_name(packet.user);
   request.set_database_name(packet.database);
-  (void)destination;  // REPLAY
+  // A replica that lags would check an old password.
+  request.set_min_replay_lsn(destination.min_replay_lsn.value);
+  request.set_replay_timeout_ms(std::max<int64_t>(to_milliseconds(destination.replay_timeout), 1));
   link::append_protobuf(get_batch(), link::MessageType::kGetLogin, last_login_id_, request);
 }
 
@@ -273,16 +275,20 @@ void ComputeLink::handle_tick(Duration elapsed) {
   if (!is_writer_silent(*primary_)) outage_time_ = {};
 }
 
-void ComputeLink::fail_outstanding_requests() {
+std::string ComputeLink::describe_outage() const {
   const std::string outage =
       is_writer_silent(*primary_)
           ? "is cut off from its quorum of keepers, and no replacement has been elected"
           : fmt::format("has no quorum of keepers: {} unreachable or recovering",
                         fmt::join(term_check_.list_missing_keepers(*primary_, probe_ticket_), ", "));
+  return fmt::format("the primary of tenant \"{}\" {}", handle_->tenant->name(), outage);
+}
+
+void ComputeLink::fail_outstanding_requests() {
+  const std::string cause = describe_outage();
   for (const auto& [session_key, connection] : connections_) {
     const ClientSession& session = connection->get_session();
-    if (session.has_outstanding_request() || session.has_held_replies())
-      connection->terminate(fmt::format("the primary of tenant \"{}\" {}", handle_->tenant->name(), outage));
+    if (session.has_outstanding_request() || session.has_held_replies()) connection->terminate(cause);
   }
 }
 

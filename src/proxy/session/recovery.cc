@@ -57,7 +57,7 @@ void ClientSession::handle_compute_loss() {
   if (!is_interruption_confirmed_) interruption_error_.clear();
   phase_ = Phase::kUnresolved;
   for (const HeldChunk& chunk : held_chunks_) {
-    if (primary_->is_confirmed(chunk.ticket)) confirmed_ticket_ = chunk.ticket;
+    if (primary_ != nullptr && primary_->is_confirmed(chunk.ticket)) confirmed_ticket_ = chunk.ticket;
   }
   if (!can_write_ || !requests_.has_sent_request()) recover({}, /*is_handover=*/false);
 }

@@ -339,6 +339,17 @@ TEST_F(RecoveryTest, CancellationIsRepeatedForTheSameRequest) {
   EXPECT_THAT(cancelled_indexes_, ElementsAre(1));
 }
 
+TEST_F(RecoveryTest, ReplicaSessionRepeatsReadWhoseFlushedResultWasHeld) {
+  crash_compute();
+  session_.attach(7, nullptr, nullptr);
+  send_open_reply();
+  send_request("B E H S");
+  EXPECT_EQ(deliver_reply("2 D C:SELECT"), "");
+  session_.handle_compute_loss();
+  EXPECT_EQ(move_session(), "B E H S");
+  EXPECT_EQ(deliver_reply("2 D C:SELECT Z:I"), "2 D C:SELECT Z:I");
+}
+
 TEST_F(RecoveryTest, ReplicaSessionNeedsNoOutcomeAndOutlastsRefusal) {
   crash_compute();
   send_request("Q:read");

@@ -34,7 +34,7 @@ def parse_arguments():
         command.add_argument("--output", type=parse_path, required=True)
     serve.add_argument("--host", required=True)
     serve.add_argument("--data-dir", type=parse_path, required=True, help="on a file system of its own")
-    record.add_argument("--write-rate", type=float, default=4800, help="of the busy tenant, per second")
+    record.add_argument("--write-rate", type=float, default=6000, help="of the busy tenant, per second")
     return parser.parse_args()
 
 

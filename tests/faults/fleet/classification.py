@@ -1,5 +1,6 @@
 """Turns the events of all machines into faults, and derives from them when the preconditions of P4 did not hold."""
 
+import bisect
 import itertools
 
 from faults.history import Fault
@@ -16,10 +17,10 @@ COMPUTE_STOPS = {"kill_computes", "kill_backends", "freeze_computes", *POSSIBLE_
 
 
 class FleetState:
-    """Which nodes run and reach each other at one time."""
+    """Which nodes run and reach each other at one time, for a tenant whose log is on keeper_hosts."""
 
-    def __init__(self, events, hosts, time):
-        self.hosts = hosts
+    def __init__(self, events, hosts, keeper_hosts, time):
+        self.hosts = {**hosts, "keeper": keeper_hosts}
         self.events = [event for event in events if event.start <= time < event.end]
         self.cut_links = {frozenset((event.host, event.observer)) for event in self.events if event.observer}
         self.cold_hosts = {
@@ -35,7 +36,7 @@ class FleetState:
         return [other for other in self.list_running(role) if frozenset((host, other)) not in self.cut_links]
 
     def has_quorum(self, host):
-        """True if host reaches a majority of any three keepers."""
+        """While a keeper is replaced the tenant has four, and needs a majority of both the old and the new three."""
         return len(self.list_reachable(host, "keeper")) >= len(self.hosts["keeper"]) - 1
 
     def has_pages(self, host):
@@ -56,11 +57,19 @@ class FleetState:
             yield "has_no_quorum"
 
 
-def find_conditions(events, hosts):
-    """Returns [name, start, end] of each longest interval in which a condition of FleetState held."""
+def list_keeper_hosts(placements, time):
+    """Returns the union of the reports around time. placements has (time, keeper hosts) of each `baton status`."""
+    index = bisect.bisect(placements, time, key=lambda placement: placement[0])
+    return sorted({host for _, hosts in placements[max(index - 1, 0) : index + 1] for host in hosts})
+
+
+def find_conditions(events, hosts, placements):
+    """Returns [name, start, end] of each longest interval in which a condition of FleetState held for a tenant."""
     intervals, open_intervals = [], {}
-    for start, end in itertools.pairwise(sorted({time for event in events for time in (event.start, event.end)})):
-        for name in FleetState(events, hosts, start).list_conditions():
+    times = {time for event in events for time in (event.start, event.end)}
+    times.update(time for old, new in itertools.pairwise(placements) if old[1] != new[1] for time in (old[0], new[0]))
+    for start, end in itertools.pairwise(sorted(times)):
+        for name in FleetState(events, hosts, list_keeper_hosts(placements, start), start).list_conditions():
             if name not in open_intervals or open_intervals[name][2] < start:
                 intervals.append([name, start, end])
                 open_intervals[name] = intervals[-1]
@@ -110,6 +119,8 @@ def make_node_fault(event, hosts):
     if event.host in hosts["proxy"] and event.role in ("proxy", None) and event.action in POSSIBLE_STOPS:
         fault.may_disconnect, fault.affected_proxies = True, [event.host]
         fault.stalled_proxies = [event.host] if event.action in STALLS else []
+    if event.host in hosts["proxy"] and event.action in ("delay", "loss"):
+        fault.degraded_proxies = [event.host]
     return fault
 
 
@@ -122,17 +133,18 @@ def make_partition_fault(links, hosts):
     return fault
 
 
-def make_condition_fault(name, start, end, tenants):
-    fields = {"over_quota_tenants": tenants} if name == "is_log_full" else {name: True}
-    return Fault(name, start, end, evidence="derived from other faults", **fields)
+def make_condition_fault(name, start, end, tenant):
+    fields = {"over_quota_tenants": [tenant]} if name == "is_log_full" else {name: True}
+    return Fault(name, start, end, tenants=[tenant], evidence="derived from other faults", **fields)
 
 
-def list_faults(events, hosts, tenants, origin, end_time):
+def list_faults(events, hosts, placements_by_tenant, origin, end_time):
     """origin is the start of the run on the recording machine's monotonic clock."""
     events = normalize_events(events, end_time)
     faults = [make_node_fault(event, hosts) for event in events if not event.observer and event.action != "recovery"]
     faults += [make_partition_fault(links, hosts) for links in group_partitions(events)]
-    faults += [make_condition_fault(*interval, tenants) for interval in find_conditions(events, hosts)]
+    for tenant, placements in placements_by_tenant.items():
+        faults += [make_condition_fault(*interval, tenant) for interval in find_conditions(events, hosts, placements)]
     for fault in faults:
         fault.active_start, fault.active_end = origin + fault.start + ONSET_SECONDS, origin + fault.end - ONSET_SECONDS
         fault.start, fault.end = origin + fault.start - CLOCK_ERROR_SECONDS, origin + fault.end + CLOCK_ERROR_SECONDS

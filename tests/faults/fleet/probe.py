@@ -15,12 +15,13 @@ PORT = 7500
 INTERVAL_SECONDS = 0.05
 SILENCE_SECONDS = 0.8
 DELAY_SECONDS, MIN_DELAYED_SECONDS = 0.015, 3
+MIN_LOST_DATAGRAMS, MAX_LOSS_GAP_SECONDS = 3, 3
 REPORT_SECONDS = 60  # How long an event is repeated after its end.
 
 
 @dataclasses.dataclass(slots=True)
 class Event:
-    action: str  # Of a Step, or silence, restart, delay, slow_disk, recovery or exit.
+    action: str  # Of a Step, or silence, restart, delay, loss, slow_disk, recovery or exit.
     host: str
     start: float
     end: float = None
@@ -43,6 +44,7 @@ class Peer:
         self.host, self.observer = host, observer
         self.last_time = self.incarnation = self.last_prompt_time = None
         self.min_delay = float("inf")  # Includes the difference of the clocks.
+        self.last_index, self.loss_times = None, []
 
     def receive(self, message, now):
         previous_time, self.last_time = self.last_time or now, now
@@ -50,12 +52,23 @@ class Peer:
         has_restarted = previous_incarnation not in (None, self.incarnation)
         if has_restarted or now - previous_time > SILENCE_SECONDS:
             yield self.make_event("restart" if has_restarted else "silence", previous_time, "no datagram arrived")
-            self.last_prompt_time = now
+            self.last_prompt_time, self.last_index = now, None
+        if not self.observer:
+            yield from self.detect_loss(message["index"], now)
         self.min_delay = min(self.min_delay, now - message["time"])
         if now - message["time"] < self.min_delay + DELAY_SECONDS:
             if now - (self.last_prompt_time or now) > MIN_DELAYED_SECONDS and not self.observer:
                 yield self.make_event("delay", self.last_prompt_time, "every datagram was late")
             self.last_prompt_time = now
+
+    def detect_loss(self, index, now):
+        if self.loss_times and now - self.loss_times[-1] > MAX_LOSS_GAP_SECONDS:
+            if (count := len(self.loss_times)) >= MIN_LOST_DATAGRAMS:
+                yield self.make_event("loss", self.loss_times[0], f"{count} datagrams did not arrive")
+            self.loss_times = []
+        if self.last_index is not None:
+            self.loss_times += [now] * (index - self.last_index - 1)
+        self.last_index = index
 
     def make_event(self, action, start, evidence):
         return Event(action, self.host, start, self.last_time, observer=self.observer, evidence=evidence)
@@ -96,7 +109,8 @@ class Probe:
     def send_datagrams(self):
         addresses, incarnation = [(socket.gethostbyname(host), PORT) for host in self.peers], uuid.uuid4().hex
         for index in itertools.count():
-            message = {"host": self.own_host, "incarnation": incarnation, "time": (now := self.get_time())}
+            now = self.get_time()
+            message = {"host": self.own_host, "incarnation": incarnation, "index": index, "time": now}
             for address in addresses:
                 self.send_message(message, address)
             if index % 5 == 0:

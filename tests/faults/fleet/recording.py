@@ -29,6 +29,8 @@ TENANTS = {
     "intermittent": ["--suspend-after=1s", "--set=shared_buffers=4MB"],
     "busy": ["--replicas=1", "--retention=1min", "--set=shared_buffers=128MB"],
 }
+# Keepers batch their messages differently when many tenants write. These get no commands.
+LIGHT_TENANTS, LIGHT_WRITE_RATE = [f"light{index}" for index in range(5)], 40
 AGED_XID, AGED_ROW_COUNT = 150_000_000, 70_000
 # Each subtransaction creates a multixact.
 AGE_TENANT = f"""
@@ -51,12 +53,23 @@ class Operator:
         self.site, self.probe, self.random = site, probe, random.Random(seed)
         self.commands = CommandRecorder(site.run_command, directory, TENANTS)
         self.split_tenants = set()
+        self.placements = {name: [] for name in [*TENANTS, *LIGHT_TENANTS]}  # (time, keeper hosts) of each report.
+        self.status_path = directory / "status.jsonl"  # Only for diagnosis.
         self.stop_event = threading.Event()
+
+    def record_status(self):
+        status = self.commands.get_status()
+        with open(self.status_path, "a") as file:
+            print(json.dumps({"time": time.monotonic(), **status}), file=file)
+        for tenant in status["tenants"]:
+            if tenant["name"] in self.placements and tenant["keepers"]:
+                hosts = {node_id.removeprefix("keeper-") for node_id in tenant["keepers"]}
+                self.placements[tenant["name"]].append((self.probe.get_time(), hosts))
 
     def poll_status(self):
         while not self.stop_event.wait(2):
             try:
-                self.commands.get_status()
+                self.record_status()
             except COMMAND_ERRORS as error:
                 with self.probe.record_event("status", None) as event:
                     event.failure = str(error)
@@ -139,6 +152,11 @@ def create_tenant(site, name):
     return Target(*urls, is_intermittent=name == "intermittent")
 
 
+def create_light_tenant(site, name):
+    site.run_command("tenant", "create", name, "--set=shared_buffers=16MB")
+    return Target(site.run_command("tenant", "url", name).strip(), partition=1, write_rate=LIGHT_WRITE_RATE)
+
+
 def check_repair(site, probe):
     with probe.record_event("final_repair", None) as event:
         try:
@@ -152,9 +170,9 @@ def check_repair(site, probe):
             event.failure = str(error)
 
 
-def save_faults(site, probe, origin, directory):
+def save_faults(site, probe, placements, origin, directory):
     events = copy.deepcopy(probe.list_events())
-    faults = list_faults(events, site.hosts, list(TENANTS), origin, probe.get_time())
+    faults = list_faults(events, site.hosts, copy.deepcopy(placements), origin, probe.get_time())
     (directory / "faults.jsonl").write_text("".join(json.dumps(get_set_fields(fault)) + "\n" for fault in faults))
     return faults
 
@@ -168,15 +186,17 @@ def record_fleet(site, seed, start_time, seconds, write_rate, directory):
     assert not offsets, f"the clocks differ by more than {MAX_SKEW_SECONDS} s: {offsets=}"
     with concurrent.futures.ThreadPoolExecutor() as executor:
         targets = list(executor.map(lambda name: create_tenant(site, name), TENANTS))
-    targets += make_load_partitions(targets[-1].url, write_rate)
+        targets += make_load_partitions(targets[-1].url, write_rate)
+        targets += executor.map(lambda name: create_light_tenant(site, name), LIGHT_TENANTS)
     operator = Operator(site, probe, directory, seed)
+    operator.record_status()
     with record_clients(targets, directory, seed, 1, THINK_SECONDS):
         print(f"the clients started at {probe.get_time():.1f} s")
         time.sleep(max(-probe.get_time(), 0))
         threads = operator.start_threads(seconds - 2 * FINAL_SECONDS)
         while seconds - probe.get_time() > SAVE_INTERVAL_SECONDS:
             time.sleep(SAVE_INTERVAL_SECONDS)
-            save_faults(site, probe, origin, directory)
+            save_faults(site, probe, operator.placements, origin, directory)
         time.sleep(max(seconds - probe.get_time(), 0))
         operator.stop_event.set()
     for thread in threads:
@@ -184,6 +204,7 @@ def record_fleet(site, seed, start_time, seconds, write_rate, directory):
     save_final_states(targets, directory)
     print(f"the final content was read at {probe.get_time():.1f} s")
     check_repair(site, probe)
-    faults = save_faults(site, probe, origin, directory)
-    outage_seconds = sum(fault.end - fault.start for fault in faults if fault.is_outage)
-    print(f"{outage_seconds=:.0f} faults={dict(collections.Counter(fault.name for fault in faults))}")
+    faults = save_faults(site, probe, operator.placements, origin, directory)
+    outage_seconds = sum(fault.end - fault.start for fault in faults if fault.is_outage) / len(operator.placements)
+    fault_counts = collections.Counter(fault.name for fault in faults if fault.tenants is None)
+    print(f"mean_outage_seconds={outage_seconds:.0f} faults={dict(fault_counts)}")

@@ -18,6 +18,7 @@ from support.pgbench_tables import (
     run_pgbench_in_background,
 )
 from support.plain_postgres import run_plain_postgres
+from support.processes import kill_tree
 from support.storage import get_value, wipe_compute_and_pageservers
 from support.waiting import wait_until
 
@@ -220,6 +221,20 @@ def test_slot_retains_wal_in_object_storage_up_to_its_limit(new_cluster):
     wait_until(lambda: not has_wal_of_slot(), "the deletion of the slot's WAL")
 
 
+def test_recent_slot_continues_after_a_swap_while_object_storage_is_down(cluster):
+    url = create_logical_tenant(cluster, "shop")
+    execute_on(url, CREATE_SLOT)
+    execute_on(url, "CREATE TABLE parcel AS SELECT 1 AS id")
+    for _ in range(2):
+        execute_on(url, "SELECT pg_logical_emit_message(true, 'padding', repeat('x', 1000000))")
+        cluster.run("tenant", "flush", "shop")
+        time.sleep(3)  # The keepers trim what no reader needs.
+    cluster.run("blob", "fault", "--outage")
+    crash_primary(cluster, "shop")
+
+    assert consume_changes(f"{url}?options=--statement_timeout%3D10s") == ["table public.parcel: INSERT: id[integer]:1"]
+
+
 def test_replication_connection_needs_the_password_and_the_attribute(shared_cluster):
     url = create_logical_tenant(shared_cluster, "guarded")
     with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
@@ -248,6 +263,38 @@ def test_slot_sends_no_commit_before_a_quorum_has_it(cluster, plain_url):
         assert execute_on(plain_url, "TABLE parcel") == [(1,)]
         cluster.start_node("keeper-1")
         wait_until(lambda: execute_on(plain_url, "TABLE parcel") == [(1,), (2,)], "the second row")
+
+
+def test_subscription_applies_without_waiting_but_confirms_only_what_a_quorum_has(cluster, plain_url):
+    def is_true_at_source(condition):
+        return execute_on(plain_url, f"SELECT 1 FROM pg_stat_replication, pg_replication_slots WHERE {condition}")
+
+    url = create_logical_tenant(cluster, "subscriber", wal_retrieve_retry_interval="100ms")
+    for server_url in (url, plain_url):
+        execute_on(server_url, "CREATE TABLE parcel (id int)")
+    subscribe(url, plain_url)
+    # The source then asks for a reply, which tells how far the worker has come, twice a second.
+    execute_on(plain_url, "ALTER SYSTEM SET wal_sender_timeout = '1s'")
+    execute_on(plain_url, "SELECT pg_reload_conf()")
+    execute_on(plain_url, "INSERT INTO parcel VALUES (0)")
+    wait_until(lambda: execute_on(url, "TABLE parcel"), "the first row")
+    compute_pid = cluster.get_tenant("subscriber")["primary"]["pid"]
+
+    for node_id in ("keeper-1", "keeper-2", "keeper-3"):
+        cluster.kill_node(node_id)
+    insert_row = "INSERT INTO parcel VALUES ({}) RETURNING pg_current_wal_insert_lsn()"
+    lsns = [execute_on(plain_url, insert_row.format(row_id))[0][0] for row_id in range(1, 21)]
+    wait_until(lambda: is_true_at_source(f"write_lsn > '{lsns[-1]}'"), "20 transactions to be applied", timeout=10)
+    # A new worker starts after those transactions.
+    for _ in range(2):
+        time.sleep(0.7)
+        assert execute_on(plain_url, f"SELECT confirmed_flush_lsn <= '{lsns[0]}' FROM pg_replication_slots")[0][0]
+        execute_on(plain_url, "SELECT pg_terminate_backend(pid) FROM pg_stat_replication")
+
+    kill_tree(compute_pid)
+    cluster.start()
+    cluster.wait_for_primary("subscriber")
+    wait_until(lambda: execute_on(url, "TABLE parcel") == execute_on(plain_url, "TABLE parcel"), "every row")
 
 
 def test_query_on_replication_connection_waits_for_a_quorum(cluster):

@@ -26,6 +26,22 @@ def test_commands_print_json_and_can_be_repeated(shared_cluster):
     assert {tenant["name"]: tenant["shard_count"] for tenant in tenants} == {"main": 1, "depot": 4}
 
 
+def test_further_commands_print_json(shared_cluster, tmp_path):
+    def run_once(*arguments):
+        return json.loads(shared_cluster.run("tenant", *arguments, "--json").stdout)
+
+    shared_cluster.run("tenant", "delete", "main")
+    assert run_twice(shared_cluster, "undelete main --if-not-exists")["name"] == "main"
+    assert run_once("url", "main")["url"] == shared_cluster.get_url()
+    shared_cluster.query("CREATE DATABASE latin TEMPLATE template0 ENCODING LATIN1 LOCALE 'C'")
+    shared_cluster.query(
+        "DO $$ BEGIN RAISE LOG 'caf%', chr(233); END $$", dbname="latin", options="-c baton.tenant=main"
+    )
+    assert any("LOG:  caf" in line["text"] for line in run_once("logs", "main"))
+    lsn = run_once("export-wal", "main", tmp_path)["end_lsn"]
+    assert run_once("restore", "main", "--at", lsn)["name"] == "main"
+
+
 @pytest.mark.parametrize("command", ["craete", "tenant craete depot", "node craete"])
 def test_unknown_subcommand_is_named(shared_cluster, command):
     result = shared_cluster.run(*command.split(), check=False)

@@ -1,14 +1,18 @@
-"""Replacing one of three etcd members."""
+"""Replacing one of three etcd members, and upgrading all of them."""
 
 import contextlib
+import http.client
 import json
 import subprocess
+import tempfile
+from pathlib import Path
 
 import pytest
 
 from support.addresses import BASE_PORT, reserve_loopback_host
-from support.cluster import BATON, Cluster, run_program
-from support.control_plane import call_etcd, encode_base64
+from support.cluster import BATON, BUILD_DIRECTORY, REPOSITORY, Cluster, run_program
+from support.control_plane import call_etcd, encode_base64, send_etcd_request
+from support.page_store import repeat_in_background
 from support.processes import freeze_tree, kill_tree, resume_processes
 from support.waiting import wait_until
 
@@ -28,7 +32,7 @@ class Members:
     def format_urls(self):
         return ",".join(f"https://{host}:{MACHINE_BASE_PORT + 2}" for host in self.hosts)
 
-    def start_empty_member(self, host):
+    def start_empty_member(self, host, program=BATON):
         """Follows the manual, with a new data directory."""
         (self.site.directory / "cluster.toml").write_text(f'etcd = "{self.format_urls()}"\nsecret_file = "secret"\n')
         self.start_count += 1
@@ -37,10 +41,13 @@ class Members:
         run_program("cp", "-a", self.site.directory, machine.directory)
         flags = ["--host", host, "--listen-host", host, "--base-port", MACHINE_BASE_PORT]
         machine.run("configure", "etcd", *flags)
-        command = [BATON, "serve", "etcd", "--config", "etcd.toml", "--data_dir=data/etcd-1"]
-        with open(machine.directory / "log", "w") as log:
-            self.processes[host] = subprocess.Popen(command, cwd=machine.directory, stdout=log, stderr=log)
+        self.start_member(machine, program)
         return machine
+
+    def start_member(self, machine, program=BATON):
+        command = [program, "serve", "etcd", "--config", "etcd.toml", "--data_dir=data/etcd-1"]
+        with open(machine.directory / "log", "a") as log:
+            self.processes[machine.host] = subprocess.Popen(command, cwd=machine.directory, stdout=log, stderr=log)
 
     def kill_member(self, host):
         kill_tree(self.processes[host].pid)
@@ -87,3 +94,51 @@ def test_empty_member_replaces_the_lost_one(members, has_new_host):
     # The replacement now counts toward the quorum.
     members.kill_member(members.hosts[1])
     wait_for_reply(replacement, "kv/put", {**key, "value": encode_base64("south")})
+
+
+@pytest.fixture
+def program_with_old_etcd():
+    with tempfile.TemporaryDirectory(dir=BUILD_DIRECTORY) as directory:
+        program = Path(directory) / "bin/baton"
+        program.parent.mkdir()
+        program.hardlink_to(BATON)
+        program.with_name("etcd").symlink_to(run_program(REPOSITORY / "scripts/fetch-etcd", "3.4").stdout.strip())
+        (Path(directory) / "postgres").symlink_to(BUILD_DIRECTORY / "postgres")
+        yield program
+
+
+def get_versions(machine):
+    versions = send_etcd_request(machine, "GET", "/version")
+    return versions["etcdserver"][:3], versions["etcdcluster"][:3]
+
+
+def test_rolling_upgrade_from_version_3_4_loses_no_write(members, program_with_old_etcd):
+    machines = [members.start_empty_member(host, program_with_old_etcd) for host in members.hosts]
+    acknowledged_keys = []
+
+    def write_key():
+        key = encode_base64(f"parcel-{len(acknowledged_keys)}")
+        for machine in machines:
+            with contextlib.suppress(OSError, http.client.HTTPException, json.JSONDecodeError):
+                if "header" in call_etcd(machine, "kv/put", {"key": key}):
+                    return acknowledged_keys.append(key)
+
+    def wait_for_writes():
+        key_count = len(acknowledged_keys)
+        wait_until(lambda: len(acknowledged_keys) > key_count + 5, "further writes")
+
+    with repeat_in_background(write_key):
+        for machine in machines:
+            wait_for_reply(machine, "kv/range", {"key": encode_base64("parcel")})
+            wait_until(lambda: get_versions(machine) == ("3.4", "3.4"), "the old version")
+            members.processes[machine.host].terminate()
+            assert members.processes[machine.host].wait() == 0
+            wait_for_writes()
+            members.start_member(machine)
+            wait_for_reply(machine, "kv/range", {"key": encode_base64("parcel")})
+        wait_until(lambda: set(map(get_versions, machines)) == {("3.5", "3.5")}, "the new cluster version")
+        wait_for_writes()
+
+    for machine in machines:
+        reply = wait_for_reply(machine, "kv/range", {"key": encode_base64("parcel"), "range_end": encode_base64("q")})
+        assert {entry["key"] for entry in reply["kvs"]} >= set(acknowledged_keys)

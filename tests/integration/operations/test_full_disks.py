@@ -1,8 +1,10 @@
 """An agent with a full disk gives its computes up, and etcd returns once its disk has space."""
 
+import contextlib
 import psycopg
 import pytest
 
+from support.control_plane import call_etcd, encode_base64
 from support.disks import fill_disk, mount_small_disks
 from support.load import WriteLoad
 from support.waiting import wait_until
@@ -90,10 +92,15 @@ def test_primary_without_a_successor_stays_and_reports_the_full_disk(cluster, ag
 
 
 def test_etcd_returns_once_its_disk_has_space(cluster, tmp_path):
+    def grow_database():
+        """Returns whether etcd has exited. The copy of its sparse database file has megabytes of allocated space."""
+        with contextlib.suppress(OSError):
+            call_etcd(cluster, "kv/put", {"key": encode_base64("filler"), "value": encode_base64("x" * 10**6)})
+        return "restarting it" in cluster.read_log("etcd-1")
+
     with mount_small_disks(cluster, {"etcd-1": 320}, tmp_path) as mount_points, WriteLoad(cluster.get_url()) as load:
         filler_path = fill_disk(mount_points["etcd-1"])
-        # The keepers' markers make etcd's database grow.
-        wait_until(lambda: "restarting it" in cluster.read_log("etcd-1"), "the exit of etcd")
+        wait_until(grow_database, "the exit of etcd")
         assert cluster.get_node("etcd-1")["state"] == "down"
         load.wait_for_progress()
         filler_path.unlink()

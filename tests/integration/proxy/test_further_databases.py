@@ -1,6 +1,8 @@
 """PostgreSQL's programs reach every database of a tenant from the tenant's URL."""
 
 from support.cluster import run_program
+from support.plain_postgres import run_plain_postgres
+from support.waiting import wait_until
 
 
 def run_psql(url, *commands, **options):
@@ -19,6 +21,20 @@ def test_pg_dumpall_and_psql_copy_all_databases_to_another_tenant(cluster):
     run_program("psql", "-Xq", target_url, input=dump)
     assert run_psql(target_url, r'\c "Old Data"', "TABLE parcel").stdout == "7\n"
     assert 'database "absent" does not exist' in run_psql(target_url, r"\c absent", check=False).stderr
+
+
+def test_pg_dumpall_restores_into_postgres_without_an_error(cluster):
+    url = cluster.get_url(admin=True)
+    run_psql(url, "CREATE DATABASE imported TEMPLATE template0", r"\c imported", "CREATE EXTENSION baton")
+    cluster.query("CREATE TABLE parcel AS SELECT 7 AS id FROM baton.tag_transaction('token')")
+    find_table = "SELECT objid FROM pg_depend WHERE objid = to_regclass('baton_agent.saved_state') AND deptype = 'e'"
+    wait_until(lambda: run_psql(url, r"\c postgres", find_table).stdout, "the agent's table to join the extension")
+
+    dump = run_program("pg_dumpall", "-d", url).stdout
+    assert "baton" not in dump
+    with run_plain_postgres("other_superuser") as target_url:
+        run_program("psql", "-Xq", "-v", "ON_ERROR_STOP=1", target_url, input=dump)
+        assert run_psql(target_url, r"\c main app", "TABLE parcel").stdout == "7\n"
 
 
 def test_psql_command_reaches_a_database_with_the_name_of_another_tenant(cluster):

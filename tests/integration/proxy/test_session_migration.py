@@ -125,7 +125,7 @@ def test_commits_whose_replies_died_with_the_compute_are_acknowledged_from_the_l
     replica = cluster.connect("depot", replica=True)
     committing.execute("BEGIN; SET work_mem = '9MB'; INSERT INTO item VALUES ('committing')")
     pinning.execute("BEGIN; CREATE TEMPORARY TABLE scratch (id int); INSERT INTO item VALUES ('pinning')")
-    send_query(autocommit, "INSERT INTO item VALUES ('autocommit') RETURNING baton.get_term(), id")
+    send_query(autocommit, "INSERT INTO item VALUES ('autocommit') RETURNING baton.get_term(), id, repeat('x', 30000)")
     flushing = wire.connect_to_proxy(cluster)
     wire.log_in(flushing, cluster.get_url("depot"))
     parse = (b"P", b"add\0INSERT INTO item VALUES ('flushing')\0\0\0")
@@ -141,7 +141,7 @@ def test_commits_whose_replies_died_with_the_compute_are_acknowledged_from_the_l
     kill_tree(tenant["primary"]["pid"])
 
     result = read_only_result(autocommit)
-    assert int(result.get_value(0, 0)) == tenant["term"]
+    assert int(result.get_value(0, 0)) == tenant["term"] and result.get_value(0, 2) == b"x" * 30000
     assert autocommit.execute("SELECT lastval()").fetchall() == [(int(result.get_value(0, 1)),)]
     assert read_only_result(committing).command_status == b"COMMIT"
     assert committing.execute("SHOW work_mem").fetchall() == [("9MB",)]

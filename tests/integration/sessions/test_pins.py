@@ -24,6 +24,7 @@ PINS = [
 PORTABLE_STATEMENTS = [
     "CREATE TEMP TABLE scratch ON COMMIT DROP AS SELECT 1",
     "BEGIN; CREATE TEMP TABLE scratch AS SELECT 1; ROLLBACK",
+    "CREATE TEMP TABLE scratch () ON COMMIT DROP; SELECT pg_my_temp_schema()",
     "SELECT pg_advisory_xact_lock(3)",
     "SELECT pg_backend_pid()",
     "SELECT isn_weak()",

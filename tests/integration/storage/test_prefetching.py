@@ -59,6 +59,18 @@ def test_index_scan_prefetches_heap_pages(restart_with, direction):
     assert get_storage_statistics(connection)["pages_prefetched"] < 3000
 
 
+def test_readahead_does_not_follow_a_reader_that_prefetches_a_sample(restart_with):
+    connection = restart_with(
+        "CREATE TABLE item (id int, is_sampled bool, note text) WITH (fillfactor = 10)",
+        "INSERT INTO item SELECT id, id % 7 = 0, repeat('x', 500) FROM generate_series(1, 7000) id",
+        "CREATE INDEX ON item (is_sampled)",
+    )
+    connection.execute("SET enable_seqscan = off; SET enable_indexscan = off; SET max_parallel_workers = 0")
+
+    assert count_round_trips(connection, "SELECT count(note) FROM item WHERE is_sampled", 1000) < 150
+    assert get_storage_statistics(connection)["pages_prefetched"] < 2500
+
+
 @pytest.mark.parametrize("worker_count", [0, 2])
 def test_query_on_many_partitions_batches_sizes_and_first_pages(restart_with, worker_count):
     connection = restart_with(

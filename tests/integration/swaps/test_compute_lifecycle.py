@@ -221,7 +221,7 @@ def test_table_counters_survive_a_crash(shared_cluster):
     wait_until(lambda: try_query(cluster, statement, name="counted") == [(54321,)], "the restored counter")
 
 
-def test_list_of_hot_pages_puts_reused_pages_before_appended_ones(shared_cluster):
+def test_list_of_hot_pages_has_reused_pages_and_no_appended_ones(shared_cluster):
     cluster = shared_cluster
     cluster.create_tenant("ranked", settings={"autovacuum": "off", "shared_buffers": "256MB"})
     options = {"name": "ranked", "admin": True, "dbname": "postgres", "options": "-c baton.tenant=ranked"}
@@ -241,9 +241,9 @@ def test_list_of_hot_pages_puts_reused_pages_before_appended_ones(shared_cluster
             tables = [name for name, mask in pages if name in ("appended", "reused") and mask.bit_count() > 8]
             return [name for name, _ in itertools.groupby(tables)]
 
-        assert list_tables_in_loading_order() == ["appended", "reused"]
+        assert list_tables_in_loading_order() in ([], ["reused"])
         # The agent's own export can lower the usage counts in between.
-        wait_until(lambda: list_tables_in_loading_order() == ["reused", "appended"], "the order", timeout=5)
+        wait_until(lambda: list_tables_in_loading_order() == ["reused"], "the reused pages", timeout=5)
 
 
 def test_busy_tenants_hot_pages_are_loaded_after_a_swap(shared_cluster):

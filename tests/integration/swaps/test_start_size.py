@@ -40,7 +40,7 @@ def test_old_transaction_statuses_and_multixacts_are_fetched_on_demand(cluster, 
     skip_to_xid(cluster, "aged", 100_000_000)
 
     assert len(list_files(cluster, "aged", "pg_multixact/*/*")) == 3  # The newest two and the oldest offsets.
-    assert "0002" not in list_files(cluster, "aged", "pg_xact/*")
+    assert not {"0001", "0002"} & set(list_files(cluster, "aged", "pg_xact/*"))
     assert len(list_files(cluster, "aged", "pg_subtrans/*")) <= 3
     cluster.run("tenant", "set", "aged", "--replicas=1")
     assert cluster.query("SELECT value FROM item WHERE id = 1", name="aged", replica=True) == [(0,)]

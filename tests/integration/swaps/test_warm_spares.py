@@ -17,7 +17,9 @@ KEEPER_SILENCE_SECONDS = 1.2
 # The pages are read before any query can set a hint bit.
 READ_BUFFERS = """
     SELECT relname, relblocknumber, md5(get_raw_page(relname, relblocknumber)) FROM pg_buffercache
-    JOIN pg_class USING (relfilenode) WHERE relname ~ '^(updated|truncated)' AND relforknumber = 0 ORDER BY 1, 2"""
+    JOIN pg_class USING (relfilenode) WHERE relname ~ '^(updated|truncated|inserted)' AND relforknumber = 0
+    ORDER BY 1, 2"""
+READ_PAGES = "SELECT *, md5(get_raw_page(name, block)) FROM unnest(%s::text[], %s::bigint[]) page (name, block)"
 
 
 @pytest.fixture
@@ -43,7 +45,19 @@ def read_agent_logs(cluster):
     return cluster.read_log("agent-1") + cluster.read_log("agent-2")
 
 
-@pytest.mark.parametrize("replace_primary", [crash_primary, lambda cluster: cluster.swap()], ids=["local", "remote"])
+def swap_after_freezing_successor(cluster):
+    """The keepers trim the WAL that the successor's spare has missed."""
+    primary_agent = cluster.wait_for_primary()["primary"]["agent"]
+    processes = freeze_tree(next(agent["pid"] for agent in cluster.list_nodes("agent") if agent["id"] != primary_agent))
+    cluster.query("SELECT pg_logical_emit_message(true, '', repeat('x', 1000000)) FROM generate_series(1, 40)")
+    cluster.run("tenant", "flush", "main")
+    time.sleep(3)  # The duration of the fault.
+    resume_processes(processes)
+    wait_until(lambda: all(spare.cpu_percent(0.5) < 10 for spare in list_spares(cluster)), "the spares to catch up")
+    cluster.swap()
+
+
+@pytest.mark.parametrize("replace_primary", [crash_primary, swap_after_freezing_successor], ids=["local", "remote"])
 def test_warm_pages_follow_the_wal(cluster, replace_primary):
     with cluster.connect(admin=True) as connection:
         connection.execute("CREATE EXTENSION pg_buffercache; CREATE EXTENSION pageinspect")
@@ -71,6 +85,9 @@ def test_warm_pages_follow_the_wal(cluster, replace_primary):
             "SELECT FROM updated WHERE id % 7 = 0 FOR SHARE",
             "DELETE FROM truncated WHERE id > 100; DROP TABLE dropped",
             "VACUUM truncated",
+            "CREATE TABLE inserted (id int PRIMARY KEY) WITH (fillfactor = 10)",
+            # More pages than the spare has buffers.
+            "INSERT INTO inserted SELECT generate_series(1, 300000)",
         ]:
             connection.execute(statement)
         summary = "SELECT count(*), sum(value), (SELECT count(*) FROM truncated) FROM updated"
@@ -81,12 +98,23 @@ def test_warm_pages_follow_the_wal(cluster, replace_primary):
     assert int(re.search(r"starting with (\d+) warm pages", cluster.read_tenant_log())[1]) > 1300
     with cluster.connect(admin=True) as connection:
         warm_pages = connection.execute(READ_BUFFERS).fetchall()
+        new_blocks = [block for relation, block, _ in warm_pages if relation == "inserted"]
+        assert len(new_blocks) > 5000 and min(new_blocks) > 0
         assert not connection.execute("SELECT FROM pg_buffercache WHERE relfilenode = %s", [dropped_number]).rowcount
         connection.execute("SELECT pg_buffercache_evict(bufferid) FROM pg_buffercache WHERE relfilenode > 16384")
-        for relation, block, digest in warm_pages:
-            assert connection.execute("SELECT md5(get_raw_page(%s, %s))", [relation, block]).fetchone() == (digest,)
+        relations, blocks, _ = map(list, zip(*warm_pages))
+        assert connection.execute(READ_PAGES, [relations, blocks]).fetchall() == warm_pages
         assert connection.execute(summary).fetchall() == expected
         connection.execute("INSERT INTO truncated SELECT generate_series(101, 3000)")
+
+
+def test_spare_of_a_replaced_primary_serves_the_next_swap(cluster):
+    wait_until(lambda: len(list_spares(cluster)) == 2, "the spares")
+    spare_pids, primary_pids = {spare.pid for spare in list_spares(cluster)}, set()
+    for _ in spare_pids:
+        cluster.swap()
+        primary_pids.add(cluster.wait_for_primary()["primary"]["pid"])
+    assert primary_pids == spare_pids
 
 
 def test_standby_replaces_a_frozen_machine_but_not_a_frozen_agent(cluster):

@@ -2,11 +2,14 @@
 
 import itertools
 import json
+import re
 import subprocess
 import sys
 
 import pytest
 
+from bench.fleet.commands import Fleet
+from bench.fleet.zone_loss import compare_primaries, list_primaries
 from support.cluster import BATON, REPOSITORY, Cluster, run_program
 from support.load import WriteLoad
 from support.monitoring import get_http_addresses, list_metric_values
@@ -62,15 +65,24 @@ def machines(suite_directory, request):
 def test_configured_fleet_replaces_exactly_the_computes_of_a_lost_zone(machines):
     cli, processes = machines
     url_path = cli.directory / "urls"
-    url_path.write_text(run_program(*make_command("create_tenants", cli, "--count=12", "--concurrency=1")).stdout)
+    urls = run_program(*make_command("create_tenants", cli, "--count=12", "--concurrency=1")).stdout.split()
+    hosts = itertools.cycle(node["address"].split(":")[0] for node in cli.list_nodes("proxy") if node["zone"] != "c")
+    url_path.write_text("\n".join(re.sub("@[^/]*", f"@{host}:31000", url) for url, host in zip(urls, hosts)))
+    command = [BATON.parent / "fleet_load", url_path, "--warmup=0"]
+    run_program(*command, "--create-tables", "--seconds=0")
+    fleet = Fleet(cli.directory, BATON.parent)
 
-    command = make_command("zone_loss", cli, url_path, "--zone=c", "--seconds=15", "--zipf-rate=100")
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as benchmark:
-        assert benchmark.stdout.readline() == "loaded\n"
+    command += ["--seconds=15", "--tenant-rate=10", "--zipf-rate=100"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as load:
+        wait_until(lambda: cli.query("SELECT count(*) > 100 FROM fleet_scan", name="tenant0")[0][0], "100 writes")
+        old_primaries = list_primaries(fleet, "c")
         frozen_processes = [child for process in processes["c"] for child in freeze_tree(process.pid)]
-        report = json.loads(benchmark.stdout.read())
+        report = json.loads(load.stdout.read())
+    outages = {f"tenant{index}": outage["seconds"] for index, outage in enumerate(report["outages"])}
+    report.update(compare_primaries(old_primaries, list_primaries(fleet, "c"), outages))
     resume_processes(frozen_processes)
 
+    assert report["error_count"] == 0, report["last_error"]
     assert report["is_correct"]
     assert report["lost_compute_count"] == 4
     assert report["lost_outage_s"]["max"] < 10

@@ -7,6 +7,8 @@ import pytest
 
 from support.control_plane import ControllerCrasher, call_etcd, encode_base64, list_etcd_keys, list_stored_timelines
 from support.load import WriteLoad
+from support.monitoring import get_http_addresses, list_metric_values
+from support.page_store import list_objects
 from support.waiting import wait_until
 
 
@@ -56,6 +58,44 @@ def test_deletion_resumes_after_crash_at_each_step(new_cluster, crasher):
 
         wait_until_only_active_tenants_remain(new_cluster)
         assert list(list_tenants(new_cluster)) == ["main"]
+
+
+def test_restore_interrupted_by_controller_crash_leaves_nothing(cluster):
+    [(lsn,)] = cluster.query("SELECT pg_current_wal_insert_lsn()")
+    cluster.query("CREATE TABLE item AS SELECT 7 AS id")
+    cluster.run("blob", "fault", "--latency-ms=200")
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        restore = pool.submit(cluster.run, "tenant", "restore", "main", "--at", lsn, check=False)
+        wait_until(lambda: len(list_objects(cluster, "/shard-0-1/manifest")) == 2, "the new timeline's manifest")
+        for node_id in ("controller-1", "pageserver-1", "pageserver-2"):
+            cluster.kill_node(node_id)
+        assert restore.result().returncode == 1
+    cluster.run("blob", "fault", "--clear")
+    cluster.start()
+
+    wait_until_only_active_tenants_remain(cluster)
+    assert cluster.query("TABLE item") == [(7,)]
+    cluster.run("tenant", "restore", "main", "--at", lsn)
+    assert cluster.query("SELECT to_regclass('item')") == [(None,)]
+
+
+def test_repeated_step_of_a_deletion_keeps_the_history_restorable(new_cluster, crasher):
+    key = {"key": encode_base64("/baton/v1/catalog/tenants/main")}
+    new_cluster.query("CREATE TABLE item AS SELECT 7 AS id")
+    addresses = [address for node_id, address in get_http_addresses(new_cluster).items() if "keeper" in node_id]
+    wait_until(lambda: sum(list_metric_values(addresses, "baton_keeper_logs")) == 3, "the keepers' first metrics")
+    crasher.arm()
+    new_cluster.run("tenant", "delete", "main", check=False)
+    assert crasher.has_crashed.wait(10)
+    marked_record = call_etcd(new_cluster, "kv/range", key)["kvs"][0]["value"]
+    crasher.restart_controller()
+    wait_until(lambda: sum(list_metric_values(addresses, "baton_keeper_logs")) == 0, "the deletion of the log")
+
+    # The repairer now repeats the first step, as a controller does that was paused after reading the record.
+    call_etcd(new_cluster, "kv/put", {**key, "value": marked_record})
+    wait_until(lambda: "kvs" not in call_etcd(new_cluster, "kv/range", key), "the repeated step")
+    new_cluster.run("tenant", "undelete", "main")
+    assert new_cluster.query("TABLE item") == [(7,)]
 
 
 def test_split_resumes_after_controller_crash(new_cluster, crasher):

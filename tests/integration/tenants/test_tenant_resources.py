@@ -4,12 +4,13 @@ import os
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
+import psutil
 import psycopg
 import pytest
 
-from support.cluster import BATON
+from support.cluster import BATON, run_program
+from support.control_groups import create_child_group, find_delegating_group, make_group_command_prefix
 from support.processes import find_processes
 from support.waiting import wait_until
 
@@ -19,26 +20,18 @@ BUSY_LOOP = "DO $$ BEGIN WHILE clock_timestamp() < now() + interval '4 s' LOOP E
 @pytest.fixture
 def delegated_group():
     """An empty control group with the cpu controller, below that of this process."""
-    paths = dict(line.split(":", 2)[1:] for line in Path("/proc/self/cgroup").read_text().split())
-    hierarchy = next((name for name in paths if "cpu" in name.split(",")), "")
-    group = Path(f"/sys/fs/cgroup/{hierarchy}/{paths[hierarchy]}/baton-test-{os.getpid()}")
-    if not os.access(group.parent, os.W_OK):
-        pytest.skip(f"cannot create control groups in {group.parent}")
-    if not hierarchy and "cpu" not in (group.parent / "cgroup.subtree_control").read_text().split():
-        pytest.skip(f"{group.parent} does not delegate the cpu controller")
-    group.mkdir()
-    yield group
-    for directory, _, _ in os.walk(group, topdown=False):
-        wait_until(lambda: not Path(directory, "cgroup.procs").read_text(), f"{directory} to be empty")
-        os.rmdir(directory)
+    if not (parent := find_delegating_group()):
+        pytest.skip("cannot create control groups with the cpu controller")
+    with create_child_group(parent) as group:
+        yield group
 
 
 @pytest.fixture
 def delegated_agent(delegated_group, cluster):
     """agent-1, alone in delegated_group."""
     cluster.stop_node("agent-1")
-    script = f'echo $$ > {delegated_group}/cgroup.procs && exec "$0" serve agent --config=nodes/agent-1.toml'
-    with subprocess.Popen(["sh", "-c", script, BATON], cwd=cluster.directory) as process:
+    command = [*make_group_command_prefix(delegated_group), BATON, "serve", "agent", "--config=nodes/agent-1.toml"]
+    with subprocess.Popen(command, cwd=cluster.directory) as process:
         try:
             cluster.wait_until_up("agent-1")
             yield process
@@ -81,6 +74,7 @@ def test_memory_limit_sizes_buffers_and_terminates_one_backend(cluster):
     cluster.run("tenant", "set", "main", "--memory=512MB")
     with cluster.connect() as other_connection, cluster.connect() as connection:
         assert connection.execute("SHOW shared_buffers").fetchone() == ("256MB",)
+        assert connection.execute("SHOW max_connections").fetchone() == ("32",)
         term = connection.execute("SELECT baton.get_term()").fetchone()
         with pytest.raises(psycopg.OperationalError):
             connection.execute("DO $$ DECLARE value text := repeat('x', 210000000); BEGIN PERFORM pg_sleep(60); END $$")
@@ -103,3 +97,20 @@ def test_default_buffers_are_the_same_on_every_agent(new_cluster):
         new_cluster.run("tenant", "swap", "main", "--agent", agent_id)
         with new_cluster.connect() as connection:
             assert connection.execute("SHOW shared_buffers").fetchone() == ("512MB",)
+
+
+def test_only_a_cpu_bound_statement_gets_a_long_time_slice(cluster):
+    with cluster.connect() as connection:
+        connection.execute("CREATE TEMPORARY TABLE pin_session ()")
+        postmaster = psutil.Process(cluster.get_tenant()["primary"]["pid"])
+
+        def get_longest_slice_ms():
+            paths = (f"/proc/{child.pid}/sched" for child in postmaster.children())
+            lines = run_program("grep", "-hs", "se.slice", *paths, check=False).stdout.splitlines()
+            return max(int(line.split()[-1]) for line in lines) / 1e6
+
+        connection.execute("SELECT count(*) FROM (SELECT generate_series(1, 10000000))")
+        assert get_longest_slice_ms() == 10
+        for _ in range(2000):
+            connection.execute("SELECT count(*) FROM (SELECT generate_series(1, 5000))")
+        assert get_longest_slice_ms() < 10
