@@ -27,9 +27,13 @@ def test_promises_hold_in_scenario(scenario):
     if any(FAULT_TYPES[name].needs_partitions for name in names) and (reason := find_missing_privilege()):
         pytest.skip(reason)
 
-    result, output_directory = run_checker("--scenario", scenario)
+    result, output_directory = run_checker("--scenario", scenario, check=False)
 
-    assert "PASSED" in result.stdout
+    violations = [line for line in result.stdout.splitlines() if line.startswith("VIOLATION")]
+    if result.returncode != 0 or "PASSED" not in result.stdout:
+        pytest.fail(
+            "\n".join([*violations, f"status={result.returncode}", result.stderr, result.stdout]), pytrace=False
+        )
     shutil.rmtree(output_directory)
 
 
