@@ -52,6 +52,7 @@ class AgentService : public node::Service {
   void schedule_update_of_all_tenants();
   Task<StatusOr<proto::Writer>> start_primary(proto::StartPrimaryRequest request);
   Task<StatusOr<proto::StopProgress>> stop_primary(proto::StopPrimaryRequest request);
+  Task<StatusOr<proto::TermEnd>> get_term_end(proto::GetTermEndRequest request);
   Task<StatusOr<proto::Empty>> check_options_applied(proto::CheckOptionsAppliedRequest request);
   Task<StatusOr<proto::Empty>> check_pageserver_access(TimelineId timeline);
   /// Returns null if this agent has no part in the tenant.
@@ -148,6 +149,8 @@ void AgentService::add_handlers(node::Node& node) {
       [this](proto::StartPrimaryRequest request) { return start_primary(std::move(request)); });
   node.router->add_async_handler<proto::StopPrimaryRequest>(
       std::bind_front(&AgentService::stop_primary, this));
+  node.router->add_async_handler<proto::GetTermEndRequest>(
+      std::bind_front(&AgentService::get_term_end, this));
   node.router->add_async_handler<proto::CheckOptionsAppliedRequest>(
       std::bind_front(&AgentService::check_options_applied, this));
   node.router->add_async_handler<proto::CheckSettingsRequest>(
@@ -242,6 +245,12 @@ Task<StatusOr<proto::Writer>> AgentService::start_primary(proto::StartPrimaryReq
   co_return co_await supervisor->start_primary(
       Term(request.replaces_term()), request.reason(),
       {std::chrono::milliseconds(request.drain_timeout_ms()), request.is_optional()});
+}
+
+Task<StatusOr<proto::TermEnd>> AgentService::get_term_end(proto::GetTermEndRequest request) {
+  const SupervisorPtr supervisor = find_supervisor(request.timeline());
+  if (!supervisor) co_return proto::TermEnd();
+  co_return co_await supervisor->wait_for_term_end(Term(request.term()));
 }
 
 Task<StatusOr<proto::StopProgress>> AgentService::stop_primary(proto::StopPrimaryRequest request) {

@@ -17,6 +17,7 @@ constexpr Duration kStartRequestTimeout = 30s;
 /// A request lapses this soon after its sender stops renewing it.
 constexpr Duration kRequestLifetime = 1s;
 constexpr Duration kQuorumTimeout = 2s;
+constexpr Duration kTermEndTimeout = 8s;
 constexpr Duration kHandoverRetryDelay = 1s;
 /// How long a drained agent waits for a moment at which its primary can move without interrupting a session.
 constexpr Duration kMaxHandoverDeferral = 1min;
@@ -123,6 +124,14 @@ Task<StatusOr<proto::Writer>> TenantSupervisor::start_primary(Term replaces_term
     reconcile();
     co_await changed_.wait(now + kRequestLifetime / 2);
   }
+}
+
+Task<proto::TermEnd> TenantSupervisor::wait_for_term_end(Term term) {
+  co_await changed_.wait_until([&] { return !running_ || running_->get_term() != term; },
+                               Clock::now() + kTermEndTimeout);
+  proto::TermEnd end;
+  end.set_has_crashed(crashed_term_ == term);
+  co_return end;
 }
 
 Status TenantSupervisor::keep_spare(const std::string& warm_cache_plan) {
@@ -243,7 +252,8 @@ void TenantSupervisor::collect_running_primary() {
   const std::optional<Status> cause = running_->get_end_cause();
   if (!cause) return;
   spdlog::info("{}: term {} ended: {}", tenant_->name(), term, cause->ok() ? "suspended" : cause->message());
-  count_term_end(cause->ok() ? "suspended" : (absl::IsAborted(*cause) ? "fenced" : "crashed"));
+  if (!cause->ok() && !absl::IsAborted(*cause)) crashed_term_ = term;
+  count_term_end(cause->ok() ? "suspended" : (crashed_term_ == term ? "crashed" : "fenced"));
   context_.node.events->record_event(timeline_, cause->ok() ? "suspension" : "term_end",
                                      cause->ok() ? "no client was connected" : std::string(cause->message()),
                                      term);

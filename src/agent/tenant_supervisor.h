@@ -28,6 +28,7 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
 
   Task<StatusOr<proto::Writer>> start_primary(Term replaces_term, std::string reason,
                                               consensus::DrainOptions drain);
+  Task<proto::TermEnd> wait_for_term_end(Term term);
   Status keep_spare(const std::string& warm_cache_plan);
   [[nodiscard]] Status check_options_applied(const proto::CheckOptionsAppliedRequest& request) const;
 
@@ -76,6 +77,8 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   AsyncCondition changed_;
   /// The highest term of this agent that has ended. The keepers may still report its writer as live.
   Term ended_term_;
+  /// The highest of those terms whose compute failed by itself.
+  Term crashed_term_;
   Status last_start_error_;
   uint64_t start_error_count_ = 0;
   /// The first flush position seen of the current writer, from which its WAL rate follows.

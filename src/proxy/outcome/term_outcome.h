@@ -42,6 +42,8 @@ struct TermOutcome {
   /// A request of a queried session without an entry committed nothing in this term and had no outside
   /// effect.
   std::map<RequestId, RequestOutcome> requests;
+  /// The term's agent has reported that the compute failed by itself.
+  bool has_crashed = false;
 };
 
 }  // namespace baton::proxy

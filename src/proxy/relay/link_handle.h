@@ -18,6 +18,7 @@ struct ComputeAddress {
   std::string address;
   /// Set for a primary.
   std::string zone;
+  std::string agent_id;
 
   [[nodiscard]] bool is_replica() const { return term == Term(); }
   auto operator<=>(const ComputeAddress&) const = default;

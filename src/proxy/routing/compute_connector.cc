@@ -20,6 +20,19 @@ Task<> run_with_callback(Task<Result> task, std::function<void(Result)> callback
   callback(co_await std::move(task));
 }
 
+/// Leaves `end` unchanged if the compute's agent does not answer.
+Task<> fetch_term_end(node::Node* node, ComputeAddress compute, TimePoint deadline,
+                      std::shared_ptr<proto::TermEnd> end) {
+  const catalog::NodePtr agent = node->catalog->find_node(compute.agent_id);
+  if (agent == nullptr) co_return;
+  proto::GetTermEndRequest request;
+  request.set_timeline(compute.timeline.value);
+  request.set_term(compute.term.value);
+  const auto reply =
+      co_await node->client->call<proto::TermEnd>(agent->node().address(), request, deadline - Clock::now());
+  if (reply.ok()) *end = *reply;
+}
+
 }  // namespace
 
 void ComputeConnector::forget_timeline(TimelineId timeline) {
@@ -67,7 +80,7 @@ Task<StatusOr<Destination>> ComputeConnector::try_primary(RelayLoop* loop, catal
   const proto::Writer& writer = location.writer;
   const catalog::NodePtr agent = node_.catalog->find_node(writer.agent_id());
   const ComputeAddress compute{TimelineId(tenant->timeline()), Term(writer.term()), writer.address(),
-                               agent != nullptr ? agent->node().zone() : ""};
+                               agent != nullptr ? agent->node().zone() : "", writer.agent_id()};
   if (LinkPtr link = links_.find_link(loop, compute)) co_return Destination{link};
 
   const TimePoint attempt_time = Clock::now();
@@ -195,6 +208,9 @@ Task<StatusOr<RoleLogin>> ComputeConnector::fetch_login(Destination destination,
 /// link. Whichever comes first decides.
 Task<StatusOr<TermOutcome>> ComputeConnector::resolve_link(LinkPtr link, OutcomeQuery query) {
   const TimePoint start_time = Clock::now();
+  // A live agent answers before it elects a successor, so the outcome need not wait for a lost one.
+  const auto term_end = std::make_shared<proto::TermEnd>();
+  spawn(node_.executor, fetch_term_end(&node_, link->compute, query.deadline, term_end));
   while (!query.end_lsn) {
     const catalog::TenantPtr tenant = node_.catalog->find_tenant(link->tenant->name());
     if (tenant == nullptr || TimelineId(tenant->timeline()) != query.timeline)
@@ -218,7 +234,10 @@ Task<StatusOr<TermOutcome>> ComputeConnector::resolve_link(LinkPtr link, Outcome
     if (Clock::now() >= query.deadline) CO_RETURN_IF_ERROR(error);
   }
   query.zone = node_.record.node().zone();
-  co_return co_await resolve_term_outcome(node_.client.get(), std::move(query));
+  CO_ASSIGN_OR_RETURN(TermOutcome outcome,
+                      co_await resolve_term_outcome(node_.client.get(), std::move(query)));
+  outcome.has_crashed = term_end->has_crashed();
+  co_return outcome;
 }
 
 }  // namespace baton::proxy

@@ -76,6 +76,8 @@ class ClientSession {
   static constexpr size_t kMaxWholeMessageBytes = 32 * kKiB;
   /// A request that crashes every compute must not be repeated forever.
   static constexpr int kMaxRepetitionCount = 2;
+  /// The same for a request that ends its link or term without a reported crash.
+  static constexpr int kMaxInterruptionCount = 16;
 
   ClientSession(Output& output, Parameters parameters);
   ClientSession(const ClientSession&) = delete;
@@ -210,7 +212,7 @@ class ClientSession {
   bool release_surviving_reply(const TermOutcome& outcome);
   bool forward_logged_reply(const RequestOutcome& record);
   void detach();
-  void continue_without_effects(bool was_interrupted);
+  void continue_without_effects();
   void fail_current_request();
   void discard_failed_request();
 
@@ -232,7 +234,11 @@ class ClientSession {
   /// The client has the replies to its input below this offset.
   uint64_t answered_offset_ = 0;
   uint32_t process_id_ = 0;
-  int repetition_count_ = 0;
+  /// How often the current request has lost its compute, and how many of those computes crashed.
+  struct InterruptionCounts {
+    int total = 0;
+    int crashes = 0;
+  } interruption_counts_;
   bool is_established_ = false;
   bool is_cancel_pending_ = false;
   /// The open transaction was rolled back, and the client has not yet been told.

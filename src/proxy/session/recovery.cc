@@ -83,13 +83,18 @@ void ClientSession::recover(const TermOutcome& outcome, bool is_handover) {
                             "the compute was lost after a request had taken effect at least in part, and the "
                             "reply cannot be reproduced");
   }
+  if (!is_handover && requests_.has_sent_request()) {
+    ++interruption_counts_.total;
+    // Nothing reports why a replica was lost.
+    if (outcome.has_crashed || !can_write_) ++interruption_counts_.crashes;
+  }
   detach();
   if (is_interruption_confirmed_) return terminate("the compute has ended the session");
   if (portability_ == Portability::kNotPortable ||
       (portability_ == Portability::kPortableAtHandover && !is_handover)) {
     return close_with_error(sqlstate::kAdminShutdown, kLostStateCause);
   }
-  continue_without_effects(/*was_interrupted=*/!is_handover && requests_.has_sent_request());
+  continue_without_effects();
 }
 
 /// The client sees nothing of these replies, and their state follows from the state that the proxy sent.
@@ -159,10 +164,11 @@ void ClientSession::detach() {
 }
 
 /// No outstanding request has had an effect, and an open transaction is rolled back.
-void ClientSession::continue_without_effects(bool was_interrupted) {
+void ClientSession::continue_without_effects() {
   if (remaining_message_bytes_ > 0) return close();
-  if (was_interrupted) ++repetition_count_;
-  const bool can_repeat = requests_.can_rewind() && repetition_count_ <= kMaxRepetitionCount;
+  const bool is_over_limit = interruption_counts_.crashes > kMaxRepetitionCount ||
+                             interruption_counts_.total > kMaxInterruptionCount;
+  const bool can_repeat = requests_.can_rewind() && !is_over_limit;
   if (can_repeat && view_.is_repeatable()) {
     state_.discard_pending_changes();
     view_.start_repetition();
@@ -175,7 +181,7 @@ void ClientSession::continue_without_effects(bool was_interrupted) {
   state_.apply_pending_changes();
   requests_.remove_answered_requests();
   if (requests_.has_sent_request() && (!view_.is_in_transaction() || view_.get_partial_reply().has_message ||
-                                       !requests_.can_rewind() || repetition_count_ > kMaxRepetitionCount)) {
+                                       !requests_.can_rewind() || is_over_limit)) {
     return fail_current_request();
   }
   // The next compute answers from a failed transaction, so that only a rollback succeeds.
@@ -200,7 +206,7 @@ void ClientSession::fail_current_request() {
 void ClientSession::discard_failed_request() {
   if (!requests_.discard_first_request()) return;
   is_discarding_request_ = is_cancel_pending_ = false;
-  repetition_count_ = 0;
+  interruption_counts_ = {};
   const bool is_in_transaction = view_.is_in_transaction() || view_.get_partial_reply().has_begin;
   const char status = is_in_transaction ? transaction_status::kFailed : transaction_status::kIdle;
   const std::string message = encode_message(backend::kReadyForQuery, {&status, 1});

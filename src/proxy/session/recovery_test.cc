@@ -176,6 +176,21 @@ TEST_F(RecoveryTest, RequestThatCrashesEveryComputeFails) {
   EXPECT_TRUE(session_.is_idle());
 }
 
+TEST_F(RecoveryTest, FencedTermsHaveSeparateLimitOfRepetitions) {
+  const auto fence_compute = [&] {
+    start_next_term();
+    session_.handle_compute_loss();
+    session_.handle_outcome({.end_lsn = kEndLsn});
+  };
+  send_request("Q:write");
+  for (int count = 0; count < ClientSession::kMaxInterruptionCount; ++count) {
+    fence_compute();
+    ASSERT_EQ(move_session(), "Q:write");
+  }
+  fence_compute();
+  EXPECT_EQ(read_client(), "E:40001 Z:I");
+}
+
 TEST_F(RecoveryTest, UnresolvedRequestHasUnknownOutcome) {
   send_request("Q:write");
   session_.handle_compute_loss();

@@ -243,7 +243,7 @@ void ClientSession::finish_request(uint64_t consumed_offset) {
   requests_.mark_answered(consumed_offset);
   if (consumed_offset > answered_offset_) {
     answered_offset_ = consumed_offset;
-    repetition_count_ = 0;
+    interruption_counts_ = {};
     is_cancel_pending_ = false;
   }
   if (view_.is_in_transaction() && view_.is_repeatable()) return;

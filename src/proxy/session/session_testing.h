@@ -114,7 +114,7 @@ class SessionFixture : public testing::Test,
   void crash_compute(const std::map<uint64_t, RequestOutcome>& records = {}) {
     start_next_term();
     session_.handle_compute_loss();
-    TermOutcome outcome{.end_lsn = kEndLsn};
+    TermOutcome outcome{.end_lsn = kEndLsn, .has_crashed = true};
     for (const auto& [index, record] : records)
       outcome.requests[{session_.get_session_key(), first_request_number_ + index}] = record;
     session_.handle_outcome(outcome);
