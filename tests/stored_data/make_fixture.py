@@ -89,6 +89,46 @@ def record_checks(cluster, name):
     return [[statement, cluster.query(statement, name=name)] for statement in CHECK_STATEMENTS]
 
 
+def create_parcel_tenant(cluster, name, *arguments):
+    cluster.create_tenant(name, "--set=shared_buffers=16MB", *TENANT_OPTIONS, *arguments)
+    cluster.query(SCHEMA, name=name)
+    write_round(cluster, name, 1)
+
+
+def create_restored_tenant(cluster):
+    """Returns the checks of the replaced history."""
+    create_parcel_tenant(cluster, "restored")
+    lsn = cluster.query("SELECT baton.get_session_lsn()::text", name="restored")[0][0]
+    write_round(cluster, "restored", 2)
+    checks = record_checks(cluster, "restored")
+    cluster.run("tenant", "restore", "restored", "--at", lsn)
+    return checks
+
+
+def create_subscription(cluster):
+    for name in ("publisher", "subscriber"):
+        cluster.create_tenant(name, "--set=shared_buffers=16MB", "--set=wal_level=logical", *TENANT_OPTIONS)
+        cluster.query("CREATE TABLE scan (id int PRIMARY KEY)", name=name)
+    with cluster.connect("publisher", admin=True) as connection:
+        connection.execute("CREATE PUBLICATION scans FOR TABLE scan; INSERT INTO scan VALUES (1)")
+        connection.execute("SELECT pg_create_logical_replication_slot('feed', 'test_decoding')")
+    url = cluster.get_url("publisher", admin=True).partition("?")[0]
+    cluster.query(f"CREATE SUBSCRIPTION scans CONNECTION '{url}' PUBLICATION scans", name="subscriber", admin=True)
+    statement = "SELECT 1 FROM pg_subscription_rel WHERE srsubstate = 'r'"
+    wait_until(lambda: cluster.query(statement, name="subscriber"), "the initial copy")
+
+
+def create_suspended_tenant(cluster):
+    """Returns the checks of its unlogged table."""
+    cluster.create_tenant("suspended", "--set=shared_buffers=16MB", *TENANT_OPTIONS)
+    cluster.query(SCHEMA.replace("CREATE TABLE", "CREATE UNLOGGED TABLE"), name="suspended")
+    write_round(cluster, "suspended", 1)
+    checks = record_checks(cluster, "suspended")
+    cluster.run("tenant", "set", "suspended", "--suspend-after=1s")
+    wait_until(lambda: cluster.get_tenant("suspended")["primary"] is None, "the suspension")
+    return checks
+
+
 def fill_cluster(cluster):
     """Returns the content of expected.json."""
     cluster.run("tenant", "set", "main", TENANT_OPTIONS[0], "max_prepared_transactions=2")
@@ -108,6 +148,13 @@ def fill_cluster(cluster):
         cluster.query("VACUUM parcel", name=name)
         cluster.swap(name)
         cluster.run("tenant", "flush", name)
+    replaced_checks = create_restored_tenant(cluster)
+    create_parcel_tenant(cluster, "deleted")
+    deleted_checks = record_checks(cluster, "deleted")
+    cluster.run("tenant", "delete", "deleted")
+    create_subscription(cluster)
+    suspended_checks = create_suspended_tenant(cluster)
+    names += ("restored",)
     wait_for_catalog_backup(cluster)
     for pattern in ("/wal/", "/shard-0-2/layer-", "/shard-1-2/layer-", "/shard-1-2/manifest", "/family/"):
         assert any(pattern in key for key in list_objects(cluster)), pattern
@@ -117,8 +164,15 @@ def fill_cluster(cluster):
     for name in names:
         write_round(cluster, name, 3)
     cluster.query("BEGIN; INSERT INTO parcel (round) VALUES (4); PREPARE TRANSACTION 'pending'")
+    cluster.query("INSERT INTO scan VALUES (2)", name="publisher")
     tenants = {name: {"url": cluster.get_url(name), "checks": record_checks(cluster, name)} for name in names}
-    return {"tenants": tenants, "history": history}
+    return {
+        "tenants": tenants,
+        "history": history,
+        "retained_checks": {"restored": replaced_checks, "deleted": deleted_checks},
+        "suspended_checks": suspended_checks,
+        "slot_changes": ["table public.scan: INSERT: id[integer]:2"],
+    }
 
 
 def wait_for_catalog_backup(cluster):

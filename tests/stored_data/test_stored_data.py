@@ -28,6 +28,21 @@ def check_cluster(cluster, expected):
     check_tenant(cluster, "history", expected["history"]["checks"])
 
 
+def check_logical_replication(cluster, slot_changes):
+    statement = "SELECT data FROM pg_logical_slot_get_changes('feed', NULL, NULL) WHERE data LIKE 'table public.%'"
+    assert [data for (data,) in cluster.query(statement, name="publisher", admin=True)] == slot_changes
+    cluster.query("INSERT INTO scan VALUES (3)", name="publisher")
+    statement = "SELECT array_agg(id ORDER BY id) FROM scan"
+    wait_until(lambda: cluster.query(statement, name="subscriber") == [([1, 2, 3],)], "the subscription's rows")
+
+
+def check_retained_histories(cluster, checks_by_tenant):
+    cluster.run("tenant", "undelete", "deleted")
+    cluster.run("tenant", "restore", "restored", "--undo")
+    for name, checks in checks_by_tenant.items():
+        check_tenant(cluster, name, checks)
+
+
 def check_further_writes(cluster, names):
     """The current version adds its own files to the stored ones, and reads both back from object storage."""
     cluster.query("COMMIT PREPARED 'pending'")
@@ -73,6 +88,12 @@ def open_fixture(cluster, fixture_path, is_catalog_lost):
                 restore_catalog(cluster)
             cluster.start()
             check_cluster(cluster, expected)
+            # The fixture of 0.1.0 predates these features, and the catalog's backup of 57b6eab has no retained history.
+            if fixture_path.name != "0.1.0.tar.xz":
+                check_tenant(cluster, "suspended", expected["suspended_checks"])
+                check_logical_replication(cluster, expected["slot_changes"])
+                if not is_catalog_lost:
+                    check_retained_histories(cluster, expected["retained_checks"])
             check_further_writes(cluster, list(expected["tenants"]))
         finally:
             cluster.stop()
