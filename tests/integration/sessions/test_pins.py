@@ -6,7 +6,7 @@ import contextlib
 import pytest
 
 from support.computes import crash_primary
-from support.protocol_client import ProtocolClient
+from support.protocol_client import ProtocolClient, encode_query
 from support.waiting import wait_until
 
 # The statements that create and end each pin.
@@ -71,6 +71,18 @@ def test_closing_a_pinned_session_releases_its_resources(connect):
     observer = connect()
     statement = "SELECT FROM pg_class WHERE relname = 'private_rows' UNION ALL SELECT FROM pg_locks WHERE objid = 4"
     wait_until(lambda: not observer.query(statement), "the release of the table and the lock")
+
+
+def test_advisory_lock_pins_a_session_that_got_a_message_while_it_waited(connect):
+    holder = connect("SELECT pg_advisory_lock(5)")
+    waiter = connect("SET log_lock_waits = on; SET deadlock_timeout = '1ms'; SET client_min_messages = log")
+    waiter.socket.sendall(encode_query("SELECT pg_advisory_lock(5)"))
+    assert b"still waiting" in waiter.reader.peek(1)
+    holder.query("SELECT pg_advisory_unlock(5)")
+    waiter.query(b"")
+
+    assert [connect().query("SELECT pg_try_advisory_lock(5)") for _ in range(5)] == [[("f",)]] * 5
+    assert waiter.query("SELECT pg_advisory_unlock(5)") == [("t",)]
 
 
 def test_idle_session_timeout_ends_only_its_session(connect):
