@@ -45,6 +45,14 @@ std::string_view get_definition(const StoredStatement& statement) {
   return std::string_view(statement.entry).substr(sizeof(TimestampTz));
 }
 
+StoredStatement make_stored_statement(std::string_view entry) {
+  EntryReader reader(entry);
+  reader.read_value<TimestampTz>();
+  return {.number = ++attached_session->last_statement_number,
+          .digest = compute_statement_digest(reader.get_remaining()),
+          .entry = SharedString(entry)};
+}
+
 void store_statement(const char* name, CachedPlanSource* source, bool is_from_sql) {
   if (attached_session->statements.contains(truncate_name(name))) {
     ereport(ERROR, errcode(ERRCODE_DUPLICATE_PSTATEMENT),
@@ -58,13 +66,11 @@ void store_statement(const char* name, CachedPlanSource* source, bool is_from_sq
   append_statement_definition(entry, *source,
                               {is_from_sql, is_top_level_prepare ? had_standard_strings_at_request_start
                                                                  : standard_conforming_strings});
-  const StatementDigest digest =
-      compute_statement_digest(std::string_view(entry).substr(sizeof(TimestampTz)));
+  StoredStatement statement = make_stored_statement(entry);
 
   save_counters();
-  add_cached_statement(digest, source);
-  attached_session->statements.emplace(SharedString(truncate_name(name)),
-                                       StoredStatement{.digest = digest, .entry = SharedString(entry)});
+  add_cached_statement(statement, source);
+  attached_session->statements.emplace(SharedString(truncate_name(name)), std::move(statement));
   changed_names.emplace(std::string(truncate_name(name)));
 }
 
@@ -81,7 +87,7 @@ void* fetch_statement(const char* name) {
   StoredStatement& statement = stored->second;
   if (counted_statement != &statement) {
     save_counters();
-    counted_source = get_cached_statement(statement.digest, get_definition(statement));
+    counted_source = get_cached_statement(statement, get_definition(statement));
     // PostgreSQL computes the cost only when it builds the generic plan.
     if (counted_source->gplan != nullptr) statement.counters.generic_cost = counted_source->generic_cost;
     load_counters(statement.counters, counted_source);
@@ -131,11 +137,7 @@ void install_named_statement_hooks() {
 }
 
 void restore_named_statement(std::string_view name, std::string_view entry) {
-  EntryReader reader(entry);
-  reader.read_value<TimestampTz>();
-  const StatementDigest digest = compute_statement_digest(reader.get_remaining());
-  attached_session->statements.emplace(SharedString(name),
-                                       StoredStatement{.digest = digest, .entry = SharedString(entry)});
+  attached_session->statements.emplace(SharedString(name), make_stored_statement(entry));
 }
 
 void attach_named_statements() { had_standard_strings_at_request_start = standard_conforming_strings; }

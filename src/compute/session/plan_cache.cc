@@ -8,7 +8,6 @@
 #include "compute/session/statement_definition.h"
 
 extern "C" {
-#include "catalog/namespace.h"
 #include "utils/plancache.h"
 }
 
@@ -24,6 +23,8 @@ struct CachedStatement {
   uint64_t last_use_index;
   /// The only session that has used the statement, or 0.
   uint64_t sole_session_id;
+  /// The StoredStatement::number of the last use.
+  uint64_t statement_number;
 };
 
 absl::flat_hash_map<StatementDigest, CachedStatement> cached_statements;
@@ -31,16 +32,19 @@ absl::flat_hash_map<StatementDigest, CachedStatement> cached_statements;
 std::vector<CachedPlanSource*> replaced_sources;
 uint64_t use_count = 0;
 
-CachedPlanSource* insert_statement(const StatementDigest& digest, CachedPlanSource* source) {
+CachedPlanSource* insert_statement(const StoredStatement& statement, CachedPlanSource* source) {
   SaveCachedPlan(source);
-  cached_statements.insert_or_assign(digest, CachedStatement{source, ++use_count, PooledSessionId});
+  cached_statements.insert_or_assign(statement.digest,
+                                     CachedStatement{source, ++use_count, PooledSessionId, statement.number});
   return source;
 }
 
 bool has_same_meaning(const CachedPlanSource& cached, const CachedPlanSource& analyzed) {
   if (!cached.is_valid || !equal(cached.query_list, analyzed.query_list)) return false;
   return cached.search_path == nullptr ||
-         cached.search_path->settings_hash == analyzed.search_path->settings_hash;
+         (cached.stamp.environment_hash != 0 &&
+          cached.stamp.environment_hash == analyzed.stamp.environment_hash &&
+          cached.stamp.invalidation_count == analyzed.stamp.invalidation_count);
 }
 
 }  // namespace
@@ -50,21 +54,24 @@ StatementDigest compute_statement_digest(std::string_view definition) {
   return load_value<StatementDigest>(compute_sha256(definition).data());
 }
 
-void add_cached_statement(const StatementDigest& digest, CachedPlanSource* source) {
-  if (const auto cached = cached_statements.find(digest); cached != cached_statements.end()) {
+void add_cached_statement(const StoredStatement& statement, CachedPlanSource* source) {
+  if (const auto cached = cached_statements.find(statement.digest); cached != cached_statements.end()) {
     if (has_same_meaning(*cached->second.source, *source)) return DropCachedPlan(source);
     replaced_sources.push_back(cached->second.source);
   }
-  insert_statement(digest, source);
+  insert_statement(statement, source);
 }
 
-CachedPlanSource* get_cached_statement(const StatementDigest& digest, std::string_view definition) {
-  const auto cached = cached_statements.find(digest);
-  if (cached == cached_statements.end()) return insert_statement(digest, rebuild_statement(definition));
-  CachedStatement& statement = cached->second;
-  statement.last_use_index = ++use_count;
-  if (statement.sole_session_id != PooledSessionId) statement.sole_session_id = 0;
-  return statement.source;
+CachedPlanSource* get_cached_statement(const StoredStatement& statement, std::string_view definition) {
+  const auto found = cached_statements.find(statement.digest);
+  if (found == cached_statements.end()) return insert_statement(statement, rebuild_statement(definition));
+  CachedStatement& cached = found->second;
+  cached.last_use_index = ++use_count;
+  if (cached.sole_session_id != PooledSessionId) cached.sole_session_id = 0;
+  // A dedicated backend plans each statement separately, so the plan of an equal one must be adopted too.
+  if (std::exchange(cached.statement_number, statement.number) != statement.number)
+    cached.source->stamp.owner_id = 0;
+  return cached.source;
 }
 
 void release_cached_statement(const StatementDigest& digest) {

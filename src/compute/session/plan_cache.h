@@ -9,10 +9,10 @@ namespace baton::compute::session {
 StatementDigest compute_statement_digest(std::string_view definition);
 
 /// Takes a statement that has just been analyzed. A cached plan with the same meaning is kept instead.
-void add_cached_statement(const StatementDigest& digest, CachedPlanSource* source);
+void add_cached_statement(const StoredStatement& statement, CachedPlanSource* source);
 
 /// Reads `definition` only if the statement is not cached. Can raise an error.
-CachedPlanSource* get_cached_statement(const StatementDigest& digest, std::string_view definition);
+CachedPlanSource* get_cached_statement(const StoredStatement& statement, std::string_view definition);
 
 /// Drops the plan unless another session has used it.
 void release_cached_statement(const StatementDigest& digest);

@@ -3,24 +3,14 @@
 #include <algorithm>
 #include <vector>
 
+#include "compute/session/session_registry.h"
 #include "compute/session/setting_records.h"
 
 extern "C" {
-#include "access/genam.h"
-#include "access/table.h"
 #include "catalog/namespace.h"
-#include "catalog/objectaccess.h"
-#include "catalog/objectaddress.h"
-#include "catalog/pg_class_d.h"
-#include "catalog/pg_collation_d.h"
-#include "catalog/pg_namespace_d.h"
-#include "catalog/pg_proc_d.h"
-#include "catalog/pg_ts_config_d.h"
-#include "catalog/pg_ts_dict_d.h"
-#include "catalog/pg_type_d.h"
 #include "tcop/utility.h"
-#include "utils/fmgroids.h"
 #include "utils/inval.h"
+#include "utils/relcache.h"
 #include "utils/syscache.h"
 }
 
@@ -37,23 +27,6 @@ constexpr std::string_view kPlanSettingNames[] = {"bytea_output",
                                                   "xmlbinary",
                                                   "xmloption"};
 
-/// An index whose first column is the name of an object in a schema.
-struct NameIndex {
-  Oid catalog;
-  Oid index;
-};
-
-/// PostgreSQL itself invalidates all plans when an operator changes.
-constexpr NameIndex kNameIndexes[] = {
-    {RelationRelationId, ClassNameNspIndexId},          {TypeRelationId, TypeNameNspIndexId},
-    {ProcedureRelationId, ProcedureNameArgsNspIndexId}, {CollationRelationId, CollationNameEncNspIndexId},
-    {TSConfigRelationId, TSConfigNameNspIndexId},       {TSDictionaryRelationId, TSDictionaryNameNspIndexId}};
-
-struct NamedObject {
-  NameIndex name_index;
-  Oid oid;
-};
-
 struct WatchedSetting {
   config_generic* setting;
   uint64_t initial_hash;
@@ -62,12 +35,10 @@ struct WatchedSetting {
 /// The settings that affect plans and have ever changed in this backend.
 std::vector<WatchedSetting> watched_settings;
 uint64_t hashed_change_count = 0;
-uint64_t settings_hash = 1;
+uint64_t settings_hash = 0;
 
-/// The objects that the current transaction has created or renamed.
-std::vector<NamedObject> named_objects;
-object_access_hook_type previous_object_access_hook = nullptr;
-bool is_object_access_hook_installed = false;
+/// The relations whose cache entries only the last session may use. InvalidOid stands for all domains.
+std::vector<Oid> private_relations;
 ProcessUtility_hook_type previous_utility_hook = nullptr;
 
 bool affects_plans(const config_generic* setting) {
@@ -107,120 +78,68 @@ uint64_t hash_setting(config_generic* setting) {
   pg_unreachable();
 }
 
-void stamp_plan(SearchPathMatcher* matcher) {
-  matcher->session_id = PooledSessionId;
-  // A literal such as 'today' has become a constant, which would be stale for a later session.
-  const bool has_relative_time = std::exchange(RelativeTimeDecoded, false);
+uint64_t hash_plan_settings() {
+  if (hashed_change_count == SettingChangeCount) return settings_hash;
+  // A setting that has its initial value contributes 0, so the sum does not depend on what is watched.
+  settings_hash = 0;
+  for (const auto& [setting, initial_hash] : watched_settings)
+    settings_hash += hash_setting(setting) - initial_hash;
+  hashed_change_count = SettingChangeCount;
+  return settings_hash;
+}
+
+uint64 hash_environment() {
   // A later session gets the same temporary schema, with other objects in it.
-  const bool is_private = has_relative_time || OidIsValid(MyProc->tempNamespaceId);
-  matcher->settings_hash = is_private ? 0 : get_plan_settings_hash();
+  if (OidIsValid(MyProc->tempNamespaceId)) return 0;
+  static std::vector<Oid> schemas;
+  schemas.resize(fetch_search_path_array(nullptr, 0));
+  fetch_search_path_array(schemas.data(), static_cast<int>(schemas.size()));
+  return absl::HashOf(GetUserId(), schemas, hash_plan_settings()) | 1;
 }
 
-bool check_plan(SearchPathMatcher* matcher) {
-  if (matcher->session_id != PooledSessionId && !named_objects.empty()) return false;
-  if (matcher->settings_hash == get_plan_settings_hash()) {
-    matcher->session_id = PooledSessionId;
-    return true;
-  }
-  if (matcher->session_id != PooledSessionId) return false;
-  // A session keeps its plans when it changes a setting. It may now plan them under the new value.
-  matcher->settings_hash = 0;
-  return true;
+void add_private_entry(Oid relation) {
+  if (std::ranges::count(private_relations, relation) == 0) private_relations.push_back(relation);
 }
 
-void record_named_object(ObjectAccessType access, Oid catalog, Oid object, int column, void* argument) {
-  if (previous_object_access_hook != nullptr)
-    previous_object_access_hook(access, catalog, object, column, argument);
-  if ((access != OAT_POST_CREATE && access != OAT_POST_ALTER) || column != 0) return;
-  const auto* index = std::ranges::find(kNameIndexes, catalog, &NameIndex::catalog);
-  if (index != std::end(kNameIndexes)) named_objects.push_back({*index, object});
-}
-
-/// Returns whether other sessions can see `object`, and another object of its kind has the same name.
-bool may_hide_other_object(const NamedObject& object) {
-  const Oid catalog = object.name_index.catalog;
-  const int cache_id = get_object_catcache_oid(catalog);
-  HeapTuple tuple = SearchSysCacheCopy1(cache_id, ObjectIdGetDatum(object.oid));
-  if (tuple == nullptr) return false;
-  const Datum schema = SysCacheGetAttrNotNull(cache_id, tuple, get_object_attnum_namespace(catalog));
-  if (isTempOrTempToastNamespace(DatumGetObjectId(schema))) return false;
-
-  const AttrNumber name_column = get_object_attnum_name(catalog);
-  ScanKeyData key;
-  ScanKeyInit(&key, name_column, BTEqualStrategyNumber, F_NAMEEQ,
-              SysCacheGetAttrNotNull(cache_id, tuple, name_column));
-  Relation table = table_open(catalog, AccessShareLock);
-  SysScanDesc scan = systable_beginscan(table, object.name_index.index, true, nullptr, 1, &key);
-  int match_count = 0;
-  while (match_count < 2 && systable_getnext(scan) != nullptr) ++match_count;
-  systable_endscan(scan);
-  table_close(table, AccessShareLock);
-  return match_count == 2;
-}
-
-/// PostgreSQL keeps a plan when a new object hides one that the plan uses, or is a better match for a
-/// call. A later session must resolve the name again. Any change of a schema invalidates all plans,
-/// on replicas too.
-void invalidate_all_plans() {
-  Relation schemas = table_open(NamespaceRelationId, AccessShareLock);
-  HeapTuple tuple = SearchSysCache1(NAMESPACEOID, ObjectIdGetDatum(PG_CATALOG_NAMESPACE));
-  CacheInvalidateHeapTuple(schemas, tuple, nullptr);
-  ReleaseSysCache(tuple);
-  table_close(schemas, AccessShareLock);
-}
-
-/// An object access hook slows down every function call and disables the cache of search paths, so it
-/// is installed only from a utility statement until the end of its transaction.
 void process_utility(PlannedStmt* statement, const char* text, bool is_tree_read_only,
                      ProcessUtilityContext context, ParamListInfo parameters, QueryEnvironment* environment,
                      DestReceiver* destination, QueryCompletion* completion) {
   const Node* tree = statement->utilityStmt;
-  if (!IsA(tree, TransactionStmt) && !IsA(tree, VariableSetStmt) &&
-      !std::exchange(is_object_access_hook_installed, true)) {
-    previous_object_access_hook = std::exchange(object_access_hook, record_named_object);
-  }
+  const bool discards_plans =
+      IsA(tree, DiscardStmt) && (castNode(DiscardStmt, tree)->target == DISCARD_PLANS ||
+                                 castNode(DiscardStmt, tree)->target == DISCARD_ALL);
   (previous_utility_hook != nullptr ? previous_utility_hook : standard_ProcessUtility)(
       statement, text, is_tree_read_only, context, parameters, environment, destination, completion);
-}
-
-void handle_transaction_event(XactEvent event, void* /*argument*/) {
-  if (object_access_hook == record_named_object) {
-    object_access_hook = previous_object_access_hook;
-    is_object_access_hook_installed = false;
-  }
-  if (named_objects.empty()) return;
-  if (event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE) {
-    CommandCounterIncrement();
-    if (std::ranges::any_of(named_objects, may_hide_other_object)) invalidate_all_plans();
-  }
-  named_objects.clear();
+  if (!discards_plans || attached_session == nullptr) return;
+  // PostgreSQL has discarded the plans of this backend. A new id gives up those in other backends.
+  CacheOwnerId = attached_session->cache_owner_id = allocate_session_id();
 }
 
 }  // namespace
 
-void init_plan_sharing() {
-  previous_utility_hook = std::exchange(ProcessUtility_hook, process_utility);
-  RegisterXactCallback(handle_transaction_event, nullptr);
-}
+void init_plan_sharing() { previous_utility_hook = std::exchange(ProcessUtility_hook, process_utility); }
 
 void install_plan_hooks() {
-  session_hooks.stamp_plan = stamp_plan;
-  session_hooks.check_plan = check_plan;
+  session_hooks.hash_environment = hash_environment;
+  session_hooks.add_private_entry = add_private_entry;
+}
+
+void attach_caches() {
+  const uint64_t owner_id = attached_session->cache_owner_id;
+  if (std::exchange(CacheOwnerId, owner_id) == owner_id) return;
+  for (; !private_relations.empty(); private_relations.pop_back()) {
+    if (OidIsValid(private_relations.back())) {
+      RelationCacheInvalidateEntry(private_relations.back());
+    } else {
+      CallSyscacheCallbacks(CONSTROID, /*hashvalue=*/0);
+    }
+  }
 }
 
 void watch_plan_setting(config_generic* setting) {
   if (!affects_plans(setting) || std::ranges::count(watched_settings, setting, &WatchedSetting::setting) != 0)
     return;
   watched_settings.push_back({setting, hash_setting(setting)});
-}
-
-uint64_t get_plan_settings_hash() {
-  if (hashed_change_count == SettingChangeCount) return settings_hash;
-  // A setting that has its initial value contributes 0, so the sum does not depend on what is watched.
-  uint64_t sum = 0;
-  for (const auto& [setting, initial_hash] : watched_settings) sum += hash_setting(setting) - initial_hash;
-  hashed_change_count = SettingChangeCount;
-  return settings_hash = sum | 1;
 }
 
 }  // namespace baton::compute::session

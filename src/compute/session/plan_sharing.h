@@ -1,23 +1,21 @@
 #pragma once
 
-#include <cstdint>
-
 struct config_generic;
 
-// Decides whether a session may use a cached plan that another session made. That covers prepared
-// statements, PL/pgSQL and foreign keys. PostgreSQL itself checks the search path and the role.
+// Keeps a session from using a cache entry that its own backend could not have built. Plans, compiled
+// functions and casts have a SessionStamp, which patch 76 checks against the environment defined here.
 
 namespace baton::compute::session {
 
-/// Makes DDL invalidate the plans whose names it may resolve differently. Call it from _PG_init.
+/// Call it from _PG_init.
 void init_plan_sharing();
 
 void install_plan_hooks();
 
+/// Drops the entries of the relation cache and the type cache that only the previous session may use.
+void attach_caches();
+
 /// Call it before each change of a setting.
 void watch_plan_setting(config_generic* setting);
-
-/// Returns a nonzero hash of the settings that affect parse analysis or planning.
-uint64_t get_plan_settings_hash();
 
 }  // namespace baton::compute::session

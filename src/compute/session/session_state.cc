@@ -45,6 +45,7 @@ void begin_attachment(SessionHandle session) {
     __builtin_prefetch(line);
   PooledSessionId = attached_session->id;
   SessionHadTempNamespace = attached_session->had_temporary_schema;
+  attach_caches();
   attach_unnamed_statement();
 }
 

@@ -3,7 +3,6 @@
 #include "compute/session/stored_session.h"
 
 extern "C" {
-#include "catalog/namespace.h"
 #include "parser/analyze.h"
 #include "parser/parser.h"
 #include "tcop/tcopprot.h"
@@ -39,15 +38,9 @@ struct [[gnu::packed]] ResultColumn {
 };
 
 uint64_t hash_environment(const CachedPlanSource& source) {
-  const SearchPathMatcher* matcher = source.search_path;
-  if (matcher == nullptr) return 0;
-  if (matcher->settings_hash == 0) return absl::HashOf(PooledSessionId, GetCurrentStatementStartTimestamp());
-  uint64_t hash =
-      absl::HashOf(matcher->settings_hash, source.dependsOnRLS ? source.rewriteRoleId : InvalidOid);
-  for (int index = 0; index < list_length(matcher->schemas); ++index) {
-    hash = absl::HashOf(hash, list_nth_oid(matcher->schemas, index));
-  }
-  return hash;
+  if (source.search_path == nullptr) return 0;
+  const uint64_t hash = source.stamp.environment_hash;
+  return hash != 0 ? hash : absl::HashOf(PooledSessionId, GetCurrentStatementStartTimestamp());
 }
 
 /// Parses text that has been accepted before, without repeating the parser's warnings.

@@ -34,6 +34,8 @@ struct PlanCounters {
 using StatementDigest = std::array<uint64_t, 2>;
 
 struct StoredStatement {
+  /// Distinguishes it from the session's other statements, including deallocated ones.
+  uint64_t number = 0;
   StatementDigest digest = {};
   PlanCounters counters;
   /// The prepare time, then the definition.
@@ -77,6 +79,8 @@ struct SessionIdentity {
 struct StoredSession {
   /// Unique on this compute, and never 0.
   uint64_t id = 0;
+  /// Its CacheOwnerId, which DISCARD PLANS replaces.
+  uint64_t cache_owner_id = id;
   /// Of the server's defaults for the settings that the client was last told in ParameterStatus messages.
   uint64_t reported_defaults_hash = 0;
   bool had_temporary_schema = false;
@@ -85,6 +89,7 @@ struct StoredSession {
   std::optional<std::array<uint64_t, 2>> random_state;
 
   SharedMap<SharedString, StoredStatement, StringHash> statements;
+  uint64_t last_statement_number = 0;
   SharedString unnamed_statement;
   /// Increases whenever the client replaces or closes the unnamed statement.
   uint64_t unnamed_statement_version = 0;

@@ -1,0 +1,239 @@
+"""A session gets nothing from a pooled backend's caches that its own backend would not have computed."""
+
+import contextlib
+import random
+
+import psycopg
+import pytest
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
+
+from support.plain_postgres import run_plain_postgres
+from support.protocol_client import SYNC, encode_close, encode_execution, encode_parse
+from support.session_pair import SessionPair
+
+CREATE_SCHEMA = r"""
+CREATE ROLE staff;
+CREATE ROLE visitor;
+CREATE ROLE gateway LOGIN PASSWORD 'secret' IN ROLE staff, visitor;
+CREATE SCHEMA yen CREATE TABLE invoice (total numeric(12, 0), recipient text, sender text);
+CREATE SCHEMA dinar CREATE TABLE invoice (total numeric(12, 3), sender text, recipient text);
+INSERT INTO yen.invoice VALUES (1, 'recipient', 'sender');
+INSERT INTO dinar.invoice VALUES (1, 'sender', 'other recipient');
+CREATE SCHEMA private CREATE VIEW note AS SELECT 'private' AS body;
+CREATE TYPE state AS ENUM ('open', 'done');
+
+CREATE FUNCTION get_claim(name text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+  AS $$ BEGIN RETURN current_setting('app.' || name); END $$;
+CREATE FUNCTION get_customer() RETURNS text IMMUTABLE LANGUAGE plpgsql
+  AS $$ BEGIN RETURN public.get_claim('customer'); END $$;
+CREATE FUNCTION get_user_name() RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT current_user::text $$;
+CREATE FUNCTION get_rate() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 19';
+CREATE FUNCTION get_gross(net int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN net + get_rate(); END $$;
+CREATE FUNCTION is_small(value int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT value < 5';
+CREATE FUNCTION get_key(id int) RETURNS int LANGUAGE sql AS 'SELECT id + 1';
+CREATE FUNCTION describe_state(state) RETURNS text LANGUAGE sql RETURN 'described';
+CREATE FUNCTION get_label(value state) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN value; END $$;
+CREATE FUNCTION rank_open() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN RETURN 'open'::state < 'done'; END $$;
+CREATE FUNCTION read_note() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN (TABLE private.note); END $$;
+CREATE FUNCTION remove_digits(input text) RETURNS text LANGUAGE plpgsql
+  AS $$ BEGIN RETURN regexp_replace(input, '\d', '', 'g'); END $$;
+CREATE FUNCTION read_record() RETURNS text LANGUAGE plpgsql AS $$ DECLARE item record; BEGIN
+  EXECUTE format('SELECT %s AS value', CASE current_setting('app.customer') WHEN 'bob' THEN '1' ELSE '1.5' END)
+    INTO item;
+  RETURN item.value;
+END $$;
+SET check_function_bodies = off;
+CREATE FUNCTION round_total(amount numeric) RETURNS numeric LANGUAGE plpgsql
+  AS $$ DECLARE total invoice.total%TYPE := amount; BEGIN RETURN total; END $$;
+CREATE FUNCTION get_recipient() RETURNS text LANGUAGE plpgsql
+  AS $$ DECLARE item invoice%ROWTYPE; BEGIN SELECT * INTO item FROM invoice; RETURN item.recipient; END $$;
+
+CREATE DOMAIN own_name AS text CHECK (VALUE = get_customer());
+CREATE DOMAIN small AS int CHECK (is_small(VALUE));
+CREATE TABLE parcel AS SELECT unnest('{alice,bob}'::text[]) AS customer;
+ALTER TABLE parcel ENABLE ROW LEVEL SECURITY;
+CREATE POLICY own_rows ON parcel USING (customer = get_customer());
+CREATE TABLE claim (customer text);
+SET app.customer = 'alice';
+CREATE UNIQUE INDEX own_claim ON claim (customer) WHERE customer = get_customer();
+GRANT ALL ON SCHEMA yen, dinar TO PUBLIC;
+GRANT USAGE ON SCHEMA private TO staff;
+GRANT ALL ON ALL TABLES IN SCHEMA public, yen, dinar, private TO PUBLIC;
+REVOKE EXECUTE ON FUNCTION get_key FROM PUBLIC;
+GRANT EXECUTE ON FUNCTION get_key TO staff;
+"""
+
+SETTING_VALUES = {
+    "search_path": ["yen,public", "dinar,public"],
+    "role": ["none", "staff", "visitor"],
+    "app.customer": ["alice", "bob"],
+    "standard_conforming_strings": ["on", "off"],
+}
+# Each query, with the setting whose values give it different results.
+SETTING_QUERIES = {
+    "SELECT round_total(12.345)": "search_path",
+    "SELECT get_recipient()": "search_path",
+    "SELECT read_note()": "role",
+    "SELECT get_key(1)": "role",
+    "SELECT get_user_name()": "role",
+    "TABLE parcel": "app.customer",
+    "SELECT 'alice'::own_name": "app.customer",
+    "SELECT '{alice}'::own_name[]::text": "app.customer",
+    "SELECT read_record()": "app.customer",
+    "SELECT remove_digits('d1d2')": "standard_conforming_strings",
+}
+SWAP_LABELS = "; ".join(
+    f"ALTER TYPE state RENAME VALUE '{old}' TO '{new}'"
+    for old, new in [("open", "spare"), ("done", "open"), ("spare", "done")]
+)
+# Each query, with two changes that give it different results. The second restores the initial state.
+CHANGE_QUERIES = {
+    "SELECT round_total(12.345)": [f"ALTER TABLE yen.invoice ALTER total TYPE numeric(12, {n})" for n in (2, 0)],
+    "SELECT rank_open()": [SWAP_LABELS] * 2,
+    "SELECT get_gross(100)": [
+        f"CREATE OR REPLACE FUNCTION get_rate() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT {n}'" for n in (16, 19)
+    ],
+    "SELECT 7::small": [
+        f"CREATE OR REPLACE FUNCTION is_small(value int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT value < {n}'"
+        for n in (9, 5)
+    ],
+    "SELECT get_label('open')": [
+        "CREATE CAST (state AS text) WITH FUNCTION describe_state AS ASSIGNMENT",
+        "DROP CAST (state AS text)",
+    ],
+    "SELECT read_note()": ["REVOKE staff FROM gateway", "GRANT staff TO gateway"],
+    "SELECT get_key(1)": ["ALTER GROUP staff DROP USER gateway", "ALTER GROUP staff ADD USER gateway"],
+}
+
+
+class Servers:
+    """A tenant and plain PostgreSQL with equal schemas."""
+
+    def __init__(self, primary_url, replica_url, plain_url):
+        self.primary_url, self.replica_url, self.plain_url = primary_url, replica_url, plain_url
+
+    def change_schema(self, statement):
+        for url in (self.primary_url, self.plain_url):
+            with psycopg.connect(url, autocommit=True) as connection:
+                connection.execute(statement)
+
+    def connect(self, settings=(), is_replica=False):
+        settings = {name: values[0] for name, values in SETTING_VALUES.items()} | dict(settings)
+        options = " ".join(f"-c {name}={value}" for name, value in settings.items())
+        urls = [self.replica_url if is_replica else self.primary_url, self.plain_url]
+        # A warning of the parser comes only from the backend that compiles a function.
+        options += " -c escape_string_warning=off"
+        return contextlib.closing(SessionPair(urls, user="gateway", password="secret", options=options))
+
+
+@pytest.fixture(scope="module")
+def servers(shared_cluster):
+    shared_cluster.create_tenant("depot", "--replicas", 1)
+    urls = [shared_cluster.get_url("depot", admin=True, replica=replica) for replica in (False, True)]
+    with run_plain_postgres(conninfo_to_dict(urls[0])["user"]) as plain_url:
+        with psycopg.connect(plain_url, autocommit=True) as connection:
+            connection.execute("CREATE DATABASE depot")
+        servers = Servers(*urls, make_conninfo(plain_url, dbname="depot"))
+        servers.change_schema(CREATE_SCHEMA)
+        yield servers
+
+
+def run_prepared(session, query):
+    return session.execute(encode_close("s") + encode_parse("s", query) + encode_execution("s") + SYNC)
+
+
+@pytest.mark.parametrize("query", SETTING_QUERIES)
+def test_result_follows_the_settings_of_its_session(servers, query):
+    name = SETTING_QUERIES[query]
+    with contextlib.ExitStack() as stack:
+        sessions = [stack.enter_context(servers.connect({name: value})) for value in SETTING_VALUES[name]]
+        sessions[0].execute(query)
+        for session in sessions:
+            session.execute(encode_parse("s", query) + SYNC)
+        replies = {repr(session.execute(encode_execution("s") + SYNC)) for session in sessions * 4}
+    assert len(replies) >= 2
+
+
+def test_index_predicate_follows_the_settings_of_its_session(servers):
+    statement = "BEGIN; INSERT INTO claim VALUES ('alice'), ('alice')"
+    with servers.connect() as alice, servers.connect({"app.customer": "bob"}) as bob:
+        for _ in range(4):
+            assert "own_claim" in alice.get_error(statement)
+            alice.query("ROLLBACK")
+            bob.query(f"{statement}; ROLLBACK")
+
+
+@pytest.mark.parametrize("query", CHANGE_QUERIES)
+def test_later_session_sees_a_catalog_change(servers, query):
+    def collect_replies():
+        replies = set()
+        for _ in range(4):
+            with servers.connect() as session:
+                replies.add(repr(run_prepared(session, query)))
+        return replies
+
+    change, reversal = CHANGE_QUERIES[query]
+    initial_replies = collect_replies()
+    servers.change_schema(change)
+    try:
+        assert collect_replies().isdisjoint(initial_replies)
+    finally:
+        servers.change_schema(reversal)
+
+
+def test_first_call_in_an_open_transaction_sees_a_catalog_change(servers):
+    query = "SELECT round_total(12.345)"
+    change, reversal = CHANGE_QUERIES[query]
+    with servers.connect() as earlier, servers.connect() as later:
+        assert earlier.query(query) == [("12",)]
+        later.query("BEGIN; SELECT 1")
+        servers.change_schema(change)
+        try:
+            assert later.query(f"SELECT FROM parcel LIMIT 0; {query}; COMMIT") == [("12.35",)]
+        finally:
+            later.execute("ROLLBACK")
+            servers.change_schema(reversal)
+
+
+@pytest.mark.parametrize("renewal", ["DISCARD PLANS", "DEALLOCATE s; PREPARE s AS SELECT get_claim('customer')"])
+def test_renewed_plan_reaches_every_backend(servers, renewal):
+    with servers.connect() as session, servers.connect() as blocker:
+        assert session.query("PREPARE s AS SELECT get_claim('customer'); EXECUTE s") == [("alice",)]
+        blocker.query("BEGIN; SELECT 1")
+        session.query(f"SET app.customer = bob; {renewal}")
+        blocker.query("COMMIT")
+        assert session.query("EXECUTE s") == [("bob",)]
+
+
+@pytest.mark.parametrize("is_replica", [False, True])
+def test_random_sessions_and_catalog_changes_get_equal_replies(servers, is_replica):
+    generator = random.Random(is_replica)
+    queries = sorted({*SETTING_QUERIES, *CHANGE_QUERIES})
+    # Without the membership, the role `staff` could not be set.
+    changes = [pair for pair in CHANGE_QUERIES.values() if "gateway" not in pair[0]] + [
+        ["REVOKE USAGE ON SCHEMA private FROM staff", "GRANT USAGE ON SCHEMA private TO staff"],
+        ["GRANT staff TO visitor", "REVOKE staff FROM visitor"],
+        [f"ALTER TABLE parcel {action} ROW LEVEL SECURITY" for action in ("DISABLE", "ENABLE")],
+        ["ALTER SCHEMA yen RENAME TO spare; ALTER SCHEMA dinar RENAME TO yen; ALTER SCHEMA spare RENAME TO dinar"] * 2,
+    ]
+    reversals = []
+    try:
+        for _ in range(30):
+            with contextlib.ExitStack() as stack:
+                sessions = []
+                for _ in range(3):
+                    settings = {name: generator.choice(values) for name, values in SETTING_VALUES.items()}
+                    role = settings.pop("role")
+                    sessions.append(stack.enter_context(servers.connect(settings, is_replica)))
+                    sessions[-1].query(f"SET ROLE {role}")
+                for _ in range(40):
+                    run_prepared(generator.choice(sessions), generator.choice(queries))
+            change, reversal = generator.choice(changes)
+            if reversal in reversals:
+                servers.change_schema(reversals.pop())
+            else:
+                servers.change_schema(change)
+                reversals.append(reversal)
+    finally:
+        for reversal in reversed(reversals):
+            servers.change_schema(reversal)
