@@ -33,7 +33,9 @@ Task<Status> drain_sessions(GatewayAddress gateway, Duration timeout, bool is_fo
   proto::link::Drain drain;
   drain.set_timeout_ms(to_milliseconds(timeout));
   drain.set_is_forced(is_forced);
-  co_return (co_await run_command(std::move(gateway), link::MessageType::kDrain, drain, timeout)).status();
+  co_return (
+      co_await run_command(std::move(gateway), link::MessageType::kDrain, drain, timeout + timeout / 2))
+      .status();
 }
 
 Task<Status> resume_sessions(GatewayAddress gateway) {

@@ -17,8 +17,9 @@ struct GatewayAddress {
 };
 
 /// Returns once the compute has handed its sessions over to their proxies and executes no further request.
-/// Transactions that are still open after `timeout` are interrupted if `is_forced`; otherwise the drain is
-/// abandoned with Aborted. After any other error the compute may have handed over.
+/// Long transactions that are still open after `timeout` are interrupted if `is_forced`, and short ones after
+/// 1.5 times `timeout`. Otherwise the drain is abandoned with Aborted. After any other error the compute may
+/// have handed over.
 Task<Status> drain_sessions(GatewayAddress gateway, Duration timeout, bool is_forced);
 /// Makes the compute accept sessions again, when no successor follows a drain.
 Task<Status> resume_sessions(GatewayAddress gateway);

@@ -56,6 +56,11 @@ bool BackendTable::is_backend_blocked(uint32_t backend_index) {
   return wait_event != 0 && wait_event != WAIT_EVENT_CLIENT_READ && !is_contention_event(wait_event);
 }
 
+bool BackendTable::is_waiting_for_lock(uint32_t backend_index) {
+  PGPROC* process = GetPGProcByNumber(shared_state.backends[backend_index].process_number);
+  return std::atomic_ref(process->waitStatus).load() == PROC_WAIT_STATUS_WAITING;
+}
+
 void BackendTable::read_events(uint32_t backend_index, EventHandler handle_event) {
   BackendSlot& slot = shared_state.backends[backend_index];
   const size_t size_bytes = slot.events.get_size();

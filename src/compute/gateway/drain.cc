@@ -5,21 +5,34 @@
 
 namespace baton::compute::gateway {
 
-Drain::Action Drain::choose_action(TimePoint now, std::optional<TimePoint> oldest_start_time,
-                                   bool has_immovable_session) {
-  const bool is_obstructed = has_immovable_session && !is_forced_;
-  if (is_paused_ && !oldest_start_time && !is_obstructed) return Action::kHandOver;
+void Drain::Activity::add_running_transaction(Duration run_time) {
+  min_run_time = std::min(min_run_time.value_or(run_time), run_time);
+  max_run_time = std::max(max_run_time.value_or(run_time), run_time);
+}
+
+Drain::Action Drain::choose_action(TimePoint now, const Activity& activity) {
+  const bool is_obstructed = activity.has_immovable_session && !is_forced_;
+  if (is_paused_ && !activity.has_open_transaction() && !is_obstructed) return Action::kHandOver;
+  const Duration run_time_limit =
+      std::clamp((now - start_time_) / 3, kLongTransactionTime, kMaxLongTransactionTime);
+  const bool has_short_transaction = activity.min_run_time && *activity.min_run_time < run_time_limit;
+  if (!is_paused_) pause_start_time_ = now;
+  if (!is_paused_ || has_short_transaction) progress_time_ = now;
+  // The lock's holder is a long transaction, a prepared one, an idle session or a background process.
+  const bool is_lock_queue_stalled = now - progress_time_ >= kLongTransactionTime;
   if (now >= deadline_) {
     if (!is_forced_) return Action::kAbandon;
-    // The last pause lets the short transactions finish.
+    const bool is_finished = activity.has_lock_waiter ? is_lock_queue_stalled : !has_short_transaction;
     const bool was_paused = std::exchange(is_paused_, true);
-    return was_paused && now >= deadline_ + kLongTransactionTime ? Action::kHandOver : Action::kPause;
+    return was_paused && (is_finished || now >= final_deadline_) ? Action::kHandOver : Action::kPause;
   }
-  const Duration age_limit = std::clamp((now - start_time_) / 3, kLongTransactionTime, kMaxPauseTime);
-  const bool has_long_transaction = oldest_start_time && now - *oldest_start_time >= age_limit;
-  const bool should_pause = !is_obstructed && !has_long_transaction && now >= next_pause_time_;
+  const bool can_finish = activity.max_run_time
+                              ? *activity.max_run_time < run_time_limit
+                              : !activity.has_lock_waiter || (is_paused_ && !is_lock_queue_stalled);
+  const bool is_pause_expired = !is_forced_ && now - pause_start_time_ >= kMaxOptionalPauseTime;
+  const bool should_pause = can_finish && !is_obstructed && !is_pause_expired && now >= next_pause_time_;
   // Failed pauses take a third of the time at most.
-  if (is_paused_ && !should_pause) next_pause_time_ = now + 2 * age_limit;
+  if (is_paused_ && !should_pause) next_pause_time_ = now + 2 * (now - pause_start_time_);
   is_paused_ = should_pause;
   return is_paused_ ? Action::kPause : Action::kDispatch;
 }

@@ -8,8 +8,9 @@ namespace baton::compute::gateway {
 
 /// Finds a moment without open transactions for a planned swap. Performs no I/O and reads no clock.
 ///
-/// New transactions are held back only while all open ones are young, and for a short time. A long
-/// transaction therefore delays the swap and not the other sessions.
+/// New transactions are held back only while no open one is long, so a long transaction delays the swap and
+/// not the other sessions. Lock waits do not make a transaction long: a queue of short transactions for one
+/// row never empties without a pause, and always does within one.
 class Drain {
  public:
   enum class Action : uint8_t {
@@ -20,22 +21,44 @@ class Drain {
     kAbandon,
   };
 
-  /// A transaction of this age ends a pause, and prevents the next one. The limit grows up to the second
-  /// value while the drain finds no moment, because overlapping longer transactions would never leave one.
+  /// A transaction's run time counts from its start or from its latest lock wait.
+  struct Activity {
+    /// Of the open transactions that wait for no lock. Both are unset if there is none.
+    std::optional<Duration> min_run_time;
+    std::optional<Duration> max_run_time;
+    bool has_lock_waiter = false;
+    bool has_immovable_session = false;
+
+    void add_running_transaction(Duration run_time);
+    [[nodiscard]] bool has_open_transaction() const { return max_run_time || has_lock_waiter; }
+  };
+
+  /// A transaction with this run time ends a pause, and prevents the next one. The limit grows up to the
+  /// second value while the drain finds no moment, because overlapping longer transactions would never leave
+  /// one.
   static constexpr Duration kLongTransactionTime = 100ms;
-  static constexpr Duration kMaxPauseTime = 1s;
+  static constexpr Duration kMaxLongTransactionTime = 1s;
+  /// A drain that is not forced ends a pause after this time, although a lock queue is still shrinking.
+  static constexpr Duration kMaxOptionalPauseTime = 1s;
 
+  /// After `timeout`, a forced drain waits only for short transactions, and for at most `timeout / 2`.
   Drain(TimePoint now, Duration timeout, bool is_forced)
-      : start_time_(now), deadline_(now + timeout), is_forced_(is_forced) {}
+      : start_time_(now),
+        deadline_(now + timeout),
+        final_deadline_(deadline_ + timeout / 2),
+        is_forced_(is_forced) {}
 
-  /// `oldest_start_time` is the start of the oldest open transaction, if there is one.
-  Action choose_action(TimePoint now, std::optional<TimePoint> oldest_start_time, bool has_immovable_session);
+  Action choose_action(TimePoint now, const Activity& activity);
 
  private:
   TimePoint start_time_;
   TimePoint deadline_;
+  TimePoint final_deadline_;
   bool is_forced_;
   bool is_paused_ = false;
+  TimePoint pause_start_time_;
+  /// When the current pause began or last had a short transaction running.
+  TimePoint progress_time_;
   TimePoint next_pause_time_;
 };
 

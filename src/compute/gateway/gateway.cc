@@ -3,6 +3,7 @@
 #include "compute/client_admission.h"
 #include "compute/gateway/mailbox.h"
 #include "compute/log/reply_dependency.h"
+#include "compute/session/listen_channels.h"
 #include "compute/spec.h"
 
 #include "compute/postgres_api.h"
@@ -19,6 +20,8 @@ using link::MessageType;
 constexpr Duration kHelloTimeout = 10s;
 /// For the rare waits that nothing wakes the gateway from: a drain, and the retirement of a link.
 constexpr Duration kRecheckInterval = 500us;
+/// A listener that has not sent its last notifications by then is disconnected.
+constexpr Duration kNotificationTimeout = 750ms;
 /// Proxies learn of commits from the keepers. The gateway's own report is a fallback.
 constexpr Duration kFlushReportDelay = 5ms;
 
@@ -223,9 +226,8 @@ void Gateway::flush_links() {
 
 void Gateway::advance_drain() {
   if (handover_phase_ == HandoverPhase::kNone) {
-    const SessionTable::Activity activity = sessions_.get_activity();
-    const Drain::Action action =
-        drain_->choose_action(now_, activity.oldest_transaction_start_time, activity.has_immovable_session);
+    const Drain::Activity activity = sessions_.sample_activity();
+    const Drain::Action action = drain_->choose_action(now_, activity);
     sessions_.set_paused(action == Drain::Action::kPause || action == Drain::Action::kHandOver);
     if (action == Drain::Action::kAbandon) {
       return finish_drain(activity.has_immovable_session
@@ -234,11 +236,11 @@ void Gateway::advance_drain() {
     }
     if (action != Drain::Action::kHandOver) return;
     handover_phase_ = HandoverPhase::kFlushingNotifications;
-    notification_deadline_ = now_ + Drain::kLongTransactionTime;
-    sessions_.flush_notifications();
+    notification_deadline_ = now_ + kNotificationTimeout;
+    session::block_notifications();
   }
   if (handover_phase_ == HandoverPhase::kFlushingNotifications) {
-    if (sessions_.get_activity().oldest_transaction_start_time && now_ < notification_deadline_) return;
+    if (!sessions_.flush_notifications() && now_ < notification_deadline_) return;
     abandon_all_sessions();
   }
   if (get_quorum_flush_lsn() < handover_lsn_) return;
@@ -284,6 +286,7 @@ void Gateway::finish_drain(const std::string& error) {
 void Gateway::resume_sessions() {
   finish_drain("the drain was canceled");
   handover_phase_ = HandoverPhase::kNone;
+  session::unblock_notifications();
   sessions_.set_paused(false);
   for (auto& [descriptor, link] : links_) {
     if (link.handover) fail_link(link, absl::UnavailableError("the handover was canceled"));

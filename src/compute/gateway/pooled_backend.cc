@@ -8,6 +8,7 @@
 #include "compute/log/reply_dependency.h"
 #include "compute/log/request_log.h"
 #include "compute/replica/replay_progress.h"
+#include "compute/session/listen_channels.h"
 #include "compute/session/login.h"
 #include "compute/spec.h"
 
@@ -145,6 +146,7 @@ void wait_for_run_command() {
       [] { return own_backend->command == Command::kRun || own_backend->command == Command::kExit; });
   if (own_backend->command.exchange(Command::kNone) == Command::kExit) proc_exit(0);
   is_awaiting_command = false;
+  session::request_last_notifications();
   process_idle_interrupts();
 }
 

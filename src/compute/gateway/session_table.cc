@@ -6,6 +6,7 @@
 
 #include "common/bytes.h"
 #include "compute/gateway/request_boundary.h"
+#include "compute/session/listen_channels.h"
 
 #include "compute/postgres_api.h"
 
@@ -329,7 +330,9 @@ std::vector<uint64_t> SessionTable::abandon_sessions(uint64_t link_id) {
     // A queued session that has left the run queue is active, although its kClaimed has not been read.
     const bool is_active = session->phase == Phase::kActive ||
                            (session->phase == Phase::kQueued && !scheduler_.is_withdrawn(session->index));
-    if (is_active && !session->is_login) interrupted_keys.push_back(session->key);
+    const bool may_miss_notification =
+        session->pin == Pin::kMovableAtHandover && !session->is_notification_flush_started;
+    if ((is_active || may_miss_notification) && !session->is_login) interrupted_keys.push_back(session->key);
     shared_state.sessions[session->index].is_terminated = true;
     disconnect_session(*session);
     interrupt_backend(*session);
@@ -343,17 +346,20 @@ bool SessionTable::has_sessions(uint64_t link_id) const {
       sessions_, [&](const auto& session) { return session && session->origin.link_id == link_id; });
 }
 
-SessionTable::Activity SessionTable::get_activity() const {
-  Activity activity;
+Drain::Activity SessionTable::sample_activity() {
+  Drain::Activity activity;
   for (const std::unique_ptr<Session>& session : sessions_) {
     if (session == nullptr) continue;
     activity.has_immovable_session |=
         session->pin == Pin::kImmovable && session->origin.connection != nullptr;
-    std::optional<TimePoint>& oldest_time = activity.oldest_transaction_start_time;
-    if (session->phase == Phase::kActive) {
-      oldest_time = std::min(oldest_time.value_or(now_), session->transaction_start_time);
+    if (session->phase == Phase::kActive &&
+        BackendTable::is_waiting_for_lock(session->backend_index.value())) {
+      activity.has_lock_waiter = true;
+      session->transaction_start_time = now_;
+    } else if (session->phase == Phase::kActive) {
+      activity.add_running_transaction(now_ - session->transaction_start_time);
     } else if (session->phase == Phase::kQueued && !scheduler_.is_withdrawn(session->index)) {
-      oldest_time = oldest_time.value_or(now_);
+      activity.add_running_transaction(0ms);
     }
   }
   return activity;
@@ -372,18 +378,30 @@ void SessionTable::set_paused(bool is_paused) {
   scheduler_.set_paused(is_paused);
   if (is_paused) return;
   for (const uint32_t index : scheduler_.get_backend_indexes()) {
-    if (Session* session = sessions_by_backend_[index]) schedule_session(*session);
+    if (Session* session = sessions_by_backend_[index]) {
+      session->is_notification_flush_started = false;
+      schedule_session(*session);
+    }
   }
 }
 
-void SessionTable::flush_notifications() {
+bool SessionTable::flush_notifications() {
+  const bool can_flush = !session::is_notification_committing();
+  bool is_complete = true;
   for (const uint32_t index : scheduler_.get_backend_indexes()) {
     Session* session = sessions_by_backend_[index];
-    if (session != nullptr && session->phase == Phase::kIdle && session->pin == Pin::kMovableAtHandover &&
-        session->origin.connection != nullptr) {
+    if (session == nullptr || session->pin != Pin::kMovableAtHandover ||
+        session->origin.connection == nullptr)
+      continue;
+    const bool needs_flush = session->phase == Phase::kIdle && !session->is_notification_flush_started;
+    if (needs_flush && can_flush) {
+      session->is_notification_flush_started = true;
       resume_pinned_session(*session);
     }
+    if (needs_flush || (session->is_notification_flush_started && session->phase != Phase::kIdle))
+      is_complete = false;
   }
+  return is_complete;
 }
 
 bool SessionTable::has_backend_events() const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "compute/gateway/backend_table.h"
+#include "compute/gateway/drain.h"
 #include "compute/gateway/scheduler.h"
 #include "link/connection.h"
 
@@ -21,11 +22,6 @@ struct Origin {
 /// Owns the sessions, and moves their bytes between the links and the pooled backends.
 class SessionTable final : Scheduler::Host {
  public:
-  struct Activity {
-    std::optional<TimePoint> oldest_transaction_start_time;
-    bool has_immovable_session = false;
-  };
-
   SessionTable(Poller& poller, Scheduler::Limits limits);
 
   BackendTable& get_backends() { return backends_; }
@@ -43,17 +39,19 @@ class SessionTable final : Scheduler::Host {
   void handle_backend_exit(uint32_t backend_index);
 
   /// Ends the sessions of a link without sending it anything more. Returns the keys of those that were
-  /// inside a transaction.
+  /// inside a transaction, and of the listeners that have not sent their last notifications.
   std::vector<uint64_t> abandon_sessions(uint64_t link_id);
   /// Returns whether a backend may still execute a request that came from this link.
   [[nodiscard]] bool has_sessions(uint64_t link_id) const;
-  [[nodiscard]] Activity get_activity() const;
+  /// Also restarts the run time of each transaction that waits for a lock.
+  Drain::Activity sample_activity();
   [[nodiscard]] proto::link::GatewayStatus get_status() const;
 
   /// While paused, no session starts a transaction.
   void set_paused(bool is_paused);
-  /// Makes each idle listener send its pending notifications. It counts as active until it has.
-  void flush_notifications();
+  /// Makes each idle listener send its last notifications, as soon as no further one can commit. Returns
+  /// whether that is complete. It requires a pause and session::block_notifications.
+  bool flush_notifications();
 
  private:
   enum class Phase : uint8_t { kIdle, kQueued, kActive };
@@ -71,8 +69,11 @@ class SessionTable final : Scheduler::Host {
     /// What its backend is owed when the gateway learns which one has claimed it.
     bool is_interrupt_pending = false;
     bool is_wakeup_pending = false;
+    /// Once it is idle, it has sent every notification that committed before the end of this pause.
+    bool is_notification_flush_started = false;
     /// Set while it is active or pinned.
     std::optional<uint32_t> backend_index;
+    /// During a drain, a lock wait advances it.
     TimePoint transaction_start_time;
     Duration backend_timeout{};
     /// Input that did not fit into the ring, from `backlog_offset` on.

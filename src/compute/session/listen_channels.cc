@@ -1,13 +1,16 @@
 #include "compute/session/listen_channels.h"
 
 #include <atomic>
+#include <utility>
 
 #include "compute/shared_memory.h"
 #include "compute/spec.h"
 
 #include "compute/session/stored_session.h"
+#include "compute/worker_sleep.h"
 
 extern "C" {
+#include "access/xact.h"
 #include "commands/async.h"
 #include "utils/timestamp.h"
 }
@@ -18,18 +21,40 @@ namespace {
 /// For how long a compute keeps its first notifications for listeners that are still moving.
 constexpr int kRetentionMs = 60'000;
 
-/// When PostgreSQL first tried to discard notifications, or 0.
-std::atomic<TimestampTz>* retention_start_time = nullptr;
+struct NotificationState {
+  /// When PostgreSQL first tried to discard notifications, or 0.
+  std::atomic<TimestampTz> retention_start_time;
+  std::atomic<bool> is_blocked;
+  std::atomic<uint32_t> committing_count;
+};
+
+NotificationState* state = nullptr;
+/// This process is part of committing_count.
+bool is_committing = false;
 
 /// The term, then the channel names. Empty without a channel.
 std::string reported_entry;
 
 uint64_t get_term() { return get_spec().attach().writer().term(); }
 
+void wait_until_notifications_are_allowed() {
+  // Either this process sees the flag, or is_notification_committing sees the count.
+  for (++state->committing_count; state->is_blocked; ++state->committing_count) {
+    --state->committing_count;
+    while (state->is_blocked) sleep_in_worker(10ms);
+  }
+  is_committing = true;
+}
+
+void finish_notification_commit(XactEvent event, void* /*argument*/) {
+  if ((event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT) && std::exchange(is_committing, false))
+    --state->committing_count;
+}
+
 bool should_retain_notifications() {
   const TimestampTz now = GetCurrentTimestamp();
   TimestampTz start_time = 0;
-  return retention_start_time->compare_exchange_strong(start_time, now) ||
+  return state->retention_start_time.compare_exchange_strong(start_time, now) ||
          !TimestampDifferenceExceeds(start_time, now, kRetentionMs);
 }
 
@@ -42,7 +67,9 @@ bool should_retain_notifications() {
 }  // namespace
 
 void init_listen_channels() {
-  register_shared_state("baton notification retention", &retention_start_time);
+  register_shared_state("baton notifications", &state);
+  before_notify_hook = wait_until_notifications_are_allowed;
+  RegisterXactCallback(finish_notification_commit, nullptr);
   session_hooks.retain_notifications = should_retain_notifications;
 }
 
@@ -76,6 +103,16 @@ void collect_listen_channels(ChangeVisitor visit_change) {
   reported_entry = entry;
   visit_change(make_key(EntryKind::kListenChannels),
                entry.empty() ? std::nullopt : std::optional<std::string_view>(entry));
+}
+
+void block_notifications() { state->is_blocked = true; }
+
+void unblock_notifications() { state->is_blocked = false; }
+
+bool is_notification_committing() { return state->committing_count > 0; }
+
+void request_last_notifications() {
+  if (state->is_blocked) HandleNotifyInterrupt();
 }
 
 }  // namespace baton::compute::session

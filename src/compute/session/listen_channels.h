@@ -15,4 +15,13 @@ void restore_listen_channels(std::string_view entry);
 
 void collect_listen_channels(ChangeVisitor visit_change);
 
+/// Makes every process wait before it commits a notification, unless it has already begun to.
+void block_notifications();
+void unblock_notifications();
+/// Once this is false after block_notifications, the notification queue is final.
+bool is_notification_committing();
+/// While notifications are blocked, makes this backend read the queue when it next handles interrupts. The
+/// signal of the last sender may not have arrived.
+void request_last_notifications();
+
 }  // namespace baton::compute::session

@@ -1,6 +1,7 @@
 """Clients do not notice a planned swap, and automatic moves wait for a moment at which they interrupt nothing."""
 
 import re
+import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
@@ -83,3 +84,27 @@ def test_replica_restarts_after_its_open_transaction(cluster):
         connection.execute("SELECT pg_sleep(3); COMMIT")
         change.result()
         assert connection.execute("SHOW shared_buffers").fetchall() == [("40MB",)]
+
+
+@pytest.mark.parametrize("has_long_transaction", [False, True], ids=["alone", "at-deadline"])
+def test_short_transactions_queued_for_a_row_lock_see_no_error(cluster, tmp_path, has_long_transaction):
+    # Each transaction holds the lock for 40 ms, so the queue of 32 takes longer than any age limit of the drain.
+    cluster.query("CREATE TABLE counter AS SELECT 0 AS value")
+    script = tmp_path / "script.sql"
+    script.write_text("BEGIN;\nTABLE counter;\nUPDATE counter SET value = value + 1;\n\\sleep 40 ms\nCOMMIT;\n")
+    command = ["pgbench", "--client=32", "--time=600", "--no-vacuum", "--file", script, cluster.get_url()]
+    with subprocess.Popen(command, env=CLIENT_ENVIRONMENT, stdout=subprocess.PIPE, text=True) as pgbench:
+        try:
+            connection = cluster.connect()
+            if has_long_transaction:
+                connection.execute("BEGIN; SELECT 1")
+            wait_until(lambda: cluster.query("SELECT 1 FROM counter WHERE value > 32"), "a full lock queue")
+            cluster.swap()
+            # pgbench does not count a failure that it handles after its end.
+            [(value,)] = cluster.query("TABLE counter")
+            wait_until(lambda: cluster.query(f"SELECT 1 FROM counter WHERE value > {value + 4}"), "further commits")
+        finally:
+            pgbench.send_signal(signal.SIGALRM)  # pgbench takes this as the end of its duration.
+        output = pgbench.stdout.read()
+    assert pgbench.returncode == 0 and "failed transactions: 0 " in output, output
+    assert cluster.query("TABLE counter") == [(int(re.search(r"actually processed: (\d+)", output)[1]),)]

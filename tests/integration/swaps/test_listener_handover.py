@@ -1,0 +1,89 @@
+"""A listener that stays connected through a planned swap has every committed notification."""
+
+import contextlib
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from support.libpq_requests import has_result, read_result, send_query
+from support.waiting import wait_until
+
+ANNOUNCE_JOBS = """
+    CREATE FUNCTION announce_job() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN PERFORM pg_notify(''job'', new.id::text); RETURN NULL; END';
+    CREATE TRIGGER announce_job AFTER INSERT ON job FOR EACH ROW EXECUTE FUNCTION announce_job();
+    ALTER TABLE job ENABLE ALWAYS TRIGGER announce_job"""
+DRAIN_TIMEOUT_SECONDS = 5
+
+
+def open_listener(cluster, **options):
+    listener, job_ids = cluster.connect(**options), []
+    listener.add_notify_handler(lambda notification: job_ids.append(int(notification.payload)))
+    listener.execute("LISTEN job")
+    return listener, job_ids
+
+
+def check_notifications(cluster, listeners):
+    """Notifications arrive in commit order, so a last one bounds the wait for the others."""
+    cluster.query("NOTIFY job, '-1'")
+    expected_ids = [-1, *(job_id for (job_id,) in cluster.query("SELECT id FROM job ORDER BY id"))]
+    for listener, job_ids in listeners:
+        wait_until(lambda: listener.execute("SELECT") and -1 in job_ids, "the last notification")
+        assert sorted(job_ids) == expected_ids
+
+
+def wait_for_last_pause(probe):
+    """Returns the send time of the first request that the drain holds back near its deadline."""
+    time.sleep(DRAIN_TIMEOUT_SECONDS - 0.5)
+    deadline = time.monotonic() + 3
+    while (send_time := time.monotonic()) < deadline:
+        send_query(probe, "SELECT")
+        if not has_result(probe, 0.04):
+            break
+        while read_result(probe):
+            pass
+    return send_time
+
+
+@pytest.mark.parametrize("commit_delay_seconds", [0.01, 0.15])
+def test_commit_around_the_deadline_of_the_drain(cluster, commit_delay_seconds):
+    cluster.query(f"CREATE TABLE job (id int); {ANNOUNCE_JOBS}")
+    listeners = [open_listener(cluster) for _ in range(8)]
+    writer, probe = cluster.connect(), cluster.connect()
+    writer.execute("BEGIN; INSERT INTO job VALUES (1)")
+    with ThreadPoolExecutor() as pool:
+        swap = pool.submit(cluster.swap)
+        time.sleep(max(0, wait_for_last_pause(probe) + commit_delay_seconds - time.monotonic()))
+        with contextlib.suppress(psycopg.errors.SerializationFailure):
+            writer.execute("COMMIT")
+        swap.result()
+    check_notifications(cluster, listeners)
+
+
+def test_notifications_of_an_apply_worker(cluster):
+    cluster.create_tenant("source", settings={"wal_level": "logical", "shared_buffers": "32MB"})
+    cluster.run("tenant", "set", "main", "wal_level=logical")
+    cluster.query("CREATE TABLE job (id int); CREATE PUBLICATION jobs FOR TABLE job", name="source", admin=True)
+    cluster.query(f"CREATE TABLE job (id int); {ANNOUNCE_JOBS}")
+    source_url = cluster.get_url("source", admin=True)
+    statement = f"CREATE SUBSCRIPTION jobs CONNECTION '{source_url}' PUBLICATION jobs WITH (copy_data = false)"
+    cluster.query(statement, admin=True)
+    listener, job_ids = open_listener(cluster)
+    row_count = 0
+
+    def swap_while_rows_arrive():
+        for _ in range(3):
+            initial_count = row_count
+            wait_until(lambda: cluster.query("SELECT 1 FROM job WHERE id > %s", (initial_count,)), "applied rows")
+            cluster.swap()
+
+    with cluster.connect("source", admin=True) as writer, ThreadPoolExecutor() as pool:
+        swaps = pool.submit(swap_while_rows_arrive)
+        while not swaps.done():
+            writer.execute("INSERT INTO job VALUES (%s)", (row_count,))
+            row_count += 1
+        swaps.result()
+    wait_until(lambda: cluster.query("SELECT count(*) FROM job") == [(row_count,)], "every row")
+    check_notifications(cluster, [(listener, job_ids)])
