@@ -21,6 +21,7 @@ extern "C" {
 #include "libpq/libpq.h"
 #include "libpq/protocol.h"
 #include "replication/walsender.h"
+#include "storage/ipc.h"
 #include "storage/pmsignal.h"
 #include "tcop/dest.h"
 }
@@ -79,7 +80,8 @@ wal::RequestRecord make_record() {
 
 void build_commit_trailer() {
   commit_trailer.clear();
-  if (!request) return;
+  // An exiting backend has aborted the request's transaction, and commits only its own cleanup.
+  if (!request || proc_exit_inprogress) return;
   wal::RequestRecord record = make_record();
   record.state_changes = encode_state_changes();
   record.reply = predict_reply();

@@ -1,0 +1,108 @@
+"""The reply to an interrupted request states what the request has committed."""
+
+import os
+import signal
+
+import pytest
+from psycopg.conninfo import conninfo_to_dict
+
+from support.computes import crash_primary, wait_for_event
+from support.libpq_requests import read_error, read_result, send_query
+from support.storage import get_value
+from support.waiting import wait_until
+
+# Each commit of an inserted row waits for the advisory lock 0.
+CREATE_ITEM_TABLE = """
+DROP TABLE IF EXISTS item;
+CREATE TABLE item (id int);
+CREATE OR REPLACE FUNCTION delay_commit() RETURNS trigger LANGUAGE plpgsql
+  AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(0); RETURN NULL; END';
+CREATE CONSTRAINT TRIGGER delay_commit AFTER INSERT ON item INITIALLY DEFERRED
+  FOR EACH ROW EXECUTE FUNCTION delay_commit()"""
+
+
+@pytest.fixture
+def observer(shared_cluster):
+    with shared_cluster.connect() as connection:
+        connection.execute(CREATE_ITEM_TABLE)
+        yield connection
+
+
+def start_blocked_commit(cluster, observer):
+    """Returns a session that has a temporary table, and whose COMMIT waits for the advisory lock 0."""
+    connection = cluster.connect()
+    connection.execute("CREATE TEMPORARY TABLE staging (id int)")
+    connection.execute("BEGIN; INSERT INTO item VALUES (1)")
+    send_query(connection, "COMMIT")
+    wait_for_event(observer, connection, "advisory")
+    return connection
+
+
+def test_cleanup_of_temporary_tables_does_not_acknowledge_an_aborted_commit(shared_cluster, observer):
+    acknowledged_count = 0
+    for _ in range(6):
+        blocker = shared_cluster.connect().execute("SELECT pg_advisory_lock(0)").connection
+        connections = [start_blocked_commit(shared_cluster, observer) for _ in range(8)]
+        os.kill(shared_cluster.wait_for_primary()["primary"]["pid"], signal.SIGKILL)
+        # The blocker's exit can let a transaction commit.
+        acknowledged_count += sum(read_result(connection).command_status == b"COMMIT" for connection in connections)
+        assert get_value(observer, "SELECT count(*) FROM item") == acknowledged_count
+        blocker.close()
+
+
+def test_cleanup_of_temporary_tables_is_no_effect_of_a_terminated_request(shared_cluster, observer):
+    connection = shared_cluster.connect().execute("CREATE TEMPORARY TABLE staging (id int)").connection
+    send_query(connection, "SELECT pg_sleep(600)")
+    wait_for_event(observer, connection, "PgSleep")
+    observer.execute("SELECT pg_terminate_backend(%s)", (connection.info.backend_pid,))
+    assert read_error(connection)[0] == "57P01"
+
+
+def test_fatal_error_with_long_context_reports_partial_commit(shared_cluster, observer):
+    connection = shared_cluster.connect()
+    send_query(
+        connection,
+        """DO $$ BEGIN
+             INSERT INTO item VALUES (1);
+             COMMIT;
+             EXECUTE format('SELECT pg_sleep(600), %L', repeat('é', 40000));
+           END $$""",
+    )
+    wait_for_event(observer, connection, "PgSleep")
+    observer.execute("SELECT pg_terminate_backend(%s)", (connection.info.backend_pid,))
+    result = read_result(connection)
+    assert result.error_field(ord("C")) == b"08007"
+    assert "SELECT pg_sleep(600), 'éé" in result.error_field(ord("W")).decode()
+    assert get_value(observer, "SELECT count(*) FROM item") == 1
+
+
+def test_remote_commit_after_failed_subtransaction_has_unknown_outcome(shared_cluster):
+    cluster = shared_cluster
+    cluster.create_tenant("remote")
+    remote = cluster.connect("remote").execute(CREATE_ITEM_TABLE).connection
+    remote.execute("SELECT pg_advisory_lock(0)")
+    password = conninfo_to_dict(cluster.get_url("remote"))["password"]
+    connection = cluster.connect(admin=True)
+    connection.execute(
+        f"""CREATE EXTENSION postgres_fdw;
+            CREATE SERVER remote FOREIGN DATA WRAPPER postgres_fdw
+              OPTIONS (host '{cluster.host}', port '{cluster.base_port}', dbname 'remote');
+            CREATE USER MAPPING FOR CURRENT_USER SERVER remote OPTIONS (user 'app', password '{password}');
+            CREATE FOREIGN TABLE remote_item (id int) SERVER remote OPTIONS (table_name 'item')"""
+    )
+    connection.pgconn.exec_(b"BEGIN; INSERT INTO remote_item VALUES (1); SAVEPOINT attempt; SELECT 1 / 0")
+    send_query(connection, "ROLLBACK TO attempt; COMMIT")
+    wait_until(lambda: get_value(remote, "SELECT count(*) FROM pg_locks WHERE NOT granted"), "the remote commit")
+    crash_primary(cluster)
+    remote.execute("SELECT pg_advisory_unlock(0)")
+    wait_until(lambda: get_value(remote, "SELECT count(*) FROM item"), "the remote row")
+    assert read_error(connection)[0] == "08007"
+
+
+def test_lost_transaction_is_not_chained_with_default_isolation(shared_cluster):
+    connection = shared_cluster.connect()
+    connection.execute("BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY; COMMIT AND CHAIN")
+    crash_primary(shared_cluster)
+    assert connection.pgconn.exec_(b"SELECT 1").error_field(ord("C")) == b"40001"
+    send_query(connection, "ROLLBACK AND CHAIN")
+    assert read_error(connection)[0] == "57P01"
