@@ -13,6 +13,7 @@
 extern "C" {
 #include "libpq/libpq.h"
 #include "libpq/protocol.h"
+#include "mb/pg_wchar.h"
 #include "tcop/tcopprot.h"
 }
 
@@ -106,6 +107,24 @@ void report_backend_error(std::string_view body) {
   publish_events(Urgency::kWithinPollInterval);
 }
 
+/// The proxy corrects a fatal error's SQLSTATE from the log, which it can do only for a message that fits in
+/// one chunk. The result is valid until the next call.
+std::string_view truncate_fatal_error(std::string_view body) {
+  // PostgreSQL sends at most 18 fields.
+  constexpr int kMaxFieldBytes = 1536;
+  if (body.size() + kMessageHeaderBytes <= kReplyChunkBytes) return body;
+  static std::string truncated_body;
+  truncated_body.clear();
+  for (const char* field = body.data(); *field != '\0'; field += strlen(field) + 1) {
+    if (strcmp(field, "VERROR") == 0) return body;
+    const int size_bytes =
+        pg_encoding_mbcliplen(pg_get_client_encoding(), field, strlen(field), kMaxFieldBytes);
+    truncated_body.append(field, size_bytes).push_back('\0');
+  }
+  truncated_body.push_back('\0');
+  return truncated_body;
+}
+
 void (*ready_for_query_handler)() = nullptr;
 
 int put_message(char type, const char* data, size_t size_bytes) {
@@ -116,8 +135,9 @@ int put_message(char type, const char* data, size_t size_bytes) {
     return 0;
   }
   if (type == PqMsg_ReadyForQuery) ready_for_query_handler();
+  if (type == PqMsg_ErrorResponse) body = truncate_fatal_error(body);
   is_writing = true;
-  append_message_header(reply_bytes, type, size_bytes);
+  append_message_header(reply_bytes, type, body.size());
   for (; body.size() > kReplyChunkBytes; body.remove_prefix(kReplyChunkBytes)) {
     reply_bytes.append(body.substr(0, kReplyChunkBytes));
     send_partial_reply();
