@@ -175,7 +175,9 @@ void init_outside_effects() {
 }
 
 void continue_outside_effects() {
-  if (IsTransactionState() && MyProc->vxid.lxid == foreign_transaction_id) prepare_outside_effect();
+  // A transaction keeps its local id in a failed subtransaction, from which it can still commit.
+  if (LocalTransactionIdIsValid(foreign_transaction_id) && MyProc->vxid.lxid == foreign_transaction_id)
+    prepare_outside_effect();
 }
 
 }  // namespace baton::compute
