@@ -34,8 +34,13 @@ void check_statement(const Node* node) {
       lost_transaction_start_time != GetCurrentTransactionStartTimestamp()) {
     return;
   }
-  const TransactionStmtKind kind = reinterpret_cast<const TransactionStmt*>(node)->kind;
-  if (kind != TRANS_STMT_COMMIT && kind != TRANS_STMT_PREPARE) return;
+  const auto* statement = reinterpret_cast<const TransactionStmt*>(node);
+  if (statement->kind == TRANS_STMT_ROLLBACK && statement->chain) {
+    ereport(FATAL, errcode(ERRCODE_ADMIN_SHUTDOWN),
+            errmsg("terminating connection because the isolation level and access mode that AND CHAIN "
+                   "continues were lost in a swap"));
+  }
+  if (statement->kind != TRANS_STMT_COMMIT && statement->kind != TRANS_STMT_PREPARE) return;
   // As after a serialization failure at commit, the session is then outside a transaction.
   UserAbortTransactionBlock(/*chain=*/false);
   raise_lost_transaction_error();
