@@ -11,7 +11,6 @@
 #include "compute/postgres_api.h"
 
 extern "C" {
-#include "access/commit_ts.h"
 #include "access/xact.h"
 #include "access/xloginsert.h"
 #include "libpq/libpq.h"
@@ -29,8 +28,10 @@ constexpr size_t kPageSlotCount = 8192;
 
 struct DependencyState {
   alignas(PG_CACHE_LINE_SIZE) std::atomic<uint64_t> latest_commit_lsn;
-  /// The latest commit because of which index entries were removed. Every reply depends on it.
-  alignas(PG_CACHE_LINE_SIZE) std::atomic<uint64_t> index_cleanup_lsn;
+  /// The latest commit that may become visible before it is flushed. Every reply depends on it.
+  std::atomic<uint64_t> early_commit_lsn;
+  /// The latest commit because of which tuples were pruned or frozen, or index entries were removed.
+  alignas(PG_CACHE_LINE_SIZE) std::atomic<uint64_t> cleanup_lsn;
   /// By a hash of the page: the latest commit because of which a heap page was pruned.
   alignas(PG_CACHE_LINE_SIZE) std::array<std::atomic<uint64_t>, kPageSlotCount> page_cleanup_lsns;
 };
@@ -80,7 +81,7 @@ void flush_to(Lsn lsn) {
 void observe_commits(XLogRecPtr lsn) {
   observed_lsn = std::max(observed_lsn, lsn);
   if (wait_mode == WaitMode::kAtObservation) [[unlikely]]
-    flush_to(find_unflushed_end(std::max<uint64_t>(lsn, state->index_cleanup_lsn)));
+    flush_to(find_unflushed_end(std::max<uint64_t>(lsn, state->cleanup_lsn)));
 }
 
 void observe_buffer(Buffer buffer) {
@@ -95,8 +96,10 @@ bool has_unflushed_cleanup(Buffer buffer) {
 void publish_observations(Buffer buffer) {
   // Only this session reads a local buffer, and its replies are released in order.
   if (BufferIsLocal(buffer)) return;
-  raise_lsn(buffer == InvalidBuffer ? state->index_cleanup_lsn : get_page_cleanup_lsn(buffer),
-            find_unflushed_end(observed_lsn).value);
+  const XLogRecPtr lsn = find_unflushed_end(observed_lsn).value;
+  // The visibility map can show a heap page's cleanup to a process that never locks that page.
+  raise_lsn(state->cleanup_lsn, lsn);
+  if (buffer != InvalidBuffer) raise_lsn(get_page_cleanup_lsn(buffer), lsn);
 }
 
 XLogRecPtr insert_commit_record(uint8 info) {
@@ -107,7 +110,12 @@ XLogRecPtr insert_commit_record(uint8 info) {
   return own_commit_lsn;
 }
 
-bool can_skip_flush() { return is_flush_request_due = wait_mode == WaitMode::kInProxy; }
+/// PostgreSQL calls this before the commit is visible, and flushes it first if the result is false.
+bool can_skip_flush() {
+  is_flush_request_due = wait_mode == WaitMode::kInProxy;
+  if (is_flush_request_due) raise_lsn(state->early_commit_lsn, own_commit_lsn);
+  return is_flush_request_due;
+}
 
 /// The request follows the release of the locks, because waking the proposer can preempt this process.
 void request_commit_flush(ResourceReleasePhase phase, bool /*is_commit*/, bool /*is_top_level*/,
@@ -175,9 +183,8 @@ void require_durable_observations() {
 
 Lsn get_reply_dependency_lsn() {
   if (state == nullptr) return {};
-  // Commit timestamps show a commit without a lookup in pg_xact.
-  if (track_commit_timestamp) return find_unflushed_end(ALL_VISIBLE_COMMITS);
-  return find_unflushed_end(std::max<uint64_t>(observed_lsn, state->index_cleanup_lsn));
+  // early_commit_lsn covers every way to observe a commit. observed_lsn adds the request's other records.
+  return find_unflushed_end(std::max<uint64_t>(observed_lsn, state->early_commit_lsn));
 }
 
 Lsn get_own_commit_lsn() { return Lsn(own_commit_lsn); }

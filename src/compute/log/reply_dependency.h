@@ -18,7 +18,7 @@ void init_reply_dependency();
 void reset_reply_dependency();
 /// Keeps later output from a client until the WAL below `lsn`, the end of a record, is committed.
 void add_reply_dependency(Lsn lsn);
-/// Waits for the current dependency, and makes the rest of the request wait for each further one at once.
+/// Waits for every visible commit, and makes the rest of the request wait for each one that it observes.
 void require_durable_observations();
 
 /// Returns the position that the output of this backend depends on, or 0 if that position is already on a

@@ -57,10 +57,26 @@ def stall_log(cluster):
         resume_processes(processes[::-1])
 
 
-def start_commit(writer, observer, xid, query="COMMIT"):
+def wait_for_condition(postmaster_pid, observer, condition):
+    """Waits until the SQL condition holds. The observer's reply is held, so its process title reports that."""
+
+    def list_failed_backends():
+        try:
+            return set(find_processes(postmaster_pid, r"idle in transaction \(aborted\)"))
+        except AssertionError:
+            return set()
+
+    previous_backends = list_failed_backends()
+    send_query(
+        observer,
+        f"BEGIN; DO $$ BEGIN WHILE NOT {condition} LOOP PERFORM pg_sleep(0.01); END LOOP; RAISE 'done'; END $$",
+    )
+    wait_until(lambda: list_failed_backends() - previous_backends, condition)
+
+
+def start_commit(postmaster_pid, writer, observer, xid, query="COMMIT"):
     send_query(writer, query)
-    statement = f"SELECT pg_visible_in_snapshot('{xid}', pg_current_snapshot())"
-    wait_until(lambda: get_value(observer, statement), "the transaction to end")
+    wait_for_condition(postmaster_pid, observer, f"pg_visible_in_snapshot('{xid}', pg_current_snapshot())")
 
 
 @pytest.mark.parametrize(
@@ -72,39 +88,58 @@ def start_commit(writer, observer, xid, query="COMMIT"):
     ids=["hint_bits_and_pruning", "index_vacuum"],
 )
 def test_no_reader_misses_a_row_whose_deletion_is_lost(shared_cluster, connect, statements):
-    writer, observer, *readers = [connect() for _ in range(len(statements) + 2)]
+    writer, observer, status_reader, *readers = [connect() for _ in range(len(statements) + 3)]
     writer.execute("BEGIN; DELETE FROM items WHERE id = 1")
     xid = get_value(writer, "SELECT pg_current_xact_id()")
     with stall_log(shared_cluster) as postmaster_pid:
-        start_commit(writer, observer, xid)
-        assert get_value(observer, "SELECT id FROM others") == 1
+        start_commit(postmaster_pid, writer, observer, xid)
         for reader, statement in zip(readers, statements):
             send_query(reader, statement)
             assert not has_result(reader, HOLD_TIME), statement
-        send_query(observer, f"SELECT pg_xact_status('{xid}')")
-        assert not has_result(observer, HOLD_TIME) and not has_result(writer, 0)
+        send_query(status_reader, f"SELECT pg_xact_status('{xid}')")
+        assert not has_result(status_reader, HOLD_TIME) and not has_result(writer, 0)
         kill_tree(postmaster_pid)
 
     assert read_error(writer)[0] == "40001"
-    assert read_result(observer).get_value(0, 0) == b"aborted"
+    assert read_result(status_reader).get_value(0, 0) == b"aborted"
     for reader, statement in zip(readers, statements):
         if statement.startswith("SELECT"):
             assert read_result(reader).get_value(0, 0) == b"1"
 
 
+def test_no_reader_sees_a_frozen_row_whose_insertion_is_lost(shared_cluster, connect):
+    writer, observer, reader, snapshot_reader, *cleaners = [connect() for _ in range(6)]
+    writer.execute("BEGIN; INSERT INTO items VALUES (3, 0)")
+    xid = get_value(writer, "SELECT pg_current_xact_id()")
+    with stall_log(shared_cluster) as postmaster_pid:
+        start_commit(postmaster_pid, writer, observer, xid)
+        # The first run freezes the row, and the second sets its page's bit in the visibility map.
+        for cleaner in cleaners:
+            send_query(cleaner, "VACUUM (FREEZE, INDEX_CLEANUP off, TRUNCATE off) items")
+            assert not has_result(cleaner, HOLD_TIME)
+        send_query(reader, "SELECT count(id) FROM items WHERE id = 3")
+        send_query(snapshot_reader, f"SELECT pg_visible_in_snapshot('{xid}', pg_current_snapshot())")
+        assert not has_result(reader, HOLD_TIME) and not has_result(snapshot_reader, HOLD_TIME)
+        kill_tree(postmaster_pid)
+    assert read_error(writer)[0] == "40001"
+    assert read_result(reader).get_value(0, 0) == b"0"
+
+
 def test_updates_of_one_row_do_not_wait_for_each_others_flush(shared_cluster, connect):
-    observer, *writers = [connect() for _ in range(4)]
+    reader, writers, observers = connect(), [connect() for _ in range(3)], [connect() for _ in range(3)]
     xids = []
     for writer in writers:
         writer.execute("BEGIN")
         xids.append(get_value(writer, "SELECT pg_current_xact_id()"))
-    with stall_log(shared_cluster):
-        for writer, xid in zip(writers, xids):
-            start_commit(writer, observer, xid, "UPDATE items SET value = value + 1 WHERE id = 1; COMMIT")
-        flush_lsn = get_value(observer, "SELECT pg_current_wal_flush_lsn()")
-        send_query(observer, f"SELECT baton.get_session_lsn() > '{flush_lsn}'")
-        assert not any(has_result(connection, HOLD_TIME) for connection in [observer, *writers])
-    assert read_result(observer).get_value(0, 0) == b"t"
+    with stall_log(shared_cluster) as postmaster_pid:
+        for writer, observer, xid in zip(writers, observers, xids):
+            start_commit(
+                postmaster_pid, writer, observer, xid, "UPDATE items SET value = value + 1 WHERE id = 1; COMMIT"
+            )
+        wait_for_condition(postmaster_pid, reader, "baton.get_session_lsn() > pg_current_wal_flush_lsn()")
+        assert not any(has_result(connection, HOLD_TIME) for connection in [reader, *writers])
+    for writer in writers:
+        assert [read_result(writer).command_status for _ in range(2)] == [b"UPDATE 1", b"COMMIT"]
     assert shared_cluster.query("SELECT value FROM items WHERE id = 1") == [(len(writers),)]
 
 
