@@ -16,8 +16,7 @@ constexpr std::string_view kRemovePasswords =
 
 /// An inherited subscription would consume, or drop, the slot of the source's subscription.
 constexpr std::string_view kDetachSubscriptions =
-    "UPDATE pg_subscription SET subenabled = false, subslotname = NULL "
-    "WHERE subenabled OR current_setting('wal_level') = 'logical';";
+    "UPDATE pg_subscription SET subenabled = false, subslotname = NULL;";
 
 StatusOr<std::string> make_password_statement(const SqlConnection& connection,
                                               const proto::TenantRecord& tenant, std::string_view role) {

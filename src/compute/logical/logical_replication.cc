@@ -4,6 +4,8 @@
 #include "compute/logical/slot_reader.h"
 #include "compute/logical/stored_state.h"
 #include "compute/logical/subscriptions.h"
+#include "compute/logical/sync_slots.h"
+#include "compute/spec.h"
 
 #include "compute/postgres_api.h"
 
@@ -47,6 +49,7 @@ bool is_physical_command(const Node* command) {
 }
 
 void check_command(const Node* command) {
+  complete_slot_drop();
   if (!is_physical_command(command)) return;
   ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
           errmsg("Baton does not support physical replication"),
@@ -58,11 +61,17 @@ constexpr ReplicationHooks kHooks = {.read_wal = read_slot_wal,
                                      .remove_slot = remove_slot,
                                      .save_mapping = save_mapping,
                                      .remove_mapping = remove_mapping,
-                                     .check_command = check_command};
+                                     .check_command = check_command,
+                                     .start_streaming = start_streaming,
+                                     .drop_slot = request_slot_drop,
+                                     .drop_expired_slots = drop_expired_slots};
 
 }  // namespace
 
 void init_logical_replication() {
+  define_sync_slot_settings();
+  // DROP SUBSCRIPTION derives slot names from it at every wal_level.
+  subscriber_id = get_spec().timeline();
   if (!XLogLogicalInfoActive()) return;
   replication_hooks = &kHooks;
   previous_access_hook = std::exchange(object_access_hook, flush_before_decoding);

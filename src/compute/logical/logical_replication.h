@@ -2,8 +2,8 @@
 
 namespace baton::compute {
 
-/// Makes slots and subscriptions work on a primary with wal_level=logical, and does nothing at any other
-/// level. See README.md in this directory. Call it from _PG_init.
+/// Makes slots and subscriptions work on a primary with wal_level=logical.
+/// See README.md in this directory. Call it from _PG_init.
 void init_logical_replication();
 
 }  // namespace baton::compute

@@ -1,8 +1,11 @@
 """`tenant import --follow` and `tenant cutover`, from a plain PostgreSQL server."""
 
+import re
+
 import psycopg
 import pytest
 
+from support.cluster import run_program
 from support.computes import crash_primary
 from support.pgbench_tables import (
     compute_table_digests,
@@ -46,6 +49,36 @@ def test_live_database_is_moved_while_the_primary_is_killed(shared_cluster, sour
         execute_on(source_url, "DELETE FROM pgbench_history")
     result = shared_cluster.run("tenant", "cutover", "live", "--from", source_url, check=False)
     assert result.returncode == 1 and "follows no source" in result.stderr
+
+
+def test_database_is_moved_in_and_back_out_under_load_while_the_primary_is_killed(shared_cluster, source_url):
+    def kill_primary_between_transactions(subscriber_url):
+        for _ in range(3):
+            row_count = count_history_rows(subscriber_url)
+            crash_primary(shared_cluster, "transit")
+            wait_until(lambda: count_history_rows(subscriber_url) > row_count + 100, "replicated transactions")
+
+    def run_command(*arguments):
+        return shared_cluster.run("tenant", *arguments, "transit", "--from", source_url).stderr
+
+    create_pgbench_tables(source_url)
+    execute_on(source_url, "ALTER TABLE pgbench_history REPLICA IDENTITY FULL")
+    with run_pgbench_in_background(source_url):
+        assert "the slot and publication baton" in run_command("import", "--follow")
+        url = shared_cluster.get_url("transit", admin=True)
+        kill_primary_between_transactions(url)
+        assert int(re.search(r"(\d+) ms after writes stopped", run_command("cutover"))[1]) < 10_000
+    assert compute_table_digests(url) == compute_table_digests(source_url)
+
+    with run_plain_postgres("postgres", wal_retrieve_retry_interval="200ms") as target_url:
+        with run_pgbench_in_background(url):
+            schema = run_program("pg_dump", "--schema-only", "--no-owner", "--no-privileges", url).stdout
+            run_program("psql", "-Xq", "-v", "ON_ERROR_STOP=1", target_url, input=schema)
+            execute_on(url, "CREATE PUBLICATION export FOR ALL TABLES")
+            execute_on(target_url, f"CREATE SUBSCRIPTION export CONNECTION '{url}' PUBLICATION export")
+            kill_primary_between_transactions(target_url)
+        expected_digests = compute_table_digests(url)
+        wait_until(lambda: compute_table_digests(target_url) == expected_digests, "equal contents", interval=0.5)
 
 
 def test_unsuitable_source_is_refused_before_the_copy(shared_cluster, source_url):
