@@ -213,6 +213,11 @@ void Compute::set_autovacuum_expedited(bool is_expedited) {
   if (std::exchange(local_.is_autovacuum_expedited, is_expedited) != is_expedited) update_tenant(tenant_);
 }
 
+void Compute::set_keeps_logical_wal(bool keeps_logical_wal) {
+  local_.keeps_logical_wal = keeps_logical_wal;
+  update_tenant(tenant_);
+}
+
 SqlConnection::Target Compute::get_control_target() const {
   const bool is_wildcard = local_.listen_host == "0.0.0.0" || local_.listen_host == "::";
   const std::string loopback_host = local_.listen_host == "::" ? "::1" : "127.0.0.1";
@@ -312,6 +317,7 @@ Status Compute::spawn_postmaster(int input_descriptor) {
   };
   ASSIGN_OR_RETURN(pid_, context_.reaper.spawn(options, handle_exit));
   is_running_ = true;
+  has_started_with_logical_wal_ = make_compute_parameters(*tenant_, local_).at("wal_level") == "logical";
   if (context_.delegated_group) {
     group_.emplace(context_.control_group_pool.get_executor(), *context_.delegated_group,
                    directory_.filename());

@@ -64,6 +64,8 @@ class Compute : public std::enable_shared_from_this<Compute> {
   /// Reloads the tenant's own settings. Parameters that need a restart keep their fallback values.
   void clear_fallback_settings();
   void set_autovacuum_expedited(bool is_expedited);
+  /// Overrides the tenant's wal_level.
+  void set_keeps_logical_wal(bool keeps_logical_wal);
 
   /// Whether a signal has stopped the postmaster or one of its children.
   [[nodiscard]] bool has_stopped_process() const;
@@ -75,6 +77,8 @@ class Compute : public std::enable_shared_from_this<Compute> {
   [[nodiscard]] pid_t get_pid() const { return pid_; }
   /// The postmaster's children from before any client could connect, such as the proposer.
   [[nodiscard]] const std::vector<pid_t>& get_system_pids() const { return system_pids_; }
+  [[nodiscard]] bool keeps_logical_wal() const { return local_.keeps_logical_wal; }
+  [[nodiscard]] bool has_started_with_logical_wal() const { return has_started_with_logical_wal_; }
   [[nodiscard]] bool is_replica() const { return local_.is_replica; }
   [[nodiscard]] uint64_t get_shared_buffers_bytes() const { return local_.shared_buffers_bytes; }
   /// The value of baton.configuration_version in postgresql.conf.
@@ -115,6 +119,7 @@ class Compute : public std::enable_shared_from_this<Compute> {
   std::optional<ComputeGroup> group_;
   bool is_running_ = false;
   bool is_ready_ = false;
+  bool has_started_with_logical_wal_ = false;
   Status end_cause_;
 };
 

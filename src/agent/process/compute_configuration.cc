@@ -18,6 +18,12 @@ proto::TenantRecord select_settings(const proto::TenantRecord& tenant,
   selected.set_default_buffers_bytes(tenant.default_buffers_bytes());
   if (fallback_settings) {
     selected.mutable_settings()->insert(fallback_settings->begin(), fallback_settings->end());
+    // Other values would drop or invalidate replication slots.
+    if (catalog::has_logical_wal(tenant)) {
+      const catalog::Parameters parameters = catalog::get_effective_parameters(tenant);
+      for (const char* name : {"wal_level", "max_slot_wal_keep_size"})
+        (*selected.mutable_settings())[name] = parameters.at(name);
+    }
   } else {
     *selected.mutable_settings() = tenant.settings();
   }
@@ -32,7 +38,11 @@ std::optional<uint64_t> find_shared_buffers_bytes(const proto::TenantRecord& rec
 }
 
 catalog::Parameters make_compute_parameters(const proto::TenantRecord& record, const LocalParameters& local) {
-  const proto::TenantRecord tenant = select_settings(record, local.fallback_settings);
+  proto::TenantRecord tenant = select_settings(record, local.fallback_settings);
+  if (local.keeps_logical_wal) {
+    (*tenant.mutable_settings())["wal_level"] = "logical";
+    (*tenant.mutable_settings())["max_slot_wal_keep_size"] = "-1";
+  }
   catalog::Parameters parameters = catalog::get_effective_parameters(tenant);
   parameters["listen_addresses"] = local.listen_host;
   parameters["port"] = std::to_string(local.port);

@@ -21,6 +21,8 @@ struct LocalParameters {
   PrimaryLimits minimums;
   /// Replaces the tenant's settings.
   FallbackSettings fallback_settings;
+  /// Overrides the tenant's wal_level.
+  bool keeps_logical_wal = false;
   /// Makes autovacuum visit every database within a second.
   bool is_autovacuum_expedited = false;
 };

@@ -3,6 +3,7 @@
 #include "agent/health/proposer_starvation.h"
 #include "agent/term/maintenance.h"
 #include "agent/term/pageserver_client.h"
+#include "agent/term/slot_protection.h"
 #include "common/crypto.h"
 #include "consensus/term_check.h"
 #include "runtime/metrics.h"
@@ -195,13 +196,15 @@ Task<Status> Primary::install_archive(std::string archive, Lsn start_lsn) {
   const proto::AttachRequest attach = driver_->get_sequence().get_attach_request();
   CO_RETURN_IF_ERROR(co_await compute_->install_archive(archive, attach, start_lsn));
   const PrimaryLimits limits = compute_->find_exceeded_limits();
-  if (limits.empty() || end_cause_) co_return OkStatus();
+  const bool keeps_slots = co_await would_drop_slots_unconfirmed(&context_.node, compute_);
+  if ((limits.empty() && !keeps_slots) || end_cause_) co_return OkStatus();
   // Otherwise the tenant could never start to finish them.
   for (const auto& [name, value] : limits)
     spdlog::warn("{}: raising {} to {} for the prepared transactions", tenant_->name(), name, value);
-  compute_->kill(absl::CancelledError("a limit is too low for the prepared transactions"));
+  compute_->kill(absl::CancelledError("the parameters do not suit the prepared transactions or slots"));
   CO_RETURN_IF_ERROR(create_compute());
   compute_->set_minimums(limits);
+  if (keeps_slots) keep_slots_until_confirmed(&context_.node, compute_);
   compute_->prestart();
   co_return co_await compute_->install_archive(std::move(archive), attach, start_lsn);
 }
@@ -242,7 +245,7 @@ Task<> Primary::maintain_compute(std::shared_ptr<Primary> self) {
 }
 
 Status Primary::check_options_applied(const proto::CheckOptionsAppliedRequest& request) const {
-  if (request.checks_settings() && !probe_->is_configuration_in_effect())
+  if (request.checks_settings() && (!probe_->is_configuration_in_effect() || compute_->keeps_logical_wal()))
     return absl::UnavailableError("the primary runs with the previous settings");
   if (provisioner_->get_applied_version() >= request.credentials_version()) return OkStatus();
   const Status& result = provisioner_->get_last_result();

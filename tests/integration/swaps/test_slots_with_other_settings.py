@@ -1,0 +1,61 @@
+"""Only an explicit request for wal_level=replica drops replication slots."""
+
+import re
+
+from support.cluster import BUILD_DIRECTORY
+from support.computes import crash_primary
+from support.holding_relay import HoldingRelay
+from support.pgbench_tables import execute_on
+from support.waiting import wait_until
+
+READ_SLOT = "SELECT data FROM pg_logical_slot_peek_changes('feed', NULL, NULL) WHERE data LIKE 'table%'"
+EXPECTED_CHANGES = [("table public.parcel: INSERT: id[integer]:1",)]
+
+
+def create_slot_with_change(url):
+    execute_on(url, "SELECT pg_create_logical_replication_slot('feed', 'test_decoding')")
+    execute_on(url, "CREATE TABLE parcel AS SELECT 1 AS id")
+
+
+def test_fallback_settings_keep_the_slots(suite_cluster, suite_directory):
+    cluster = suite_cluster
+    suite_directory.chmod(0o755)
+    library = suite_directory / "removable.so"
+    library.symlink_to((BUILD_DIRECTORY / "postgres/lib/auto_explain.so").resolve())
+    cluster.run("tenant", "set", "main", f"shared_preload_libraries={library}", "wal_level=logical")
+    url = cluster.get_url(admin=True)
+    create_slot_with_change(url)
+    library.unlink()
+    crash_primary(cluster)
+
+    assert "it uses the" in cluster.run("tenant", "events", "main").stdout
+    assert execute_on(url, READ_SLOT) == EXPECTED_CHANGES
+
+
+def test_agent_with_an_outdated_catalog_keeps_the_slots_until_etcd_answers(cluster):
+    etcd_address = cluster.get_node("etcd-1")["address"]
+    host, port = etcd_address.rsplit(":", 1)
+    url = cluster.get_url(admin=True)
+    with HoldingRelay(f"host={host} port={port}") as relay:
+        cluster.stop_node("agent-2")
+        path = cluster.directory / "nodes/agent-2.toml"
+        path.write_text(re.sub(f"(?m)^(etcd = .*){etcd_address}", rf"\g<1>{relay.address}", path.read_text()))
+        cluster.start_node("agent-2")
+        for agent_id in ("agent-2", "agent-1"):
+            cluster.run("tenant", "swap", "main", "--agent", agent_id)
+
+        with relay.hold_all_bytes():
+            cluster.run("tenant", "set", "main", "wal_level=logical")
+            create_slot_with_change(url)
+            term = cluster.get_tenant()["term"]
+            cluster.kill_node("agent-1")
+            wait_until(lambda: cluster.query("SELECT baton.get_term()")[0][0] > term, "a primary on agent-2")
+            assert execute_on(url, READ_SLOT) == EXPECTED_CHANGES
+
+        cluster.start_node("agent-1")
+        cluster.run("tenant", "set", "main", "work_mem=5MB")
+        assert execute_on(url, READ_SLOT) == EXPECTED_CHANGES
+        cluster.run("tenant", "set", "main", "wal_level=replica")
+        assert execute_on(url, "SELECT current_setting('wal_level'), count(*) FROM pg_replication_slots") == [
+            ("replica", 0)
+        ]
