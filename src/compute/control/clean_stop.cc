@@ -6,11 +6,13 @@
 
 #include "common/file.h"
 #include "common/ids.h"
+#include "compute/control/control_session.h"
 #include "compute/control/sequence_values.h"
 #include "compute/control/unlogged_pages.h"
 #include "compute/gateway/pooled_backend.h"
 #include "compute/logical/stored_state.h"
 #include "compute/logical/subscriptions.h"
+#include "compute/logical/wal_senders.h"
 #include "compute/shared_memory.h"
 #include "protocol/compute_control.pb.h"
 #include "wal/baton_records.h"
@@ -35,6 +37,9 @@ constexpr const char* kStatementsFile = PGSTAT_STAT_PERMANENT_DIRECTORY "/pg_sta
 /// Page servers keep the record in memory. About 500,000 relations have this much, compressed.
 constexpr size_t kMaxArchiveBytes = 16 * kMiB;
 constexpr size_t kMaxStatisticsFileBytes = 256 * kMiB;
+/// Clients wait during the barrier.
+constexpr Duration kBarrierTimeout = 5s;
+constexpr Duration kTerminationInterval = 50ms;
 
 struct StopState {
   std::atomic<bool> is_stopped;
@@ -55,13 +60,29 @@ void hold_commit(XactEvent event, void* /*argument*/) {
 }
 
 bool absorb_stop_barrier() {
-  if (!can_modify_tenant() || IsInitProcessingMode()) return true;
+  if (!state->is_stopped || !can_modify_tenant() || IsInitProcessingMode()) return true;
   // A drained backend has no session, so its termination is not worth a message.
   if (gateway::is_pooled_backend()) log_min_messages = PANIC;
   // The exit reports the statistics and absorbs the barrier.
   ProcDiePending = InterruptPending = true;
   SetLatch(MyLatch);
   return false;
+}
+
+/// Returns false if a process has not ended within kBarrierTimeout.
+bool terminate_processes() {
+  stop_wal_senders();
+  report_command_progress();
+  const uint64 generation = EmitProcSignalBarrier(PROCSIGNAL_BARRIER_EXTENSION);
+  const TimePoint deadline = Clock::now() + kBarrierTimeout;
+  for (TimePoint termination_time; !IsProcSignalBarrierAbsorbed(generation); sleep_in_worker(1ms)) {
+    if (Clock::now() >= deadline) return false;
+    if (Clock::now() < termination_time) continue;
+    // A process that is blocked in writing to its socket absorbs no barrier.
+    terminate_wal_senders();
+    termination_time = Clock::now() + kTerminationInterval;
+  }
+  return true;
 }
 
 bool is_autovacuum_running() {
@@ -145,7 +166,13 @@ void register_direct_client() {
 
 void stop_cleanly() {
   state->is_stopped = true;
-  WaitForProcSignalBarrier(EmitProcSignalBarrier(PROCSIGNAL_BARRIER_EXTENSION));
+  if (!terminate_processes()) {
+    ereport(LOG,
+            errmsg("abandoning the clean stop, because a process has not ended within " INT64_FORMAT " ms",
+                   to_milliseconds(kBarrierTimeout)));
+    state->is_stopped = false;
+    return;
+  }
   proto::CleanStopState saved;
   StartTransactionCommand();
   log_exact_sequence_values();

@@ -16,7 +16,8 @@ void register_direct_client();
 // These run in a control session, one at a time.
 
 /// Terminates every process that could run a transaction, except the agent's sessions, and commits the
-/// state. The gateway hands its sessions over beforehand.
+/// state. The gateway hands its sessions over beforehand. If a process does not end in time, the compute is
+/// not stopped.
 void stop_cleanly();
 /// Does nothing while a client is connected or an autovacuum worker runs.
 void stop_cleanly_if_idle();
