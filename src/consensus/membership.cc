@@ -22,6 +22,11 @@ LogPosition get_position(const proto::LogState& state) {
   return {Term(state.last_log_term()), Lsn(state.flush_lsn())};
 }
 
+/// flush_lsn also covers committed WAL that the keeper has skipped, of which it is no copy.
+bool has_gap_below(const proto::LogState& state, Lsn lsn) {
+  return state.gap_lsn() != 0 && Lsn(state.gap_lsn()) < lsn;
+}
+
 }  // namespace
 
 bool is_stable(const proto::Configuration& configuration) {
@@ -112,7 +117,8 @@ bool MembershipStep::have_new_members_caught_up() const {
          has_quorum(make_successor(stored_, stored_.new_members()), [&](const std::string& keeper_id) {
            const proto::LogState* state = view_.find_eligible_state(keeper_id);
            return state != nullptr && Term(state->term()) >= sync_point_->term &&
-                  get_position(*state) >= sync_point_->position;
+                  get_position(*state) >= sync_point_->position &&
+                  !has_gap_below(*state, sync_point_->position.flush_lsn);
          });
 }
 

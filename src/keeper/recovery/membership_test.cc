@@ -1,5 +1,7 @@
 // Learners, joint configurations and tombstones.
 
+#include "consensus/membership.h"
+
 #include "keeper/testing/cluster_fixture.h"
 #include "log_client/wal_archive.h"
 
@@ -66,6 +68,42 @@ TEST_F(MembershipTest, LearnerCopiesLogWithoutWriterOrObjectStorage) {
   replace_keeper(0, 3, nullptr);
   EXPECT_EQ(get_state(3).term(), 1);
   EXPECT_TRUE(has_committed_wal(3, writer));
+}
+
+TEST_F(MembershipTest, JointConfigurationWaitsUntilSkippedWalIsCopied) {
+  change_options([](Options& options) {
+    options.max_blocking_lag_bytes = kMiB;
+    options.min_background_rate_bytes = options.max_background_rate_bytes = kMiB;
+  });
+  cluster.object_store->has_outage = true;
+  SimulatedWriter& writer = elect_writer();
+  hosts[2].kill();
+  ASSERT_TRUE(commit_frames(writer, 300, 20000));
+  // The new keeper 3 gets no message, so keepers 1 and 2 have to form the new majority.
+  hosts[3].kill();
+  const proto::Configuration joint = make_configuration(2, {0, 1, 2}, {1, 2, 3});
+  set_configuration(joint, {0, 1});
+  hosts[2].start();
+  const Lsn commit_lsn = writer.get_proposer().get_commit_lsn();
+  const auto has_gap = [&] {
+    return hosts[2].get_keeper().find_log(kTimeline)->index.find_gap({kStartLsn, commit_lsn}).has_value();
+  };
+  ASSERT_TRUE(cluster.run_until([&] {
+    const Log& log = *hosts[2].get_keeper().find_log(kTimeline);
+    return log.is_active() && log.flush_lsn == commit_lsn;
+  }));
+
+  consensus::MembershipStep step(kTimeline, joint, joint.new_members());
+  const auto poll_keepers = [&] {
+    for (const size_t index : {2, 1, 0})
+      step.handle_reply(cluster.call(index, &Keeper::handle_set_configuration, step.make_request()).value());
+  };
+  poll_keepers();
+  ASSERT_TRUE(has_gap());
+  EXPECT_FALSE(step.get_next_configuration());
+  ASSERT_TRUE(cluster.run_until([&] { return !has_gap(); }, 30s));
+  poll_keepers();
+  EXPECT_TRUE(step.get_next_configuration());
 }
 
 TEST_F(MembershipTest, ArchiveHasNoGapAfterAllKeepersAreReplaced) {

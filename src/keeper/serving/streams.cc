@@ -52,6 +52,8 @@ proto::LogState Streams::make_state(TimelineId timeline, bool has_history) const
     for (const proto::TermStart& entry : log->durable_metadata.history()) {
       if (entry.start_lsn() <= log->flush_lsn.value) *state.add_history() = entry;
     }
+    if (const auto gap = log->index.find_gap({log->uploaded_lsn, log->flush_lsn}))
+      state.set_gap_lsn(gap->start_lsn.value);
   }
   state.set_last_log_term(log->get_position().last_log_term.value);
   // WAL after an uncommitted gap may yet be discarded, and a reported position must not decrease in a term.
