@@ -129,6 +129,34 @@ TEST(DamageSweepTest, LossOfAnyBlocksAroundTruncationServesNoDivergentWal) {
   }
 }
 
+TEST_F(RecoveryTest, DamagedWalAfterRelocationMakesNoLogStale) {
+  constexpr TimelineId kIdleTimeline{77};
+  cluster.object_store->has_outage = true;
+  create_log(kIdleTimeline);
+  SimulatedWriter& idle_writer = elect_writer(kIdleTimeline);
+  ASSERT_TRUE(commit_frames(idle_writer, 4, 20000));
+  // Small frames leave most of each block empty, so the first segment is compacted once it is 10 s old.
+  ASSERT_TRUE(commit_frames(writer, 600, 100));
+  cluster.run_for(8s);
+  // The idle log's checkpoint and its end are then in a later segment, which stays.
+  idle_writer.stop();
+  ASSERT_TRUE(commit_frames(elect_writer(kIdleTimeline), 8, 20000));
+  ASSERT_EQ(hosts[0].storage.segments.begin()->first, 1);
+  ASSERT_TRUE(cluster.run_until([&] { return hosts[0].storage.segments.begin()->first > 1; }));
+
+  ASSERT_TRUE(commit_frames(writer, 1, 30000));
+  const Lsn lsn = writer.get_proposer().get_commit_lsn();
+  ASSERT_TRUE(commit_frames(writer, 3));
+  cluster.run_for(5ms);
+  hosts[0].cut_power();
+  ASSERT_EQ(hosts[0].storage.corrupt(make_wal(Term(1), {lsn + 500, lsn + 532})), 1);
+  hosts[0].start();
+  for (const TimelineId timeline : {kTimeline, kIdleTimeline})
+    EXPECT_FALSE(hosts[0].get_keeper().find_log(timeline)->acceptor.get_metadata().is_stale());
+  EXPECT_TRUE(cluster.run_until([&] { return !hosts[0].get_keeper().is_recovering(); }));
+  EXPECT_TRUE(has_committed_wal(0, writer));
+}
+
 TEST_F(RecoveryTest, DamagedVoteIsNotGrantedAgain) {
   writer.stop();
   constexpr uint64_t kNonce = 0x1122334455667788;

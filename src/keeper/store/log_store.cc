@@ -344,7 +344,7 @@ void LogStore::append_wal_records(RecordType type, const Log& log, Lsn start_lsn
     const uint64_t size_bytes = wal.size() <= max_record_bytes
                                     ? wal.size()
                                     : max_record_bytes - (start_lsn.value + max_record_bytes) % kWalPageBytes;
-    digest_.set_end_lsn(log.timeline, start_lsn + size_bytes);
+    if (type == RecordType::kWal) digest_.set_end_lsn(log.timeline, start_lsn + size_bytes);
     append_record({type, log.timeline, start_lsn, wal.substr(0, size_bytes)});
     start_lsn = start_lsn + size_bytes;
     wal.remove_prefix(size_bytes);
