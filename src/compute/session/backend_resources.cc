@@ -1,5 +1,8 @@
 #include "compute/session/backend_resources.h"
 
+#include "compute/storage/remote_calls.h"
+
+// This includes PostgreSQL's headers.
 #include "compute/session/stored_session.h"
 
 extern "C" {
@@ -15,6 +18,8 @@ extern "C" {
 
 namespace baton::compute::session {
 namespace {
+
+constexpr Duration kSchemaCheckTimeout = 200ms;
 
 bool has_temporary_schema = false;
 /// Only a transaction with an id can have dropped a temporary object.
@@ -38,6 +43,33 @@ bool is_schema_empty(Oid schema) {
   systable_endscan(scan);
   table_close(dependencies, AccessShareLock);
   return is_empty;
+}
+
+/// Returns false after an error, which must not reach the client: its transaction has committed.
+bool try_check_schema_empty(Oid schema, bool* is_empty) {
+  const MemoryContext caller_context = CurrentMemoryContext;
+  const uint32 holdoff_count = InterruptHoldoffCount;
+  volatile bool has_failed = false;
+  set_optional_read_timeout(kSchemaCheckTimeout);
+  PG_TRY();
+  {
+    HOLD_INTERRUPTS();
+    run_in_transaction([&] { *is_empty = is_schema_empty(schema); });
+  }
+  PG_CATCH();
+  {
+    // The error has reset InterruptHoldoffCount.
+    HOLD_INTERRUPTS();
+    MemoryContextSwitchTo(caller_context);
+    FlushErrorState();
+    AbortCurrentTransaction();
+    MemoryContextSwitchTo(caller_context);
+    has_failed = true;
+  }
+  PG_END_TRY();
+  set_optional_read_timeout(std::nullopt);
+  InterruptHoldoffCount = holdoff_count;
+  return !has_failed;
 }
 
 bool check_advisory_locks() {
@@ -64,7 +96,8 @@ void install_resource_hooks() { RegisterXactCallback(handle_transaction_event, n
 void release_empty_temporary_schema() {
   if (std::exchange(may_temporary_schema_be_empty, false)) {
     bool is_empty = false;
-    run_atomically([&] { run_in_transaction([&] { is_empty = is_schema_empty(MyProc->tempNamespaceId); }); });
+    // After a failure the session stays pinned, and its next request repeats the check.
+    may_temporary_schema_be_empty = !try_check_schema_empty(MyProc->tempNamespaceId, &is_empty);
     if (is_empty) ForgetTempNamespace();
     has_temporary_schema = !is_empty;
     SessionHadTempNamespace = attached_session->had_temporary_schema = true;

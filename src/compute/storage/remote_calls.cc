@@ -11,6 +11,7 @@
 // clang-format on
 
 extern "C" {
+#include "access/xact.h"
 #include "access/xlogrecovery.h"
 #include "storage/pmsignal.h"
 }
@@ -32,6 +33,7 @@ CallId single_call_id = 0;
 /// The same for the consecutive calls of the latest fetch_fork_sizes: [first, end).
 CallId first_size_call_id = 0;
 CallId end_size_call_id = 0;
+std::optional<Duration> optional_read_timeout;
 
 const char* describe_fork(const ForkId& fork) {
   if (fork.relation != 0) return get_fork_path(fork);
@@ -39,20 +41,34 @@ const char* describe_fork(const ForkId& fork) {
   return fork.get_page_key(0).kind == KeyKind::kCommitLog ? "pg_xact" : "pg_multixact";
 }
 
+/// Returns whether an error now would leave effects of the transaction. PostgreSQL holds interrupts while it
+/// commits or aborts, and once for each lightweight lock.
+bool is_rollback_impossible() {
+  if (optional_read_timeout || proc_exit_inprogress) return false;
+  if (IsTransactionState() && (MyXactFlags & XACT_FLAGS_IRREVERSIBLE) != 0) return true;
+  uint32 lock_count = 0;
+  ForEachLWLockHeldByMe([](LWLock*, LWLockMode, void* count) { ++*static_cast<uint32*>(count); },
+                        &lock_count);
+  // A backend sets ExitOnAnyError while it attaches a session, whose request has not begun.
+  return InterruptHoldoffCount > lock_count && !ExitOnAnyError;
+}
+
 [[noreturn]] void raise_call_error(CallId id, const ForkId& fork, const char* cause) {
   std::array<char, 1024> attempts = {};
   get_pageserver_client().describe_attempts(id).copy(attempts.data(), attempts.size() - 1);
   get_pageserver_client().erase_call(id);
-  ereport(ERROR, errcode(ERRCODE_IO_ERROR), errmsg("cannot read %s: %s", describe_fork(fork), cause),
-          errdetail_internal("%s", attempts.data()));
+  ereport(
+      ERROR, errcode(is_rollback_impossible() ? ERRCODE_TRANSACTION_RESOLUTION_UNKNOWN : ERRCODE_IO_ERROR),
+      errmsg("cannot read %s: %s", describe_fork(fork), cause), errdetail_internal("%s", attempts.data()));
   pg_unreachable();
 }
 
 bool has_timed_out(Clock::duration elapsed) {
   // An error would terminate the server in these cases.
   if (AmStartupProcess() || CritSectionCount > 0) return false;
-  const auto timeout = std::chrono::milliseconds(storage_settings.pageserver_timeout_ms);
-  return timeout.count() > 0 && elapsed >= timeout;
+  const Duration timeout =
+      optional_read_timeout.value_or(std::chrono::milliseconds(storage_settings.pageserver_timeout_ms));
+  return timeout.count() > 0 && elapsed >= timeout && !is_rollback_impossible();
 }
 
 /// Returns the reply, which is valid until the next call. `start` returns the id of a new call.
@@ -161,6 +177,8 @@ bool await_call(CallId id, const ForkId& fork) {
     }
   }
 }
+
+void set_optional_read_timeout(std::optional<Duration> timeout) { optional_read_timeout = timeout; }
 
 void fetch_fork_sizes(std::span<SizeCall> calls) {
   if (calls.empty()) return;

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "common/ids.h"
+#include "common/units.h"
 #include "compute/storage/fork_id.h"
 #include "compute/storage/pageserver_client.h"
 #include "compute/storage/readahead.h"
@@ -33,8 +35,13 @@ void fill_position(proto::ReadPosition& message, ReadPosition position);
 
 /// Waits for the reply to call `id`, and handles interrupts such as a cancellation meanwhile. Returns false
 /// if the call was erased, as by a route change; the caller then starts another one. Raises an error that
-/// names `fork` if every server refuses the call or none answers within baton.pageserver_timeout.
+/// names `fork` if every server refuses the call or none answers within baton.pageserver_timeout. The
+/// timeout does not apply where the transaction can no longer be rolled back.
 bool await_call(PageServerClient::CallId id, const ForkId& fork);
+
+/// While set, `timeout` limits every wait, because the caller catches the error and continues without the
+/// page.
+void set_optional_read_timeout(std::optional<Duration> timeout);
 
 struct SizeCall {
   ForkId fork;

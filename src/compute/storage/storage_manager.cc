@@ -153,7 +153,7 @@ void create_fork(SMgrRelation relation, ForkNumber fork_number, bool is_redo) {
 }
 
 bool has_fork(SMgrRelation relation, ForkNumber fork) {
-  // A drop asks this after its commit, when creating files could not be allowed to fail.
+  // The answer needs no download.
   if (needs_materialization(relation)) return fork == MAIN_FORKNUM || fork == INIT_FORKNUM;
   return is_local(relation) ? mdexists(relation, fork) : get_fork_size(make_fork_id(relation, fork)).exists;
 }
