@@ -173,6 +173,7 @@ void update_backpressure(Lsn commit_lsn, const proto::LogPressure& pressure, Tim
 
 void check_log_quota() {
   if (!state->is_quota_exhausted.load(std::memory_order_relaxed)) return;
+  if ((MyXactFlags & XACT_FLAGS_IRREVERSIBLE) != 0) return;
   // The agent provisions roles during a swap, which must succeed so that reads continue.
   if (MyProcPort != nullptr && MyProcPort->user_name == kAgentRole && !is_vacuuming()) return;
   ereport(ERROR, errcode(ERRCODE_DISK_FULL), errmsg("cannot write: the tenant's log quota is exhausted"),

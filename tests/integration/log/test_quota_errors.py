@@ -1,0 +1,61 @@
+"""A statement that fails at an exhausted log quota has no effect."""
+
+import contextlib
+
+import pytest
+from psycopg import errors
+
+from support.storage import get_value
+from support.waiting import wait_until
+
+
+def try_insert(connection, size_bytes=1):
+    try:
+        connection.execute("INSERT INTO filler VALUES (repeat('x', %s))", [size_bytes])
+        return True
+    except errors.DiskFull:
+        return False
+
+
+@contextlib.contextmanager
+def exhaust_quota(cluster, connection):
+    cluster.run("blob", "fault", "--outage")
+    wait_until(lambda: not try_insert(connection, 500_000) and not try_insert(connection), "an exhausted quota")
+    yield
+    cluster.run("blob", "fault", "--clear")
+    wait_until(lambda: try_insert(connection), "an accepted write")
+
+
+@pytest.fixture
+def connection(cluster):
+    cluster.create_tenant("limited", "--log-quota=16MB")
+    with cluster.connect("limited", admin=True) as connection:
+        connection.execute("CREATE TABLE filler (payload text STORAGE EXTERNAL)")
+        yield connection
+
+
+def test_rejected_sequence_calls_leave_no_value_in_the_session(cluster, connection):
+    connection.execute("CREATE SEQUENCE item_id CACHE 20; CREATE SEQUENCE order_id; SELECT nextval('order_id')")
+    with exhaust_quota(cluster, connection):
+        for call in ("nextval('item_id')", "setval('order_id', 500)"):
+            with pytest.raises(errors.DiskFull):
+                connection.execute(f"SELECT {call}")
+        with pytest.raises(errors.ObjectNotInPrerequisiteState):
+            connection.execute("SELECT currval('item_id')")
+        assert connection.execute("SELECT currval('order_id'), lastval()").fetchone() == (1, 1)
+
+    query = "SELECT nextval('item_id') FROM generate_series(1, 5)"
+    assert len(set(connection.execute(query).fetchall() + cluster.query(query, name="limited", admin=True))) == 10
+
+
+def test_rejected_drop_database_keeps_the_database_and_its_sessions(cluster, connection):
+    connection.execute("CREATE DATABASE report")
+    connection.execute("CREATE DATABASE archive")
+    with cluster.connect("limited", admin=True, dbname="report", options="-c baton.tenant=limited") as session:
+        with exhaust_quota(cluster, connection):
+            for statement in ("DROP DATABASE archive", "DROP DATABASE report WITH (FORCE)"):
+                with pytest.raises(errors.DiskFull):
+                    connection.execute(statement)
+
+        assert get_value(connection, "SELECT count(*) FROM pg_database WHERE datconnlimit = -2") == 0
+        assert get_value(session, "SELECT current_database()") == "report"
