@@ -61,16 +61,21 @@ void init_omitted_files() {
 
 const proto::OmittedFiles& get_omitted_files() { return *omitted_files; }
 
-void download_file(const ForkId& fork, BlockRange blocks, const char* path, off_t offset_bytes) {
+void download_file(const ForkId& fork, BlockRange blocks, const char* path, off_t offset_bytes,
+                   void (*adjust_page)(char* page)) {
   std::array<char, MAXPGPATH> temporary_path;
   snprintf(temporary_path.data(), temporary_path.size(), "%s.download%d", path, MyProcPid);
   unlink(temporary_path.data());
   if (blocks.count == 0) write_bytes(temporary_path.data(), "", 0);
+  auto* pages = static_cast<char*>(palloc(size_t{std::min(blocks.count, kBlocksPerRequest)} * BLCKSZ));
   for (uint32_t offset = 0; offset < blocks.count; offset += kBlocksPerRequest) {
     const BlockRange batch = {blocks.first + offset, std::min(blocks.count - offset, kBlocksPerRequest)};
-    write_bytes(temporary_path.data(), fetch_unmodified_pages(fork, batch),
-                offset_bytes + off_t{offset} * BLCKSZ);
+    const size_t size_bytes = fetch_unmodified_pages(fork, batch).copy(pages, size_t{batch.count} * BLCKSZ);
+    for (size_t start = 0; adjust_page != nullptr && start < size_bytes; start += BLCKSZ)
+      adjust_page(pages + start);
+    write_bytes(temporary_path.data(), {pages, size_bytes}, offset_bytes + off_t{offset} * BLCKSZ);
   }
+  pfree(pages);
   const int error_number = link(temporary_path.data(), path) == 0 ? 0 : errno;
   unlink(temporary_path.data());
   errno = error_number;

@@ -16,6 +16,8 @@ const proto::OmittedFiles& get_omitted_files();
 
 /// Creates the file `path` atomically, with `blocks` of `fork` from `offset_bytes` on, unless another process
 /// creates it first. The blocks have not changed since the compute's start. May raise an error.
-void download_file(const ForkId& fork, BlockRange blocks, const char* path, off_t offset_bytes);
+/// `adjust_page`, if set, changes each page before it is written.
+void download_file(const ForkId& fork, BlockRange blocks, const char* path, off_t offset_bytes,
+                   void (*adjust_page)(char* page) = nullptr);
 
 }  // namespace baton::compute

@@ -10,6 +10,7 @@
 // clang-format on
 
 extern "C" {
+#include "access/gist.h"
 #include "storage/lock.h"
 }
 
@@ -18,6 +19,15 @@ namespace {
 
 ForkId get_init_fork(const ForkId& fork) { return make_fork_id(get_locator(fork), INIT_FORKNUM); }
 
+/// GiST takes a page whose split sequence number (NSN) exceeds its parent's LSN for a concurrent split.
+/// Saving has replaced the fake LSNs of unlogged pages by real ones, and no split was in progress then.
+void reset_split_sequence_number(char* page) {
+  if (!PageIsNew(page) && PageGetSpecialSize(page) == sizeof(GISTPageOpaqueData) &&
+      GistPageGetOpaque(page)->gist_page_id == GIST_PAGE_ID) {
+    GistPageGetOpaque(page)->nsn = {};
+  }
+}
+
 /// The first segment file comes last, so its existence shows that the fork is complete.
 void download_fork(const ForkId& source, uint32_t block_count, const ForkId& target) {
   char* path = get_fork_path(target);
@@ -25,7 +35,7 @@ void download_fork(const ForkId& source, uint32_t block_count, const ForkId& tar
     for (uint32_t segment = block_count / RELSEG_SIZE + 1; segment-- > 0;) {
       const uint32_t first_block = segment * RELSEG_SIZE;
       download_file(source, {first_block, std::min<uint32_t>(block_count - first_block, RELSEG_SIZE)},
-                    segment == 0 ? path : psprintf("%s.%u", path, segment), 0);
+                    segment == 0 ? path : psprintf("%s.%u", path, segment), 0, reset_split_sequence_number);
     }
   }
   pfree(path);
