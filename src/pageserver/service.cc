@@ -1,6 +1,7 @@
 #include "pageserver/service.h"
 
 #include "pageserver/read_handlers.h"
+#include "pageserver/remote/condition_checking_store.h"
 #include "pageserver/store/postgres_redo.h"
 #include "pageserver/timeline_handlers.h"
 
@@ -18,7 +19,8 @@ class PageServer final : public node::Service {
       return make_error(StatusCode::kInvalidArgument, "a page server needs object storage");
     ASSIGN_OR_RETURN(const PostgresRuntime runtime, PostgresRuntime::open(options_.postgres_user));
     context_ = std::make_unique<Context>(
-        options_, node.data_directory, node.object_store,
+        options_, node.data_directory,
+        make_condition_checking_store(node.object_store, get_condition_check_key()),
         std::make_unique<PostgresRedo>(runtime, std::max<Duration>(options_.idle_timeout, 1s)));
     context_->node_id = node.get_id();
     context_->zone = node.record.node().zone();

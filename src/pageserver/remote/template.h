@@ -10,6 +10,9 @@
 
 namespace baton::pageserver {
 
+/// Returns the object on which page servers call check_condition.
+std::string get_condition_check_key();
+
 /// The base run from which every new tenant starts: one per bucket and PostgreSQL catalog version.
 /// Methods block and are thread-safe.
 class TenantTemplate {
