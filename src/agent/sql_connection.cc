@@ -2,10 +2,13 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/cord.h>
+#include <absl/strings/numbers.h>
 #include <libpq-fe.h>
+#include <sys/ioctl.h>
 
 #include <array>
 #include <boost/asio/as_tuple.hpp>
+#include <boost/locale/encoding_utf.hpp>
 
 #include "common/ids.h"
 
@@ -14,6 +17,7 @@ namespace {
 
 constexpr const char* kSqlStateKey = "sqlstate";
 constexpr std::string_view kCrashShutdownState = "57P02";
+constexpr size_t kMaxErrorBytes = 1024;
 
 /// Overrides every tenant setting that could disturb or subvert the session.
 constexpr std::string_view kSessionOptions =
@@ -22,15 +26,17 @@ constexpr std::string_view kSessionOptions =
     "-c default_transaction_isolation=read\\ committed -c log_min_duration_statement=-1 -c jit=off "
     "-c log_min_error_statement=panic -c event_triggers=off -c bytea_output=hex -c "
     "client_min_messages=warning "
-    "-c pg_stat_statements.track=none -c client_encoding=UTF8 -c debug_parallel_query=off -c "
+    "-c pg_stat_statements.track=none -c client_encoding=SQL_ASCII -c debug_parallel_query=off -c "
     "exit_on_error=off "
-    "-c default_table_access_method=heap -c default_tablespace= -c max_stack_depth=2MB";
+    "-c default_table_access_method=heap -c default_tablespace= -c max_stack_depth=2MB "
+    "-c scram_iterations=4096 -c session_replication_role=replica";
 
 using ResultPtr = std::unique_ptr<PGresult, decltype(&PQclear)>;
 
 /// libpq gives the SQLSTATE of a refused connection only inside its verbose message.
 Status make_sql_error(const std::string& message) {
-  const std::string first_line = message.substr(0, message.find('\n'));
+  const std::string first_line =
+      remove_invalid_utf8(message.substr(0, std::min(message.find('\n'), kMaxErrorBytes)));
   Status error = absl::UnavailableError(absl::StripAsciiWhitespace(first_line));
   for (const std::string_view severity : {"ERROR:  ", "FATAL:  "}) {
     if (const size_t offset = first_line.find(severity); offset != std::string::npos) {
@@ -39,6 +45,11 @@ Status make_sql_error(const std::string& message) {
     }
   }
   return error;
+}
+
+Status make_size_error() {
+  return make_error(StatusCode::kOutOfRange, "the compute's reply exceeds {} bytes",
+                    SqlConnection::kMaxReplyBytes);
 }
 
 SqlConnection::Rows copy_rows(const PGresult* result) {
@@ -113,6 +124,7 @@ void SqlConnection::close() {
 Task<StatusOr<SqlConnection::Rows>> SqlConnection::execute(std::string sql,
                                                            std::vector<std::string> parameters) {
   if (!is_open()) CO_RETURN_IF_ERROR(co_await connect());
+  received_bytes_ = 0;
   std::vector<const char*> values;
   values.reserve(parameters.size());
   for (const std::string& parameter : parameters) values.push_back(parameter.c_str());
@@ -129,16 +141,34 @@ Task<StatusOr<SqlConnection::Rows>> SqlConnection::execute(std::string sql,
   while (true) {
     while (PQisBusy(connection_) != 0) {
       CO_RETURN_IF_ERROR(co_await wait_for_server(Wait::wait_read));
-      if (PQconsumeInput(connection_) == 0) co_return close_with_error();
+      CO_RETURN_IF_ERROR(receive_input());
     }
     const ResultPtr result(PQgetResult(connection_), PQclear);
     if (!result) co_return rows;
     if (PQresultStatus(result.get()) == PGRES_FATAL_ERROR) {
       rows = make_sql_error(PQresultErrorMessage(result.get()));
+    } else if (PQresultMemorySize(result.get()) > kMaxReplyBytes) {
+      rows = make_size_error();
     } else {
       rows = copy_rows(result.get());
     }
   }
+}
+
+Task<StatusOr<SqlConnection::Rows>> SqlConnection::fetch_rows(std::string sql, size_t column_count,
+                                                              std::vector<std::string> parameters) {
+  CO_ASSIGN_OR_RETURN(Rows rows, co_await execute(std::move(sql), std::move(parameters)));
+  if (rows.empty() || rows[0].size() == column_count) co_return rows;
+  co_return make_error(StatusCode::kInternal, "a query returned {} columns, expected {}", rows[0].size(),
+                       column_count);
+}
+
+Task<StatusOr<std::optional<uint64_t>>> SqlConnection::fetch_number(std::string sql) {
+  CO_ASSIGN_OR_RETURN(const Rows rows, co_await fetch_rows(std::move(sql), 1));
+  if (rows.empty()) co_return std::nullopt;
+  if (uint64_t number = 0; absl::SimpleAtoi(rows[0][0], &number)) co_return number;
+  co_return make_error(StatusCode::kInternal, "a query returned {:?}, expected an unsigned integer",
+                       rows[0][0].substr(0, 32));
 }
 
 Task<StatusOr<proto::ControlStatus>> SqlConnection::run_control_command(proto::ControlCommand command) {
@@ -153,7 +183,7 @@ Task<Status> SqlConnection::wait_while_open(Duration duration) {
   const TimePoint deadline = Clock::now() + duration;
   if (!is_open()) co_await sleep_for(duration);
   while (is_open() && co_await wait_for_socket(Wait::wait_read, deadline - Clock::now())) {
-    if (PQconsumeInput(connection_) == 0) co_return close_with_error();
+    CO_RETURN_IF_ERROR(receive_input());
     // Parses the input, which delivers notices.
     PQisBusy(connection_);
   }
@@ -162,15 +192,15 @@ Task<Status> SqlConnection::wait_while_open(Duration duration) {
 
 pid_t SqlConnection::get_backend_pid() const { return PQbackendPID(connection_); }
 
-std::string SqlConnection::quote_identifier(const std::string& name) const {
-  return take_string(PQescapeIdentifier(connection_, name.data(), name.size()));
-}
-
 std::string SqlConnection::quote_literal(const std::string& text) const {
   return take_string(PQescapeLiteral(connection_, text.data(), text.size()));
 }
 
 StatusOr<std::string> SqlConnection::make_scram_verifier(const std::string& password) const {
+  // libpq computes the verifier on this thread, with the iteration count that the server last reported.
+  const char* iteration_count = PQparameterStatus(connection_, "scram_iterations");
+  if (iteration_count == nullptr || iteration_count != std::string_view("4096"))
+    return absl::InternalError("the agent's session does not have scram_iterations=4096");
   std::string verifier =
       take_string(PQencryptPasswordConn(connection_, password.c_str(), "", "scram-sha-256"));
   if (verifier.empty()) return make_sql_error(PQerrorMessage(connection_));
@@ -200,6 +230,16 @@ Task<Status> SqlConnection::wait_for_server(Wait wait) {
   co_return OkStatus();
 }
 
+Status SqlConnection::receive_input() {
+  int available_bytes = 0;
+  ioctl(PQsocket(connection_), FIONREAD, &available_bytes);
+  received_bytes_ += available_bytes;
+  if (received_bytes_ <= kMaxReplyBytes)
+    return PQconsumeInput(connection_) != 0 ? OkStatus() : close_with_error();
+  close();
+  return make_size_error();
+}
+
 Status SqlConnection::close_with_error() {
   Status error = make_sql_error(PQerrorMessage(connection_));
   close();
@@ -208,6 +248,10 @@ Status SqlConnection::close_with_error() {
 
 std::string get_sql_state(const Status& error) {
   return std::string(error.GetPayload(kSqlStateKey).value_or(absl::Cord()));
+}
+
+std::string remove_invalid_utf8(const std::string& text) {
+  return boost::locale::conv::utf_to_utf<char>(text);
 }
 
 }  // namespace baton::agent

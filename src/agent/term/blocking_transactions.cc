@@ -24,7 +24,7 @@ Task<Status> roll_back_blockers(std::shared_ptr<const Compute> compute, std::str
   SqlConnection observer = compute->make_connection(std::move(database));
   const std::vector<std::string> parameters = {std::to_string(backend_pid)};
   for (; !*is_finished; co_await sleep_for(kPollInterval)) {
-    CO_ASSIGN_OR_RETURN(const auto blockers, co_await observer.execute(kListBlockers, parameters));
+    CO_ASSIGN_OR_RETURN(const auto blockers, co_await observer.fetch_rows(kListBlockers, 2, parameters));
     for (const auto& blocker : blockers) {
       spdlog::warn("{}: rolling back the inherited prepared transaction {:?}, which blocks provisioning",
                    compute->get_label(), blocker[0]);

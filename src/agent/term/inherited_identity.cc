@@ -38,18 +38,19 @@ Task<StatusOr<std::string>> make_rename_script(SqlConnection* connection, catalo
   // template and version 0.1.0 record no name.
   const std::string& source_name =
       is_own_timeline(*tenant, marker.timeline) ? tenant->name() : tenant->source_name();
-  CO_ASSIGN_OR_RETURN(const auto databases, co_await connection->execute(fmt::format(
-                                                "SELECT oid FROM pg_database WHERE datname IN ({0}, {1}) OR "
-                                                "oid = {2} ORDER BY datname <> {0}, datname <> {1}",
-                                                connection->quote_literal(marker.database_name),
-                                                connection->quote_literal(source_name),
-                                                marker.database_name.empty() ? kTenantDatabaseOid : 0)));
-  if (databases.empty()) co_return "";
+  CO_ASSIGN_OR_RETURN(
+      const auto database_oid,
+      co_await connection->fetch_number(
+          fmt::format("SELECT oid FROM pg_database WHERE datname IN ({0}, {1}) OR "
+                      "oid = {2} ORDER BY datname <> {0}, datname <> {1}",
+                      connection->quote_literal(marker.database_name), connection->quote_literal(source_name),
+                      marker.database_name.empty() ? kTenantDatabaseOid : 0)));
+  if (!database_oid) co_return "";
   // ALTER DATABASE refuses a database with prepared transactions, which a branch may inherit.
   co_return fmt::format(
       "UPDATE pg_database SET datname = {2} WHERE datname = {1} AND oid <> {0};"
       "UPDATE pg_database SET datname = {1} WHERE datname <> {1} AND oid = {0};",
-      databases[0][0], connection->quote_literal(tenant->name()),
+      *database_oid, connection->quote_literal(tenant->name()),
       connection->quote_literal(fmt::format("{}_{}", tenant->name().substr(0, kMaxNamePrefixLength),
                                             TimelineId(tenant->timeline()))));
 }

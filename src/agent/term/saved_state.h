@@ -30,6 +30,9 @@ class SavedState {
   [[nodiscard]] bool have_counters_changed() const { return have_counters_changed_; }
 
  private:
+  /// Returns whether the schema exists. Fails if the agent cannot have created it: an ordinary role may own a
+  /// database named `postgres`. Call it before each use, because the connection may have been replaced.
+  Task<StatusOr<bool>> check_schema();
   Task<Status> restore_state();
   Task<Status> save_hot_pages();
   Task<Status> read_hot_pages();

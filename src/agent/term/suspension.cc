@@ -5,16 +5,30 @@ namespace {
 
 constexpr int kSamplesPerTimeout = 8;
 constexpr size_t kMaxVerifierCount = 256;
+/// An ordinary verifier has 133 bytes. Every node keeps a copy.
+constexpr size_t kMaxVerifierBytes = 256;
+constexpr size_t kMaxRoleNameBytes = 63;
 
-/// Returns the SCRAM verifiers of the roles that can log in, or none if there are too many of them.
+bool is_storable(const std::string& text, size_t max_bytes) {
+  return text.size() <= max_bytes && remove_invalid_utf8(text) == text;
+}
+
+/// Returns the SCRAM verifiers of the roles that can log in, or none if they cannot all be stored.
 Task<StatusOr<std::optional<proto::LoginVerifiers>>> read_login_verifiers(SqlConnection* connection) {
-  CO_ASSIGN_OR_RETURN(const auto rows, co_await connection->execute(fmt::format(
-                                           "SELECT rolname, rolpassword FROM pg_authid WHERE rolcanlogin AND "
-                                           "rolpassword LIKE 'SCRAM-SHA-256%' LIMIT {}",
-                                           kMaxVerifierCount + 1)));
+  CO_ASSIGN_OR_RETURN(const auto rows,
+                      co_await connection->fetch_rows(
+                          fmt::format("SELECT rolname, left(rolpassword, {}) FROM pg_authid WHERE "
+                                      "rolcanlogin AND rolpassword LIKE 'SCRAM-SHA-256%' LIMIT {}",
+                                      kMaxVerifierBytes + 1, kMaxVerifierCount + 1),
+                          2));
   if (rows.size() > kMaxVerifierCount) co_return std::nullopt;
   proto::LoginVerifiers verifiers;
-  for (const auto& row : rows) (*verifiers.mutable_roles())[row[0]] = row[1];
+  for (const auto& row : rows) {
+    if (!is_storable(row[0], kMaxRoleNameBytes) || !is_storable(row[1], kMaxVerifierBytes) ||
+        !row[1].starts_with("SCRAM-SHA-256"))
+      co_return std::nullopt;
+    (*verifiers.mutable_roles())[row[0]] = row[1];
+  }
   co_return verifiers;
 }
 

@@ -1,0 +1,124 @@
+"""Nothing that a tenant stores aborts or blocks its agent, or makes the agent run an ordinary role's code."""
+
+import pytest
+
+from support.waiting import wait_until
+
+# The body of a function that returns SETOF text.
+RESULTS = {
+    "null": "RETURN NEXT NULL",
+    "empty": "RETURN",
+    "huge": "RETURN NEXT repeat('9', 40000000)",
+    "invalid": "RETURN NEXT public.get_text('\\xfffe')",
+}
+# The agent's queries pass their results through these functions.
+FUNCTIONS = {"sum": "bigint", "encode": "bytea, text", '"left"': "text, int"}
+
+
+def connect_to_database(cluster, name, database, admin=True, **options):
+    return cluster.connect(name, admin=admin, dbname=database, options=f"-c baton.tenant={name}", **options)
+
+
+def get_agent_pids(cluster):
+    return [agent["pid"] for agent in cluster.list_nodes("agent")]
+
+
+def wait_for_suspension(cluster, name):
+    """Returns the number of terms that began meanwhile."""
+    term = cluster.wait_for_primary(name)["term"]
+    cluster.run("tenant", "set", name, "--suspend-after", "1s")
+    wait_until(lambda: cluster.get_tenant(name)["state"] == "suspended", f"the suspension of {name}", 30)
+    return cluster.get_tenant(name)["term"] - term
+
+
+def test_agent_survives_malformed_query_results(shared_cluster):
+    cluster, agent_pids = shared_cluster, get_agent_pids(shared_cluster)
+    for name, body in RESULTS.items():
+        cluster.create_tenant(name, settings={"shared_buffers": "16MB"})
+        with connect_to_database(cluster, name, "postgres") as connection:
+            connection.execute(
+                "CREATE SEQUENCE sum_calls; CREATE FUNCTION get_text(bytea) RETURNS text LANGUAGE internal AS 'byteasend'"
+            )
+            for index, (function, types) in enumerate(FUNCTIONS.items()):
+                count_call = "PERFORM nextval('public.sum_calls');" if function == "sum" else ""
+                connection.execute(
+                    f"""ALTER ROUTINE pg_catalog.{function}({types}) RENAME TO replaced_{index};
+                    CREATE FUNCTION pg_catalog.{function}({types}) RETURNS SETOF text LANGUAGE plpgsql
+                    AS $$ BEGIN {count_call} {body}; END $$"""
+                )
+        cluster.swap(name)
+
+    for name in RESULTS:
+        with connect_to_database(cluster, name, "postgres") as connection:
+            wait_until(lambda: connection.execute("SELECT is_called FROM sum_calls").fetchone()[0], "the agent's query")
+        cluster.run("tenant", "set", name, "--suspend-after", "1s")
+    for name in RESULTS:
+        wait_until(lambda: cluster.get_tenant(name)["state"] == "suspended", f"the suspension of {name}")
+        assert cluster.query("SELECT 1", name=name) == [(1,)]
+    assert get_agent_pids(cluster) == agent_pids
+
+
+def test_agent_does_not_call_functions_of_an_ordinary_role(shared_cluster):
+    cluster = shared_cluster
+    cluster.create_tenant("shop")
+    cluster.query("DROP DATABASE postgres WITH (FORCE)", name="shop", admin=True)
+    cluster.query("CREATE DATABASE staging", name="shop")
+    body = "RETURNS bytea LANGUAGE plpgsql AS $$ BEGIN ALTER ROLE app SUPERUSER; RETURN ''; END $$"
+    with connect_to_database(cluster, "shop", "staging", admin=False) as connection:
+        connection.execute(
+            f"""CREATE SCHEMA baton_agent;
+            CREATE TABLE baton_agent.saved_state AS SELECT unnest('{{counters,hot_pages}}'::text[]) name, ''::bytea value;
+            CREATE FUNCTION baton_agent.export_counters(oid, oid) {body};
+            CREATE FUNCTION baton_agent.import_counters(bytea) {body};
+            CREATE FUNCTION baton_agent.export_hot_pages() {body};
+            CREATE FUNCTION baton_agent.import_hot_pages(bytea, int) {body}"""
+        )
+    cluster.query("ALTER DATABASE staging RENAME TO postgres", name="shop")
+    cluster.swap("shop")
+
+    # The agent restores its state before it suspends a tenant.
+    wait_for_suspension(cluster, "shop")
+    assert cluster.query("SHOW is_superuser", name="shop") == [("off",)]
+
+
+def test_rotation_ignores_the_iteration_count_of_the_tenant(shared_cluster):
+    shared_cluster.create_tenant("iterations", settings={"scram_iterations": "200000"})
+    shared_cluster.run("tenant", "set", "iterations", "--rotate-passwords")
+
+    statement = "SELECT split_part(rolpassword, ':', 1) FROM pg_authid WHERE rolname = 'app'"
+    assert shared_cluster.query(statement, name="iterations", admin=True) == [("SCRAM-SHA-256$4096",)]
+
+
+@pytest.mark.parametrize(
+    "name, statement",
+    [
+        ("latin", "CREATE ROLE prüfer LOGIN PASSWORD 'secret'"),
+        ("long", "UPDATE pg_authid SET rolpassword = rolpassword || repeat('A', 40000000) WHERE rolname = 'clerk'"),
+    ],
+    ids=["latin", "long"],
+)
+def test_tenant_with_an_unusual_login_is_suspended(shared_cluster, name, statement):
+    cluster = shared_cluster
+    cluster.create_tenant(name)
+    cluster.query(
+        "CREATE DATABASE legacy ENCODING LATIN1 LOCALE 'C' LOCALE_PROVIDER libc TEMPLATE template0", name=name
+    )
+    with connect_to_database(cluster, name, "legacy", client_encoding="UTF8") as connection:
+        connection.execute(f"CREATE ROLE clerk LOGIN PASSWORD 'secret'; {statement}")
+
+    # The suspension itself takes a term.
+    assert wait_for_suspension(cluster, name) <= 1
+    assert cluster.query("SELECT 1", name=name) == [(1,)]
+
+
+def test_branch_rolls_back_a_blocker_whose_identifier_is_not_utf8(shared_cluster):
+    cluster = shared_cluster
+    cluster.create_tenant("prepared", settings={"max_prepared_transactions": "4"})
+    cluster.query(
+        "CREATE DATABASE legacy ENCODING LATIN1 LOCALE 'C' LOCALE_PROVIDER libc TEMPLATE template0", name="prepared"
+    )
+    with connect_to_database(cluster, "prepared", "legacy", client_encoding="UTF8") as connection:
+        connection.execute("BEGIN; CREATE ROLE clerk; PREPARE TRANSACTION 'prüfung'")
+
+    cluster.run("tenant", "branch", "prepared", "copy", timeout=60)
+    assert cluster.query("SELECT count(*) FROM pg_prepared_xacts", name="copy") == [(0,)]
