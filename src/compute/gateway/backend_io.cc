@@ -130,7 +130,7 @@ void (*ready_for_query_handler)() = nullptr;
 int put_message(char type, const char* data, size_t size_bytes) {
   if (is_writing) return 0;
   std::string_view body(data, size_bytes);
-  if (claimed_session == nullptr) {
+  if (claimed_session == nullptr || claimed_session->task == SessionTask::kReadLogin) {
     if (type == PqMsg_ErrorResponse) report_backend_error(body);
     return 0;
   }

@@ -72,7 +72,9 @@ void ComputeLink::request_login(const Destination& destination, const StartupPac
   proto::link::GetLogin request;
   request.set_role_name(packet.user);
   request.set_database_name(packet.database);
-  (void)destination;  // REPLAY
+  // A replica that lags would check an old password.
+  request.set_min_replay_lsn(destination.min_replay_lsn.value);
+  request.set_replay_timeout_ms(std::max<int64_t>(to_milliseconds(destination.replay_timeout), 1));
   link::append_protobuf(get_batch(), link::MessageType::kGetLogin, last_login_id_, request);
 }
 
