@@ -37,7 +37,8 @@ def test_agent_survives_malformed_query_results(shared_cluster):
         cluster.create_tenant(name, settings={"shared_buffers": "16MB"})
         with connect_to_database(cluster, name, "postgres") as connection:
             connection.execute(
-                "CREATE SEQUENCE sum_calls; CREATE FUNCTION get_text(bytea) RETURNS text LANGUAGE internal AS 'byteasend'"
+                "CREATE SEQUENCE sum_calls;"
+                "CREATE FUNCTION get_text(bytea) RETURNS text LANGUAGE internal AS 'byteasend'"
             )
             for index, (function, types) in enumerate(FUNCTIONS.items()):
                 count_call = "PERFORM nextval('public.sum_calls');" if function == "sum" else ""
@@ -67,7 +68,8 @@ def test_agent_does_not_call_functions_of_an_ordinary_role(shared_cluster):
     with connect_to_database(cluster, "shop", "staging", admin=False) as connection:
         connection.execute(
             f"""CREATE SCHEMA baton_agent;
-            CREATE TABLE baton_agent.saved_state AS SELECT unnest('{{counters,hot_pages}}'::text[]) name, ''::bytea value;
+            CREATE TABLE baton_agent.saved_state
+              AS SELECT unnest('{{counters,hot_pages}}'::text[]) name, ''::bytea value;
             CREATE FUNCTION baton_agent.export_counters(oid, oid) {body};
             CREATE FUNCTION baton_agent.import_counters(bytea) {body};
             CREATE FUNCTION baton_agent.export_hot_pages() {body};
