@@ -7,6 +7,7 @@ import struct
 import subprocess
 
 from support.cluster import REPOSITORY
+from support.waiting import wait_until
 
 # See docs/formats/rpc.md. The checksum precedes these fields.
 HEADER = struct.Struct("<HBBIIIQ")
@@ -68,3 +69,13 @@ def call_node(cluster, node_id, request_name, request_text, reply_name, later_fr
     kind, message = exchange_frames(cluster.get_node(node_id)["address"], frames + later_frames)
     assert kind == REPLY, message
     return run_protoc(f"--decode=baton.proto.{reply_name}", message).decode()
+
+
+def stop_without_successor(cluster, name):
+    """Acts like a successor that fails before its election, so that the primary resumes."""
+    tenant = cluster.wait_for_primary(name)
+    request = f"timeline: {int(tenant['timeline'], 16)} term: {tenant['term']} drain_timeout_ms: 1000"
+    agent_id = tenant["primary"]["agent"]
+    wait_until(
+        lambda: "true" in call_node(cluster, agent_id, "StopPrimaryRequest", request, "StopProgress"), "the stop"
+    )

@@ -13,6 +13,7 @@
 #include "compute/logical/stored_state.h"
 #include "compute/logical/subscriptions.h"
 #include "compute/logical/wal_senders.h"
+#include "compute/session/listen_channels.h"
 #include "compute/shared_memory.h"
 #include "protocol/compute_control.pb.h"
 #include "wal/baton_records.h"
@@ -141,6 +142,7 @@ void restore_state() {
   if (!status.ok())
     ereport(FATAL, errmsg("cannot restore the state of a clean stop: %s", status.ToString().c_str()));
   restore_unlogged_relations(saved);
+  session::set_inherited_listener_epoch(saved.listener_epoch());
 }
 
 }  // namespace
@@ -180,6 +182,7 @@ void stop_cleanly() {
   CommitTransactionCommand();
   save_all_slots();
   saved.set_archive(archive_statistics());
+  saved.set_listener_epoch(session::get_handed_over_listener_epoch());
   commit_record(encode_stored_message(saved));
 }
 

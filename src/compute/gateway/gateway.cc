@@ -259,6 +259,7 @@ void Gateway::abandon_all_sessions() {
     link.phase = LinkPhase::kRefused;
     link.accept_time = now_;
   }
+  session::record_listener_handover();
   handover_phase_ = HandoverPhase::kFlushingWal;
   handover_lsn_ = get_latest_commit_lsn();
 }

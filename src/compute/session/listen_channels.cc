@@ -21,21 +21,27 @@ namespace {
 /// For how long a compute keeps its first notifications for listeners that are still moving.
 constexpr int kRetentionMs = 60'000;
 
+/// An epoch has the term in these low bits, and the number of the term's earlier handovers above them.
+constexpr int kTermBitCount = 48;
+
 struct NotificationState {
   /// When PostgreSQL first tried to discard notifications, or 0.
   std::atomic<TimestampTz> retention_start_time;
   std::atomic<bool> is_blocked;
   std::atomic<uint32_t> committing_count;
+  std::atomic<uint64_t> handover_count;
+  std::atomic<uint64_t> handed_over_epoch;
 };
 
 NotificationState* state = nullptr;
+uint64_t inherited_epoch = 0;
 /// This process is part of committing_count.
 bool is_committing = false;
 
-/// The term, then the channel names. Empty without a channel.
+/// The epoch, then the channel names. Empty without a channel.
 std::string reported_entry;
 
-uint64_t get_term() { return get_spec().attach().writer().term(); }
+uint64_t get_epoch() { return state->handover_count << kTermBitCount | get_spec().attach().writer().term(); }
 
 void wait_until_notifications_are_allowed() {
   // Either this process sees the flag, or is_notification_committing sees the count.
@@ -75,11 +81,10 @@ void init_listen_channels() {
 
 void restore_listen_channels(std::string_view entry) {
   EntryReader reader(entry);
-  const auto previous_term = reader.read_value<uint64_t>();
-  if (previous_term + 1 != get_term()) {
-    raise_missed_notifications(psprintf("The session listened in term " UINT64_FORMAT
-                                        ", and this is term " UINT64_FORMAT ".",
-                                        previous_term, get_term()));
+  if (reader.read_value<uint64_t>() != inherited_epoch) {
+    raise_missed_notifications(
+        "The session was not part of the previous primary's last handover, or that "
+        "primary did not stop cleanly.");
   }
   run_in_transaction([&] {
     do Async_Listen(reader.read_text());
@@ -95,7 +100,7 @@ void collect_listen_channels(ChangeVisitor visit_change) {
   if (channels == NIL && reported_entry.empty()) return;
   static std::string entry;
   entry.clear();
-  if (channels != NIL) append_value<uint64_t>(entry, get_term());
+  if (channels != NIL) append_value<uint64_t>(entry, get_epoch());
   for (int index = 0; index < list_length(channels); ++index) {
     append_text(entry, static_cast<const char*>(list_nth(channels, index)));
   }
@@ -107,12 +112,24 @@ void collect_listen_channels(ChangeVisitor visit_change) {
 
 void block_notifications() { state->is_blocked = true; }
 
-void unblock_notifications() { state->is_blocked = false; }
+void unblock_notifications() {
+  state->handed_over_epoch = 0;
+  state->is_blocked = false;
+}
 
 bool is_notification_committing() { return state->committing_count > 0; }
 
 void request_last_notifications() {
   if (state->is_blocked) HandleNotifyInterrupt();
 }
+
+void record_listener_handover() {
+  state->handed_over_epoch = get_epoch();
+  ++state->handover_count;
+}
+
+uint64_t get_handed_over_listener_epoch() { return state->handed_over_epoch; }
+
+void set_inherited_listener_epoch(uint64_t epoch) { inherited_epoch = epoch; }
 
 }  // namespace baton::compute::session

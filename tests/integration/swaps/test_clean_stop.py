@@ -3,7 +3,7 @@
 import pytest
 
 from support.computes import crash_primary
-from support.rpc import call_node
+from support.rpc import stop_without_successor
 from support.waiting import wait_until
 
 READ_STATE = """
@@ -20,16 +20,6 @@ def suspend_primary(cluster, name):
     cluster.run("tenant", "set", name, "--suspend-after=1s")
     wait_until(lambda: cluster.get_tenant(name)["primary"] is None, f"the suspension of {name}")
     cluster.run("tenant", "set", name, "--suspend-after=0")
-
-
-def stop_without_successor(cluster, name):
-    """Acts like a successor that fails before its election, so that the primary resumes."""
-    tenant = cluster.wait_for_primary(name)
-    request = f"timeline: {int(tenant['timeline'], 16)} term: {tenant['term']} drain_timeout_ms: 1000"
-    agent_id = tenant["primary"]["agent"]
-    wait_until(
-        lambda: "true" in call_node(cluster, agent_id, "StopPrimaryRequest", request, "StopProgress"), "the stop"
-    )
 
 
 @pytest.mark.parametrize("restart", [swap_primary, suspend_primary])

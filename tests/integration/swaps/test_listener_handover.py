@@ -7,7 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from support.libpq_requests import has_result, read_result, send_query
+from support.libpq_requests import has_result, read_idle_error, read_result, send_query
+from support.processes import freeze_tree, resume_processes
+from support.rpc import stop_without_successor
 from support.waiting import wait_until
 
 ANNOUNCE_JOBS = """
@@ -86,4 +88,24 @@ def test_notifications_of_an_apply_worker(cluster):
             row_count += 1
         swaps.result()
     wait_until(lambda: cluster.query("SELECT count(*) FROM job") == [(row_count,)], "every row")
+    check_notifications(cluster, [(listener, job_ids)])
+
+
+def test_only_listeners_of_the_last_handover_move(new_cluster):
+    cluster = new_cluster
+    cluster.start("--proxies=2")
+    cluster.query(f"CREATE TABLE job (id int); {ANNOUNCE_JOBS}")
+    tenant = cluster.wait_for_primary()
+    ports = sorted(psycopg.conninfo.conninfo_to_dict(cluster.get_url())["port"].split(","))
+    first_proxy, second_proxy = ({"host": cluster.host, "port": port} for port in ports)
+    stalled_listener, _ = open_listener(cluster, **first_proxy)
+    frozen_processes = freeze_tree(cluster.get_node("proxy-1")["pid"])
+
+    stop_without_successor(cluster, "main")
+    listener, job_ids = open_listener(cluster, **second_proxy)
+    assert listener.execute("INSERT INTO job VALUES (1) RETURNING baton.get_term()").fetchone() == (tenant["term"],)
+    cluster.swap()
+    resume_processes(frozen_processes)
+
+    assert read_idle_error(stalled_listener)[0] == "57P01"
     check_notifications(cluster, [(listener, job_ids)])
