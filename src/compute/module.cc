@@ -24,6 +24,7 @@
 #include "compute/sql/allowed_extensions.h"
 #include "compute/sql/commit_visibility.h"
 #include "compute/sql/lost_transaction.h"
+#include "compute/sql/positions.h"
 #include "compute/sql/unsupported.h"
 #include "compute/start_gate.h"
 #include "compute/statistics.h"
@@ -62,6 +63,7 @@ void init_compute() {
   init_unsupported_checks();
   init_allowed_extensions();
   init_lost_transactions();
+  init_positions();
   init_full_disk_handling();
   init_storage();
   init_statistics();

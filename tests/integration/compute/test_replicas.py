@@ -14,8 +14,10 @@ from psycopg import errors
 from support.cluster import run_program
 from support.computes import crash_primary
 from support.processes import freeze_tree, kill_tree, resume_processes
+from support.protocol_client import ProtocolClient, encode_execution, encode_parse
 from support.storage import get_value
 from support.waiting import wait_until
+from support.wire import encode_message
 
 ACCOUNT_COUNT = 20000
 SETTINGS = {"shared_buffers": "2MB", "baton.file_cache_size": "0", "wal_keep_size": "1GB"}
@@ -94,6 +96,40 @@ def test_session_position_carries_in_both_directions(tenant):
         primary.execute("SELECT baton.wait_for_lsn('FF/0')")
     with pytest.raises(errors.ActiveSqlTransaction):
         replica.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT baton.wait_for_lsn('0/0')")
+
+
+def encode_pipeline(*statements, first_row_limit=0):
+    requests = [encode_parse("", statement) + encode_execution("") for statement in statements]
+    requests[0] = requests[0][:-4] + first_row_limit.to_bytes(4, "big")
+    return b"".join(requests) + encode_message(b"S", b"")
+
+
+def test_no_statement_after_the_wait_uses_an_older_snapshot(tenant):
+    primary, admin = tenant.connect(), tenant.connect(replica=True, admin=True)
+    primary.execute("CREATE TABLE counter AS SELECT 0 AS value")
+    replica = ProtocolClient(tenant.cluster.get_url(tenant.name, replica=True))
+    replica.query("SET default_transaction_isolation = 'repeatable read'")
+    read = "SELECT value FROM counter"
+
+    for value, form in enumerate(["SELECT {}", "SELECT * FROM {}", "SELECT {}::text"], start=1):
+        admin.execute("SELECT pg_wal_replay_pause()")
+        wait_until(lambda: primary.execute("SELECT pg_current_xact_id()") and is_replay_paused(admin), "the pause")
+        primary.execute("UPDATE counter SET value = %s", [value])
+        call = f"baton.wait_for_lsn('{get_value(primary, 'SELECT baton.get_session_lsn()')}')"
+        with ThreadPoolExecutor() as pool:
+            rows = pool.submit(replica.query, encode_pipeline(form.format(call), read))
+            is_waiting = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'RecoveryWalStream' AND usename = 'app'"
+            wait_until(lambda: admin.execute(is_waiting).fetchall(), "the wait")
+            admin.execute("SELECT pg_wal_replay_resume()")
+            assert rows.result()[-1] == (str(value),), form
+
+    for request in (
+        encode_pipeline(read, f"SELECT {call}", read),
+        encode_pipeline(f"SELECT {call}", read, first_row_limit=1),
+        f"DO $$BEGIN PERFORM {call}; PERFORM FROM counter; END$$",
+    ):
+        assert [message[2] for message in replica.execute(request) if message[0] == "E"] == ["25001"], request
+    replica.close()
 
 
 def test_lagging_replica_reports_57p03(tenant):
