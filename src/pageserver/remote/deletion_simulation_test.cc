@@ -135,14 +135,18 @@ class DeletionSimulation {
       retry_operation([&] { return create_split_shard(store_, {tenant.timeline, shard}); });
     tenant.shard_count *= 2;
     replace_owners(tenant);
-    retry_operation([&] { return delete_shards(store_, tenant.timeline, parent_count); });
+    retry_operation([&] {
+      return delete_shards(store_, tenant.timeline, parent_count, family_.draw_creation_cutoff_time_us());
+    });
   }
 
   void delete_tenant(SimulatedTenant& tenant) {
     tenant.is_deleted = true;
     tenant.shard_count = 0;
     ++tenant.owner_epoch;
-    retry_operation([&] { return delete_shards(store_, tenant.timeline); });
+    retry_operation([&] {
+      return delete_shards(store_, tenant.timeline, std::nullopt, family_.draw_creation_cutoff_time_us());
+    });
   }
 
   /// Lets all history expire. The second generation finds the orphans at the positions of expired history.

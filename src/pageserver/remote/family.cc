@@ -14,6 +14,8 @@ namespace baton::pageserver {
 namespace {
 
 constexpr int kMaxTombstoneAttempts = 20;
+/// Far above the controller's timeouts of a branch and a split.
+constexpr std::chrono::microseconds kMaxCreationDuration = std::chrono::minutes(30);
 
 std::string get_family_prefix(TimelineId family) { return fmt::format("{}/family/", family); }
 
@@ -32,12 +34,20 @@ StatusOr<std::set<ShardKey>> list_members(ObjectStore& objects, TimelineId famil
   return members;
 }
 
-/// Returns nullopt for a member that has been deleted.
-StatusOr<std::optional<proto::Manifest>> read_member_manifest(ObjectStore& objects, const ShardKey& member) {
+/// Returns nullopt for a member that has been deleted. Aborts a creation that started before
+/// `cutoff_time_us`.
+StatusOr<std::optional<proto::Manifest>> read_member_manifest(ObjectStore& objects, const ShardKey& member,
+                                                              int64_t cutoff_time_us) {
   auto stored = read_manifest(objects, to_string(member));
   if (absl::IsNotFound(stored.status())) return std::nullopt;
   RETURN_IF_ERROR(stored.status());
   if (stored->manifest.state() == proto::Manifest::CREATING) {
+    if (stored->manifest.creation_time_us() < cutoff_time_us) {
+      stored->manifest.set_state(proto::Manifest::DELETED);
+      stored->manifest.set_is_creation_aborted(true);
+      if (write_manifest(objects, to_string(member), stored->manifest, stored->etag).ok())
+        return std::nullopt;
+    }
     return make_error(StatusCode::kUnavailable, "{} is being created from a related timeline",
                       to_string(member));
   }
@@ -48,6 +58,7 @@ StatusOr<std::optional<proto::Manifest>> read_member_manifest(ObjectStore& objec
 /// Visits the manifest of each ACTIVE member whose name starts with `member_prefix`. A member may pass what
 /// it needs to a new member and then drop it, so the listing is repeated until it shows no unvisited member.
 Status visit_member_manifests(ObjectStore& objects, TimelineId family, const std::string& member_prefix,
+                              int64_t cutoff_time_us,
                               absl::FunctionRef<Status(const proto::Manifest&)> visit) {
   std::set<ShardKey> visited_members;
   for (bool has_new_member = true; has_new_member;) {
@@ -56,7 +67,7 @@ Status visit_member_manifests(ObjectStore& objects, TimelineId family, const std
     for (const ShardKey& member : members) {
       if (!visited_members.insert(member).second) continue;
       has_new_member = true;
-      ASSIGN_OR_RETURN(const auto manifest, read_member_manifest(objects, member));
+      ASSIGN_OR_RETURN(const auto manifest, read_member_manifest(objects, member, cutoff_time_us));
       if (manifest) RETURN_IF_ERROR(visit(*manifest));
     }
   }
@@ -147,8 +158,10 @@ class DeletionCandidates {
 StatusOr<proto::Manifest> write_tombstone(ObjectStore& objects, const ShardKey& member) {
   for (int attempt = 0; attempt < kMaxTombstoneAttempts; ++attempt) {
     ASSIGN_OR_RETURN(StoredManifest stored, read_manifest(objects, to_string(member)));
-    if (stored.manifest.state() == proto::Manifest::DELETED) return std::move(stored.manifest);
+    if (stored.manifest.state() == proto::Manifest::DELETED && !stored.manifest.is_creation_aborted())
+      return std::move(stored.manifest);
     stored.manifest.set_state(proto::Manifest::DELETED);
+    stored.manifest.clear_is_creation_aborted();
     unlink_runs(stored.manifest, 0, stored.manifest.runs_size(), get_unix_time_us());
     unlink_history(stored.manifest, stored.manifest.history_size(), get_unix_time_us());
     stored.manifest.clear_pending_runs();
@@ -161,6 +174,8 @@ StatusOr<proto::Manifest> write_tombstone(ObjectStore& objects, const ShardKey& 
 
 }  // namespace
 
+int64_t get_creation_cutoff_time_us() { return get_unix_time_us() - kMaxCreationDuration.count(); }
+
 Status register_family_member(ObjectStore& objects, TimelineId family, const ShardKey& member) {
   return objects.put(get_member_key(family, member), "");
 }
@@ -168,8 +183,11 @@ Status register_family_member(ObjectStore& objects, TimelineId family, const Sha
 StatusOr<StoredManifest> join_family(ObjectStore& objects, TimelineId family, const ShardKey& member) {
   proto::Manifest manifest;
   manifest.set_family(family.value);
+  manifest.set_creation_time_us(get_unix_time_us());
   auto stored = write_manifest(objects, to_string(member), manifest, std::nullopt);
   if (absl::IsFailedPrecondition(stored.status())) stored = read_manifest(objects, to_string(member));
+  if (stored.ok() && stored->manifest.is_creation_aborted())
+    stored = write_manifest(objects, to_string(member), manifest, stored->etag);
   RETURN_IF_ERROR(stored.status());
   if (stored->manifest.state() == proto::Manifest::DELETED) {
     return make_error(StatusCode::kFailedPrecondition, "cannot create {}: it is being deleted",
@@ -190,33 +208,35 @@ StatusOr<Inheritance> start_inheritance(ObjectStore& objects, const ShardKey& ch
 
 StatusOr<StoredManifest> activate_manifest(ObjectStore& objects, const ShardKey& key, StoredManifest stored) {
   stored.manifest.set_state(proto::Manifest::ACTIVE);
+  stored.manifest.clear_creation_time_us();
   auto result = write_manifest(objects, to_string(key), std::move(stored.manifest), stored.etag);
   return absl::IsFailedPrecondition(result.status()) ? read_active_manifest(objects, key) : result;
 }
 
 Status remove_unreferenced_objects(ObjectStore& objects, TimelineId family,
-                                   const std::vector<std::string>& keys) {
+                                   const std::vector<std::string>& keys, int64_t cutoff_time_us) {
   if (keys.empty()) return OkStatus();
   DeletionCandidates candidates(objects);
   for (const std::string& key : keys) RETURN_IF_ERROR(candidates.add_object(key));
   const auto withdraw_references = std::bind_front(&DeletionCandidates::withdraw_references, &candidates);
-  RETURN_IF_ERROR(visit_member_manifests(objects, family, {}, withdraw_references));
+  RETURN_IF_ERROR(visit_member_manifests(objects, family, {}, cutoff_time_us, withdraw_references));
   // A member may have unlinked a withdrawn layer since, and left it to a member that still listed the history
   // object. That one cannot find the layer once the history object is deleted.
   if (candidates.restore_withdrawn_layers())
-    RETURN_IF_ERROR(visit_member_manifests(objects, family, {}, withdraw_references));
+    RETURN_IF_ERROR(visit_member_manifests(objects, family, {}, cutoff_time_us, withdraw_references));
   return candidates.remove_objects();
 }
 
 Status remove_late_uploads(ObjectStore& objects, TimelineId family, const ShardKey& member) {
-  ASSIGN_OR_RETURN(const auto manifest, read_member_manifest(objects, member));
+  ASSIGN_OR_RETURN(const auto manifest, read_member_manifest(objects, member, get_creation_cutoff_time_us()));
   // The deletion has yet to list the shard's layers.
   if (manifest) return OkStatus();
   ASSIGN_OR_RETURN(const auto keys, list_uploads(objects, member));
   return remove_unreferenced_objects(objects, family, keys);
 }
 
-Status delete_shards(ObjectStore& objects, TimelineId timeline, std::optional<uint32_t> shard_count) {
+Status delete_shards(ObjectStore& objects, TimelineId timeline, std::optional<uint32_t> shard_count,
+                     int64_t cutoff_time_us) {
   ASSIGN_OR_RETURN(const auto listing, objects.list(fmt::format("{}/shard-", timeline)));
   TimelineId family = timeline;
   std::vector<std::string> manifest_keys;
@@ -235,7 +255,8 @@ Status delete_shards(ObjectStore& objects, TimelineId timeline, std::optional<ui
     ASSIGN_OR_RETURN(const auto uploaded_keys, list_uploads(objects, *member));
     layer_keys.insert(uploaded_keys.begin(), uploaded_keys.end());
   }
-  RETURN_IF_ERROR(remove_unreferenced_objects(objects, family, {layer_keys.begin(), layer_keys.end()}));
+  RETURN_IF_ERROR(
+      remove_unreferenced_objects(objects, family, {layer_keys.begin(), layer_keys.end()}, cutoff_time_us));
 
   // The manifests go last, because only they name the family.
   ASSIGN_OR_RETURN(const auto members, list_members(objects, family, fmt::format("{}/", timeline)));
@@ -250,11 +271,12 @@ Status delete_shards(ObjectStore& objects, TimelineId timeline, std::optional<ui
 
 StatusOr<Lsn> find_reclaimed_lsn(ObjectStore& objects, TimelineId family, TimelineId timeline) {
   std::optional<uint64_t> reclaimed_lsn;
-  RETURN_IF_ERROR(visit_member_manifests(
-      objects, family, fmt::format("{}/", timeline), [&](const proto::Manifest& manifest) {
-        reclaimed_lsn = std::min(reclaimed_lsn.value_or(UINT64_MAX), manifest.reclaimed_lsn());
-        return OkStatus();
-      }));
+  RETURN_IF_ERROR(visit_member_manifests(objects, family, fmt::format("{}/", timeline),
+                                         get_creation_cutoff_time_us(), [&](const proto::Manifest& manifest) {
+                                           reclaimed_lsn = std::min(reclaimed_lsn.value_or(UINT64_MAX),
+                                                                    manifest.reclaimed_lsn());
+                                           return OkStatus();
+                                         }));
   return Lsn(reclaimed_lsn.value_or(0));
 }
 

@@ -10,9 +10,14 @@
 /// object, the last one deletes it. All functions block.
 namespace baton::pageserver {
 
+/// A creation can outlive the deletion of its timeline, so deleters abort one that started before this time.
+/// That makes it fail, and loses nothing whatever the clocks say.
+int64_t get_creation_cutoff_time_us();
+
 Status register_family_member(ObjectStore& objects, TimelineId family, const ShardKey& member);
 
-/// Creates and registers the CREATING manifest of `member`, or returns the manifest that exists.
+/// Creates and registers the CREATING manifest of `member`, or returns the manifest that exists. An aborted
+/// creation starts again.
 StatusOr<StoredManifest> join_family(ObjectStore& objects, TimelineId family, const ShardKey& member);
 
 /// A new shard's CREATING (or already complete) manifest, and the manifest that it copies.
@@ -29,7 +34,8 @@ StatusOr<StoredManifest> activate_manifest(ObjectStore& objects, const ShardKey&
 /// Deletes those of `keys`, and of the layers of history objects among them, that no member lists. The caller
 /// has committed the manifest that unlinks them. Returns Unavailable while a member is being created.
 Status remove_unreferenced_objects(ObjectStore& objects, TimelineId family,
-                                   const std::vector<std::string>& keys);
+                                   const std::vector<std::string>& keys,
+                                   int64_t cutoff_time_us = get_creation_cutoff_time_us());
 
 /// Deletes the layers that `member` uploaded after its manifest was deleted.
 Status remove_late_uploads(ObjectStore& objects, TimelineId family, const ShardKey& member);
@@ -37,7 +43,8 @@ Status remove_late_uploads(ObjectStore& objects, TimelineId family, const ShardK
 /// Fences and deletes the shards of `timeline`, or only those of `shard_count`, with every layer that
 /// no other member needs. Idempotent.
 Status delete_shards(ObjectStore& objects, TimelineId timeline,
-                     std::optional<uint32_t> shard_count = std::nullopt);
+                     std::optional<uint32_t> shard_count = std::nullopt,
+                     int64_t cutoff_time_us = get_creation_cutoff_time_us());
 
 /// Returns the lowest reclaimed_lsn among the shards of `timeline`.
 StatusOr<Lsn> find_reclaimed_lsn(ObjectStore& objects, TimelineId family, TimelineId timeline);

@@ -171,6 +171,22 @@ TEST_F(ManifestTest, BranchCreationPostponesDeletions) {
   EXPECT_FALSE(write_manifest(*bucket_, to_string(kBranchKey), stored.manifest, stored.etag).ok());
 }
 
+TEST_F(ManifestTest, ExpiredCreationIsAbortedAndCanStartAgain) {
+  write_run();
+  write_run();
+  const StoredManifest stored = get_value(join_family(*bucket_, kKey.timeline, kBranchKey));
+  const std::string orphan_key = make_layer_key(to_string(kKey), {}, 1);
+  ASSERT_OK(bucket_->put(orphan_key, ""));
+
+  ASSERT_OK(remove_unreferenced_objects(*bucket_, kKey.timeline, {orphan_key}, INT64_MAX));
+
+  EXPECT_EQ(bucket_->get(orphan_key).status().code(), StatusCode::kNotFound);
+  EXPECT_EQ(activate_manifest(*bucket_, kBranchKey, stored).status().code(), StatusCode::kNotFound);
+  ASSERT_OK(join_family(*bucket_, kKey.timeline, kBranchKey).status());
+  shard_.compact(true);
+  EXPECT_EQ(shard_.collect_garbage().code(), StatusCode::kUnavailable);
+}
+
 TEST_F(ManifestTest, DeletionFencesTheOwnerWhichRemovesItsLateUploads) {
   write_run();
   ASSERT_OK(delete_shards(*bucket_, kKey.timeline));

@@ -55,6 +55,9 @@ class SimulatedFamily {
     return store.put(layer.object_key(), "");
   }
 
+  /// Some deleters consider every creation expired.
+  int64_t draw_creation_cutoff_time_us() { return scheduler.draw_boolean(5) ? INT64_MAX : 0; }
+
   /// Fails if the bucket has an object that no ACTIVE manifest needs, other than `late_keys`.
   Status check_no_garbage() {
     ASSIGN_OR_RETURN(const auto listing, store.bucket.list(""));
@@ -103,7 +106,8 @@ class SimulatedFamily {
     ASSIGN_OR_RETURN(const StoredManifest stored, read_manifest(store.bucket, to_string(key)));
     const proto::Manifest& manifest = stored.manifest;
     needed_keys_.erase(key);
-    if (manifest.state() == proto::Manifest::DELETED) deleted_shards_.insert(key);
+    if (manifest.state() == proto::Manifest::DELETED && !manifest.is_creation_aborted())
+      deleted_shards_.insert(key);
     if (manifest.state() == proto::Manifest::CREATING && get_tenant(key).is_deleted)
       late_keys.insert(get_manifest_key(to_string(key)));
     if (manifest.state() != proto::Manifest::ACTIVE) return OkStatus();

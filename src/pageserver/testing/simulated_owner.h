@@ -137,7 +137,8 @@ class SimulatedOwner {
     if (keys.empty()) return OkStatus();
     const Status status = family_.bug == PlantedBug::kDeletionWithoutReferenceCheck
                               ? family_.store.remove(keys)
-                              : remove_unreferenced_objects(family_.store, owner_.get_family(), keys);
+                              : remove_unreferenced_objects(family_.store, owner_.get_family(), keys,
+                                                            family_.draw_creation_cutoff_time_us());
     if (!status.ok() && family_.bug != PlantedBug::kFailedDeletionRecorded) return OkStatus();
     return commit_manifest(owner_.propose_deletion_record(keys.size()));
   }
