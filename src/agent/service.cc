@@ -347,9 +347,11 @@ Task<> AgentService::run_memory_checks() {
     for (const proto::ComputeInfo& compute : list.computes()) {
       const TimelineId timeline(compute.timeline());
       const uint64_t limit_bytes = get_private_memory_limit(timeline);
-      if (total_bytes <= limit_bytes) continue;
+      if (total_bytes <= limit_bytes || compute.system_pids().empty()) continue;
       const size_t count = co_await run_blocking(context_->node.blocking_executor, [&] {
-        return enforce_memory_limit(static_cast<pid_t>(compute.pid()), limit_bytes);
+        return enforce_memory_limit(
+            compute.pid(), {compute.system_pids().data(), static_cast<size_t>(compute.system_pids_size())},
+            limit_bytes);
       });
       if (count == 0) continue;
       spdlog::warn("terminated {} backends of timeline {}, whose private memory exceeds limit_bytes={}",

@@ -243,6 +243,7 @@ SqlConnection Compute::make_connection(std::string database) const {
 
 proto::ComputeInfo Compute::get_info() const {
   proto::ComputeInfo info;
+  info.mutable_system_pids()->Assign(system_pids_.begin(), system_pids_.end());
   info.set_timeline(spec_.timeline());
   info.set_is_replica(is_replica());
   info.set_term(spec_.attach().writer().term());

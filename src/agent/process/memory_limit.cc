@@ -22,10 +22,21 @@ uint64_t read_total_private_memory_bytes() {
   return read_proc_size_bytes("/proc/meminfo", "AnonPages:", UINT64_MAX);
 }
 
-size_t enforce_memory_limit(pid_t postmaster_pid, uint64_t limit_bytes) {
+size_t enforce_memory_limit(pid_t postmaster_pid, std::span<const pid_t> system_pids, uint64_t limit_bytes) {
+  std::map<pid_t, uint64_t> resident_bytes_by_pid;
+  uint64_t total_resident_bytes = 0;
+  for (const pid_t pid : list_child_processes(postmaster_pid)) {
+    if (std::ranges::count(system_pids, pid) > 0) continue;
+    resident_bytes_by_pid[pid] = read_proc_size_bytes(fmt::format("/proc/{}/status", pid), "RssAnon:", 0);
+    total_resident_bytes += resident_bytes_by_pid[pid];
+  }
+  if (total_resident_bytes <= limit_bytes) return 0;
+  // RssAnon counts the postmaster's copy-on-write pages in every child. Pss_Anon walks the page tables.
   std::multimap<uint64_t, pid_t> pids_by_size;
-  for (const pid_t pid : list_child_processes(postmaster_pid))
-    pids_by_size.emplace(read_proc_size_bytes(fmt::format("/proc/{}/status", pid), "RssAnon:", 0), pid);
+  for (const auto& [pid, resident_bytes] : resident_bytes_by_pid) {
+    pids_by_size.emplace(
+        read_proc_size_bytes(fmt::format("/proc/{}/smaps_rollup", pid), "Pss_Anon:", resident_bytes), pid);
+  }
   uint64_t total_bytes = 0;
   size_t terminated_count = 0;
   for (const auto& [size_bytes, pid] : pids_by_size) {

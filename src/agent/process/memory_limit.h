@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <span>
 #include <string>
 
 namespace baton::agent {
@@ -15,6 +16,7 @@ uint64_t read_total_private_memory_bytes();
 
 /// Sends SIGTERM to the largest children of a postmaster until the private memory of the others fits
 /// `limit_bytes`. Each such backend rolls back and reports 57P01. Returns how many were signalled.
-size_t enforce_memory_limit(pid_t postmaster_pid, uint64_t limit_bytes);
+/// `system_pids` are neither counted nor signalled, because the exit of one would end the compute.
+size_t enforce_memory_limit(pid_t postmaster_pid, std::span<const pid_t> system_pids, uint64_t limit_bytes);
 
 }  // namespace baton::agent
