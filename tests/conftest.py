@@ -10,9 +10,9 @@ from pathlib import Path
 import pytest
 
 from support.cluster import Cluster
+from support.cluster_logs import keep_logs, list_log_tails
 from support.sanitizers import check_sanitizer_reports
 
-LOG_TAIL_LINE_COUNT = 25
 # Parts of the ids of tests that take about a minute or more.
 LONG_TEST_PATTERNS = [
     "test_fleet.py::test_suspended",
@@ -26,18 +26,14 @@ LONG_TEST_PATTERNS = [
     "test_new_fixture_opens",
     "test_ten_thousand_idle",
 ]
-running_clusters = []
 
 
 def manage_cluster():
     parent_directory = tempfile.TemporaryDirectory(prefix="baton-test-")
     cluster = Cluster(Path(parent_directory.name) / "cluster")
-    running_clusters.append(cluster)
-    yield cluster
-    running_clusters.remove(cluster)
-    cluster.stop_if_configured()
-    if log_directory := os.environ.get("BATON_TEST_LOG_DIRECTORY"):
-        cluster.copy_logs(Path(log_directory) / cluster.host)
+    with keep_logs(cluster):
+        yield cluster
+        cluster.stop_if_configured()
     try:
         check_sanitizer_reports(cluster.directory / "logs")
     finally:
@@ -116,11 +112,8 @@ def pytest_collection_modifyitems(items):
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport():
     report = (yield).get_result()
-    if report.skipped and os.environ.get("CI"):
+    if report.skipped and not hasattr(report, "wasxfail") and os.environ.get("CI"):
         report.outcome = "failed"
         report.longrepr = f"CI may skip no test, because a fault would then go untested: {report.longrepr}"
     if report.failed:
-        for cluster in running_clusters:
-            for path in sorted(cluster.directory.glob("logs/*.log")) + cluster.list_compute_log_paths():
-                lines = path.read_text(errors="replace").splitlines()[-LOG_TAIL_LINE_COUNT:]
-                report.sections.append((str(path.relative_to(cluster.directory)), "\n".join(lines)))
+        report.sections.extend(list_log_tails())

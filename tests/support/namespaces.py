@@ -9,6 +9,7 @@ import pytest
 from faults.deployment import Deployment
 from faults.network import CLONE_NEWNET, NamespaceNetwork, call_libc, find_missing_privilege
 from faults.schedule import DEFAULT_NODE_COUNTS
+from support.cluster_logs import keep_logs
 
 HTTP_ROLES = ("keeper", "pageserver", "agent", "proxy", "controller", "blob")
 needs_namespaces = pytest.mark.skipif(bool(find_missing_privilege()), reason="network namespaces are unavailable")
@@ -22,6 +23,7 @@ def run_in_namespaces(**node_counts):
         stack.callback(call_libc, "setns", original_namespace.fileno(), CLONE_NEWNET)
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="baton-test-")))
         cluster = Deployment(directory / "cluster", NamespaceNetwork(), {**DEFAULT_NODE_COUNTS, **node_counts})
+        stack.enter_context(keep_logs(cluster))
         stack.callback(cluster.stop)
         cluster.start({f"{role}.http_listen": "0.0.0.0:9020" for role in HTTP_ROLES})
         yield cluster
