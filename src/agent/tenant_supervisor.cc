@@ -120,6 +120,7 @@ Task<StatusOr<proto::Writer>> TenantSupervisor::start_primary(Term replaces_term
       co_return make_error(StatusCode::kDeadlineExceeded, "no primary above term {} became ready",
                            replaces_term);
     }
+    if (starting_) starting_->expedite_swap(replaces_term, reason, drain);
     policy_.request_primary(replaces_term, reason, now + kRequestLifetime, drain);
     reconcile();
     co_await changed_.wait(now + kRequestLifetime / 2);

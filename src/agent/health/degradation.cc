@@ -12,6 +12,10 @@ constexpr Duration kReportInterval = 200ms;
 constexpr Duration kSuspicionDuration = 3s;
 constexpr Duration kConnectTimeout = 5s;
 constexpr Duration kReconnectInterval = 5s;
+/// A new primary that receives this much is filling its cache. That traffic raises the latency, and would do
+/// so again on a successor.
+constexpr uint64_t kWarmupBytesPerSecond = 4 * kMiB;
+constexpr Duration kMaxWarmupDuration = 15s;
 
 Task<> connect_and_send(rpc::Client* client, std::string address,
                         std::optional<proto::DegradationReport> report) {
@@ -25,7 +29,9 @@ Task<> report_degradation(Context* context, std::shared_ptr<const Primary> prima
   node::Node& node = context->node;
   TimePoint suspicion_end_time = TimePoint::min();
   TimePoint reconnect_time = TimePoint::min();
+  TimePoint warmup_end_time;
   for (; !primary->get_end_cause(); co_await sleep_for(kReportInterval)) {
+    if (!primary->was_ready()) warmup_end_time = Clock::now() + kMaxWarmupDuration;
     const proto::TenantRecord& tenant = *primary->get_tenant();
     std::vector<proto::NodeAddress> successors = list_successors(node, tenant);
     std::erase_if(successors, [&](const proto::NodeAddress& successor) {
@@ -33,7 +39,11 @@ Task<> report_degradation(Context* context, std::shared_ptr<const Primary> prima
     });
     if (successors.empty() || !primary->get_term()) continue;
     const TimePoint now = Clock::now();
-    const auto latency = context->machine_monitor.measure_latency(tenant.keepers(), now < suspicion_end_time);
+    auto latency = context->machine_monitor.measure_latency(tenant.keepers(), now < suspicion_end_time);
+    if (latency && primary->was_ready() && now < warmup_end_time &&
+        context->machine_monitor.get_transfer_rates().received_bytes >= kWarmupBytesPerSecond) {
+      latency->network = {};
+    }
     if (latency && consensus::is_suspect(*latency)) suspicion_end_time = now + kSuspicionDuration;
 
     std::optional<proto::DegradationReport> report;

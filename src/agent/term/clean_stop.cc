@@ -86,14 +86,13 @@ Status CleanStop::handle_stall(int interval_count) {
 }
 
 Task<Status> stop_predecessor(Context* context, TimelineId timeline, Term replaces_term,
-                              consensus::DrainOptions drain) {
+                              const consensus::DrainOptions* drain) {
   proto::StopPrimaryRequest request;
   request.set_timeline(timeline.value);
-  request.set_drain_timeout_ms(to_milliseconds(drain.timeout));
-  request.set_is_optional(drain.is_optional);
-  const TimePoint deadline =
-      drain == consensus::kUrgentDrain ? Clock::now() + 3 * drain.timeout : TimePoint::max();
-  while (drain.timeout > 0s && Clock::now() < deadline) {
+  for (TimePoint deadline = TimePoint::max(); drain->timeout > 0s && Clock::now() < deadline;) {
+    if (*drain == consensus::kUrgentDrain) deadline = std::min(deadline, Clock::now() + 3 * drain->timeout);
+    request.set_drain_timeout_ms(to_milliseconds(drain->timeout));
+    request.set_is_optional(drain->is_optional);
     const consensus::QuorumView* view = context->watcher.find_view(timeline);
     const proto::Writer* writer = view == nullptr ? nullptr : consensus::find_ready_writer(*view);
     if (writer == nullptr || Term(writer->term()) > replaces_term) break;
@@ -101,11 +100,11 @@ Task<Status> stop_predecessor(Context* context, TimelineId timeline, Term replac
     if (!agent) break;
     request.set_term(writer->term());
     const auto progress = co_await context->node.client->call<proto::StopProgress>(
-        agent->node().address(), request, std::min(kReplyDelay + drain.timeout, kMaxRequestTimeout));
+        agent->node().address(), request, std::min(kReplyDelay + drain->timeout, kMaxRequestTimeout));
     if (progress.ok() && !progress->is_complete()) continue;
     const Status status =
         add_context(progress.status(), fmt::format("cannot stop term {} cleanly", request.term()));
-    if (status.ok() || drain.is_optional) co_return status;
+    if (status.ok() || drain->is_optional) co_return status;
     spdlog::warn("timeline {}: {}", timeline, status);
     break;
   }

@@ -45,7 +45,8 @@ class CleanStop : public std::enable_shared_from_this<CleanStop> {
 
 /// The successor's side: has the live writer of `timeline` stopped, if its term is at most `replaces_term`.
 /// Returns an error only for an optional drain. Otherwise a primary that cannot stop is treated as crashed.
+/// `*drain` may become more urgent meanwhile.
 Task<Status> stop_predecessor(Context* context, TimelineId timeline, Term replaces_term,
-                              consensus::DrainOptions drain);
+                              const consensus::DrainOptions* drain);
 
 }  // namespace baton::agent

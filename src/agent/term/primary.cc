@@ -52,6 +52,13 @@ void Primary::update_tenant(catalog::TenantPtr tenant) {
   if (compute_) compute_->update_tenant(tenant_);
 }
 
+void Primary::expedite_swap(Term replaces_term, const std::string& reason, consensus::DrainOptions drain) {
+  consensus::SwapPolicy::Decision& decision = parameters_.decision;
+  if (driver_ || replaces_term < decision.replaces_term || drain.timeout >= decision.drain.timeout) return;
+  decision.drain = drain;
+  decision.reason += ", then " + reason;
+}
+
 std::optional<Term> Primary::get_term() const {
   if (!driver_ || !driver_->get_sequence().is_elected()) return std::nullopt;
   return driver_->get_sequence().get_term();
@@ -92,7 +99,7 @@ Task<Status> Primary::start_term() {
     start_permit_.reset();
     CO_RETURN_IF_ERROR(co_await stop_predecessor(&context_, TimelineId(tenant_->timeline()),
                                                  parameters_.decision.replaces_term,
-                                                 parameters_.decision.drain));
+                                                 &parameters_.decision.drain));
     if (end_cause_) co_return *end_cause_;
     record_step("clean_stop");
   }

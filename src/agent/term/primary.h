@@ -41,6 +41,8 @@ class Primary : public std::enable_shared_from_this<Primary> {
   /// Kills the compute and gives up the term.
   void abandon(const Status& cause);
   void update_tenant(catalog::TenantPtr tenant);
+  /// Applies a later request for the same swap, if that gives the old primary less time.
+  void expedite_swap(Term replaces_term, const std::string& reason, consensus::DrainOptions drain);
 
   /// Requires was_ready.
   [[nodiscard]] std::shared_ptr<CleanStop> get_clean_stop() const { return clean_stop_; }

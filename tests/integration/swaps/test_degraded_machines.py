@@ -1,6 +1,7 @@
 """A primary leaves a degraded machine, unless every candidate has the same problem."""
 
 import contextlib
+import socket
 import tempfile
 import time
 from pathlib import Path
@@ -15,6 +16,7 @@ from support.waiting import wait_until
 
 pytestmark = needs_namespaces
 MOVE_LIMIT_SECONDS = 5
+DISCARD_PORT = 9
 AGENT_IDS = ["agent-1", "agent-2", "agent-3"]
 
 
@@ -30,11 +32,15 @@ def cluster():
         load.check_durability()
 
 
-def check_primary_moves(cluster, tenant):
+def check_primary_moves(cluster, tenant, may_be_silent=False):
+    degraded_id = tenant["primary"]["agent"]
+    reasons = [f"{degraded_id} is degraded", *[f"the holder of term {tenant['term']} is silent"] * may_be_silent]
+
     def find_successor():
-        reason = f"reason: {tenant['primary']['agent']} is degraded"
-        lines = [line for agent_id in AGENT_IDS for line in cluster.read_log(agent_id).splitlines()]
-        return [line for line in lines if " main primary-" in line and reason in line]
+        lines = [
+            line for agent_id in set(AGENT_IDS) - {degraded_id} for line in cluster.read_log(agent_id).splitlines()
+        ]
+        return [line for line in lines if " main primary-" in line and any(f"reason: {r}" in line for r in reasons)]
 
     start_time = time.monotonic()
     print(wait_until(find_successor, "a successor", MOVE_LIMIT_SECONDS), f"after {time.monotonic() - start_time:.1f} s")
@@ -45,7 +51,8 @@ def check_primary_moves(cluster, tenant):
 def test_primary_leaves_a_slow_network(cluster, degradation):
     tenant = cluster.wait_for_primary()
     with degrade_node(cluster.network, tenant["primary"]["agent"], degradation):
-        check_primary_moves(cluster, tenant)
+        # Lost heartbeats can make the keepers report the primary as silent before its latency is confirmed.
+        check_primary_moves(cluster, tenant, may_be_silent=degradation == "loss=40")
 
 
 def test_primary_leaves_a_slow_disk(request, monkeypatch, tmp_path):
@@ -69,3 +76,24 @@ def test_primary_stays_when_every_candidate_is_degraded(cluster):
                 degradations.enter_context(degrade_node(cluster.network, agent_id, degradation))
             time.sleep(MOVE_LIMIT_SECONDS + 1)  # The duration of the fault.
             assert cluster.get_tenant()["term"] == term, degradation
+
+
+def test_new_primary_stays_while_its_own_traffic_can_explain_the_latency(cluster):
+    tenant = cluster.wait_for_primary()
+    agent_id = tenant["primary"]["agent"]
+    with degrade_node(cluster.network, agent_id, "delay=40"), socket.socket(type=socket.SOCK_DGRAM) as sender:
+        for _ in range(20 * MOVE_LIMIT_SECONDS):
+            for _ in range(20):
+                sender.sendto(bytes(50_000), (cluster.hosts[agent_id], DISCARD_PORT))
+            time.sleep(0.05)  # 20 MB/s.
+        assert cluster.get_tenant()["term"] == tenant["term"]
+
+
+def test_loss_of_the_page_servers_ends_the_drain_of_a_planned_swap(cluster):
+    agent_id = cluster.wait_for_primary()["primary"]["agent"]
+    with contextlib.closing(cluster.connect()) as connection:
+        connection.execute("BEGIN; SELECT 1")
+        cluster.network.drop_packets("pages", [([agent_id], cluster.list_node_ids("pageserver"))])
+        time.sleep(2)  # The agent needs 3 to 5 s to detect the fault, and the drain would last until 7 s.
+        cluster.swap()
+    assert any(f"swap, then {agent_id} reaches no page server" in cluster.read_log(node_id) for node_id in AGENT_IDS)
