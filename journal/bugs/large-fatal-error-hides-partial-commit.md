@@ -19,8 +19,12 @@ the request from the log.
 A pooled backend truncates each field of such a fatal error to 1,536 bytes, at a character boundary. The message then fits in
 one chunk.
 
+The proxy also resolved only a list of SQLSTATEs from the log. It now resolves every fatal error that ends an outstanding
+request on a primary, and keeps the SQLSTATE if the request has no record.
+
 ## Cost
 
+Such an error reaches the client about 200 ms later.
 The client sees a shorter context. The server log has the whole text.
 
 ## Test

@@ -14,6 +14,10 @@ inline constexpr std::string_view kLostTransactionParameter = "baton.lost_transa
 inline constexpr char kLostTransactionMessage[] =
     "the transaction was rolled back because its compute was replaced; it can be repeated";
 
+/// The state entry of a session whose unnamed statement is not known. Using that statement ends the session.
+inline constexpr std::string_view kUnnamedStatementKey = "u";
+inline constexpr std::string_view kOmittedDefinition = "?";
+
 /// A swap usually follows this fatal error, and the proxy then continues the session on the successor.
 inline constexpr char kFullDiskMessage[] =
     "terminating connection because the disk of the compute's machine is full";

@@ -16,9 +16,12 @@ inline constexpr size_t kMessageHeaderBytes = 5;
 inline constexpr size_t kLengthBytes = 4;
 
 namespace frontend {
+inline constexpr char kBind = 'B';
+inline constexpr char kClose = 'C';
 inline constexpr char kCopyData = 'd';
 inline constexpr char kCopyDone = 'c';
 inline constexpr char kCopyFail = 'f';
+inline constexpr char kDescribe = 'D';
 inline constexpr char kExecute = 'E';
 inline constexpr char kFlush = 'H';
 inline constexpr char kFunctionCall = 'F';
@@ -45,6 +48,7 @@ inline constexpr char kNotification = 'A';
 inline constexpr char kParameterDescription = 't';
 inline constexpr char kParameterStatus = 'S';
 inline constexpr char kParseComplete = '1';
+inline constexpr char kPortalSuspended = 's';
 inline constexpr char kReadyForQuery = 'Z';
 inline constexpr char kRowDescription = 'T';
 }  // namespace backend
@@ -52,6 +56,7 @@ inline constexpr char kRowDescription = 'T';
 namespace transaction_status {
 inline constexpr char kFailed = 'E';
 inline constexpr char kIdle = 'I';
+inline constexpr char kInTransaction = 'T';
 }  // namespace transaction_status
 
 namespace error_field {

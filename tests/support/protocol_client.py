@@ -74,6 +74,13 @@ class ProtocolClient:
             return struct.unpack_from("!i", body)[0] == self.pgconn.backend_pid, body[4:]
         return decode_row(body) if kind == "D" else (body,)
 
+    def read_message(self):
+        """Returns the next message, or None after a disconnect."""
+        if not (header := self.reader.read(5)):
+            return None
+        kind, length = struct.unpack("!cI", header)
+        return (kind.decode(), *self.decode_message(kind.decode(), self.reader.read(length - 4)))
+
     def execute(self, request):
         """Sends SQL text or encoded messages, and returns the messages up to ReadyForQuery or a disconnect.
 
@@ -81,9 +88,8 @@ class ProtocolClient:
         """
         self.socket.sendall(encode_query(request) if isinstance(request, str) else request)
         messages = []
-        while (not messages or messages[-1][0] != "Z") and (header := self.reader.read(5)):
-            kind, length = struct.unpack("!cI", header)
-            messages.append((kind.decode(), *self.decode_message(kind.decode(), self.reader.read(length - 4))))
+        while (not messages or messages[-1][0] != "Z") and (message := self.read_message()):
+            messages.append(message)
             if messages[-1][:2] == ("E", "FATAL"):
                 break
         reports = sorted(message for message in messages if message[0] == "S")

@@ -106,7 +106,7 @@ void ClientConnection::handle_tick(Duration elapsed) {
 }
 
 void ClientConnection::limit_stall_time(Duration elapsed) {
-  if (!session_.has_outstanding_request()) return;
+  if (!session_.has_outstanding_request() || session_.is_discarding_request()) return;
   const bool awaits_replay = identity_.route.is_replica && !session_.is_established();
   if (!awaits_replay && session_.get_phase() == ClientSession::Phase::kAttached && link_ != nullptr &&
       std::max(link_->get_outage_time(), link_->get_unresponsive_time()) < kMinOutageTime) {

@@ -47,20 +47,29 @@ void ClientSession::close_if_client_is_done() {
   if (!requests_.has_terminate_message() && !requests_.has_invalid_message()) return;
   const RequestQueue::Request* request = requests_.find_current_request();
   const bool needs_copy_data = view_.get_partial_reply().is_copying_in && !requests_.has_copy_end();
-  if (request != nullptr && request->terminator != 0 && !needs_copy_data) return;
+  // After an error in the extended protocol, PostgreSQL skips every message before a Sync.
+  const bool is_skipped = request != nullptr && view_.get_partial_reply().has_error &&
+                          request->extended_message_count > view_.get_partial_reply().completion_count &&
+                          !requests_.has_unanswered_sync();
+  if (request != nullptr && request->terminator != 0 && !needs_copy_data && !is_skipped) return;
   if (requests_.has_invalid_message())
     close_with_error(sqlstate::kProtocolViolation, "invalid message length: the minimum is 4");
   close();
 }
 
+bool ClientSession::is_reply_expected() const {
+  const RequestQueue::Request* request =
+      requests_.find_unanswered_request(view_.get_repeating_request_count());
+  return request != nullptr && (request->terminator != 0 ||
+                                request->extended_message_count > view_.get_partial_reply().completion_count);
+}
+
 void ClientSession::handle_cancel_request() {
-  const size_t repeating_count = view_.get_repeating_request_count();
-  if (requests_.get_unanswered_count() <= repeating_count) return;
+  if (!is_reply_expected()) return;
   // The compute may be lost before it acts, so each later attachment repeats the cancellation.
   is_cancel_pending_ = true;
-  if (phase_ != Phase::kAttached) return;
-  const bool has_setup_request = has_failed_transaction_request_ && setup_step_ != SetupStep::kDone;
-  output_.send_cancel(request_number_ + repeating_count + (has_setup_request ? 1 : 0));
+  is_cancel_sent_ = false;
+  send_requests();
 }
 
 void ClientSession::consume_client_output(size_t size_bytes) {
@@ -98,6 +107,7 @@ void ClientSession::attach(uint64_t session_key, consensus::TermCheck* term_chec
   send_credit_bytes_ = parameters_.window_bytes;
   input_base_offset_ = requests_.get_sent_offset();
   if (primary_ != nullptr) last_ticket_ = term_check_->request_ticket(*primary_);
+  is_cancel_sent_ = has_lost_transaction_error_ = false;
   has_failed_transaction_request_ = view_.is_in_transaction() && !view_.is_repeatable();
   if (!can_write_) {
     request_number_ = kFirstNewReplicaRequestNumber - requests_.count_repeated_requests() -
@@ -111,16 +121,35 @@ void ClientSession::attach(uint64_t session_key, consensus::TermCheck* term_chec
     send_data(query);
   }
   send_requests();
-  if (is_cancel_pending_) handle_cancel_request();
+}
+
+bool ClientSession::is_restoring_transaction() const {
+  return view_.is_repeating() || (has_failed_transaction_request_ && setup_step_ != SetupStep::kDone);
+}
+
+/// If the start of the transaction fails on this compute, later requests would run in autocommit mode.
+uint64_t ClientSession::get_send_limit_offset() const {
+  if (!is_restoring_transaction()) return UINT64_MAX;
+  if (!view_.is_repeating()) return 0;
+  if (view_.get_repeating_request_count() > 0) return answered_offset_;
+  // PostgreSQL itself skips the rest of the current request after an error.
+  const RequestQueue::Request* next_request = requests_.find_unanswered_request(1);
+  return next_request != nullptr ? next_request->start_offset : UINT64_MAX;
 }
 
 void ClientSession::send_requests() {
   if (phase_ != Phase::kAttached || is_closed_by_compute_ || is_interrupted_) return;
-  const std::string_view bytes = requests_.get_unsent_bytes().substr(0, send_credit_bytes_);
-  if (bytes.empty()) return;
-  if (primary_ != nullptr) last_ticket_ = term_check_->request_ticket(*primary_);
-  send_data(bytes);
-  requests_.mark_sent(bytes.size(), primary_ != nullptr ? primary_->get_commit_lsn() : Lsn());
+  const uint64_t sent_offset = requests_.get_sent_offset();
+  const uint64_t allowed_bytes = std::max(get_send_limit_offset(), sent_offset) - sent_offset;
+  const std::string_view bytes =
+      requests_.get_unsent_bytes().substr(0, std::min(send_credit_bytes_, allowed_bytes));
+  if (!bytes.empty()) {
+    if (primary_ != nullptr) last_ticket_ = term_check_->request_ticket(*primary_);
+    send_data(bytes);
+    requests_.mark_sent(bytes.size(), primary_ != nullptr ? primary_->get_commit_lsn() : Lsn());
+  }
+  if (is_cancel_pending_ && !is_restoring_transaction() && !std::exchange(is_cancel_sent_, true))
+    output_.send_cancel(request_number_);
 }
 
 void ClientSession::send_data(std::string_view bytes) {
@@ -150,7 +179,9 @@ void ClientSession::close_with_error(std::string_view code, std::string_view cau
   if (remaining_message_bytes_ > 0 || requests_.has_terminate_message()) return;
   if (!interruption_error_.empty()) {
     const std::string_view body = std::string_view(interruption_error_).substr(kMessageHeaderBytes);
-    if (const std::string_view field = find_error_field(body, error_field::kSqlState); !field.empty())
+    const std::string_view field = find_error_field(body, error_field::kSqlState);
+    if (!field.empty() && (code == sqlstate::kOutcomeUnknown || field == sqlstate::kOutcomeUnknown ||
+                           is_interruption_error(body)))
       code.copy(&interruption_error_[field.data() - interruption_error_.data()], field.size());
     return send_fatal_error(interruption_error_);
   }
@@ -162,7 +193,9 @@ void ClientSession::close_with_error(std::string_view code, std::string_view cau
 }
 
 std::string_view ClientSession::get_closing_sqlstate() const {
-  if (can_write_ && requests_.has_sent_request()) return sqlstate::kOutcomeUnknown;
+  // Requests that have been answered before only start a transaction.
+  if (can_write_ && requests_.has_sent_request() && view_.get_repeating_request_count() == 0)
+    return sqlstate::kOutcomeUnknown;
   return is_established_ ? sqlstate::kAdminShutdown : sqlstate::kCannotConnectNow;
 }
 

@@ -37,6 +37,8 @@ struct ReplyChunk {
 /// - A primary's bytes reach the client only if their dependency is committed, and either their ticket is
 ///   confirmed or a commit that followed their request has survived.
 /// - A request is sent again only if the earlier attempt is proved to have had no effect.
+/// - A request is sent only once the compute is known to be in the transaction that the client expects.
+/// - The proxy sends an error of its own only in place of a reply that the client awaits.
 class ClientSession {
  public:
   enum class Phase {
@@ -153,6 +155,8 @@ class ClientSession {
   [[nodiscard]] bool has_outstanding_request() const {
     return !is_established_ || requests_.get_unanswered_count() > 0;
   }
+  /// Whether the outstanding request has failed, and waits only for the client to complete it.
+  [[nodiscard]] bool is_discarding_request() const { return is_discarding_request_; }
   /// Whether the session is outside a transaction, and nothing is in flight.
   [[nodiscard]] bool is_idle() const {
     return !has_outstanding_request() && !view_.is_in_transaction() && !has_held_replies() &&
@@ -180,6 +184,10 @@ class ClientSession {
   };
 
   // client_session.cc
+  /// Whether the client has sent a message that the compute has yet to answer.
+  [[nodiscard]] bool is_reply_expected() const;
+  [[nodiscard]] bool is_restoring_transaction() const;
+  [[nodiscard]] uint64_t get_send_limit_offset() const;
   void send_requests();
   void send_data(std::string_view bytes);
   void return_credit();
@@ -200,9 +208,13 @@ class ClientSession {
   bool accept_match(ClientView::Match match);
   void forward_parameter_status(std::string_view message);
   void forward_setup_message(std::string_view message);
+  void check_lost_transaction_reply(std::string_view message);
+  /// Whether the fatal error with this `body` can precede the end of the compute.
+  static bool is_interruption_error(std::string_view body);
   /// Takes the last message of a chunk.
   void detect_interruption(std::string_view message);
   void send_lost_transaction_error();
+  void send_ready_for_query(char status);
   void finish_setup_step();
   void finish_request(uint64_t consumed_offset);
 
@@ -213,7 +225,10 @@ class ClientSession {
   bool forward_logged_reply(const RequestOutcome& record);
   void detach();
   void continue_without_effects();
+  bool pass_request_to_successor();
   void fail_current_request();
+  /// Returns why an error in place of the current request's remaining reply could mislead the client.
+  [[nodiscard]] std::optional<std::string_view> find_failure_hazard() const;
   void discard_failed_request();
 
   Output& output_;
@@ -241,6 +256,7 @@ class ClientSession {
   } interruption_counts_;
   bool is_established_ = false;
   bool is_cancel_pending_ = false;
+  bool is_cancel_sent_ = false;
   /// The open transaction was rolled back, and the client has not yet been told.
   bool has_unreported_rollback_ = false;
   /// The current request has failed, and the rest of it is still to arrive.
@@ -254,6 +270,7 @@ class ClientSession {
   bool can_write_ = false;
   SetupStep setup_step_ = SetupStep::kDone;
   bool has_failed_transaction_request_ = false;
+  bool has_lost_transaction_error_ = false;
   /// Converts a chunk's consumed_input_bytes to an offset of requests_, modulo 2^64.
   uint64_t input_base_offset_ = 0;
   uint64_t last_ticket_ = 0;

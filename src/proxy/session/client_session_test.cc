@@ -111,10 +111,33 @@ TEST_F(ClientSessionTest, RequestAfterTerminationOfIdleBackendIsNotSent) {
   EXPECT_EQ(read_client(), "F:57P01");
 }
 
-TEST_F(ClientSessionTest, OtherFatalErrorIsUnchanged) {
+TEST_F(ClientSessionTest, OtherFatalErrorIsUnchangedIfTheRequestHasNoRecord) {
   send_request("Q:write");
-  EXPECT_EQ(deliver_reply("F:25P04"), "F:25P04");
+  EXPECT_EQ(deliver_reply("F:25P04"), "");
+  session_.confirm_interruption();
+  session_.handle_outcome({});
+  EXPECT_EQ(read_client(), "F:25P04");
   EXPECT_EQ(session_.get_phase(), Phase::kClosed);
+}
+
+TEST_F(ClientSessionTest, OtherFatalErrorAfterPartialCommitHasUnknownOutcome) {
+  send_request("Q:call");
+  deliver_reply("F:25P04");
+  session_.confirm_interruption();
+  crash_compute({{0, {.has_commit = true}}});
+  EXPECT_EQ(read_client(), "F:08007");
+}
+
+TEST_F(ClientSessionTest, TerminateMessageAfterSkippedQueryClosesSession) {
+  send_request("P Q:write X");
+  deliver_reply("E:42601");
+  EXPECT_TRUE(has_close_message_);
+}
+
+TEST_F(ClientSessionTest, CancellationOfIdlePipelineIsIgnored) {
+  run_request("B E H", "2 C:INSERT");
+  session_.handle_cancel_request();
+  EXPECT_TRUE(cancelled_indexes_.empty());
 }
 
 TEST_F(ClientSessionTest, ErrorCanFollowIncompleteSmallMessage) {

@@ -1,6 +1,16 @@
 #include "proxy/session/client_view.h"
 
 namespace baton::proxy {
+namespace {
+
+bool is_completion(char type) {
+  return type == backend::kParseComplete || type == backend::kBindComplete ||
+         type == backend::kCloseComplete || type == backend::kRowDescription || type == backend::kNoData ||
+         type == backend::kCommandComplete || type == backend::kEmptyQueryResponse ||
+         type == backend::kPortalSuspended;
+}
+
+}  // namespace
 
 ClientView::Match ClientView::add_message(std::string_view message) {
   const char type = message[0];
@@ -13,7 +23,7 @@ ClientView::Match ClientView::add_message(std::string_view message) {
     return Match::kRepeated;
   }
   const bool is_result = record_message(type, message.substr(kMessageHeaderBytes));
-  if (type == backend::kReadyForQuery && !is_in_transaction_) {
+  if (type == backend::kReadyForQuery && !is_in_transaction()) {
     forbid_repetition();
     is_repeatable_ = true;
   } else if (is_result || shown_replies_.size() + message.size() > kMaxRepeatedReplyBytes) {
@@ -39,17 +49,27 @@ void ClientView::forbid_repetition() {
   matched_bytes_ = shown_request_count_ = matched_request_count_ = 0;
 }
 
+void ClientView::restart_request_in_transaction() {
+  if (reply_.has_begin || !is_in_transaction()) transaction_status_ = transaction_status::kInTransaction;
+  reply_ = {};
+}
+
 bool ClientView::record_message(char type, std::string_view body) {
-  reply_.has_message = true;
+  if (is_completion(type)) ++reply_.completion_count;
+  if (type != backend::kNotice) reply_.is_inside_result = !is_completion(type);
+  if (type != backend::kNotice && type != backend::kError)
+    reply_.has_statement_output = reply_.is_inside_result && type != backend::kParameterDescription;
   switch (type) {
     case backend::kReadyForQuery:
-      is_in_transaction_ = !body.starts_with(transaction_status::kIdle);
+      transaction_status_ = body.empty() ? transaction_status::kFailed : body[0];
       reply_ = {};
       return false;
     case backend::kCommandComplete: {
       const std::string_view tag = consume_string(body).value_or("");
       const bool is_begin = tag == "BEGIN" || tag == "START TRANSACTION";
+      const bool is_end = tag == "COMMIT" || tag == "ROLLBACK" || tag == "PREPARE TRANSACTION";
       reply_.has_begin |= is_begin;
+      if (is_begin || is_end) reply_.has_transaction_end = is_end;
       reply_.has_state_change |= tag == "COMMIT" || tag == "PREPARE" || tag == "CALL" || tag == "DO" ||
                                  tag.starts_with("DEALLOCATE") || tag.starts_with("DISCARD");
       reply_.is_copying_in = false;
@@ -67,6 +87,7 @@ bool ClientView::record_message(char type, std::string_view body) {
       return false;
     case backend::kCopyInResponse:
       reply_.is_copying_in = true;
+      ++reply_.copy_in_count;
       return true;
     case backend::kError:
       reply_.has_error = true;

@@ -17,10 +17,18 @@ class ClientView {
 
   /// Facts about the shown part of the reply to the current request.
   struct PartialReply {
-    bool has_message = false;
+    /// The number of messages that complete a Parse, Bind, Describe, Execute or Close, or have such a type.
+    uint32_t completion_count = 0;
+    uint32_t copy_in_count = 0;
+    /// A message other than a notice follows the last completion.
+    bool is_inside_result = false;
+    /// Rows or the start of a COPY follow the last completion.
+    bool has_statement_output = false;
     bool has_error = false;
     bool has_parse_complete = false;
     bool has_begin = false;
+    /// It ended a transaction or rolled back to a savepoint, and has not begun another one since.
+    bool has_transaction_end = false;
     /// It completed a statement whose change of the session's state survives a rollback.
     bool has_state_change = false;
     bool is_copying_in = false;
@@ -45,15 +53,21 @@ class ClientView {
     return shown_request_count_ - matched_request_count_;
   }
   void forbid_repetition();
+  /// Treats the rest of the current request as a new one, inside a transaction.
+  void restart_request_in_transaction();
 
-  [[nodiscard]] bool is_in_transaction() const { return is_in_transaction_; }
+  /// These two describe the last ReadyForQuery.
+  [[nodiscard]] bool is_in_transaction() const { return transaction_status_ != transaction_status::kIdle; }
+  [[nodiscard]] bool has_transaction_failed() const {
+    return transaction_status_ == transaction_status::kFailed;
+  }
   [[nodiscard]] const PartialReply& get_partial_reply() const { return reply_; }
 
  private:
   /// Returns whether the message depends on the database's content.
   bool record_message(char type, std::string_view body);
 
-  bool is_in_transaction_ = false;
+  char transaction_status_ = transaction_status::kIdle;
   bool is_repeatable_ = true;
   PartialReply reply_;
   /// The transaction's messages while it is repeatable.

@@ -16,6 +16,16 @@ constexpr std::string_view kLostStateCause =
     "temporary table, an advisory lock, a held cursor or LISTEN";
 constexpr std::string_view kLostInputCause =
     "the compute was replaced during a pipeline that is too large to repeat";
+constexpr std::string_view kAmbiguousEndCause =
+    "the compute was replaced during a request that cannot be repeated and whose end depends on its result";
+
+bool is_in_transaction_block(const ClientView& view) {
+  return view.is_in_transaction() || view.get_partial_reply().has_begin;
+}
+
+bool has_unreported_state(const ClientView::PartialReply& reply, const RequestQueue::Request& request) {
+  return reply.has_state_change || (reply.has_parse_complete && request.has_named_parse);
+}
 
 /// Returns the session's records from request `first` on.
 auto list_records(const TermOutcome& outcome, RequestId first) {
@@ -57,7 +67,7 @@ void ClientSession::handle_compute_loss() {
   if (!is_interruption_confirmed_) interruption_error_.clear();
   phase_ = Phase::kUnresolved;
   for (const HeldChunk& chunk : held_chunks_) {
-    if (primary_->is_confirmed(chunk.ticket)) confirmed_ticket_ = chunk.ticket;
+    if (primary_ != nullptr && primary_->is_confirmed(chunk.ticket)) confirmed_ticket_ = chunk.ticket;
   }
   if (!can_write_ || !requests_.has_sent_request()) recover({}, /*is_handover=*/false);
 }
@@ -83,7 +93,8 @@ void ClientSession::recover(const TermOutcome& outcome, bool is_handover) {
                             "the compute was lost after a request had taken effect at least in part, and the "
                             "reply cannot be reproduced");
   }
-  if (!is_handover && requests_.has_sent_request()) {
+  // A request whose messages are all answered is not running, and so has not caused the loss.
+  if (!is_handover && requests_.has_sent_request() && (is_reply_expected() || view_.is_repeating())) {
     ++interruption_counts_.total;
     // Nothing reports why a replica was lost.
     if (outcome.has_crashed || !can_write_) ++interruption_counts_.crashes;
@@ -180,38 +191,74 @@ void ClientSession::continue_without_effects() {
   view_.forbid_repetition();
   state_.apply_pending_changes();
   requests_.remove_answered_requests();
-  if (requests_.has_sent_request() && (!view_.is_in_transaction() || view_.get_partial_reply().has_message ||
-                                       !requests_.can_rewind() || is_over_limit)) {
+  if (requests_.has_sent_request() && (is_over_limit || !pass_request_to_successor()))
     return fail_current_request();
-  }
   // The next compute answers from a failed transaction, so that only a rollback succeeds.
-  has_unreported_rollback_ = true;
+  has_unreported_rollback_ = view_.is_in_transaction();
+  if (!requests_.can_rewind()) return terminate(kLostInputCause);
   requests_.rewind();
+}
+
+/// Inside a transaction and between two messages, the unanswered messages form a request of their own.
+bool ClientSession::pass_request_to_successor() {
+  const ClientView::PartialReply& reply = view_.get_partial_reply();
+  const RequestQueue::Request& request = *requests_.find_current_request();
+  if (!is_in_transaction_block(view_) || reply.has_transaction_end || reply.is_inside_result ||
+      reply.has_error || reply.copy_in_count > 0 || has_unreported_state(reply, request) ||
+      reply.completion_count > request.extended_message_count ||
+      !requests_.skip_first_messages(reply.completion_count)) {
+    return false;
+  }
+  view_.restart_request_in_transaction();
+  return true;
 }
 
 void ClientSession::fail_current_request() {
   const ClientView::PartialReply& reply = view_.get_partial_reply();
-  if (reply.has_state_change ||
-      (reply.has_parse_complete && requests_.find_current_request()->has_named_parse)) {
+  const RequestQueue::Request& request = *requests_.find_current_request();
+  if (has_unreported_state(reply, request) || reply.has_transaction_end)
     return terminate("the compute was replaced before it reported a change of this session's state");
+  if (reply.copy_in_count > request.copy_end_count && request.terminator == frontend::kSync) {
+    if (requests_.get_unanswered_count() > 1) return terminate(kAmbiguousEndCause);
+    requests_.ignore_last_sync();
   }
-  // If the request contains a BEGIN, the later ones must not run outside its transaction.
-  if (!view_.is_in_transaction() && !reply.has_begin && requests_.get_unanswered_count() > 1)
-    return terminate("the compute was replaced during a pipeline whose first request cannot be repeated");
-  if (!reply.has_error) send_lost_transaction_error();
+  has_unreported_rollback_ = !reply.has_error;
   is_discarding_request_ = true;
   discard_failed_request();
 }
 
+std::optional<std::string_view> ClientSession::find_failure_hazard() const {
+  const ClientView::PartialReply& reply = view_.get_partial_reply();
+  const RequestQueue::Request& request = *requests_.find_current_request();
+  // PostgreSQL would skip this Query, or answer the Sync that precedes the data of a COPY that never started.
+  const bool ends_with_query = request.terminator != 0 && request.terminator != frontend::kSync;
+  if ((ends_with_query && request.extended_message_count > reply.completion_count) ||
+      (request.has_ignored_sync && reply.copy_in_count == 0)) {
+    return kAmbiguousEndCause;
+  }
+  // Later requests must not run outside the transaction of a BEGIN, which a Query can have at any position.
+  const uint32_t started_count = reply.completion_count + (reply.has_statement_output ? 1 : 0);
+  if (!is_in_transaction_block(view_) && (request.begin_message_count > started_count ||
+                                          (ends_with_query && requests_.get_unanswered_count() > 1))) {
+    return "the compute was replaced during a request that cannot be repeated and may start a transaction";
+  }
+  return std::nullopt;
+}
+
 void ClientSession::discard_failed_request() {
+  if (const std::optional<std::string_view> cause = find_failure_hazard()) return terminate(*cause);
+  // A driver takes an error for a notice while it awaits no reply.
+  if (has_unreported_rollback_ && is_reply_expected()) send_lost_transaction_error();
+  const bool replaces_unnamed_statement = requests_.find_current_request()->replaces_unnamed_statement;
   if (!requests_.discard_first_request()) return;
   is_discarding_request_ = is_cancel_pending_ = false;
   interruption_counts_ = {};
-  const bool is_in_transaction = view_.is_in_transaction() || view_.get_partial_reply().has_begin;
-  const char status = is_in_transaction ? transaction_status::kFailed : transaction_status::kIdle;
-  const std::string message = encode_message(backend::kReadyForQuery, {&status, 1});
-  view_.add_message(message);
-  client_output_ += message;
+  if (replaces_unnamed_statement) {
+    state_.add_change(StateChange(kUnnamedStatementKey, kOmittedDefinition));
+    state_.apply_pending_changes();
+  }
+  send_ready_for_query(is_in_transaction_block(view_) ? transaction_status::kFailed
+                                                      : transaction_status::kIdle);
   if (!requests_.can_rewind()) return terminate(kLostInputCause);
   requests_.rewind();
 }

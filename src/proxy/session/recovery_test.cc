@@ -205,12 +205,13 @@ TEST_F(RecoveryTest, FirstStatementIsRepeatedWithStartOfItsTransactionThroughTwo
   send_request("Q:update");
   for (int crash_count = 0; crash_count < 2; ++crash_count) {
     crash_compute();
-    EXPECT_EQ(move_session(), "P:begin B E S Q:set Q:update");
+    EXPECT_EQ(move_session(), "P:begin B E S Q:set");
     EXPECT_FALSE(opened_state_.contains("statement"));
     session_.handle_state_change({"statement", "begin"});
     EXPECT_EQ(deliver_reply("1 2 C:BEGIN Z:T"), "");
   }
   EXPECT_EQ(deliver_reply("C:SET Z:T"), "");
+  EXPECT_EQ(read_compute(), "Q:update");
   EXPECT_EQ(deliver_reply("C:UPDATE Z:T"), "C:UPDATE Z:T");
 }
 
@@ -225,8 +226,9 @@ TEST_F(RecoveryTest, TransactionWithResultsFailsOnceAndStaysFailed) {
   show_result_in_transaction();
   send_request("Q:second Q:third");
   crash_compute();
-  EXPECT_EQ(move_session(), kFailTransaction + " Q:second Q:third");
+  EXPECT_EQ(move_session(), kFailTransaction);
   answer_fail_transaction_query();
+  EXPECT_EQ(read_compute(), "Q:second Q:third");
   EXPECT_EQ(deliver_reply("E:25P02 Z:E"), "E:40001 Z:E");
   EXPECT_EQ(deliver_reply("E:25P02 Z:E"), "E:25P02 Z:E");
   run_request("Q:rollback", "C:ROLLBACK Z:I");
@@ -239,6 +241,7 @@ TEST_F(RecoveryTest, RollbackOfLostTransactionReportsNoError) {
   send_request("Q:rollback");
   move_session();
   answer_fail_transaction_query();
+  EXPECT_EQ(read_compute(), "Q:rollback");
   EXPECT_EQ(deliver_reply("C:ROLLBACK Z:I"), "C:ROLLBACK Z:I");
   run_request("Q:invalid", "E:42601 Z:I");
 }
@@ -255,20 +258,133 @@ TEST_F(RecoveryTest, WriteAfterRollbackOfLostTransactionIsResolvedAfterSecondCra
   show_result_in_transaction();
   crash_compute();
   send_request("Q:rollback;write");
-  attach();
+  move_session();
+  answer_fail_transaction_query();
   crash_compute({{1, make_commit("C:ROLLBACK C:INSERT Z:I")}});
   EXPECT_EQ(read_client(), "C:ROLLBACK C:INSERT Z:I");
 }
 
 TEST_F(RecoveryTest, PartlyAnsweredRequestIsDiscardedUntilItsSync) {
-  run_request("B:begin E B:update E H", "2 C:BEGIN 2 C:UPDATE");
+  run_request("B:begin E B:read E H", "2 C:BEGIN 2 D");
   crash_compute();
   EXPECT_EQ(read_client(), "E:40001");
   send_request("B:insert E");
   EXPECT_FALSE(session_.needs_compute());
   send_request("S Q:commit");
   EXPECT_EQ(read_client(), "Z:E");
-  EXPECT_EQ(move_session(), kFailTransaction + " Q:commit");
+  EXPECT_EQ(move_session(), kFailTransaction);
+  answer_fail_transaction_query();
+  EXPECT_EQ(read_compute(), "Q:commit");
+}
+
+TEST_F(RecoveryTest, IdlePipelineGetsItsErrorWithItsSync) {
+  run_request("B E H", "2 C:INSERT");
+  crash_compute();
+  send_request("H");
+  EXPECT_EQ(read_client(), "");
+  send_request("S");
+  EXPECT_EQ(read_client(), "E:40001 Z:I");
+}
+
+TEST_F(RecoveryTest, IdlePipelineInTransactionContinuesOnTheSuccessor) {
+  run_request("B:begin E B:update E H", "2 C:BEGIN 2 C:UPDATE");
+  session_.handle_compute_loss();
+  send_request("S B:commit E S");
+  session_.handle_outcome({});
+  EXPECT_EQ(read_client(), "");
+  EXPECT_EQ(move_session(), kFailTransaction);
+  answer_fail_transaction_query();
+  EXPECT_EQ(read_compute(), "H S B:commit E S");
+  EXPECT_EQ(deliver_reply("Z:E"), "Z:T");
+  EXPECT_EQ(deliver_reply("2 E:40001 Z:I"), "2 E:40001 Z:I");
+  EXPECT_TRUE(session_.is_idle());
+}
+
+TEST_F(RecoveryTest, DescribedStatementOutlastsAnyNumberOfCrashes) {
+  run_request("P D H", "1 t T");
+  for (int count = 0; count <= ClientSession::kMaxRepetitionCount; ++count) {
+    crash_compute();
+    EXPECT_EQ(move_session(), "P D H");
+    EXPECT_EQ(deliver_reply("1 t T"), "");
+  }
+}
+
+TEST_F(RecoveryTest, CommitThatHasShownANoticeEndsItsTransaction) {
+  show_result_in_transaction();
+  run_request("Q:commit", "N");
+  crash_compute();
+  move_session();
+  answer_fail_transaction_query();
+  EXPECT_EQ(deliver_reply("E:40001 Z:I"), "E:40001 Z:I");
+}
+
+TEST_F(RecoveryTest, CommitIsNotSentIfTheFailedTransactionWasNotEntered) {
+  show_result_in_transaction();
+  send_request("Q:commit");
+  crash_compute();
+  move_session();
+  EXPECT_EQ(deliver_reply("E:57014 Z:I"), "F:57P01");
+  EXPECT_EQ(read_compute(), "");
+}
+
+TEST_F(RecoveryTest, CommitIsNotSentIfTheTransactionFailedForAnotherReason) {
+  show_result_in_transaction();
+  send_request("Q:commit");
+  crash_compute();
+  move_session();
+  EXPECT_EQ(deliver_reply("C:BEGIN E:57014 Z:E"), "F:57P01");
+  EXPECT_EQ(read_compute(), "");
+}
+
+TEST_F(RecoveryTest, StatementIsNotSentIfTheRepeatedBeginFails) {
+  run_request("Q:begin", "C:BEGIN Z:T");
+  send_request("Q:write");
+  crash_compute();
+  EXPECT_EQ(move_session(), "Q:begin");
+  EXPECT_EQ(deliver_reply("E:57014 Z:I"), "F:57P01");
+  EXPECT_EQ(read_compute(), "");
+}
+
+TEST_F(RecoveryTest, NextRequestWaitsForTheRepeatedStartOfAPipeline) {
+  run_request("B:begin E H", "2 C:BEGIN");
+  send_request("S Q:write");
+  crash_compute();
+  EXPECT_EQ(move_session(), "B:begin E H S");
+  EXPECT_EQ(deliver_reply("2 C:BEGIN Z:T"), "Z:T");
+  EXPECT_EQ(read_compute(), "Q:write");
+}
+
+TEST_F(RecoveryTest, BeginThatIsNotRetainedEndsSession) {
+  session_.handle_credit(RequestQueue::kMaxRetainedBytes);
+  send_request("Q:begin;" + std::string(RequestQueue::kMaxRetainedBytes, 'x'));
+  crash_compute();
+  EXPECT_EQ(read_client(), "F:57P01");
+}
+
+TEST_F(RecoveryTest, RequestThatHasEndedItsTransactionEndsSession) {
+  show_result_in_transaction();
+  run_request("Q:rollback;read", "C:ROLLBACK T D");
+  crash_compute();
+  EXPECT_EQ(read_client(), "F:57P01");
+}
+
+TEST_F(RecoveryTest, ExtendedCopyGetsOneReadyForQuery) {
+  run_request("P B E S", "1 2 G");
+  crash_compute();
+  EXPECT_EQ(read_client(), "E:40001");
+  send_request("d c S");
+  EXPECT_EQ(read_client(), "Z:I");
+  EXPECT_TRUE(session_.is_idle());
+}
+
+TEST_F(RecoveryTest, FailedRequestInvalidatesTheUnnamedStatement) {
+  session_.handle_state_change(StateChange(kUnnamedStatementKey, "delete"));
+  run_request("B E S", "2 C:DELETE Z:I");
+  run_request("Q:read", "T D");
+  crash_compute();
+  send_request("B E S");
+  move_session();
+  EXPECT_EQ(opened_state_[std::string(kUnnamedStatementKey)], kOmittedDefinition);
 }
 
 TEST_F(RecoveryTest, RestOfInterruptedCopyMessageIsDiscarded) {
@@ -351,7 +467,20 @@ TEST_F(RecoveryTest, CancellationIsRepeatedForTheSameRequest) {
   session_.handle_cancel_request();
   crash_compute();
   move_session();
+  EXPECT_TRUE(cancelled_indexes_.empty());
+  deliver_reply("C:BEGIN Z:T");
   EXPECT_THAT(cancelled_indexes_, ElementsAre(1));
+}
+
+TEST_F(RecoveryTest, ReplicaSessionRepeatsReadWhoseFlushedResultWasHeld) {
+  crash_compute();
+  session_.attach(7, nullptr, nullptr);
+  send_open_reply();
+  send_request("B E H S");
+  EXPECT_EQ(deliver_reply("2 D C:SELECT"), "");
+  session_.handle_compute_loss();
+  EXPECT_EQ(move_session(), "B E H S");
+  EXPECT_EQ(deliver_reply("2 D C:SELECT Z:I"), "2 D C:SELECT Z:I");
 }
 
 TEST_F(RecoveryTest, ReplicaSessionNeedsNoOutcomeAndOutlastsRefusal) {

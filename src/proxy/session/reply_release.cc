@@ -48,7 +48,9 @@ void ClientSession::handle_session_closed() {
 
 void ClientSession::release_replies() {
   if (phase_ != Phase::kAttached && phase_ != Phase::kHandedOver) return;
+  const bool was_restoring_transaction = is_restoring_transaction();
   while (has_held_replies() && can_release_first_chunk()) release_first_chunk();
+  if (was_restoring_transaction) send_requests();
   if (phase_ != Phase::kClosed && !has_held_replies()) {
     is_interrupted_ |= is_closed_by_compute_;
     // A compute that refuses to open the session executes none of its requests.
@@ -103,6 +105,8 @@ void ClientSession::release_first_chunk() {
       setup_step_ == SetupStep::kDone ? chunk.portability : std::max(portability_, chunk.portability);
   if (!chunk.state_changes.empty()) view_.mark_state_reported();
   for (StateChange& change : chunk.state_changes) state_.add_change(std::move(change));
+
+  if (!chunk.consumed_input_bytes && !is_reply_expected()) is_cancel_pending_ = false;
 
   if (setup_step_ != SetupStep::kDone) {
     if (chunk.consumed_input_bytes) finish_setup_step();
@@ -163,9 +167,15 @@ void ClientSession::forward_message(std::string_view message) {
       // In a failed transaction, only its rollback completes.
       has_unreported_rollback_ &= setup_step_ != SetupStep::kDone;
       break;
+    case backend::kReadyForQuery:
+      // A transaction does not fail without an error.
+      if (has_unreported_rollback_ && setup_step_ == SetupStep::kDone && !view_.has_transaction_failed())
+        return send_ready_for_query(transaction_status::kInTransaction);
+      break;
     default:
       break;
   }
+  if (setup_step_ == SetupStep::kFailTransaction) return check_lost_transaction_reply(message);
   if (setup_step_ != SetupStep::kDone) return forward_setup_message(message);
   if (requests_.get_unanswered_count() == 0 || accept_match(view_.add_message(message)))
     client_output_.append(message);
@@ -200,6 +210,24 @@ void ClientSession::forward_setup_message(std::string_view message) {
   client_output_.append(message);
 }
 
+/// The session's statement_timeout or a cancel request can end kLostTransactionQuery too early.
+void ClientSession::check_lost_transaction_reply(std::string_view message) {
+  const std::string_view body = message.substr(kMessageHeaderBytes);
+  if (message[0] == backend::kError)
+    has_lost_transaction_error_ =
+        find_error_field(body, error_field::kSqlState) == sqlstate::kSerializationFailure;
+  if (message[0] == backend::kReadyForQuery &&
+      (!has_lost_transaction_error_ || !body.starts_with(transaction_status::kFailed))) {
+    terminate("the compute was replaced, and its successor could not restore the failed transaction");
+  }
+}
+
+bool ClientSession::is_interruption_error(std::string_view body) {
+  const std::string_view code = find_error_field(body, error_field::kSqlState);
+  return find_error_field(body, error_field::kSeverity) == "PANIC" || code == sqlstate::kAdminShutdown ||
+         code == sqlstate::kCrashShutdown || code == sqlstate::kInternalError;
+}
+
 void ClientSession::detect_interruption(std::string_view message) {
   if (message.empty()) return;
   const std::string_view body = message.substr(kMessageHeaderBytes);
@@ -211,10 +239,9 @@ void ClientSession::detect_interruption(std::string_view message) {
   if (code == sqlstate::kCannotConnectNow && setup_step_ == SetupStep::kOpen) {
     is_interrupted_ = true;
     refusal_ = find_error_field(body, error_field::kMessage);
-  } else if (find_error_field(body, error_field::kSeverity) == "PANIC" || code == sqlstate::kAdminShutdown ||
-             code == sqlstate::kCrashShutdown || code == sqlstate::kInternalError ||
-             (code == sqlstate::kOutcomeUnknown && can_write_)) {
-    // These can interrupt a backend at any point, also between a commit and its acknowledgement.
+  } else if (is_interruption_error(body) ||
+             (can_write_ && setup_step_ == SetupStep::kDone && requests_.has_sent_request())) {
+    // A fatal error can follow a commit, so only the log shows whether the request had an effect.
     is_interrupted_ = true;
     interruption_error_ = message;
   }
@@ -226,6 +253,12 @@ void ClientSession::send_lost_transaction_error() {
   view_.add_message(error);
   client_output_ += error;
   output_.report_error(sqlstate::kSerializationFailure);
+}
+
+void ClientSession::send_ready_for_query(char status) {
+  const std::string message = encode_message(backend::kReadyForQuery, {&status, 1});
+  view_.add_message(message);
+  client_output_ += message;
 }
 
 void ClientSession::finish_setup_step() {

@@ -2,12 +2,20 @@
 
 #include <algorithm>
 
+#include "common/transaction_start.h"
 #include "proxy/pg_protocol.h"
 
 namespace baton::proxy {
 namespace {
 
+using namespace std::string_view_literals;
+
 constexpr size_t kIdleBufferBytes = 16 * kKiB;
+
+bool is_extended_message(char type) {
+  return type == frontend::kParse || type == frontend::kBind || type == frontend::kDescribe ||
+         type == frontend::kExecute || type == frontend::kClose;
+}
 
 }  // namespace
 
@@ -29,33 +37,66 @@ bool RequestQueue::scan_message() {
   if (has_terminate_message_ || has_invalid_message_ || (has_name && message.size() == kMessageHeaderBytes))
     return false;
   const uint64_t start_offset = std::exchange(scan_offset_, scan_offset_ + 1 + length);
-  add_message(message[0], start_offset, has_name && message[kMessageHeaderBytes] != '\0');
+  add_message(message[0], start_offset, message.substr(kMessageHeaderBytes, length - kLengthBytes));
   return true;
 }
 
-void RequestQueue::add_message(char type, uint64_t start_offset, bool is_named_parse) {
+void RequestQueue::add_message(char type, uint64_t start_offset, std::string_view body_prefix) {
   if (type == frontend::kFlush) {
     if (get_unanswered_count() > 0) requests_.back().has_flush = true;
     return;
   }
   if (type == frontend::kCopyData || type == frontend::kCopyDone || type == frontend::kCopyFail) {
     has_copy_end_ = type != frontend::kCopyData;
-    // PostgreSQL ignores a Sync between the Execute of a COPY FROM and the end of its data.
-    if (get_unanswered_count() > 0 && requests_.back().terminator == frontend::kSync)
-      requests_.back().terminator = 0;
+    if (get_unanswered_count() == 0) return;
+    if (has_copy_end_) ++requests_.back().copy_end_count;
+    if (requests_.back().terminator == frontend::kSync) ignore_last_sync();
     return;
   }
   if (get_unanswered_count() == 0 || requests_.back().terminator != 0)
     requests_.push_back({.start_offset = start_offset});
   Request& request = requests_.back();
   request.end_offset = scan_offset_;
-  request.has_named_parse |= is_named_parse;
+  if (is_extended_message(type)) ++request.extended_message_count;
+  track_statement(request, type, body_prefix);
   const bool is_simple_statement = type == frontend::kQuery || type == frontend::kFunctionCall;
   if (is_simple_statement || type == frontend::kSync) request.terminator = type;
   if (is_simple_statement || type == frontend::kExecute) {
     ++request.statement_count;
     has_copy_end_ = false;
   }
+}
+
+void RequestQueue::track_statement(Request& request, char type, std::string_view body_prefix) {
+  if (type == frontend::kParse && !body_prefix.empty() && body_prefix[0] != '\0') {
+    request.has_named_parse = true;
+  } else if (type == frontend::kParse) {
+    request.replaces_unnamed_statement = true;
+    may_statement_begin_ = may_start_transaction(type, body_prefix);
+  } else if (type == frontend::kBind) {
+    // An earlier request's Parse may have been skipped after an error.
+    const bool is_known = request.replaces_unnamed_statement && body_prefix.starts_with("\0\0"sv);
+    may_portal_begin_ = is_known ? may_statement_begin_ : may_start_transaction(type, body_prefix);
+  } else if (type == frontend::kExecute && may_portal_begin_) {
+    request.begin_message_count = request.extended_message_count;
+  } else if (type == frontend::kQuery) {
+    request.replaces_unnamed_statement = true;
+    if (may_start_transaction(type, body_prefix))
+      request.begin_message_count = request.extended_message_count + 1;
+  }
+}
+
+/// PostgreSQL ignores a Sync between the Execute of a COPY FROM and the end of its data.
+void RequestQueue::ignore_last_sync() {
+  requests_.back().terminator = 0;
+  requests_.back().has_ignored_sync = true;
+}
+
+bool RequestQueue::has_unanswered_sync() const {
+  return std::any_of(requests_.begin() + static_cast<ptrdiff_t>(answered_count_), requests_.end(),
+                     [](const Request& request) {
+                       return request.terminator == frontend::kSync || request.has_ignored_sync;
+                     });
 }
 
 std::string_view RequestQueue::get_unsent_bytes() const {
@@ -112,6 +153,23 @@ bool RequestQueue::discard_first_request() {
   sent_offset_ = retained_offset_ = scan_offset_;
   trim_buffer();
   return false;
+}
+
+bool RequestQueue::skip_first_messages(uint32_t message_count) {
+  Request& request = requests_.front();
+  if (request.terminator == 0 && message_count == request.extended_message_count) {
+    requests_.pop_front();
+    return true;
+  }
+  if (!can_rewind()) return false;
+  request.extended_message_count -= message_count;
+  request.begin_message_count -= std::min(request.begin_message_count, message_count);
+  while (message_count > 0) {
+    const char* message = &buffer_[request.start_offset - buffer_offset_];
+    if (is_extended_message(message[0])) --message_count;
+    request.start_offset += uint64_t{1} + load_uint32(&message[1]);
+  }
+  return true;
 }
 
 void RequestQueue::trim_buffer() {

@@ -23,10 +23,18 @@ class RequestQueue {
     /// The request has no WAL record below this position. Valid once it is sent.
     Lsn start_lsn;
     uint32_t statement_count = 0;
+    /// The number of Parse, Bind, Describe, Execute and Close messages. One reply message completes each.
+    uint32_t extended_message_count = 0;
+    /// Once this many messages are complete, no BEGIN that leads a statement remains.
+    uint32_t begin_message_count = 0;
+    uint32_t copy_end_count = 0;
     /// The type of the last message; 0 while the request is incomplete.
     char terminator = 0;
     bool has_named_parse = false;
+    bool replaces_unnamed_statement = false;
     bool has_flush = false;
+    /// COPY messages have followed a Sync.
+    bool has_ignored_sync = false;
     bool was_sent = false;
     bool was_complete_when_sent = false;
   };
@@ -42,9 +50,11 @@ class RequestQueue {
   [[nodiscard]] uint64_t get_sent_offset() const { return sent_offset_; }
 
   /// Returns the oldest unanswered request, or null.
-  [[nodiscard]] const Request* find_current_request() const {
-    return answered_count_ < requests_.size() ? &requests_[answered_count_] : nullptr;
+  [[nodiscard]] const Request* find_current_request() const { return find_unanswered_request(0); }
+  [[nodiscard]] const Request* find_unanswered_request(size_t index) const {
+    return index < get_unanswered_count() ? &requests_[answered_count_ + index] : nullptr;
   }
+  [[nodiscard]] bool has_unanswered_sync() const;
   [[nodiscard]] size_t get_unanswered_count() const { return requests_.size() - answered_count_; }
   /// Whether at least one byte of an unanswered request is sent.
   [[nodiscard]] bool has_sent_request() const { return sent_count_ > answered_count_; }
@@ -67,12 +77,18 @@ class RequestQueue {
   /// Discards what has arrived of the first request, and removes it if it is complete, which it returns.
   /// After that, call rewind.
   bool discard_first_request();
+  /// Makes the first request start behind `message_count` of its extended-protocol messages. Returns false if
+  /// the rest is not retained. After that, call rewind.
+  bool skip_first_messages(uint32_t message_count);
+  /// Makes the last request incomplete, because a COPY has consumed its Sync.
+  void ignore_last_sync();
 
  private:
   [[nodiscard]] uint64_t get_end_offset() const { return buffer_offset_ + buffer_.size(); }
   /// Returns false if the message at scan_offset_ has no complete header, or ends the input.
   bool scan_message();
-  void add_message(char type, uint64_t start_offset, bool is_named_parse);
+  void add_message(char type, uint64_t start_offset, std::string_view body_prefix);
+  void track_statement(Request& request, char type, std::string_view body_prefix);
   void trim_buffer();
 
   std::string buffer_;
@@ -86,6 +102,9 @@ class RequestQueue {
   size_t answered_count_ = 0;
   size_t sent_count_ = 0;
   bool has_copy_end_ = false;
+  /// Whether the unnamed statement, and the portal that was bound last, may be a BEGIN.
+  bool may_statement_begin_ = true;
+  bool may_portal_begin_ = true;
   bool has_terminate_message_ = false;
   bool has_invalid_message_ = false;
 };

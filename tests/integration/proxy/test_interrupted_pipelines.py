@@ -1,0 +1,105 @@
+"""Pipelines and transaction starts that a crash interrupts commit as a whole or not at all."""
+
+import contextlib
+import select
+import threading
+
+import psycopg
+import pytest
+
+from support.computes import crash_primary, wait_for_event
+from support.libpq_requests import read_error, send_query
+from support.protocol_client import SYNC, ProtocolClient, encode_execution, encode_parse
+from support.storage import get_value
+from support.wire import encode_message
+
+FLUSH = encode_message(b"H", b"")
+
+
+@pytest.fixture
+def observer(shared_cluster):
+    with shared_cluster.connect() as connection:
+        connection.execute("DROP TABLE IF EXISTS item; CREATE TABLE item (name text); GRANT ALL ON item TO PUBLIC")
+        yield connection
+
+
+@pytest.fixture
+def client(shared_cluster):
+    with contextlib.closing(ProtocolClient(shared_cluster.get_url())) as protocol_client:
+        yield protocol_client
+
+
+def encode_statement(text, *parameters):
+    return encode_parse("", text) + encode_execution("", *parameters)
+
+
+def make_sleep_in_this_term(cluster):
+    return f"pg_sleep((baton.get_term() = {cluster.wait_for_primary()['term']})::int * 600)"
+
+
+@pytest.mark.parametrize(
+    "start, end, expected_reply",
+    [
+        ("SELECT", None, [("E", "ERROR", "40001"), ("Z", b"I")]),
+        ("BEGIN", None, [("Z", b"T")]),
+        ("BEGIN", "COMMIT", [("1", b""), ("2", b""), ("n", b""), ("E", "ERROR", "40001"), ("Z", b"I")]),
+        ("BEGIN", "ROLLBACK", [("1", b""), ("2", b""), ("n", b""), ("C", b"ROLLBACK\0"), ("Z", b"I")]),
+    ],
+    ids=["autocommit", "sync", "commit", "rollback"],
+)
+def test_idle_pipeline_gets_no_unsolicited_error(shared_cluster, observer, client, start, end, expected_reply):
+    client.socket.sendall(encode_statement(start) + encode_statement("INSERT INTO item VALUES ('lost')") + FLUSH)
+    while client.read_message() != ("C", b"INSERT 0 1\0"):
+        pass
+    crash_primary(shared_cluster)
+    assert get_value(observer, "SELECT count(*) FROM item") == 0
+    assert not select.select([client.socket], [], [], 0.5)[0]
+    reply = client.execute((encode_statement(end) if end else b"") + SYNC)
+    assert [message[:3] for message in reply] == expected_reply
+    if reply[-1] == ("Z", b"T"):
+        assert client.execute("COMMIT")[0][:3] == ("E", "ERROR", "40001")
+    assert client.query("SELECT count(*) FROM item") == [("0",)]
+
+
+def test_statement_does_not_autocommit_after_its_repeated_begin_fails(shared_cluster, observer):
+    shared_cluster.query("CREATE ROLE clerk; GRANT clerk TO app", admin=True)
+    connection = shared_cluster.connect().execute("SET ROLE clerk; BEGIN").connection
+    shared_cluster.query("REVOKE clerk FROM app", admin=True)
+    send_query(connection, f"INSERT INTO item SELECT 'first' FROM {make_sleep_in_this_term(shared_cluster)}")
+    wait_for_event(observer, connection, "PgSleep")
+    crash_primary(shared_cluster)
+    assert read_error(connection)[0] == "57P01"
+    assert get_value(observer, "SELECT count(*) FROM item") == 0
+
+
+def test_no_part_of_a_large_pipelined_transaction_commits(shared_cluster, observer, client):
+    insertion = encode_statement("INSERT INTO item VALUES (left($1, 1))", "x" * 100_000)
+    sleep = encode_statement(f"SELECT {make_sleep_in_this_term(shared_cluster)}")
+    requests = [
+        encode_statement("BEGIN") + insertion * 15 + sleep + insertion * 45,
+        insertion,
+        encode_statement("COMMIT"),
+    ]
+
+    def send_requests():
+        with contextlib.suppress(OSError):
+            client.socket.sendall(SYNC.join(requests) + SYNC)
+
+    sender = threading.Thread(target=send_requests)
+    sender.start()
+    wait_for_event(observer, psycopg.Connection(client.pgconn), "PgSleep")
+    crash_primary(shared_cluster)
+    assert client.execute(b"")[-1][:3] == ("E", "FATAL", "57P01")
+    sender.join()
+    assert get_value(observer, "SELECT count(*) FROM item") == 0
+
+
+def test_extended_copy_gets_one_ready_for_query(shared_cluster, observer, client):
+    client.socket.sendall(encode_statement("COPY item FROM STDIN") + SYNC)
+    while client.read_message()[0] != "G":
+        pass
+    crash_primary(shared_cluster)
+    assert client.reader.peek(1)[:1] == b"E"
+    reply = client.execute(encode_message(b"d", b"lost\n") + encode_message(b"c", b"") + SYNC)
+    assert [message[0] for message in reply] == ["E", "Z"] and reply[0][2] == "40001"
+    assert [client.query(f"SELECT {number}") for number in range(3)] == [[("0",)], [("1",)], [("2",)]]
