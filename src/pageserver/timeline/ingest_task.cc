@@ -202,8 +202,10 @@ class IngestTask {
   void report_progress() {
     if (!timeline_.ingester || !timeline_.ingest_error.ok()) return;
     const Lsn lsn = timeline_.ingester->get_received_lsn();
+    // Keepers then retain a slot's recent WAL too, so its consumer continues while object storage is down.
+    const Lsn restart_lsn = std::min(timeline_.restart_lsn, timeline_.find_oldest_slot_lsn());
     const bool has_changed =
-        lsn.value != progress_.applied_lsn() || timeline_.restart_lsn.value != progress_.restart_lsn();
+        lsn.value != progress_.applied_lsn() || restart_lsn.value != progress_.restart_lsn();
     Duration interval = has_changed ? kProgressInterval : kUnchangedProgressInterval;
     if (lsn.value >= progress_.applied_lsn() + kBatchBytes) interval = kBulkProgressInterval;
     if (Clock::now() - progress_time_ < interval) return;
@@ -214,7 +216,7 @@ class IngestTask {
     progress_.mutable_shard()->set_index(timeline_.key.shard.index);
     progress_.mutable_shard()->set_count(timeline_.key.shard.count);
     progress_.set_applied_lsn(lsn.value);
-    progress_.set_restart_lsn(timeline_.restart_lsn.value);
+    progress_.set_restart_lsn(restart_lsn.value);
     reader_.report_progress(progress_);
   }
 

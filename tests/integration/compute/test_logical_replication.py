@@ -220,6 +220,20 @@ def test_slot_retains_wal_in_object_storage_up_to_its_limit(new_cluster):
     wait_until(lambda: not has_wal_of_slot(), "the deletion of the slot's WAL")
 
 
+def test_recent_slot_continues_after_a_swap_while_object_storage_is_down(cluster):
+    url = create_logical_tenant(cluster, "shop")
+    execute_on(url, CREATE_SLOT)
+    execute_on(url, "CREATE TABLE parcel AS SELECT 1 AS id")
+    for _ in range(2):
+        execute_on(url, "SELECT pg_logical_emit_message(true, 'padding', repeat('x', 1000000))")
+        cluster.run("tenant", "flush", "shop")
+        time.sleep(3)  # The keepers trim what no reader needs.
+    cluster.run("blob", "fault", "--outage")
+    crash_primary(cluster, "shop")
+
+    assert consume_changes(f"{url}?options=--statement_timeout%3D10s") == ["table public.parcel: INSERT: id[integer]:1"]
+
+
 def test_replication_connection_needs_the_password_and_the_attribute(shared_cluster):
     url = create_logical_tenant(shared_cluster, "guarded")
     with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
