@@ -28,3 +28,8 @@ def get_released_program(commit):
                 run_program(source / "scripts/package", "--directory-only", directory, timeout=BUILD_TIMEOUT_SECONDS)
                 (Path(directory) / "baton").rename(installation)
     return installation / "bin/baton"
+
+
+if __name__ == "__main__":
+    for release_commit in RELEASE_COMMITS:
+        print(get_released_program(release_commit))
