@@ -114,6 +114,38 @@ TEST_F(CatalogCacheTest, WatchReportsCompactedRevision) {
             StatusCode::kOutOfRange);
 }
 
+TEST_F(CatalogCacheTest, WatchFromCompactedRevisionOmitsNoDeletion) {
+  start_members(1);
+  const int64_t revision = put_tenant("deleted", 1) + 1;
+  ASSERT_OK(etcd_->remove(get_tenant_key("deleted")));
+  put_tenant("later", 2);
+  ASSERT_OK(etcd_->compact(revision));
+
+  std::vector<WatchEvent> events;
+  const Status status = etcd_->watch_prefix(
+      kCatalogPrefix, revision, [&](std::vector<WatchEvent> batch) { events = std::move(batch); },
+      [&] { return !events.empty(); });
+  EXPECT_TRUE(absl::IsOutOfRange(status) || std::ranges::any_of(events, &WatchEvent::is_deleted)) << status;
+}
+
+TEST_F(CatalogCacheTest, ConflictAfterFailedAttemptHasUnknownOutcome) {
+  start_members(1);
+  ASSERT_OK(etcd_->put("key", "later").status());
+  EtcdClient client({get_url(5), get_url(0)});
+
+  EXPECT_EQ(client.put("key", "earlier", 0).status().code(), StatusCode::kUnavailable);
+  EXPECT_EQ(client.put("key", "earlier", 0).status().code(), StatusCode::kAborted);
+}
+
+TEST_F(CatalogCacheTest, GuardedWriteNeedsCurrentRevisionOfGuard) {
+  start_members(1);
+  const int64_t revision = etcd_->put("guard", "").value();
+
+  EXPECT_EQ(etcd_->put("key", "", 0, KeyValue{.key = "guard", .revision = revision - 1}).status().code(),
+            StatusCode::kAborted);
+  EXPECT_OK(etcd_->put("key", "", 0, KeyValue{.key = "guard", .revision = revision}).status());
+}
+
 TEST_F(CatalogCacheTest, RefreshSeesEveryEarlierChange) {
   start_members(1);
   start_cache();

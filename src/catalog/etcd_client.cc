@@ -59,7 +59,13 @@ Json select_prefix(const std::string& prefix) {
   return request;
 }
 
-Status handle_watch_message(const Json& message,
+Json compare_revision(const std::string& key, int64_t revision) {
+  Json comparison = select_key(key);
+  comparison.update({{"target", "MOD"}, {"result", "EQUAL"}, {"mod_revision", revision}});
+  return comparison;
+}
+
+Status handle_watch_message(const Json& message, int64_t start_revision,
                             const std::function<void(std::vector<WatchEvent>)>& handle_events) {
   const Json& result = get_member(message, "result");
   if (const int64_t revision = get_integer(result, "compact_revision"); revision != 0) {
@@ -73,6 +79,7 @@ Status handle_watch_message(const Json& message,
   for (const Json& event : get_member(result, "events")) {
     events.push_back({parse_entry(get_member(event, "kv")), get_text(event, "type") == "DELETE"});
   }
+  std::erase_if(events, [&](const WatchEvent& event) { return event.entry.revision < start_revision; });
   if (!events.empty()) handle_events(std::move(events));
   return OkStatus();
 }
@@ -114,7 +121,8 @@ struct EtcdClient::Implementation {
                       response.status, get_text(reply, "message"));
   }
 
-  StatusOr<Json> call(std::string_view path, const Json& request) {
+  /// Stores the error of the last failed attempt in `attempt_error`, also if a later attempt succeeds.
+  StatusOr<Json> call(std::string_view path, const Json& request, Status* attempt_error = nullptr) {
     const std::string body = request.dump();
     const TimePoint deadline = Clock::now() + timeout;
     // One frozen member must leave time for another.
@@ -127,6 +135,7 @@ struct EtcdClient::Implementation {
           call_endpoint(index, path, body, std::min(attempt_timeout, deadline - Clock::now()));
       if (reply.ok()) return reply;
       error = add_context(reply.status(), fmt::format("etcd request to {} failed", endpoints[index]));
+      if (attempt_error != nullptr) *attempt_error = error;
       if (!absl::IsUnavailable(error)) break;
       demote_endpoint(index);
     }
@@ -144,22 +153,20 @@ struct EtcdClient::Implementation {
 
   /// Stores `value` under `key`, or deletes the key without one.
   StatusOr<int64_t> write(const std::string& key, const std::optional<std::string>& value,
-                          std::optional<int64_t> expected_revision) {
+                          std::optional<int64_t> expected_revision, const std::optional<KeyValue>& guard) {
     Json operation = select_key(key);
     if (value) operation["value"] = absl::Base64Escape(*value);
     Json transaction;
     transaction["success"][0][value ? "request_put" : "request_delete_range"] = operation;
-    if (key.starts_with(kCatalogPrefix))
+    const bool changes_tenant = key.starts_with(kTenantPrefix) || key.starts_with(kDeletionPrefix);
+    if (changes_tenant || key.starts_with(kCatalogPrefix))
       transaction["success"][1]["request_put"] = select_key(kLastChangeKey);
-    if (key.starts_with(kTenantPrefix))
-      transaction["success"][2]["request_put"] = select_key(kLastTenantChangeKey);
-    if (expected_revision) {
-      Json comparison = select_key(key);
-      comparison.update({{"target", "MOD"}, {"result", "EQUAL"}, {"mod_revision", *expected_revision}});
-      transaction["compare"][0] = comparison;
-      transaction["failure"][0]["request_range"] = select_key(key);
-    }
-    ASSIGN_OR_RETURN(const Json reply, call("kv/txn", transaction));
+    if (changes_tenant) transaction["success"][2]["request_put"] = select_key(kLastTenantChangeKey);
+    if (expected_revision) transaction["compare"].push_back(compare_revision(key, *expected_revision));
+    if (guard) transaction["compare"].push_back(compare_revision(guard->key, guard->revision));
+    if (expected_revision || guard) transaction["failure"][0]["request_range"] = select_key(key);
+    Status attempt_error;
+    ASSIGN_OR_RETURN(const Json reply, call("kv/txn", transaction, &attempt_error));
     if (get_member(reply, "succeeded") == true) return get_store_revision(reply);
 
     KeyRange current;
@@ -168,6 +175,8 @@ struct EtcdClient::Implementation {
     }
     const KeyValue entry = current.entries.empty() ? KeyValue() : current.entries.front();
     if (entry.revision == 0 ? !value : entry.value == value) return entry.revision;
+    if (!attempt_error.ok())
+      return add_context(attempt_error, fmt::format("the write of {} may have taken effect", key));
     return make_error(StatusCode::kAborted, "cannot write {}: revision={} differs from expected_revision={}",
                       key, entry.revision, expected_revision.value_or(0));
   }
@@ -193,12 +202,13 @@ StatusOr<KeyRange> EtcdClient::get_prefix(const std::string& prefix, int64_t min
 }
 
 StatusOr<int64_t> EtcdClient::put(const std::string& key, const std::string& value,
-                                  std::optional<int64_t> expected_revision) {
-  return implementation_->write(key, value, expected_revision);
+                                  std::optional<int64_t> expected_revision,
+                                  const std::optional<KeyValue>& guard) {
+  return implementation_->write(key, value, expected_revision, guard);
 }
 
 Status EtcdClient::remove(const std::string& key, std::optional<int64_t> expected_revision) {
-  return implementation_->write(key, std::nullopt, expected_revision).status();
+  return implementation_->write(key, std::nullopt, expected_revision, std::nullopt).status();
 }
 
 Status EtcdClient::compact(int64_t revision) {
@@ -233,7 +243,8 @@ Status EtcdClient::watch_prefix(const std::string& prefix, int64_t start_revisio
   if (etcd.endpoints.empty()) return absl::UnavailableError("no etcd endpoint is configured");
   const size_t index = etcd.preferred_index;
   Json selection = select_prefix(prefix);
-  selection["start_revision"] = start_revision;
+  // etcd 3.4 accepts a watch from exactly the compacted revision, but omits the deletions of that revision.
+  selection["start_revision"] = std::max<int64_t>(start_revision - 1, 1);
   const std::string body = Json{{"create_request", selection}}.dump();
 
   Status status;
@@ -244,7 +255,8 @@ Status EtcdClient::watch_prefix(const std::string& prefix, int64_t start_revisio
   request.handle_body = [&](std::string_view text) {
     for (size_t end = 0; (end = text.find('\n')) != std::string_view::npos; text.remove_prefix(end + 1)) {
       const std::string line = std::exchange(pending_text, {}).append(text.substr(0, end));
-      if (status.ok()) status = handle_watch_message(Json::parse(line, nullptr, false), handle_events);
+      if (status.ok())
+        status = handle_watch_message(Json::parse(line, nullptr, false), start_revision, handle_events);
     }
     pending_text += text;
   };

@@ -48,10 +48,12 @@ class EtcdClient {
   StatusOr<KeyRange> get_prefix(const std::string& prefix, int64_t min_revision = 0);
 
   /// Returns the new revision. With `expected_revision` (0: the key does not exist), returns Aborted
-  /// if the key's revision differs, unless the key already has the requested state. After Aborted, an
-  /// attempt on another endpoint may have taken effect and been overwritten: make updates idempotent.
+  /// if the key's revision differs, unless the key already has the requested state; likewise if the revision
+  /// of `guard` has changed. Aborted means that nothing was written. A conflict after a failed attempt on
+  /// another endpoint is Unavailable, because that attempt may have taken effect and been overwritten.
   StatusOr<int64_t> put(const std::string& key, const std::string& value,
-                        std::optional<int64_t> expected_revision = std::nullopt);
+                        std::optional<int64_t> expected_revision = std::nullopt,
+                        const std::optional<KeyValue>& guard = std::nullopt);
   Status remove(const std::string& key, std::optional<int64_t> expected_revision = std::nullopt);
 
   /// Discards the history below `revision`. An already compacted revision is no error.
@@ -62,8 +64,8 @@ class EtcdClient {
   Status release_space();
 
   /// Delivers changes from `start_revision` on until `should_stop` returns true or the stream fails.
-  /// Returns OutOfRange if that revision was compacted, and Unavailable within a few seconds if the
-  /// member freezes or loses its quorum.
+  /// Returns OutOfRange if the history was compacted up to that revision, and Unavailable within a few
+  /// seconds if the member freezes or loses its quorum.
   Status watch_prefix(const std::string& prefix, int64_t start_revision,
                       const std::function<void(std::vector<WatchEvent>)>& handle_events,
                       const std::function<bool()>& should_stop);

@@ -1,6 +1,12 @@
 #include "catalog/records.h"
 
+#include "common/ids.h"
+
 namespace baton::catalog {
+
+std::string get_deletion_key(const proto::TenantRecord& tenant) {
+  return kDeletionPrefix + to_string(TimelineId(tenant.timeline()));
+}
 
 Status register_node(EtcdClient& etcd, const proto::NodeRecord& record) {
   const auto replace_record = [&](std::optional<proto::NodeRecord>& current) {
@@ -11,9 +17,22 @@ Status register_node(EtcdClient& etcd, const proto::NodeRecord& record) {
     const bool is_draining = current && current->is_draining();
     current = record;
     current->set_is_draining(is_draining);
+    current->set_feature_level(kFeatureLevel);
     return OkStatus();
   };
   return modify_record<proto::NodeRecord>(etcd, get_node_key(record.node().id()), replace_record).status();
+}
+
+Status check_nodes_are_upgraded(const std::vector<proto::NodeRecord>& nodes, std::string_view action) {
+  std::vector<std::string> node_ids;
+  for (const proto::NodeRecord& record : nodes) {
+    if (record.feature_level() < kFeatureLevel && record.role() != "proxy" && record.role() != "blob")
+      node_ids.push_back(record.node().id());
+  }
+  if (node_ids.empty()) return OkStatus();
+  return make_error(StatusCode::kFailedPrecondition,
+                    "cannot {} while these nodes run an earlier release: {}; upgrade or unregister them",
+                    action, fmt::join(node_ids, ", "));
 }
 
 StatusOr<proto::CatalogSnapshot> decode_catalog(const KeyRange& range) {
@@ -23,6 +42,7 @@ StatusOr<proto::CatalogSnapshot> decode_catalog(const KeyRange& range) {
     google::protobuf::Message* record = nullptr;
     if (entry.key.starts_with(kTenantPrefix)) record = snapshot.add_tenants();
     if (entry.key.starts_with(kNodePrefix)) record = snapshot.add_nodes();
+    if (entry.key.starts_with(kDeletionPrefix)) record = snapshot.add_deletions();
     if (entry.key == kIdentityKey) record = &identity;
     if (entry.key == kLastTenantChangeKey) snapshot.set_tenant_revision(entry.revision);
     if (record != nullptr)
@@ -37,6 +57,20 @@ StatusOr<proto::CatalogSnapshot> decode_catalog(const KeyRange& range) {
 StatusOr<proto::CatalogSnapshot> read_catalog(EtcdClient& etcd) {
   ASSIGN_OR_RETURN(const KeyRange range, etcd.get_prefix(kCatalogPrefix));
   return decode_catalog(range);
+}
+
+StatusOr<proto::CatalogSnapshot> read_catalog_with_deletions(EtcdClient& etcd) {
+  ASSIGN_OR_RETURN(const KeyRange range, etcd.get_prefix("/baton/v1/"));
+  ASSIGN_OR_RETURN(proto::CatalogSnapshot snapshot, decode_catalog(range));
+  if (snapshot.catalog_id() != 0) return snapshot;
+  return absl::FailedPreconditionError(
+      "etcd has no catalog: start a controller, or run `baton catalog restore` if etcd lost its data");
+}
+
+StatusOr<std::vector<proto::Deletion>> read_deletions(EtcdClient& etcd) {
+  ASSIGN_OR_RETURN(const KeyRange range, etcd.get_prefix(kDeletionPrefix));
+  ASSIGN_OR_RETURN(const proto::CatalogSnapshot snapshot, decode_catalog(range));
+  return std::vector(snapshot.deletions().begin(), snapshot.deletions().end());
 }
 
 }  // namespace baton::catalog

@@ -13,17 +13,23 @@ namespace baton::catalog {
 
 /// Every node watches this prefix. Frequently written keys belong elsewhere under /baton/v1/.
 inline constexpr const char* kCatalogPrefix = "/baton/v1/catalog/";
-/// EtcdClient writes this key together with any key under kCatalogPrefix, so its revision is the catalog's.
+/// EtcdClient writes this key together with any key under kCatalogPrefix or kDeletionPrefix, so its revision
+/// is the catalog's.
 inline constexpr const char* kLastChangeKey = "/baton/v1/last_catalog_change";
 inline constexpr const char* kIdentityKey = "/baton/v1/catalog/identity";
-/// EtcdClient writes this key together with any key under kTenantPrefix. Its revision exposes an etcd that
-/// was restored from an older copy, however many nodes have registered there since.
+/// EtcdClient writes this key together with any key under kTenantPrefix or kDeletionPrefix. Its revision
+/// exposes an etcd that was restored from an older copy, however many nodes have registered there since.
 inline constexpr const char* kLastTenantChangeKey = "/baton/v1/catalog/last_tenant_change";
 inline constexpr const char* kNodePrefix = "/baton/v1/catalog/nodes/";
 inline constexpr const char* kTenantPrefix = "/baton/v1/catalog/tenants/";
+inline constexpr const char* kDeletionPrefix = "/baton/v1/deletions/";
+
+/// The NodeRecord.feature_level of this program.
+inline constexpr uint32_t kFeatureLevel = 1;
 
 inline std::string get_node_key(const std::string& id) { return kNodePrefix + id; }
 inline std::string get_tenant_key(const std::string& name) { return kTenantPrefix + name; }
+std::string get_deletion_key(const proto::TenantRecord& tenant);
 
 template <class Record>
 struct VersionedRecord {
@@ -44,7 +50,7 @@ StatusOr<VersionedRecord<Record>> read_record(EtcdClient& etcd, const std::strin
 
 /// Replaces the record under `key` by compare-and-swap and returns the stored result. `modify` receives
 /// the current record and may change, create or reset it, or return an error to write nothing. It runs
-/// again after each conflict, possibly on its own output, so it must be idempotent.
+/// again after each conflict.
 template <class Record>
 StatusOr<std::optional<Record>> modify_record(EtcdClient& etcd, const std::string& key,
                                               const std::function<Status(std::optional<Record>&)>& modify) {
@@ -64,7 +70,11 @@ StatusOr<std::optional<Record>> modify_record(EtcdClient& etcd, const std::strin
 /// Creates or updates a node's record, keeping its is_draining flag.
 Status register_node(EtcdClient& etcd, const proto::NodeRecord& record);
 
-/// Decodes entries under kCatalogPrefix. Keys that a later version added are ignored.
+/// Returns FailedPrecondition if a controller, keeper, page server or agent among `nodes` last registered
+/// with an earlier feature level. The message names those nodes and `action`.
+Status check_nodes_are_upgraded(const std::vector<proto::NodeRecord>& nodes, std::string_view action);
+
+/// Decodes entries under kCatalogPrefix and kDeletionPrefix, and ignores any other key.
 StatusOr<proto::CatalogSnapshot> decode_catalog(const KeyRange& range);
 
 /// Orders copies of one catalog by the age of their tenant records.
@@ -81,5 +91,8 @@ inline Version get_version(const proto::CatalogSnapshot& snapshot) {
 
 /// Reads the whole catalog at one revision.
 StatusOr<proto::CatalogSnapshot> read_catalog(EtcdClient& etcd);
+/// Also reads the deletions at that revision. Returns FailedPrecondition if etcd has no catalog.
+StatusOr<proto::CatalogSnapshot> read_catalog_with_deletions(EtcdClient& etcd);
+StatusOr<std::vector<proto::Deletion>> read_deletions(EtcdClient& etcd);
 
 }  // namespace baton::catalog

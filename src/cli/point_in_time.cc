@@ -12,15 +12,6 @@
 namespace baton::cli {
 namespace {
 
-/// Parses ISO 8601 with a UTC offset, whose meaning depends on no setting.
-std::optional<int64_t> parse_absolute_time_us(const std::string& text) {
-  for (const char* format : {"%E4Y-%m-%d %H:%M:%E*S %Ez", "%E4Y-%m-%d%ET%H:%M:%E*S%Ez"}) {
-    absl::Time time;
-    if (absl::ParseTime(format, text, &time, nullptr)) return absl::ToUnixMicros(time);
-  }
-  return std::nullopt;
-}
-
 /// The hexadecimal literal needs no quoting and has no line break.
 std::string make_time_query(const std::string& text) {
   return fmt::format(
@@ -67,9 +58,22 @@ StatusOr<std::string> run_local_query(const proto::TenantRecord& tenant, const s
 
 }  // namespace
 
+StatusOr<int64_t> parse_absolute_time_us(const std::string& text) {
+  for (const char* separator : {" ", "%ET"}) {
+    for (const char* seconds : {":%E*S", ""}) {
+      for (const char* zone : {"%Ez", "UTC"}) {
+        absl::Time time;
+        if (absl::ParseTime(fmt::format("%E4Y-%m-%d{}%H:%M{} {}", separator, seconds, zone), text, &time,
+                            nullptr))
+          return absl::ToUnixMicros(time);
+      }
+    }
+  }
+  return absl::InvalidArgumentError("expected a time with a UTC offset, such as \"2027-01-31 14:05:00+01\"");
+}
+
 StatusOr<int64_t> parse_time_us(ClusterClient& cluster, const proto::TenantRecord& tenant,
                                 const std::string& text) {
-  if (const std::optional<int64_t> time_us = parse_absolute_time_us(text)) return *time_us;
   // Only the tenant knows a time zone that ALTER DATABASE has set.
   const std::string query = make_time_query(text);
   const StatusOr<std::string> url = make_tenant_url(cluster, tenant, {.is_admin = true});

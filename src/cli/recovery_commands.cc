@@ -11,6 +11,7 @@ constexpr Duration kRecoveryTimeout = 1h;
 struct RecoveryOptions {
   std::string name;
   bool accepts_data_loss = false;
+  std::vector<std::string> stopped_ids;
   bool skips_unreachable_keepers = false;
 };
 
@@ -61,7 +62,9 @@ void print_plan(const std::string& name, const proto::TenantRecovery& plan) {
 }
 
 Status recover_tenant(ClusterClient& cluster, const RecoveryOptions& options) {
+  RETURN_IF_ERROR(cluster.check_controllers_are_upgraded("recover a tenant"));
   proto::RecoverTenantRequest request;
+  request.mutable_stopped_nodes()->Assign(options.stopped_ids.begin(), options.stopped_ids.end());
   request.set_name(options.name);
   ASSIGN_OR_RETURN(const auto plan,
                    cluster.call_role<proto::TenantRecovery>("controller", request, kRecoveryTimeout));
@@ -97,6 +100,12 @@ void add_recovery_commands(CLI::App& app, CLI::App& tenant, CommandLine& command
   recover->add_option("NAME", options->name)->required();
   recover->add_flag("--accept-data-loss", options->accepts_data_loss,
                     "Recover the tenant; without it, only print what may be lost");
+  recover
+      ->add_option("--stopped", options->stopped_ids,
+                   "Unreachable nodes that are known to be stopped, and stay so until they can reach etcd")
+      ->type_name("NODE,...")
+      ->delimiter(',')
+      ->allow_extra_args(false);
 }
 
 }  // namespace baton::cli

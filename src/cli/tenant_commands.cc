@@ -117,11 +117,12 @@ Status set_branch_point(ClusterClient& cluster, const std::string& text,
     request.set_source_lsn(lsn->value);
     return OkStatus();
   }
-  proto::TenantRecord source;
-  if (!request.is_undeletion()) {
-    ASSIGN_OR_RETURN(source, cluster.find_tenant(request.source_name()));
+  StatusOr<int64_t> time_us = parse_absolute_time_us(text);
+  // A deleted tenant cannot be asked for its time zone, which ALTER DATABASE may have set.
+  if (!time_us.ok() && !request.is_undeletion()) {
+    ASSIGN_OR_RETURN(const proto::TenantRecord source, cluster.find_tenant(request.source_name()));
+    time_us = parse_time_us(cluster, source, text);
   }
-  const StatusOr<int64_t> time_us = parse_time_us(cluster, source, text);
   RETURN_IF_ERROR(
       add_context(time_us.status(), fmt::format("cannot read --at {:?} as an LSN or a time", text)));
   request.set_source_time_us(*time_us);
@@ -153,6 +154,8 @@ Status create_tenant(ClusterClient& cluster, const Arguments& arguments) {
   request.set_source_name(arguments.source_name);
   request.set_is_undeletion(arguments.is_undeletion);
   request.set_keep_passwords(arguments.keeps_passwords);
+  if (arguments.is_undeletion || !arguments.source_name.empty())
+    RETURN_IF_ERROR(cluster.check_controllers_are_upgraded("branch or undelete a tenant"));
   if (arguments.branch_point) RETURN_IF_ERROR(set_branch_point(cluster, *arguments.branch_point, request));
   auto tenant = cluster.call_role<proto::TenantRecord>("controller", request, kControllerTimeout);
   if (arguments.is_repeatable && absl::IsAlreadyExists(tenant.status())) {
@@ -166,6 +169,7 @@ Status create_tenant(ClusterClient& cluster, const Arguments& arguments) {
 }
 
 Status restore_tenant(ClusterClient& cluster, const Arguments& arguments) {
+  RETURN_IF_ERROR(cluster.check_controllers_are_upgraded("restore a tenant"));
   proto::RestoreTenantRequest request;
   request.mutable_point()->set_source_name(arguments.name);
   if (arguments.branch_point)
@@ -262,8 +266,11 @@ template <class Request>
 Status send_named_request(ClusterClient& cluster, const Arguments& arguments) {
   Request request;
   request.set_name(arguments.name);
-  if constexpr (std::is_same_v<Request, proto::DeleteTenantRequest>)
+  if constexpr (std::is_same_v<Request, proto::DeleteTenantRequest>) {
     request.set_purges_history(arguments.purges_history);
+    if (!arguments.purges_history)
+      RETURN_IF_ERROR(cluster.check_controllers_are_upgraded("retain a deleted tenant"));
+  }
   const Status status = cluster.call_role<proto::Empty>("controller", request, kFlushTimeout).status();
   if (!arguments.is_repeatable || !absl::IsNotFound(status)) RETURN_IF_ERROR(status);
   if (arguments.is_json) print_json({{"name", arguments.name}});
@@ -279,8 +286,12 @@ Status split_tenant(ClusterClient& cluster, const Arguments& arguments) {
                       "cannot split tenant {} into {} shards: it already has {}", tenant.name(), target_count,
                       count);
   }
-  for (; count < target_count; count *= 2)
-    RETURN_IF_ERROR(send_named_request<proto::SplitTenantRequest>(cluster, {.name = arguments.name}));
+  for (; count < target_count; count *= 2) {
+    proto::SplitTenantRequest request;
+    request.set_name(arguments.name);
+    request.set_new_shard_count(2 * count);
+    RETURN_IF_ERROR(cluster.call_role<proto::Empty>("controller", request, kFlushTimeout).status());
+  }
   if (arguments.is_json) print_json({{"name", arguments.name}, {"shard_count", count}});
   return OkStatus();
 }
@@ -346,7 +357,9 @@ void add_tenant_commands(CLI::App& tenant, CommandLine& command_line) {
   CLI::App* undeletion =
       add_name(add_command("undelete", "Recreate a deleted tenant with its data and URL", create_tenant));
   undeletion->preparse_callback([arguments](size_t) { arguments->is_undeletion = true; });
-  undeletion->add_option("--at", arguments->branch_point, "An earlier point than the deletion")
+  undeletion
+      ->add_option("--at", arguments->branch_point,
+                   "An earlier point than the deletion; a time needs its UTC offset")
       ->type_name("TIME|LSN");
   CLI::App* restore_point =
       add_name(

@@ -17,7 +17,7 @@ Election::Election(ElectionParameters parameters)
     : retained_term_count_(parameters.retained_term_count), view_(std::move(parameters.configuration)) {
   request_.set_timeline(parameters.timeline.value);
   request_.set_nonce(parameters.nonce);
-  request_.set_term(std::max(parameters.known_term, parameters.replaces_term).value + 1);
+  select_term_above(std::max(parameters.known_term, parameters.replaces_term));
   request_.set_replaces_term(parameters.replaces_term.value);
   start_round();
 }
@@ -41,13 +41,13 @@ void Election::handle_reply(const Request& request, const proto::VoteReply& repl
   handle_error(request, now);
   view_.update_state(state);
   const bool is_term_taken = phase_ == Phase::kPreVote && state.term() >= request_.term();
-  if (is_term_taken) request_.set_term(state.term() + 1);
+  if (is_term_taken) select_term_above(Term(state.term()));
   const bool is_new_generation = get_configuration().generation() != request_.configuration().generation();
   if (is_new_generation && phase_ == Phase::kVote) {
     // Another candidate may have won this term among the old members, while new members hold it for this
     // nonce. A membership change carries over only the term, so those votes must not be used again.
     request_.set_replaces_term(std::max(request_.replaces_term(), request_.term()));
-    request_.set_term(request_.term() + 1);
+    select_term_above(get_term());
   }
   if (is_term_taken || is_new_generation) {
     start_round();
@@ -113,6 +113,11 @@ bool Election::is_current(const Request& request) const {
 
 bool Election::has_granted(const std::string& keeper_id) const {
   return voters_.at(keeper_id).answer == Answer::kGranted && view_.find_eligible_state(keeper_id) != nullptr;
+}
+
+void Election::select_term_above(Term term) {
+  request_.set_term(std::min(term.value, kFinalTerm.value - 1) + 1);
+  if (get_term() == kFinalTerm) phase_ = Phase::kLost;
 }
 
 void Election::start_round() {

@@ -11,6 +11,11 @@
 
 namespace baton::consensus {
 
+/// A keeper that has promised this term has sealed its log: no candidate can exceed it, and none requests it.
+inline constexpr Term kFinalTerm{UINT64_MAX};
+
+inline bool is_sealed(const proto::LogState& state) { return Term(state.term()) == kFinalTerm; }
+
 struct ElectionParameters {
   TimelineId timeline;
   proto::Configuration configuration;
@@ -63,6 +68,8 @@ class Election {
   [[nodiscard]] bool is_current(const Request& request) const;
   [[nodiscard]] bool has_granted(const std::string& keeper_id) const;
   [[nodiscard]] bool is_finished() const { return phase_ == Phase::kWon || phase_ == Phase::kLost; }
+  /// Loses the election if the next term is not below kFinalTerm.
+  void select_term_above(Term term);
   void start_round();
   void count_answers();
 

@@ -55,6 +55,17 @@ TEST_F(ElectionTest, RequestsNoVoteWhenThePreVoteIsRefused) {
   EXPECT_TRUE(election_.take_requests(kStartTime + 1h).empty());
 }
 
+TEST_F(ElectionTest, IsLostOnASealedLog) {
+  voters_.refuse(make_state("a", kFinalTerm.value));
+  ElectionParameters parameters = make_parameters();
+  parameters.known_term = kFinalTerm;
+  Election next_election(parameters);
+  for (Election* election : {&election_, &next_election}) {
+    EXPECT_EQ(election->get_phase(), Election::Phase::kLost);
+    EXPECT_TRUE(election->take_requests(kStartTime + 1h).empty());
+  }
+}
+
 TEST_F(ElectionTest, CompletesWhenVotersHoldDifferentTerms) {
   voters_.grant(make_state("a", 4));
   voters_.refuse(make_state("b", 9));

@@ -26,6 +26,15 @@ Task<Status> Cluster::refresh_catalog() {
   return call_etcd([this](catalog::EtcdClient&) { return node.catalog->refresh(); });
 }
 
+Task<Status> Cluster::check_upgrade_is_finished(std::string action) {
+  CO_RETURN_IF_ERROR(co_await refresh_catalog());
+  std::vector<proto::NodeRecord> nodes;
+  for (const char* role : {"controller", kKeeper, kPageServer, kAgent}) {
+    for (const catalog::NodePtr& record : node.catalog->list_nodes(role)) nodes.push_back(*record);
+  }
+  co_return catalog::check_nodes_are_upgraded(nodes, action);
+}
+
 Task<StatusOr<proto::TenantRecord>> Cluster::read_active_tenant(std::string name) {
   if (!node.catalog->is_current()) CO_RETURN_IF_ERROR(co_await refresh_catalog());
   CO_ASSIGN_OR_RETURN(auto current, co_await call_etcd([&](catalog::EtcdClient& etcd) {

@@ -42,6 +42,8 @@ class Cluster {
                         [this, function = std::move(function)] { return function(*node.etcd); });
   }
   Task<Status> refresh_catalog();
+  /// As catalog::check_nodes_are_upgraded, for every registered node.
+  Task<Status> check_upgrade_is_finished(std::string action);
 
   /// Reads from etcd, not from the cache. Returns NotFound unless the tenant is ACTIVE.
   Task<StatusOr<proto::TenantRecord>> read_active_tenant(std::string name);

@@ -1,20 +1,22 @@
-"""Observes etcd and object storage, and crashes a controller at chosen catalog writes."""
+"""Observes etcd and object storage, and crashes or pauses a controller at chosen catalog writes."""
 
 import base64
 import contextlib
 import http.client
 import json
+import re
 import select
 import socket
 import ssl
 import threading
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
 import boto3
 import botocore.config
 
 from support.addresses import ETCD_PORT_OFFSET
-from support.processes import kill_tree
+from support.processes import freeze_tree, kill_tree, resume_processes
 
 
 def encode_base64(text):
@@ -65,6 +67,31 @@ def list_stored_timelines(cluster):
     return {name for name in names if not name.startswith("template")}
 
 
+def select_controller(cluster, node_id):
+    """Makes the next CLI commands use this controller while it answers."""
+    (cluster.directory / "controller.address").write_text(cluster.get_node(node_id)["address"])
+
+
+def restart_with_etcd_port(cluster, roles, etcd_port):
+    """Restarts the nodes of these roles with etcd_port as the port of their etcd endpoint."""
+    node_ids = [node["id"] for role in roles for node in cluster.list_nodes(role)]
+    for node_id in node_ids:
+        cluster.kill_node(node_id)
+    for node_id in node_ids:
+        path = cluster.directory / "nodes" / f"{node_id}.toml"
+        path.write_text(re.sub("(?m)^etcd = .*", f'etcd = "https://{cluster.host}:{etcd_port}"', path.read_text()))
+        cluster.start_node(node_id)
+
+
+@contextlib.contextmanager
+def disconnect_from_etcd(cluster, roles):
+    """The nodes of these roles serve from their cached catalogs. Yields a function that reconnects them."""
+    with socket.socket() as refusing_socket:
+        refusing_socket.bind((cluster.host, 0))
+        restart_with_etcd_port(cluster, roles, refusing_socket.getsockname()[1])
+        yield lambda: restart_with_etcd_port(cluster, roles, cluster.base_port + ETCD_PORT_OFFSET)
+
+
 def receive_available_bytes(tls_socket):
     """Returns None if the socket was readable only because of a session ticket or a partial record."""
     tls_socket.setblocking(False)
@@ -89,6 +116,8 @@ class ControllerCrasher:
         self.node_options = {"controller-1.etcd": f"http://{cluster.host}:{self._listener.getsockname()[1]}"}
         self._pid = None
         self._remaining_write_count = 0
+        self._interrupt_controller = None
+        self._counts_reads = False
         self.has_crashed = threading.Event()
         self._is_armed = threading.Event()
         self._is_armed.set()
@@ -98,7 +127,29 @@ class ControllerCrasher:
         """Kills the running controller at the write_count-th write from now; 0 disarms."""
         self._pid = self._cluster.get_node("controller-1")["pid"]
         self._remaining_write_count = write_count
+        self._interrupt_controller = kill_tree
+        self._counts_reads = False
         self.has_crashed.clear()
+
+    @contextlib.contextmanager
+    def pause_command(self, write_count, *arguments):
+        """Runs a CLI command through controller-1, which is frozen after its write_count-th write until the
+        block ends; with 0, after its first read of a tenant's record. Commands in the block use controller-2.
+        Yields the future of the completed process."""
+        processes = []
+        select_controller(self._cluster, "controller-1")
+        other_address = self._cluster.get_node("controller-2")["address"]
+        self.arm(max(write_count, 1))
+        self._counts_reads = write_count == 0
+        self._interrupt_controller = lambda pid: processes.extend(freeze_tree(pid))
+        with ThreadPoolExecutor(1) as pool:
+            command = pool.submit(self._cluster.run, *arguments, check=False)
+            try:
+                assert self.has_crashed.wait(60), f"{arguments} made fewer than write_count={write_count} writes"
+                (self._cluster.directory / "controller.address").write_text(other_address)
+                yield command
+            finally:
+                resume_processes(processes)
 
     def restart_controller(self, write_count=0):
         """Starts the controller. Its writes wait until it is armed with write_count."""
@@ -128,13 +179,14 @@ class ControllerCrasher:
                 if b'"success"' in request and any(prefix in request for prefix in self.KEY_PREFIXES):
                     self._is_armed.wait()
                     is_write = True
+                is_write |= self._counts_reads and self.KEY_PREFIXES[0] in request
                 etcd.sendall(request)
             elif (reply := receive_available_bytes(etcd)) == b"":
                 return
             elif reply:
                 self._remaining_write_count -= is_write
                 if is_write and self._remaining_write_count == 0:
-                    kill_tree(self._pid)
+                    self._interrupt_controller(self._pid)
                     self.has_crashed.set()
                 is_write = False
                 controller.sendall(reply)

@@ -34,7 +34,7 @@ StatusOr<CatalogBackup> read_backup(const node::Node& node) {
 }
 
 Status write_backup(const node::Node& node) {
-  proto::CatalogSnapshot snapshot = node.catalog->get_snapshot();
+  ASSIGN_OR_RETURN(proto::CatalogSnapshot snapshot, catalog::read_catalog_with_deletions(*node.etcd));
   const StatusOr<CatalogBackup> stored = read_backup(node);
   if (!absl::IsNotFound(stored.status())) {
     RETURN_IF_ERROR(stored.status());
@@ -47,9 +47,11 @@ Status write_backup(const node::Node& node) {
   }
   const std::string content = std::string(kFormatHeader) + encrypt_bytes(get_encryption_secret(node.secret),
                                                                          encode_stored_message(snapshot));
-  return node.object_store
-      ->put_conditionally(kBackupKey, content, stored.ok() ? std::optional(stored->etag) : std::nullopt)
-      .status();
+  const auto etag = node.object_store->put_conditionally(
+      kBackupKey, content, stored.ok() ? std::optional(stored->etag) : std::nullopt);
+  if (absl::IsFailedPrecondition(etag.status()))
+    return make_error(StatusCode::kAborted, "object {} was replaced concurrently", kBackupKey);
+  return etag.status();
 }
 
 }  // namespace
@@ -63,7 +65,12 @@ Task<StatusOr<proto::Empty>> back_up_catalog_now(Cluster* cluster, proto::BackUp
   if (!node.object_store) co_return proto::Empty();
   if (node.catalog->get_header().catalog_id() == 0)
     co_return absl::UnavailableError("this controller has no copy of the catalog yet");
-  CO_RETURN_IF_ERROR(co_await run_blocking(node.blocking_executor, [&] { return write_backup(node); }));
+  // Each conflict means that another backup has succeeded.
+  Status status;
+  do {
+    status = co_await run_blocking(node.blocking_executor, [&] { return write_backup(node); });
+  } while (absl::IsAborted(status));
+  CO_RETURN_IF_ERROR(status);
   co_return proto::Empty();
 }
 
@@ -81,6 +88,7 @@ Task<> back_up_catalog(Cluster* cluster, const LeaderElection* election) {
     if (!election->is_leader() || header.catalog_id() == 0 || catalog::get_version(header) == saved_version)
       continue;
     const Status status = co_await run_blocking(node.blocking_executor, [&] { return write_backup(node); });
+    if (absl::IsAborted(status)) continue;
     if (status.ok()) saved_version = catalog::get_version(header);
     if (!std::exchange(has_failed, !status.ok()) && !status.ok())
       spdlog::warn("cannot back up the catalog: {}", status);

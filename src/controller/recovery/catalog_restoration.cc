@@ -1,8 +1,10 @@
 #include "controller/recovery/catalog_restoration.h"
 
+#include "consensus/election.h"
 #include "consensus/membership.h"
 #include "controller/placement/placement.h"
 #include "controller/recovery/catalog_backup.h"
+#include "controller/tenant/deletion_records.h"
 #include "controller/tenant/tenant_creation.h"
 #include "controller/tenant/tenant_options.h"
 #include "node/catalog_peers.h"
@@ -15,6 +17,8 @@ using proto::TenantRecord;
 constexpr Duration kRequestTimeout = 5s;
 /// Each restoration starts owner epochs at a multiple of 2^32, above any that the lost catalog had.
 constexpr int kOwnerEpochShift = 32;
+constexpr std::string_view kRetainedHistoryCorrection =
+    "was deleted or restored after the backup; its former history is retained";
 
 /// What the keepers report about one log.
 struct LogReport {
@@ -22,6 +26,7 @@ struct LogReport {
   uint64_t start_lsn = 0;
   uint64_t credentials_version = 0;
   int keeper_count = 0;
+  bool is_sealed = false;
 };
 
 class Restoration {
@@ -43,6 +48,7 @@ class Restoration {
     CO_RETURN_IF_ERROR(co_await find_newest_copy());
     CO_RETURN_IF_ERROR(co_await query_keepers(skips_unreachable_keepers));
     for (TenantRecord& tenant : *copy_.mutable_tenants()) co_await correct_tenant(&tenant);
+    co_await select_deletions();
     for (const auto& [timeline, log] : logs_)
       CO_RETURN_IF_ERROR(co_await adopt_log(TimelineId(timeline), log));
     CO_RETURN_IF_ERROR(co_await remove_tenant_records(&range));
@@ -81,6 +87,7 @@ class Restoration {
       copy_ = backup->snapshot;
       result_.set_source("object storage");
     }
+    if (backup.ok()) backup_ = backup->snapshot;
     add_nodes(copy_);
     for (const auto& record : copy_.nodes()) nodes_[record.node().id()].set_is_draining(record.is_draining());
     co_return OkStatus();
@@ -119,6 +126,7 @@ class Restoration {
       log.configuration = state.configuration();
     log.start_lsn = std::max(log.start_lsn, state.start_lsn());
     log.credentials_version = std::max(log.credentials_version, state.writer().credentials_version());
+    log.is_sealed |= consensus::is_sealed(state);
     ++log.keeper_count;
   }
 
@@ -144,6 +152,8 @@ class Restoration {
     const auto entry = logs_.extract(tenant->timeline());
     const LogReport log = entry ? entry.mapped() : LogReport();
     if (tenant->state() == TenantRecord::DELETING) co_return;
+    // The restore or recovery may have finished since, so adopt_log keeps its timeline.
+    if (logs_.contains(tenant->pending_successor().timeline())) tenant->clear_pending_successor();
     if (log.keeper_count == 0 && co_await is_log_deleted(tenant->timeline(), tenant->keepers())) {
       tenant->set_state(TenantRecord::DELETING);
       co_return report_correction(*tenant, "was deleted");
@@ -162,6 +172,38 @@ class Restoration {
       tenant->set_credentials_version(log.credentials_version);
       generate_passwords(*tenant);
       report_correction(*tenant, "its latest passwords are lost, so it has new ones");
+    }
+    if (log.is_sealed) retain_as_deleted(*tenant);
+  }
+
+  void retain_as_deleted(TenantRecord& tenant) {
+    tenant.set_state(TenantRecord::DELETING);
+    tenant.mutable_history_end()->set_time_us(get_unix_time_us());
+    report_correction(tenant, kRetainedHistoryCorrection);
+  }
+
+  /// Gives copy_ its deletions, and removes their logs from logs_.
+  Task<> select_deletions() {
+    *copy_.mutable_deletions() = backup_.deletions();
+    for (const proto::Deletion& deletion : copy_.deletions()) logs_.erase(deletion.tenant().timeline());
+    std::set<uint64_t> former_timelines;
+    for (const TenantRecord& tenant : copy_.tenants()) {
+      logs_.erase(tenant.abandoned_record().timeline());
+      former_timelines.insert(tenant.former_timelines().begin(), tenant.former_timelines().end());
+    }
+    // These have left the catalog since the backup. A retained log stays until the backup has its deletion.
+    std::vector<TenantRecord> records(backup_.tenants().begin(), backup_.tenants().end());
+    for (const TenantRecord& tenant : backup_.tenants()) records.push_back(tenant.abandoned_record());
+    for (TenantRecord& record : records) {
+      const auto entry = logs_.extract(record.timeline());
+      if (!entry || co_await is_log_deleted(record.timeline(), entry.mapped().configuration)) continue;
+      *record.mutable_keepers() = entry.mapped().configuration;
+      record.set_start_lsn(entry.mapped().start_lsn);
+      if (record.state() != TenantRecord::DELETING && !record.has_history_end()) {
+        retain_as_deleted(record);
+        if (former_timelines.contains(record.timeline())) record.set_state(TenantRecord::ACTIVE);
+      }
+      *copy_.add_deletions() = make_deletion(record);
     }
   }
 
@@ -205,6 +247,7 @@ class Restoration {
     CO_RETURN_IF_ERROR(place_tenant(inventory, shard_count, tenant));
     adopt_configuration(tenant, log.configuration);
     report_correction(tenant, "no copy of the catalog has its name, passwords or options");
+    if (log.is_sealed) retain_as_deleted(tenant);
     *copy_.add_tenants() = std::move(tenant);
     co_return OkStatus();
   }
@@ -252,6 +295,13 @@ class Restoration {
         shard.set_owner_epoch(uint64_t{identity.restore_count()} << kOwnerEpochShift);
       writes.push_back(create_key(catalog::get_tenant_key(tenant.name()), encode_stored_message(tenant)));
     }
+    // These replace any that an older copy of etcd's data has.
+    for (const proto::Deletion& deletion : copy_.deletions()) {
+      writes.push_back(cluster_.call_etcd([&deletion](catalog::EtcdClient& etcd) {
+        return etcd.put(catalog::get_deletion_key(deletion.tenant()), encode_stored_message(deletion))
+            .status();
+      }));
+    }
     for (const Status& status : co_await await_all(std::move(writes))) CO_RETURN_IF_ERROR(status);
     CO_RETURN_IF_ERROR(co_await create_key(catalog::kIdentityKey, encode_stored_message(identity)));
     result_.set_node_count(nodes_.size());
@@ -263,6 +313,8 @@ class Restoration {
   Cluster& cluster_;
   rpc::Client& client_;
   proto::CatalogSnapshot copy_;
+  /// It may be older than copy_, but no node caches the deletions.
+  proto::CatalogSnapshot backup_;
   std::map<std::string, proto::NodeRecord> nodes_;
   /// By timeline; correct_tenant removes those that have a record.
   std::map<uint64_t, LogReport> logs_;

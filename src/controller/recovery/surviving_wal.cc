@@ -2,8 +2,10 @@
 
 #include <absl/strings/ascii.h>
 
+#include "consensus/election.h"
 #include "consensus/fork_detection.h"
 #include "consensus/quorum.h"
+#include "controller/recovery/log_sealing.h"
 #include "log_client/log_reader.h"
 #include "protocol/keeper_peer.pb.h"
 #include "protocol/pageserver.pb.h"
@@ -40,9 +42,15 @@ class WalSearch {
     co_return std::move(result_);
   }
 
-  Task<StatusOr<SurvivingWal>> run_on_keepers(Lsn committed_lsn) {
-    result_.committed_lsn = committed_lsn;
-    co_await read_keeper_states();
+  /// Selects the donor as an election would, with the sealed keepers of `view` as its voters.
+  Task<StatusOr<SurvivingWal>> run_on_sealed_keepers(consensus::QuorumView view) {
+    for (const auto& [keeper_id, state] : view.get_states()) {
+      // No repair updates the addresses in the configuration of a retained log.
+      const catalog::NodePtr keeper = cluster_.node.catalog->find_node(keeper_id);
+      if (view.find_eligible_state(keeper_id) == nullptr || !consensus::is_sealed(state)) continue;
+      if (!keeper) co_return make_error(StatusCode::kUnavailable, "node {} is not registered", keeper_id);
+      add_donor_candidate(state, keeper->node().address());
+    }
     CO_RETURN_IF_ERROR(co_await fetch_tail());
     co_return std::move(result_);
   }
@@ -132,13 +140,16 @@ class WalSearch {
                             ? ""
                             : absl::AsciiStrToLower(proto::LogState::Status_Name(state->status())) + "; ",
                         state->last_log_term(), Lsn(state->commit_lsn())));
-        result_.committed_lsn = std::max(result_.committed_lsn, Lsn(state->commit_lsn()));
-        if (get_donor_rank(*state) > get_donor_rank(donor_)) {
-          donor_ = *state;
-          donor_address_ = keeper.address();
-        }
+        add_donor_candidate(*state, keeper.address());
       }
     }
+  }
+
+  void add_donor_candidate(const proto::LogState& state, const std::string& address) {
+    result_.committed_lsn = std::max(result_.committed_lsn, Lsn(state.commit_lsn()));
+    if (get_donor_rank(state) <= get_donor_rank(donor_)) return;
+    donor_ = state;
+    donor_address_ = address;
   }
 
   void record_keeper_state(const proto::LogState& state, const std::string& address) {
@@ -207,30 +218,18 @@ Task<StatusOr<SurvivingWal>> find_surviving_wal(Cluster* cluster, proto::TenantR
   co_return co_await search.run();
 }
 
-Task<StatusOr<SurvivingWal>> fence_writer(Cluster* cluster, proto::TenantRecord tenant) {
-  CO_ASSIGN_OR_RETURN(const auto states, co_await log_client::read_quorum_states(
-                                             cluster->node.client.get(), TimelineId(tenant.timeline()),
-                                             tenant.keepers(), kRequestTimeout));
-  proto::SetConfigurationRequest request;
-  request.set_timeline(tenant.timeline());
-  *request.mutable_configuration() = *tenant.mutable_keepers() = states.front().configuration();
-  request.set_minimum_term(std::ranges::max(states, {}, &proto::LogState::term).term() + 1);
-  consensus::QuorumView view(tenant.keepers());
-  for (const auto& state : co_await cluster->call_live_nodes<proto::LogState>(
-           list_ids(consensus::list_keepers(tenant.keepers())), request, kRequestTimeout)) {
-    if (state.ok()) view.update_state(*state);
-  }
-  if (!view.has_quorum([&](const proto::LogState& state) { return state.term() >= request.minimum_term(); }))
-    co_return make_error(StatusCode::kUnavailable, "no quorum has promised term {}", request.minimum_term());
+Task<StatusOr<SurvivingWal>> seal_log(Cluster* cluster, proto::TenantRecord tenant) {
+  const consensus::QuorumView view = co_await request_final_term(cluster, tenant);
+  if (!view.has_quorum(consensus::is_sealed)) co_return absl::UnavailableError(describe_missing_quorum(view));
   WalSearch search(*cluster, tenant);
-  co_return co_await search.run_on_keepers(
-      Lsn(std::ranges::max(states, {}, &proto::LogState::commit_lsn).commit_lsn()));
+  co_return co_await search.run_on_sealed_keepers(view);
 }
 
 Task<Status> check_quorum_is_lost(Cluster* cluster, proto::TenantRecord tenant) {
   const auto states = co_await log_client::read_quorum_states(
       cluster->node.client.get(), TimelineId(tenant.timeline()), tenant.keepers(), kRequestTimeout);
-  if (!states.ok()) co_return OkStatus();
+  // An older copy of the catalog can name a timeline whose log is sealed.
+  if (!states.ok() || std::ranges::any_of(*states, consensus::is_sealed)) co_return OkStatus();
   co_return make_error(StatusCode::kFailedPrecondition,
                        "tenant {:?} has a quorum of keepers and needs no recovery", tenant.name());
 }

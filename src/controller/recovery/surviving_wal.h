@@ -21,10 +21,10 @@ struct SurvivingWal {
 /// what no other source has. Returns FailedPrecondition if the keepers form a quorum.
 Task<StatusOr<SurvivingWal>> find_surviving_wal(Cluster* cluster, proto::TenantRecord tenant);
 
-/// Raises the term on a quorum, and returns the WAL that an election would then adopt.
-Task<StatusOr<SurvivingWal>> fence_writer(Cluster* cluster, proto::TenantRecord tenant);
+/// Seals the log, and returns the WAL that an election would have adopted.
+Task<StatusOr<SurvivingWal>> seal_log(Cluster* cluster, proto::TenantRecord tenant);
 
-/// Returns FailedPrecondition if the tenant's keepers form a quorum.
+/// Returns FailedPrecondition if the tenant's keepers form a quorum and the log is not sealed.
 Task<Status> check_quorum_is_lost(Cluster* cluster, proto::TenantRecord tenant);
 
 }  // namespace baton::controller

@@ -13,7 +13,7 @@ Task<StatusOr<proto::TenantRecovery>> recover_tenant(Cluster* cluster, proto::Re
 /// Does the same from an earlier point, and retains the replaced timeline as it was just before that write.
 Task<StatusOr<proto::TenantRecovery>> restore_tenant(Cluster* cluster, proto::RestoreTenantRequest request);
 
-/// Stores the deletion of `tenant.abandoned_record()`, whose tombstones fence keepers that return.
-Task<Status> delete_abandoned_timeline(Cluster* cluster, proto::TenantRecord tenant);
+/// Returns whether no controller works on `tenant.pending_successor()` any longer.
+bool has_abandoned_successor(const Cluster& cluster, const proto::TenantRecord& tenant);
 
 }  // namespace baton::controller

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "consensus/quorum.h"
+#include "controller/tenant/deletion_records.h"
 #include "protocol/agent.pb.h"
 #include "protocol/proxy.pb.h"
 
@@ -14,6 +15,8 @@ constexpr const char* kProxy = "proxy";
 bool has_assignment(const proto::TenantRecord& tenant, const std::string& node_id) {
   bool is_assigned = consensus::is_listed(tenant.keepers(), node_id) ||
                      std::ranges::count(tenant.keeper_change().removed_keepers(), node_id) > 0;
+  for (const proto::TenantRecord* record : {&tenant.abandoned_record(), &tenant.pending_successor()})
+    is_assigned |= consensus::is_listed(record->keepers(), node_id);
   visit_assignments(tenant,
                     [&](const std::string& assigned_id, bool) { is_assigned |= assigned_id == node_id; });
   return is_assigned;
@@ -42,11 +45,30 @@ Status check_remaining_nodes(const Cluster& cluster, const proto::NodeRecord& re
   return OkStatus();
 }
 
+/// Counts the retained histories whose end is only in their log, of which this keeper may have a copy.
+Task<StatusOr<size_t>> count_retained_logs(Cluster* cluster, std::string keeper_id) {
+  CO_ASSIGN_OR_RETURN(const auto states, co_await list_deletions(cluster));
+  size_t log_count = 0;
+  for (const auto& [deletion, is_retained] : states) {
+    const proto::TenantRecord& tenant = deletion.tenant();
+    if (!is_retained || tenant.history_end().lsn() != 0 || !consensus::is_listed(tenant.keepers(), keeper_id))
+      continue;
+    proto::GetLogStateRequest request;
+    request.set_timeline(tenant.timeline());
+    const auto replies =
+        co_await cluster->call_live_nodes<proto::LogState>(NodeIds(1, keeper_id), request, 5s);
+    if (!replies[0].ok() || replies[0]->status() != proto::LogState::REMOVED) ++log_count;
+  }
+  co_return log_count;
+}
+
 Task<StatusOr<size_t>> count_remaining_tenants(Cluster* cluster, catalog::NodePtr record) {
   const std::string& node_id = record->node().id();
   const size_t tenant_count =
       std::ranges::count_if(cluster->node.catalog->list_tenants(),
                             [&](const auto& tenant) { return has_assignment(*tenant, node_id); });
+  if (tenant_count == 0 && record->role() == kKeeper)
+    co_return co_await count_retained_logs(cluster, node_id);
   if (tenant_count > 0 || record->role() != kAgent || !cluster->is_live(node_id)) co_return tenant_count;
   CO_ASSIGN_OR_RETURN(const auto list, co_await cluster->call_node<proto::ComputeList>(
                                            node_id, proto::ListComputesRequest(), 5s));

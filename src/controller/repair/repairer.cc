@@ -6,6 +6,7 @@
 #include "controller/recovery/tenant_recovery.h"
 #include "controller/repair/keeper_change.h"
 #include "controller/repair/moves.h"
+#include "controller/tenant/deletion_records.h"
 #include "controller/tenant/tenant_creation.h"
 #include "controller/tenant/tenant_deletion.h"
 #include "controller/tenant/tenant_split.h"
@@ -71,7 +72,10 @@ void Repairer::start_cleanups(const std::vector<catalog::TenantPtr>& tenants) {
                 abandon_tenant(&cluster_, *tenant));
     } else if (tenant->has_abandoned_record()) {
       start_job("delete the abandoned timeline of tenant " + tenant->name(), JobClass::kCleanup,
-                delete_abandoned_timeline(&cluster_, *tenant));
+                store_deletions(&cluster_, tenant->name()));
+    } else if (has_abandoned_successor(cluster_, *tenant)) {
+      start_job("delete the unfinished timeline of tenant " + tenant->name(), JobClass::kCleanup,
+                abandon_tenant(&cluster_, tenant->pending_successor()));
     } else if (has_unfinished_split(cluster_, *tenant)) {
       start_job("finish the split of tenant " + tenant->name(), JobClass::kCleanup,
                 resume_split(&cluster_, *tenant));

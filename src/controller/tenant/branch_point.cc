@@ -1,7 +1,9 @@
 #include "controller/tenant/branch_point.h"
 
-#include "controller/recovery/surviving_wal.h"
-#include "controller/tenant/tenant_deletion.h"
+#include <ranges>
+
+#include "controller/tenant/deletion_records.h"
+#include "controller/tenant/history_end.h"
 #include "log_client/log_reader.h"
 
 namespace baton::controller {
@@ -12,58 +14,129 @@ using proto::TenantRecord;
 constexpr Duration kCommitTimeout = 10s;
 constexpr Duration kOptionalCommitTimeout = 3s;
 
+/// The tenant's own record and the retained records of its former timelines.
+using RecordsByTimeline = std::map<uint64_t, TenantRecord>;
+
+struct Source {
+  TenantRecord record;
+  SurvivingWal end;
+
+  [[nodiscard]] Lsn get_end_lsn() const { return end.committed_lsn + end.tail.size(); }
+};
+
 Task<StatusOr<SurvivingWal>> find_end(Cluster* cluster, TenantRecord tenant, Duration timeout) {
-  const proto::HistoryEnd& end = tenant.history_end();
-  if (end.lsn() != 0) co_return SurvivingWal{.committed_lsn = Lsn(end.lsn()), .tail = end.tail_wal()};
-  if (tenant.has_history_end()) co_return co_await fence_writer(cluster, tenant);
+  if (tenant.has_history_end()) co_return co_await read_history_end(cluster, tenant);
   CO_ASSIGN_OR_RETURN(const Lsn commit_lsn, co_await log_client::find_current_commit_lsn(
                                                 cluster->node.client.get(), TimelineId(tenant.timeline()),
                                                 tenant.keepers(), timeout));
   co_return SurvivingWal{.committed_lsn = commit_lsn};
 }
 
+/// A page server reads only committed WAL, also from object storage. So an earlier point needs neither the
+/// source's keeper quorum nor a writer that commits its tail, and an end that is unknown sets no limit.
+Task<Source> make_source(Cluster* cluster, TenantRecord record) {
+  const StatusOr<SurvivingWal> end = co_await find_end(cluster, record, kOptionalCommitTimeout);
+  co_return Source{std::move(record), end.value_or(SurvivingWal{.committed_lsn = Lsn(UINT64_MAX)})};
+}
+
+Status make_gap_error(const TenantRecord& tenant, uint64_t timeline) {
+  return make_error(
+      StatusCode::kOutOfRange,
+      "the point is before the retained history of tenant {:?}: its former timeline {} has expired "
+      "or was replaced by a recovery",
+      tenant.name(), TimelineId(timeline));
+}
+
+/// The page server explains why the oldest timeline does not have an earlier time.
+Task<StatusOr<Source>> select_by_time(Cluster* cluster, TenantRecord tenant, RecordsByTimeline records,
+                                      int64_t time_us) {
+  const TenantRecord* record = &tenant;
+  for (const uint64_t timeline : std::views::reverse(tenant.former_timelines())) {
+    if (time_us >= record->created_at_us()) break;
+    if (!records.contains(timeline)) co_return make_gap_error(tenant, timeline);
+    record = &records.at(timeline);
+  }
+  co_return co_await make_source(cluster, *record);
+}
+
+/// For a `child` without an entry in parent_timelines: returns the only former timeline that wrote `lsn`.
+Task<StatusOr<Source>> select_without_parent(Cluster* cluster, TenantRecord child, RecordsByTimeline records,
+                                             Lsn lsn) {
+  std::vector<Source> sources;
+  for (const uint64_t timeline : child.former_timelines()) {
+    if (!records.contains(timeline)) co_return make_gap_error(child, timeline);
+    const bool is_oldest = records.at(timeline).former_timelines().empty();
+    if (lsn < Lsn(records.at(timeline).start_lsn()) && !is_oldest) continue;
+    Source source = co_await make_source(cluster, records.at(timeline));
+    if (lsn <= source.get_end_lsn()) sources.push_back(std::move(source));
+  }
+  if (sources.size() == 1) co_return std::move(sources.front());
+  co_return make_error(
+      StatusCode::kOutOfRange,
+      "{} timelines that an earlier release replaced in tenant {:?} contain LSN {}; pass a time",
+      sources.size(), child.name(), lsn);
+}
+
+/// Returns the ancestor of `source` that wrote `lsn`, or `source` itself.
+Task<StatusOr<Source>> select_ancestor(Cluster* cluster, Source source, RecordsByTimeline records, Lsn lsn) {
+  const TenantRecord* record = &source.record;
+  while (lsn < Lsn(record->start_lsn()) && !record->former_timelines().empty()) {
+    const auto parent = record->parent_timelines().find(record->timeline());
+    if (parent == record->parent_timelines().end())
+      co_return co_await select_without_parent(cluster, *record, records, lsn);
+    if (!records.contains(parent->second)) co_return make_gap_error(*record, parent->second);
+    record = &records.at(parent->second);
+  }
+  if (record == &source.record) co_return source;
+  co_return co_await make_source(cluster, *record);
+}
+
+Task<StatusOr<Source>> select_by_lsn(Cluster* cluster, TenantRecord tenant, RecordsByTimeline records,
+                                     Lsn lsn) {
+  std::vector<uint64_t> timelines = {tenant.timeline()};
+  timelines.insert(timelines.end(), tenant.former_timelines().rbegin(), tenant.former_timelines().rend());
+  Status error;
+  for (const uint64_t timeline : timelines) {
+    if (!records.contains(timeline)) break;
+    Source source = co_await make_source(cluster, records.at(timeline));
+    if (lsn <= source.get_end_lsn())
+      co_return co_await select_ancestor(cluster, std::move(source), records, lsn);
+    error.Update(make_error(StatusCode::kInvalidArgument,
+                            "LSN {} is beyond the commit position {} of tenant {:?}", lsn,
+                            source.get_end_lsn(), tenant.name()));
+  }
+  co_return error;
+}
+
+Task<StatusOr<Source>> select_source(Cluster* cluster, TenantRecord tenant,
+                                     proto::CreateTenantRequest request) {
+  if (!request.has_source_lsn() && !request.has_source_time_us()) {
+    CO_ASSIGN_OR_RETURN(SurvivingWal end, co_await find_end(cluster, tenant, kCommitTimeout));
+    co_return Source{std::move(tenant), std::move(end)};
+  }
+  RecordsByTimeline records = {{tenant.timeline(), tenant}};
+  if (!tenant.former_timelines().empty()) {
+    CO_ASSIGN_OR_RETURN(const auto retained_records, co_await list_retained_records(cluster, tenant.name()));
+    for (const TenantRecord& record : retained_records) records.emplace(record.timeline(), record);
+  }
+  if (request.has_source_time_us())
+    co_return co_await select_by_time(cluster, tenant, records, request.source_time_us());
+  co_return co_await select_by_lsn(cluster, tenant, records, Lsn(request.source_lsn()));
+}
+
 }  // namespace
 
 Task<StatusOr<proto::CreateTimelineRequest>> select_branch_point(Cluster* cluster, TenantRecord tenant,
                                                                  proto::CreateTenantRequest request) {
-  // A page server reads only committed WAL, also from object storage. So an earlier point needs neither the
-  // source's keeper quorum nor a writer that commits its tail.
-  const bool has_point = request.has_source_lsn() || request.has_source_time_us();
-  std::vector<TenantRecord> sources = {tenant};
-  if (has_point && !tenant.former_timelines().empty()) {
-    CO_ASSIGN_OR_RETURN(const auto records, co_await list_retained_records(cluster, tenant.name()));
-    std::ranges::copy_if(records, std::back_inserter(sources), [&](const TenantRecord& record) {
-      return std::ranges::count(tenant.former_timelines(), record.timeline()) > 0;
-    });
-  }
-  Status error;
-  for (const TenantRecord& source : sources) {
-    const bool is_before_start = request.has_source_time_us()
-                                     ? request.source_time_us() < source.created_at_us()
-                                     : request.source_lsn() < source.start_lsn();
-    // The page server explains why the oldest timeline does not have the point.
-    if (is_before_start && &source != &sources.back()) continue;
-    const StatusOr<SurvivingWal> known_end =
-        co_await find_end(cluster, source, has_point ? kOptionalCommitTimeout : kCommitTimeout);
-    if (!has_point) CO_RETURN_IF_ERROR(known_end.status());
-    const SurvivingWal end = known_end.value_or(SurvivingWal{.committed_lsn = Lsn(UINT64_MAX)});
-    const Lsn end_lsn = end.committed_lsn + end.tail.size();
-    if (request.source_lsn() > end_lsn.value) {
-      error.Update(make_error(StatusCode::kInvalidArgument,
-                              "LSN {} is beyond the commit position {} of tenant {:?}",
-                              Lsn(request.source_lsn()), end_lsn, source.name()));
-      continue;
-    }
-    proto::CreateTimelineRequest result;
-    result.set_source_timeline(source.timeline());
-    const Lsn point_lsn = request.has_source_lsn() ? Lsn(request.source_lsn()) : end_lsn;
-    result.set_source_lsn(std::min(point_lsn, end.committed_lsn).value);
-    result.set_source_tail_wal(end.tail.substr(0, point_lsn.value - result.source_lsn()));
-    if (request.has_source_time_us()) result.set_source_time_us(request.source_time_us());
-    if (source.has_history_end()) *result.mutable_retained_source() = source;
-    co_return result;
-  }
-  co_return error;
+  CO_ASSIGN_OR_RETURN(const Source source, co_await select_source(cluster, std::move(tenant), request));
+  proto::CreateTimelineRequest result;
+  result.set_source_timeline(source.record.timeline());
+  const Lsn point_lsn = request.has_source_lsn() ? Lsn(request.source_lsn()) : source.get_end_lsn();
+  result.set_source_lsn(std::min(point_lsn, source.end.committed_lsn).value);
+  result.set_source_tail_wal(source.end.tail.substr(0, point_lsn.value - result.source_lsn()));
+  if (request.has_source_time_us()) result.set_source_time_us(request.source_time_us());
+  if (source.record.has_history_end()) *result.mutable_retained_source() = source.record;
+  co_return result;
 }
 
 }  // namespace baton::controller

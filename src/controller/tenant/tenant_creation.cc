@@ -9,6 +9,7 @@
 #include "consensus/quorum.h"
 #include "controller/placement/placement.h"
 #include "controller/tenant/branch_point.h"
+#include "controller/tenant/deletion_records.h"
 #include "controller/tenant/tenant_deletion.h"
 #include "controller/tenant/tenant_options.h"
 #include "protocol/pageserver.pb.h"
@@ -26,7 +27,6 @@ constexpr Duration kRetryTimeout = 10s;
 /// The first creation runs initdb.
 constexpr Duration kCreateTimelineTimeout = 90s;
 constexpr Duration kCreateLogTimeout = 5s;
-constexpr Duration kMaxCreationDuration = 5min;
 
 struct Creation {
   TenantRecord tenant;
@@ -55,6 +55,9 @@ void inherit_passwords(const TenantRecord& source, TenantRecord& branch) {
   *branch.mutable_password_timelines() = source.password_timelines();
   branch.mutable_password_timelines()->MergeFrom(source.former_timelines());
   branch.add_password_timelines(source.timeline());
+  branch.set_credentials_version(source.credentials_version());
+  *branch.mutable_credentials_timelines() = source.credentials_timelines();
+  branch.add_credentials_timelines(source.timeline());
 }
 
 /// Checks the request and places the tenant, without any side effect.
@@ -88,14 +91,15 @@ Task<StatusOr<Creation>> plan_creation(Cluster* cluster, proto::CreateTenantRequ
   }));
   Creation creation;
   if (request.is_undeletion()) {
-    CO_ASSIGN_OR_RETURN(const auto records, co_await list_retained_records(cluster, request.name()));
-    if (records.empty())
-      co_return make_error(StatusCode::kNotFound, "no deleted tenant {:?} is within its retention",
-                           request.name());
-    creation.source = records.front();
+    CO_RETURN_IF_ERROR(co_await cluster->check_upgrade_is_finished("undelete a tenant"));
+    const catalog::TenantPtr existing = cluster->node.catalog->find_tenant(request.name());
+    if (existing && existing->state() == TenantRecord::ACTIVE) co_return make_exists_error(*existing);
+    CO_ASSIGN_OR_RETURN(creation.source, co_await find_deleted_tenant(cluster, request.name()));
     request.set_keep_passwords(true);
     request.mutable_options()->set_replica_count(creation.source->replica_agents_size());
   } else if (!request.source_name().empty()) {
+    // An agent of release 0.1.0 would leave the source's passwords in the branch.
+    CO_RETURN_IF_ERROR(co_await cluster->check_upgrade_is_finished("create a branch"));
     CO_ASSIGN_OR_RETURN(creation.source, co_await cluster->read_active_tenant(request.source_name()));
   }
   if (creation.source) {
@@ -108,6 +112,8 @@ Task<StatusOr<Creation>> plan_creation(Cluster* cluster, proto::CreateTenantRequ
     tenant.set_source_name(creation.source->source_name());
     *tenant.mutable_former_timelines() = creation.source->former_timelines();
     tenant.add_former_timelines(creation.source->timeline());
+    *tenant.mutable_parent_timelines() = creation.source->parent_timelines();
+    (*tenant.mutable_parent_timelines())[tenant.timeline()] = creation.timeline_request.source_timeline();
   }
   tenant.set_controller_id(cluster->node.get_id());
   CO_ASSIGN_OR_RETURN(const uint32_t shard_count, get_shard_count(request, creation.source));
@@ -142,6 +148,12 @@ Task<Status> reserve_name(Cluster* cluster, TenantRecord tenant) {
 Task<StatusOr<TenantRecord>> run_creation(Cluster* cluster, Creation creation) {
   TenantRecord& tenant = creation.tenant;
   CO_RETURN_IF_ERROR(co_await reserve_name(cluster, tenant));
+  if (creation.source && creation.source->has_history_end()) {
+    // While the name is reserved, no later tenant of that name can be deleted.
+    CO_ASSIGN_OR_RETURN(const TenantRecord latest, co_await find_deleted_tenant(cluster, tenant.name()));
+    if (latest.timeline() != creation.source->timeline())
+      co_return absl::CancelledError("another tenant of that name was deleted meanwhile");
+  }
   CO_RETURN_IF_ERROR(co_await retry_until(Clock::now() + kRetryTimeout, [&]() -> Task<Status> {
     CO_ASSIGN_OR_RETURN(const auto timeline, co_await cluster->call_any_pageserver<proto::TimelineCreated>(
                                                  creation.source.value_or(tenant), creation.timeline_request,
@@ -225,16 +237,16 @@ Task<StatusOr<TenantRecord>> create_tenant(Cluster* cluster, proto::CreateTenant
   }
   if (absl::IsAlreadyExists(tenant.status())) co_return tenant;
   // If this fails too, the repairer finds the abandoned record.
-  (co_await abandon_tenant(cluster, creation.tenant)).IgnoreError();
+  (co_await discard_timeline(cluster, creation.tenant)).IgnoreError();
   co_return add_context(tenant.status(), fmt::format("cannot create tenant {:?}", request.name()));
 }
 
-bool is_abandoned(const Cluster& cluster, const TenantRecord& tenant) {
+bool is_abandoned(const Cluster& cluster, const TenantRecord& tenant, Duration max_duration) {
   if (tenant.state() == TenantRecord::ACTIVE || cluster.is_busy(TimelineId(tenant.timeline()))) return false;
   const std::string& controller_id = tenant.controller_id();
   return tenant.state() == TenantRecord::DELETING || controller_id == cluster.node.get_id() ||
          !cluster.is_live(controller_id) ||
-         std::chrono::microseconds(get_unix_time_us() - tenant.created_at_us()) > kMaxCreationDuration;
+         std::chrono::microseconds(get_unix_time_us() - tenant.created_at_us()) > max_duration;
 }
 
 }  // namespace baton::controller

@@ -17,6 +17,6 @@ Task<Status> create_log(Cluster* cluster, proto::TenantRecord tenant);
 
 /// Returns whether `tenant` is in state CREATING or DELETING and its controller no longer works on it.
 /// A wrong answer is safe: it only makes that creation fail.
-bool is_abandoned(const Cluster& cluster, const proto::TenantRecord& tenant);
+bool is_abandoned(const Cluster& cluster, const proto::TenantRecord& tenant, Duration max_duration = 5min);
 
 }  // namespace baton::controller

@@ -50,6 +50,13 @@ Task<StatusOr<TenantRecord>> retire_shards(Cluster* cluster, TenantRecord tenant
 Task<StatusOr<proto::Empty>> split_tenant(Cluster* cluster, proto::SplitTenantRequest request) {
   CO_ASSIGN_OR_RETURN(TenantRecord tenant, co_await cluster->read_active_tenant(request.name()));
   const uint32_t new_count = 2 * tenant.shards_size();
+  if (request.new_shard_count() > new_count) {
+    co_return make_error(StatusCode::kFailedPrecondition,
+                         "new_shard_count={} is more than twice the {} shards of tenant {:?}",
+                         request.new_shard_count(), tenant.shards_size(), tenant.name());
+  }
+  if (request.new_shard_count() != 0 && std::cmp_less_equal(request.new_shard_count(), tenant.shards_size()))
+    co_return proto::Empty();
   if (new_count > kMaxShardCount) {
     co_return make_error(StatusCode::kInvalidArgument, "tenant {:?} already has the maximum of {} shards",
                          tenant.name(), kMaxShardCount);

@@ -33,7 +33,19 @@ StatusOr<std::vector<proto::TenantRecord>> EtcdControlPlane::list_tenants() {
   // founding member, for logs that it has forgotten.
   if (catalog_->get_header().catalog_id() == 0) return absl::UnavailableError("etcd has no catalog yet");
   std::vector<proto::TenantRecord> tenants;
-  for (const catalog::TenantPtr& tenant : catalog_->list_tenants()) tenants.push_back(*tenant);
+  // The log of a retained history counts like an active tenant's until the history's end is stored.
+  const auto add_if_retained = [&](const proto::TenantRecord& record) {
+    if (record.has_history_end() && record.history_end().lsn() == 0)
+      tenants.emplace_back(record).set_state(proto::TenantRecord::ACTIVE);
+  };
+  for (const catalog::TenantPtr& tenant : catalog_->list_tenants()) {
+    tenants.push_back(*tenant);
+    add_if_retained(*tenant);
+    add_if_retained(tenant->abandoned_record());
+  }
+  // A record leaves the catalog only after its deletion is stored, so this order of reads misses none.
+  ASSIGN_OR_RETURN(const auto deletions, catalog::read_deletions(*etcd_));
+  for (const proto::Deletion& deletion : deletions) add_if_retained(deletion.tenant());
   return tenants;
 }
 

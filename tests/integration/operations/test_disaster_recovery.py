@@ -129,6 +129,50 @@ def test_catalog_is_rebuilt_from_keepers_and_an_outdated_backup(cluster):
     cluster.run("tenant", "flush", "main")
 
 
+@pytest.mark.parametrize("is_backup_current", [True, False])
+def test_retained_histories_survive_the_loss_of_etcd(cluster, is_backup_current):
+    cluster.create_tenant("deleted")
+    [(lsn,)] = cluster.query("SELECT pg_current_wal_insert_lsn()")
+    for name in ("main", "deleted"):
+        cluster.query("CREATE TABLE item AS SELECT 7 AS id", name=name)
+    cluster.run("tenant", "restore", "main", "--at", lsn)
+    if not is_backup_current:
+        cluster.run("tenant", "flush", "deleted")
+        cluster.run("blob", "fault", "--outage")
+    cluster.run("tenant", "delete", "deleted")
+    cluster.kill_node("etcd-1", wipe=True)
+    cluster.kill_node("controller-1")
+    start_nodes(cluster, ["etcd-1", "controller-1"])
+    cluster.run("blob", "fault", "--clear")
+
+    assert ("deleted or restored after the backup" in cluster.run("catalog", "restore").stdout) != is_backup_current
+    assert list_tenant_names(cluster) == ["main"]
+    cluster.run("tenant", "undelete", "deleted")
+    cluster.run("tenant", "restore", "main", "--undo")
+    for name in ("main", "deleted"):
+        assert cluster.query("TABLE item", name=name) == [(7,)]
+
+
+def test_sealed_log_of_a_tenant_that_is_active_in_the_backup_is_retained(cluster):
+    node_ids = cluster.list_local_node_ids()
+    cluster.query("CREATE TABLE item AS SELECT 7 AS id")
+    # A deletion returns after a backup of the catalog.
+    cluster.create_tenant("deleted")
+    cluster.run("tenant", "delete", "deleted")
+    cluster.run("tenant", "flush", "main")
+    cluster.run("blob", "fault", "--outage")
+    cluster.run("tenant", "delete", "main")
+    cluster.kill_node("controller-1")
+    cluster.stop()
+    remove_catalog_copies(cluster)
+    start_nodes(cluster, node_ids)
+    wait_until(lambda: "baton catalog restore" in cluster.read_log("controller-1"), "the controller's advice")
+
+    assert "main: was deleted or restored after the backup" in cluster.run("catalog", "restore").stdout
+    wait_until(lambda: cluster.run("tenant", "undelete", "main", check=False).returncode == 0, "the undeletion")
+    assert cluster.query("TABLE item") == [(7,)]
+
+
 def test_keeper_that_lost_its_disk_along_with_etcd_does_not_count_as_new(cluster):
     with WriteLoad(cluster.get_url()) as load:
         load.wait_for_progress()

@@ -2,23 +2,15 @@
 
 import contextlib
 import itertools
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
-from support.control_plane import list_etcd_keys
+from support.control_plane import call_etcd, disconnect_from_etcd, encode_base64, list_etcd_keys
+from support.items import create_item_tenant, insert_item, list_items, run_sql
 from support.waiting import wait_until
-
-
-def run_sql(url, statement):
-    with psycopg.connect(url, autocommit=True) as connection:
-        cursor = connection.execute(statement)
-        return cursor.fetchone()[0] if cursor.description else None
-
-
-def list_items(url):
-    return run_sql(url, "SELECT array_agg(id ORDER BY id) FROM item")
 
 
 @pytest.mark.parametrize("function", ["clock_timestamp", "pg_current_wal_insert_lsn"])
@@ -100,3 +92,148 @@ def test_undo_has_every_commit_acknowledged_during_the_command(shared_cluster, c
         writer.result()
     shared_cluster.run("tenant", *(["restore", name, "--undo"] if command == "restore" else ["undelete", name]))
     assert list_items(url)[: len(acknowledged_items)] == acknowledged_items
+
+
+@pytest.fixture
+def reconnect_nodes(cluster):
+    """The proxy, the agents and the page servers cannot reach etcd until the fixture's value is called."""
+    cluster.query("CREATE TABLE item (id int)")
+    with disconnect_from_etcd(cluster, ["proxy", "agent", "pageserver"]) as reconnect:
+        yield reconnect
+
+
+@pytest.mark.parametrize("command", ["restore", "delete"])
+def test_undo_has_every_commit_acknowledged_by_nodes_without_etcd(cluster, reconnect_nodes, command):
+    url = cluster.get_url()
+    lsn = run_sql(url, "SELECT pg_current_wal_insert_lsn()::text")
+    acknowledged_items = []
+    is_finished = threading.Event()
+
+    def insert_until_finished():
+        for item in itertools.takewhile(lambda _: not is_finished.is_set(), itertools.count()):
+            with contextlib.suppress(psycopg.OperationalError):
+                run_sql(url, f"INSERT INTO item VALUES ({item})")
+                acknowledged_items.append(item)
+
+    def is_log_deleted():
+        # The deletion record is written when it begins, with the history's end, and after the log's deletion.
+        entries = call_etcd(cluster, "kv/range", {"key": encode_base64(deletion_key)})["kvs"]
+        return int(entries[0]["version"]) >= 3
+
+    with ThreadPoolExecutor(2) as pool:
+        writer = pool.submit(insert_until_finished)
+        try:
+            wait_until(lambda: acknowledged_items, "the first commit")
+            cluster.run("blob", "fault", "--latency-ms=300")
+            request = pool.submit(cluster.run, "tenant", command, "main", *["--at", lsn] * (command == "restore"))
+            [deletion_key] = wait_until(lambda: list_etcd_keys(cluster, "/baton/v1/deletions/"), "the deletion record")
+            # The uploads between the fence and the log's deletion then take longer than an election.
+            cluster.run("blob", "fault", "--latency-ms=3000")
+            wait_until(is_log_deleted, "the log's deletion")
+        finally:
+            is_finished.set()
+        cluster.run("blob", "fault", "--clear")
+        reconnect_nodes()
+        writer.result()
+        request.result()
+    cluster.run("tenant", *(["restore", "main", "--undo"] if command == "restore" else ["undelete", "main"]))
+    assert set(acknowledged_items) <= set(list_items(url))
+
+
+def test_nodes_without_etcd_start_no_term_on_a_deleted_tenant(cluster, reconnect_nodes):
+    url = cluster.get_url()
+    insert_item(url, 1)
+    # The log stays on the keepers until its WAL is uploaded, and no controller fences it again.
+    cluster.run("blob", "fault", "--outage")
+    insert_item(url, 2)
+    cluster.run("tenant", "delete", "main")
+    cluster.kill_node("controller-1")
+    with pytest.raises(psycopg.OperationalError):
+        insert_item(url, 3)
+
+
+@pytest.mark.parametrize("command", ["restore", "undelete", "branch"])
+def test_lsn_selects_the_ancestry_before_an_undone_history(shared_cluster, command):
+    name = f"ancestry_{command}"
+    url = create_item_tenant(shared_cluster, name)
+    early_time = insert_item(url, 1)
+    run_sql(url, "CREATE TABLE filler AS SELECT generate_series(1, 20000)")
+    insert_item(url, 2)
+    lsn = run_sql(url, "SELECT pg_current_wal_insert_lsn()::text")
+    insert_item(url, 3)
+    shared_cluster.run("tenant", "restore", name, "--at", early_time)
+    insert_item(url, 100)
+    run_sql(url, "CREATE TABLE filler AS SELECT generate_series(1, 60000)")
+    undone_lsn = run_sql(url, "SELECT pg_current_wal_insert_lsn()::text")
+    shared_cluster.run("tenant", "restore", name, "--undo")
+
+    shared_cluster.run("tenant", "branch", name, f"{name}_undone", "--at", undone_lsn)
+    assert list_items(shared_cluster.get_url(f"{name}_undone")) == [1, 100]
+    if command == "undelete":
+        shared_cluster.run("tenant", "delete", name)
+    names = [name, f"{name}_copy"] if command == "branch" else [name]
+    shared_cluster.run("tenant", command, *names, "--at", lsn)
+    assert list_items(shared_cluster.get_url(names[-1])) == [1, 2]
+
+
+def test_undeletion_is_no_restore_to_undo(shared_cluster):
+    url = create_item_tenant(shared_cluster, "undeleted")
+    shared_cluster.run("tenant", "delete", "undeleted")
+    shared_cluster.run("tenant", "undelete", "undeleted")
+    insert_item(url, 1)
+    assert "no restore to undo" in shared_cluster.run("tenant", "restore", "undeleted", "--undo", check=False).stderr
+    assert list_items(url) == [1]
+
+
+def test_undelete_refuses_a_time_without_a_zone(shared_cluster):
+    url = create_item_tenant(shared_cluster, "tokyo", "--set=timezone=Asia/Tokyo")
+    time = insert_item(url, 1)
+    insert_item(url, 2)
+    shared_cluster.run("tenant", "delete", "tokyo")
+    result = shared_cluster.run("tenant", "undelete", "tokyo", "--at", time.removesuffix("+09"), check=False)
+    assert result.returncode == 1 and "UTC offset" in result.stderr
+    shared_cluster.run("tenant", "undelete", "tokyo", "--at", time)
+    assert list_items(url) == [1]
+
+
+def test_replaced_history_expires_no_later_than_its_deleted_tenant(shared_cluster):
+    url = create_item_tenant(shared_cluster, "lowered")
+    time = insert_item(url, 1)
+    keys = {f"/baton/v1/deletions/{shared_cluster.get_tenant('lowered')['timeline']}"}
+    shared_cluster.run("tenant", "restore", "lowered", "--at", time)
+    key = f"/baton/v1/deletions/{shared_cluster.get_tenant('lowered')['timeline']}"
+    shared_cluster.run("tenant", "set", "lowered", "--retention=1s")
+    shared_cluster.run("tenant", "delete", "lowered")
+    wait_until(lambda: not list_etcd_keys(shared_cluster, key), "the expiry of the deleted tenant")
+    assert "no deleted tenant" in shared_cluster.run("tenant", "undelete", "lowered", check=False).stderr
+    wait_until(lambda: keys.isdisjoint(list_etcd_keys(shared_cluster, "/baton/v1/deletions/")), "the older expiry")
+
+
+def test_raised_retention_applies_to_a_replaced_history(shared_cluster):
+    retention = "--retention=20s"
+    url = create_item_tenant(shared_cluster, "raised", retention)
+    create_item_tenant(shared_cluster, "expiring", retention)
+    key = f"/baton/v1/deletions/{shared_cluster.get_tenant('expiring')['timeline']}"
+    time = insert_item(url, 1)
+    insert_item(url, 2)
+    shared_cluster.run("tenant", "restore", "raised", "--at", time)
+    shared_cluster.run("tenant", "set", "raised", "--retention=1d")
+    shared_cluster.run("tenant", "delete", "expiring")
+    wait_until(lambda: not list_etcd_keys(shared_cluster, key), "the expiry of a later history")
+    shared_cluster.run("tenant", "restore", "raised", "--undo")
+    assert list_items(url) == [1, 2]
+
+
+def test_time_in_a_history_that_a_recovery_replaced_is_refused(cluster):
+    url = create_item_tenant(cluster, "depot")
+    early_time = insert_item(url, 1)
+    insert_item(url, -1)
+    cluster.run("tenant", "restore", "depot", "--at", early_time)
+    time = insert_item(url, 2)
+    for node_id in ("keeper-1", "keeper-2"):
+        cluster.kill_node(node_id, wipe=True)
+    for node_id in ("keeper-1", "keeper-2"):
+        cluster.start_node(node_id)
+    cluster.run("tenant", "recover", "depot", "--accept-data-loss")
+    result = cluster.run("tenant", "branch", "depot", "past", "--at", time, check=False)
+    assert result.returncode == 1 and "replaced by a recovery" in result.stderr

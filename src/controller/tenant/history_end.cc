@@ -1,0 +1,93 @@
+#include "controller/tenant/history_end.h"
+
+#include "common/crypto.h"
+#include "controller/tenant/deletion_records.h"
+#include "controller/tenant/tenant_flush.h"
+
+namespace baton::controller {
+namespace {
+
+using proto::TenantRecord;
+
+/// A longer tail does not fit into etcd, and becomes an object.
+constexpr size_t kMaxStoredTailBytes = 512 * kKiB;
+
+std::string get_tail_prefix(TimelineId timeline) { return fmt::format("{}/tail/", timeline); }
+
+/// Runs the blocking `function(object_store::ObjectStore&)`.
+template <class Function>
+Task<std::invoke_result_t<Function, object_store::ObjectStore&>> call_object_store(Cluster* cluster,
+                                                                                   Function function) {
+  if (!cluster->node.object_store)
+    co_return absl::FailedPreconditionError(
+        "the history's end needs a controller with object_store settings");
+  co_return co_await run_blocking(cluster->node.blocking_executor,
+                                  [&] { return function(*cluster->node.object_store); });
+}
+
+/// Replaces end->tail_wal by a tail_key. Controllers that see different quorums can find different tails, so
+/// each upload has its own key.
+Task<Status> upload_tail(Cluster* cluster, TimelineId timeline, proto::HistoryEnd* end) {
+  // An earlier controller would ignore the key, and restore the history without its tail.
+  CO_RETURN_IF_ERROR(co_await cluster->check_upgrade_is_finished("store the end of a history"));
+  const std::string key = fmt::format("{}{:016x}", get_tail_prefix(timeline), generate_random_id());
+  CO_RETURN_IF_ERROR(co_await call_object_store(cluster, [&](object_store::ObjectStore& store) {
+    return store.put(key, encode_stored_message(*end));
+  }));
+  end->clear_tail_wal();
+  end->set_tail_key(key);
+  co_return OkStatus();
+}
+
+}  // namespace
+
+Task<Status> store_history_end(Cluster* cluster, TenantRecord tenant) {
+  CO_ASSIGN_OR_RETURN(SurvivingWal wal, co_await seal_log(cluster, tenant));
+  CO_RETURN_IF_ERROR(co_await upload_log(cluster, tenant, wal.committed_lsn));
+  proto::HistoryEnd end = tenant.history_end();
+  end.set_lsn(wal.committed_lsn.value);
+  end.set_tail_wal(std::move(wal.tail));
+  if (end.tail_wal().size() > kMaxStoredTailBytes)
+    CO_RETURN_IF_ERROR(co_await upload_tail(cluster, TimelineId(tenant.timeline()), &end));
+  CO_ASSIGN_OR_RETURN(
+      const auto stored,
+      co_await modify_deletion(cluster, tenant, [&](std::optional<proto::Deletion>& current) {
+        if (current && current->tenant().has_history_end() && current->tenant().history_end().lsn() == 0)
+          *current->mutable_tenant()->mutable_history_end() = end;
+        return OkStatus();
+      }));
+  if (end.tail_key().empty() || (stored && stored->tenant().history_end().tail_key() == end.tail_key()))
+    co_return OkStatus();
+  co_return co_await call_object_store(
+      cluster, [&](object_store::ObjectStore& store) { return store.remove({end.tail_key()}); });
+}
+
+Task<StatusOr<SurvivingWal>> read_history_end(Cluster* cluster, TenantRecord tenant) {
+  proto::HistoryEnd end = tenant.history_end();
+  if (end.lsn() == 0) {
+    StatusOr<SurvivingWal> wal = co_await seal_log(cluster, tenant);
+    if (wal.ok()) co_return wal;
+    // Another request may have stored the end and deleted the log.
+    CO_ASSIGN_OR_RETURN(const auto deletion, co_await read_deletion(cluster, tenant));
+    if (deletion) end = deletion->tenant().history_end();
+    if (end.lsn() == 0) co_return wal;
+  }
+  if (const std::string key = end.tail_key(); !key.empty()) {
+    CO_ASSIGN_OR_RETURN(const object_store::Object object,
+                        co_await call_object_store(
+                            cluster, [&](object_store::ObjectStore& store) { return store.get(key); }));
+    CO_RETURN_IF_ERROR(add_context(decode_stored_message(object.content, end), key));
+  }
+  co_return SurvivingWal{.committed_lsn = Lsn(end.lsn()), .tail = end.tail_wal()};
+}
+
+Task<Status> delete_tail_objects(Cluster* cluster, TimelineId timeline) {
+  if (!cluster->node.object_store) co_return OkStatus();
+  co_return co_await call_object_store(cluster, [&](object_store::ObjectStore& store) -> Status {
+    ASSIGN_OR_RETURN(const auto objects, store.list(get_tail_prefix(timeline)));
+    for (const object_store::ObjectInfo& object : objects) RETURN_IF_ERROR(store.remove({object.key}));
+    return OkStatus();
+  });
+}
+
+}  // namespace baton::controller
