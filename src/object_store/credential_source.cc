@@ -1,5 +1,8 @@
 #include "object_store/credential_source.h"
 
+#include <sys/mman.h>
+#include <unistd.h>
+
 #include <nlohmann/json.hpp>
 
 #include "common/process.h"
@@ -9,6 +12,21 @@ namespace {
 
 constexpr Duration kMinRunInterval = 1s;
 constexpr const char* kCommandTimeout = "20s";
+
+/// Returns the command's standard output. Either stream can contain keys, and errors reach tenants, so an
+/// error quotes neither.
+StatusOr<std::string> read_command_output(const std::string& command) {
+  const FileDescriptor output(memfd_create("credentials", MFD_CLOEXEC));
+  if (!output.is_open()) return make_errno_error(errno, "cannot create a memory file");
+  ASSIGN_OR_RETURN(const Process process,
+                   spawn_process({.arguments = {"/usr/bin/timeout", kCommandTimeout, "sh", "-c", command},
+                                  .output_descriptor = output.get()}));
+  if (const int exit_status = wait_for_exit(process); exit_status != 0)
+    return make_error(StatusCode::kInternal, "it exited with status {}", exit_status);
+  std::string text(lseek(output.get(), 0, SEEK_END), '\0');
+  RETURN_IF_ERROR(read_at(output.get(), text, 0));
+  return text;
+}
 
 }  // namespace
 
@@ -29,9 +47,7 @@ bool CredentialSource::request_renewal() {
 }
 
 Status CredentialSource::run_command(absl::Time now) {
-  ASSIGN_OR_RETURN(
-      const std::string output,
-      run_process({.arguments = {"/usr/bin/timeout", kCommandTimeout, "sh", "-c", command_}}, ""));
+  ASSIGN_OR_RETURN(const std::string output, read_command_output(command_));
   const auto document = nlohmann::json::parse(output, nullptr, /*allow_exceptions=*/false);
   const auto get_text = [&](const char* name) {
     return document.contains(name) && document[name].is_string() ? document[name].get<std::string>() : "";

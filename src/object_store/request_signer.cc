@@ -61,7 +61,8 @@ bool RequestSigner::adapt_to_response(const http::Response& response) {
   if (response.status < 300 || response.status > 403) return false;
   const std::string code = get_error_code(response);
   if (code == "RequestTimeTooSkewed") return correct_clock(response);
-  if (code == "ExpiredToken" || code == "InvalidToken" || code == "InvalidAccessKeyId")
+  if (response.status == 401 || response.status == 403 || code == "ExpiredToken" || code == "InvalidToken" ||
+      code == "TokenRefreshRequired")
     return credentials_.request_renewal();
   return (response.status < 400 || code == "AuthorizationHeaderMalformed") && follow_redirect(response);
 }

@@ -104,6 +104,38 @@ TEST_F(S3TransportTest, RenewsTemporaryCredentialsThatTheStoreRefuses) {
   }
 }
 
+TEST_F(S3TransportTest, OutputOfFailedCommandIsNotQuoted) {
+  start_server(echo_request);
+  options_.credentials_command = "echo confidential; echo confidential >&2; exit 3";
+  options_.retry_timeout = 0s;
+
+  EXPECT_THAT(make_s3_store(options_)->get("key").status().ToString(),
+              testing::AllOf(HasSubstr("status 3"), testing::Not(HasSubstr("confidential"))));
+}
+
+TEST_F(S3TransportTest, IgnoresStandardErrorOfCommand) {
+  start_server(echo_request);
+  options_.credentials_command = R"(echo warning >&2; echo '{"AccessKeyId": "a", "SecretAccessKey": "s"}')";
+  options_.retry_timeout = 0s;
+
+  EXPECT_OK(make_s3_store(options_)->get("key").status());
+}
+
+TEST_F(S3TransportTest, RenewsCredentialsAfterOtherRefusals) {
+  for (const auto& refusal : {make_refusal(400, "TokenRefreshRequired"), make_refusal(403, "AccessDenied")}) {
+    const TemporaryDirectory directory;
+    const std::string path = directory.get_path() / "was_run";
+    start_server([refusal](const ServerRequest& request) {
+      return get_field(request.headers, "x-amz-security-token") == "new" ? echo_request(request) : refusal;
+    });
+    options_.credentials_command = fmt::format(
+        R"(printf '{{"AccessKeyId": "a", "SecretAccessKey": "s", "SessionToken": "%s"}}' $(cat {0} 2>&-); echo new >{0})",
+        path);
+
+    EXPECT_OK(make_s3_store(options_)->get("key").status());
+  }
+}
+
 TEST_F(S3TransportTest, InvalidCommandOutputIsNamedButNotQuoted) {
   start_server(echo_request);
   options_.credentials_command = "echo confidential";
