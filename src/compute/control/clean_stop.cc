@@ -12,6 +12,7 @@
 #include "compute/gateway/pooled_backend.h"
 #include "compute/logical/stored_state.h"
 #include "compute/logical/subscriptions.h"
+#include "compute/logical/undelivered_changes.h"
 #include "compute/logical/wal_senders.h"
 #include "compute/session/listen_channels.h"
 #include "compute/shared_memory.h"
@@ -180,6 +181,7 @@ void stop_cleanly() {
   log_exact_sequence_values();
   save_unlogged_relations(saved);
   CommitTransactionCommand();
+  confirm_delivered_changes();
   save_all_slots();
   saved.set_archive(archive_statistics());
   saved.set_listener_epoch(session::get_handed_over_listener_epoch());

@@ -5,6 +5,7 @@
 #include "compute/logical/stored_state.h"
 #include "compute/logical/subscriptions.h"
 #include "compute/logical/sync_slots.h"
+#include "compute/logical/undelivered_changes.h"
 #include "compute/spec.h"
 
 #include "compute/postgres_api.h"
@@ -64,7 +65,8 @@ constexpr ReplicationHooks kHooks = {.read_wal = read_slot_wal,
                                      .check_command = check_command,
                                      .start_streaming = start_streaming,
                                      .drop_slot = request_slot_drop,
-                                     .drop_expired_slots = drop_expired_slots};
+                                     .drop_expired_slots = drop_expired_slots,
+                                     .consume_changes = consume_changes};
 
 }  // namespace
 

@@ -1,0 +1,52 @@
+"""pg_logical_slot_get_changes loses no change in a swap, and repeats none that it delivered before a planned one."""
+
+import contextlib
+
+import psycopg
+import pytest
+
+from support.computes import crash_primary
+from support.pgbench_tables import execute_on
+from support.waiting import wait_until
+
+GET_CHANGES = "SELECT data FROM pg_logical_slot_get_changes('feed', NULL, NULL) WHERE data LIKE 'table%'"
+
+
+def create_slot(cluster, name):
+    cluster.create_tenant(name, settings={"wal_level": "logical", "shared_buffers": "32MB"})
+    url = cluster.get_url(name, admin=True)
+    execute_on(url, "CREATE TABLE parcel (id int)")
+    execute_on(url, "SELECT pg_create_logical_replication_slot('feed', 'test_decoding')")
+    return url
+
+
+def insert_row(url, row_id):
+    """Returns the row's change. The checkpoint lets the slot's restart position advance, which saves the slot."""
+    execute_on(url, f"INSERT INTO parcel VALUES ({row_id})")
+    execute_on(url, "CHECKPOINT")
+    return [(f"table public.parcel: INSERT: id[integer]:{row_id}",)]
+
+
+@pytest.mark.parametrize("fault", ["crash", "swap"])
+def test_next_term_returns_the_changes_of_an_interrupted_call(shared_cluster, fault):
+    url = create_slot(shared_cluster, fault)
+    assert insert_row(url, 1) == execute_on(url, GET_CHANGES)
+    expected_changes = insert_row(url, 2)
+    with contextlib.closing(psycopg.connect(url, autocommit=True)) as reader:
+        reader.pgconn.send_query(f"{GET_CHANGES} AND pg_sleep(600 + length(data)) IS NOT NULL".encode())
+        wait_until(lambda: execute_on(url, "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'"), "the read")
+        execute_on(url, "CHECKPOINT")
+        crash_primary(shared_cluster, fault) if fault == "crash" else shared_cluster.swap(fault)
+
+    assert execute_on(url, GET_CHANGES) == expected_changes
+
+
+def test_planned_swap_repeats_no_delivered_change_and_the_slot_releases_wal(shared_cluster):
+    url = create_slot(shared_cluster, "delivered")
+    ((start_lsn,),) = execute_on(url, "SELECT pg_current_wal_lsn()")
+    for row_id in range(6):
+        assert insert_row(url, row_id) == execute_on(url, GET_CHANGES)
+    shared_cluster.swap("delivered")
+
+    assert execute_on(url, GET_CHANGES) == []
+    assert execute_on(url, f"SELECT restart_lsn > '{start_lsn}' FROM pg_replication_slots") == [(True,)]
