@@ -1,8 +1,11 @@
 #include <thread>
 
 #include "cli/commands.h"
+#include "cli/import_schema.h"
 #include "cli/import_stream.h"
+#include "cli/interruption.h"
 #include "cli/tenant_access.h"
+#include "cli/write_block.h"
 
 namespace baton::cli {
 namespace {
@@ -15,13 +18,6 @@ struct CutoverOptions {
   bool is_check_only = false;
 };
 
-/// Returns an array of the columns of all tables and sequences, except those of extensions.
-constexpr const char* kColumnQuery = R"(
-  SELECT coalesce(array_agg(format('%s.%I %s', attrelid::regclass, attname, format_type(atttypid, atttypmod))), '{}')
-  FROM pg_attribute JOIN pg_class c ON attrelid = c.oid
-  WHERE relkind IN ('r', 'p', 'S') AND relpersistence <> 't' AND c.oid >= 16384 AND attnum > 0 AND NOT attisdropped
-    AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (c.tableoid, c.oid, 'e')))";
-
 /// Returns a query for the source, whose result is a statement that reproduces its sequence values.
 constexpr const char* kSequenceQuery = R"(
   SELECT format($$SELECT 'DO ' || quote_literal('BEGIN ' || array_to_string(ARRAY[%s]::text[], ' ') || ' END')$$,
@@ -29,25 +25,34 @@ constexpr const char* kSequenceQuery = R"(
                       oid::regclass), ', '))
   FROM pg_class WHERE relkind = 'S' AND relpersistence <> 't')";
 
-/// A session can override default_transaction_read_only, so a superuser also keeps ordinary roles out.
-constexpr const char* kBlockWrites = R"(
-  DO $$ BEGIN
-    EXECUTE format('ALTER DATABASE %I SET default_transaction_read_only = on', current_database());
-    IF current_setting('is_superuser')::bool THEN
-      EXECUTE format('ALTER DATABASE %I CONNECTION LIMIT 0', current_database());
-    END IF;
-  END $$)";
+/// Runs on the tenant with the source's populated materialized views, whose refreshes a subscription omits.
+/// The restore has created them in the order of their dependencies.
+constexpr const char* kRefreshQuery = R"(
+  SELECT string_agg(format('REFRESH MATERIALIZED VIEW %s;', name), ' ' ORDER BY name::regclass::oid)
+  FROM unnest($1::text[]) AS name)";
 
-/// Returns the statement that undoes a later kBlockWrites.
-constexpr const char* kUnblockQuery = R"(
-  SELECT 'DO ' || quote_literal(format('BEGIN ALTER DATABASE %I RESET default_transaction_read_only; '
-                                       'ALTER DATABASE %1$I CONNECTION LIMIT %s; END', datname, datconnlimit))
-  FROM pg_database WHERE datname = current_database())";
+/// Without its slot, the subscription is dropped in the same transaction, and without a connection.
+constexpr std::string_view kDropSubscription = R"(
+  DO $$ BEGIN IF EXISTS (SELECT FROM pg_subscription WHERE subname = '{0}') THEN
+    ALTER SUBSCRIPTION {0} DISABLE; ALTER SUBSCRIPTION {0} SET (slot_name = NONE); DROP SUBSCRIPTION {0};
+  END IF; END $$)";
+
+/// An apply worker ignores default_transaction_read_only and CONNECTION LIMIT.
+Status check_no_subscriptions(const std::string& source_url) {
+  ASSIGN_OR_RETURN(
+      const std::string names,
+      run_query(source_url,
+                "SELECT string_agg(quote_ident(subname), ', ') FROM pg_subscription JOIN "
+                "pg_database d ON subdbid = d.oid WHERE subenabled AND datname = current_database()"));
+  if (names.empty()) return OkStatus();
+  return make_error(StatusCode::kFailedPrecondition,
+                    "these subscriptions would still write to the source, so disable them: {}", names);
+}
 
 StatusOr<ImportStream> find_stream(ClusterClient& cluster, const std::string& name) {
   ASSIGN_OR_RETURN(const auto tenant, cluster.find_tenant(name));
   ImportStream stream;
-  ASSIGN_OR_RETURN(stream.tenant_url, make_tenant_url(cluster, tenant, {.is_admin = true}));
+  ASSIGN_OR_RETURN(stream.tenant_url, make_import_url(cluster, tenant));
   ASSIGN_OR_RETURN(stream.slot_name,
                    run_query(stream.tenant_url, "SELECT subslotname FROM pg_subscription WHERE subname = $1",
                              {kImportSubscription}));
@@ -59,105 +64,72 @@ StatusOr<ImportStream> find_stream(ClusterClient& cluster, const std::string& na
   return stream;
 }
 
-/// Logical replication omits schema changes.
-Status check_schema(const ImportStream& stream) {
-  RETURN_IF_ERROR(check_followable(stream.source_url));
-  ASSIGN_OR_RETURN(const std::string columns, run_query(stream.source_url, kColumnQuery));
-  ASSIGN_OR_RETURN(const std::string missing_columns,
-                   run_query(stream.tenant_url,
-                             fmt::format("SELECT string_agg(name, ', ') FROM (SELECT unnest($1::text[]) "
-                                         "EXCEPT SELECT unnest(({}))) AS missing(name)",
-                                         kColumnQuery),
-                             {columns}));
-  if (!missing_columns.empty()) {
-    return make_error(StatusCode::kFailedPrecondition, "the tenant lacks these columns of the source: {}",
-                      missing_columns);
-  }
-  // A subscription ignores the changes to a table that was created after it.
-  ASSIGN_OR_RETURN(const std::string tables,
-                   run_query(stream.source_url,
-                             "SELECT coalesce(array_agg(format('%I.%I', schemaname, tablename)), '{}') "
-                             "FROM pg_publication_tables WHERE pubname = $1",
-                             {stream.slot_name}));
+Status refresh_materialized_views(const ImportStream& stream) {
   ASSIGN_OR_RETURN(
-      const std::string missing_tables,
-      run_query(stream.tenant_url,
-                "SELECT string_agg(name, ', ') FROM unnest($1::text[]) AS name WHERE NOT EXISTS ("
-                "SELECT FROM pg_subscription_rel WHERE srrelid = to_regclass(name) AND srsubstate = 'r')",
-                {tables}));
-  if (missing_tables.empty()) return OkStatus();
-  return make_error(StatusCode::kFailedPrecondition,
-                    "the tenant does not follow {}: run ALTER SUBSCRIPTION {} REFRESH PUBLICATION in it",
-                    missing_tables, kImportSubscription);
+      const std::string names,
+      run_query(stream.source_url,
+                "SELECT ARRAY(SELECT oid::regclass FROM pg_class WHERE relkind = 'm' AND relispopulated)"));
+  ASSIGN_OR_RETURN(const std::string statements, run_query(stream.tenant_url, kRefreshQuery, {names}));
+  return add_context(run_query(stream.tenant_url, statements).status(),
+                     "cannot refresh the materialized views");
 }
 
-Status block_writes(const std::string& source_url, TimePoint deadline) {
-  RETURN_IF_ERROR(run_query(source_url, kBlockWrites).status());
-  ASSIGN_OR_RETURN(const std::string block_time, run_query(source_url, "SELECT extract(epoch FROM now())"));
-  // A starting session reads its settings before it appears in pg_stat_activity, so two checks must agree.
-  for (int empty_check_count = 0; empty_check_count < 2; std::this_thread::sleep_for(50ms)) {
-    ASSIGN_OR_RETURN(const std::string session_count,
-                     run_query(source_url,
-                               "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity "
-                               "WHERE datname = current_database() AND backend_type = 'client backend' "
-                               "AND extract(epoch FROM backend_start) < $1 AND pid <> pg_backend_pid()",
-                               {block_time}));
-    if (session_count != "0" && Clock::now() >= deadline)
-      return make_error(StatusCode::kDeadlineExceeded, "{} sessions of the source have not ended",
-                        session_count);
-    empty_check_count = session_count == "0" ? empty_check_count + 1 : 0;
-  }
-  ASSIGN_OR_RETURN(const std::string prepared_names,
-                   run_query(source_url,
-                             "SELECT string_agg(quote_literal(gid), ', ') FROM pg_prepared_xacts "
-                             "WHERE database = current_database()"));
-  if (prepared_names.empty()) return OkStatus();
-  return make_error(StatusCode::kFailedPrecondition, "the source has prepared transactions: {}",
-                    prepared_names);
-}
-
-Status copy_final_state(const ImportStream& stream, TimePoint deadline) {
-  RETURN_IF_ERROR(block_writes(stream.source_url, deadline));
+Status copy_final_state(const ImportStream& stream, const WriteBlock& block, TimePoint deadline) {
+  RETURN_IF_ERROR(block.begin(deadline));
+  RETURN_IF_ERROR(check_no_subscriptions(stream.source_url));
   RETURN_IF_ERROR(stream.wait_for_commits(deadline));
   RETURN_IF_ERROR(check_schema(stream));
+  RETURN_IF_ERROR(refresh_materialized_views(stream));
   ASSIGN_OR_RETURN(const std::string query, run_query(stream.source_url, kSequenceQuery));
   ASSIGN_OR_RETURN(const std::string statement, run_query(stream.source_url, query));
   return add_context(run_query(stream.tenant_url, statement).status(), "cannot copy the sequences");
+}
+
+/// Repeats the statement, because a swap of the tenant can interrupt it.
+Status drop_subscription(const ImportStream& stream, TimePoint deadline) {
+  for (;; std::this_thread::sleep_for(100ms)) {
+    Status status =
+        run_query(stream.tenant_url, fmt::format(kDropSubscription, kImportSubscription)).status();
+    if (status.ok() || Clock::now() >= deadline) return status;
+  }
 }
 
 Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
   ASSIGN_OR_RETURN(const Duration timeout, parse_duration(options.timeout));
   ASSIGN_OR_RETURN(ImportStream stream, find_stream(cluster, options.name));
   stream.source_url = options.source_url;
-  // Without this role, pg_stat_activity hides the sessions that block_writes must end.
-  ASSIGN_OR_RETURN(const std::string sees_sessions,
-                   run_query(stream.source_url, "SELECT pg_has_role('pg_read_all_stats', 'USAGE')"));
-  if (sees_sessions != "t")
-    return absl::FailedPreconditionError("the role of --from needs pg_read_all_stats");
+  RETURN_IF_ERROR(stream.check_source());
   RETURN_IF_ERROR(check_schema(stream));
+  if (!options.is_check_only) RETURN_IF_ERROR(check_no_subscriptions(stream.source_url));
   RETURN_IF_ERROR(stream.wait_until_current(Clock::now() + timeout));
   fmt::print(stderr, "tenant {} is current\n", options.name);
   if (options.is_check_only) return OkStatus();
 
-  ASSIGN_OR_RETURN(const std::string unblock_statement, run_query(stream.source_url, kUnblockQuery));
+  const WriteBlock block(stream.source_url);
+  ASSIGN_OR_RETURN(const std::string undo_statements, block.read_undo_statements());
   fmt::print(stderr,
              "stopping writes to the source; this would allow them again:\n  BEGIN READ WRITE; {}; COMMIT\n",
-             unblock_statement);
+             undo_statements);
+  const SignalGuard signal_guard;
   const TimePoint start_time = Clock::now();
-  if (const Status status = copy_final_state(stream, start_time + timeout); !status.ok()) {
-    const bool is_unblocked = run_query(stream.source_url, unblock_statement).ok();
-    return add_context(status,
-                       is_unblocked ? "the source accepts writes again" : "the source is still blocked");
+  Status status = run_interruptibly([&] { return copy_final_state(stream, block, start_time + timeout); });
+  if (status.ok()) status = block.commit();
+  if (!status.ok()) {
+    const Status undo_status = block.undo();
+    return add_context(status, undo_status.ok()
+                                   ? "the source has its own settings again"
+                                   : fmt::format("the source is still blocked ({})", undo_status));
   }
+  // A cutover that is repeated sets the sequences again, so no client may use the tenant before this.
+  RETURN_IF_ERROR(add_context(drop_subscription(stream, Clock::now() + timeout),
+                              "the source is still blocked; repeat the cutover"));
   const Duration pause = Clock::now() - start_time;
-  Status status =
-      run_query(stream.tenant_url, fmt::format("DROP SUBSCRIPTION {}", kImportSubscription)).status();
-  if (status.ok()) status = stream.drop_slot();
+  status = block.remove_record();
+  status.Update(stream.drop_slot());
   fmt::print(stderr, "tenant {} has all data, {} ms after writes stopped: point the clients at it\n",
              options.name, to_milliseconds(pause));
   return add_context(status,
-                     fmt::format("cannot drop subscription {}, or the source's slot and publication {}",
-                                 kImportSubscription, stream.slot_name));
+                     fmt::format("cannot drop the source's slot and publication {}", stream.slot_name));
 }
 
 }  // namespace

@@ -13,6 +13,7 @@
 #include "cli/commands.h"
 #include "cli/import_roles.h"
 #include "cli/import_stream.h"
+#include "cli/interruption.h"
 #include "cli/tenant_access.h"
 #include "common/crypto.h"
 #include "protocol/controller.pb.h"
@@ -31,8 +32,8 @@ struct ImportOptions {
   uint32_t shard_count = 0;
 };
 
-/// Runs on the source. Returns the clauses of CREATE DATABASE that reproduce its encoding and collation,
-/// or nothing if those of a new tenant behave the same.
+/// Runs on the source. Returns the clauses of CREATE DATABASE that reproduce its encoding and locale,
+/// or nothing if they are those of a new tenant. Even for C.UTF-8, the providers' character classes differ.
 constexpr const char* kLocaleQuery = R"(
   SELECT format('ENCODING %L LC_COLLATE %L LC_CTYPE %L', pg_encoding_to_char(encoding), datcollate, datctype)
       || CASE to_jsonb(d) ->> 'datlocprovider'
@@ -40,11 +41,11 @@ constexpr const char* kLocaleQuery = R"(
                                 coalesce(to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale'))
                          || coalesce(' ICU_RULES ' || quote_literal(to_jsonb(d) ->> 'daticurules'), '')
            WHEN 'b' THEN format(' LOCALE_PROVIDER builtin BUILTIN_LOCALE %L', to_jsonb(d) ->> 'datlocale')
-           ELSE '' END
+           ELSE ' LOCALE_PROVIDER libc' END
   FROM pg_database d
   WHERE datname = current_database()
     AND NOT (pg_encoding_to_char(encoding) = 'UTF8' AND datcollate ILIKE 'C.UTF%' AND datctype ILIKE 'C.UTF%'
-             AND coalesce(to_jsonb(d) ->> 'datlocprovider', 'c') = 'c'))";
+             AND to_jsonb(d) @> '{"datlocprovider": "b", "datlocale": "C.UTF-8"}'))";
 
 /// Passes `url` to a client program with its password in the environment, which other users cannot read.
 StatusOr<std::string> move_password_to_environment(const std::string& url) {
@@ -77,6 +78,13 @@ Status run_with_progress(const std::string& program, const std::string& url,
       {.arguments = arguments, .error_descriptor = pipe_ends[1], .parent_death_signal = SIGTERM});
   close(pipe_ends[1]);
   RETURN_IF_ERROR(process.status());
+  set_interruptible_child(process->pid);
+  // An exception must not leave the program running while its files and its tenant are deleted.
+  absl::Cleanup stop_process = [&] {
+    set_interruptible_child(0);
+    kill(process->pid, SIGTERM);
+    wait_for_exit(*process);
+  };
 
   std::string errors;
   TimePoint next_report_time = Clock::now();
@@ -88,12 +96,15 @@ Status run_with_progress(const std::string& program, const std::string& url,
       next_report_time = Clock::now() + 1s;
     }
   }
+  std::move(stop_process).Cancel();
+  set_interruptible_child(0);
   if (wait_for_exit(*process) == 0) return OkStatus();
   return make_error(StatusCode::kAborted, "{} failed: {}", program, errors);
 }
 
+/// `url` ends with its parameter `options`.
 Status recreate_database(const std::string& url, const std::string& name, const std::string& locale_clauses) {
-  const std::string maintenance_url = url + "?dbname=postgres&options=-c%20baton.tenant%3D" + name;
+  const std::string maintenance_url = url + "%20-c%20baton.tenant%3D" + name + "&dbname=postgres";
   RETURN_IF_ERROR(run_query(maintenance_url, fmt::format("DROP DATABASE \"{}\" (FORCE)", name)).status());
   const Status status =
       run_query(maintenance_url, fmt::format("CREATE DATABASE \"{}\" OID {} OWNER {} TEMPLATE template0 {}",
@@ -121,7 +132,9 @@ Status check_extensions(const std::string& source_url, const std::string& tenant
 Status copy_database(ClusterClient& cluster, const proto::TenantRecord& tenant, const ImportOptions& options,
                      std::optional<ImportStream>& stream) {
   RETURN_IF_ERROR(wait_until_serving(cluster, tenant));
-  ASSIGN_OR_RETURN(const std::string url, make_tenant_url(cluster, tenant, {.is_admin = true}));
+  ASSIGN_OR_RETURN(const std::string url, make_import_url(cluster, tenant));
+  // Even if this command is killed, no application gets a partial copy. No other role has a password.
+  RETURN_IF_ERROR(run_query(url, fmt::format("ALTER ROLE {} NOLOGIN", kOwnerRole)).status());
   RETURN_IF_ERROR(check_extensions(options.source_url, url));
   ASSIGN_OR_RETURN(const std::string locale_clauses, run_query(options.source_url, kLocaleQuery));
   ASSIGN_OR_RETURN(const RoleScripts role_scripts, read_role_scripts(options.source_url, tenant.name()));
@@ -152,7 +165,27 @@ Status copy_database(ClusterClient& cluster, const proto::TenantRecord& tenant, 
   RETURN_IF_ERROR(run_query(url, "ANALYZE").status());
   for (const std::string& script : role_scripts.after_restore)
     RETURN_IF_ERROR(add_context(run_query(url, script).status(), "cannot copy privileges and settings"));
-  return stream ? stream->create_subscription() : OkStatus();
+  if (stream) RETURN_IF_ERROR(stream->create_subscription());
+  return run_query(url, fmt::format("ALTER ROLE {} LOGIN", kOwnerRole)).status();
+}
+
+/// Creates the tenant and copies the database into it. After a failure or a signal, it removes what it
+/// created.
+Status create_copy(ClusterClient& cluster, const proto::CreateTenantRequest& creation,
+                   const ImportOptions& options, std::optional<ImportStream>& stream) {
+  const SignalGuard signal_guard;
+  ASSIGN_OR_RETURN(const auto tenant,
+                   cluster.call_role<proto::TenantRecord>("controller", creation, kControllerTimeout));
+  const Status status = run_interruptibly([&] { return copy_database(cluster, tenant, options, stream); });
+  if (status.ok()) return OkStatus();
+  proto::DeleteTenantRequest deletion;
+  deletion.set_name(tenant.name());
+  const Status deletion_status =
+      cluster.call_role<proto::Empty>("controller", deletion, kControllerTimeout).status();
+  const bool is_deleted = deletion_status.ok() || absl::IsNotFound(deletion_status);
+  if (stream && !stream->drop_slot().ok())
+    fmt::print(stderr, "drop the slot and publication {} in the source\n", stream->slot_name);
+  return add_context(status, is_deleted ? "nothing was imported" : "the tenant is incomplete; delete it");
 }
 
 Status import_tenant(ClusterClient& cluster, const ImportOptions& options) {
@@ -168,23 +201,12 @@ Status import_tenant(ClusterClient& cluster, const ImportOptions& options) {
     RETURN_IF_ERROR(check_followable(options.source_url));
     (*creation.mutable_options()->mutable_settings())["wal_level"] = "logical";
   }
-  ASSIGN_OR_RETURN(const auto tenant,
-                   cluster.call_role<proto::TenantRecord>("controller", creation, kControllerTimeout));
   fmt::print(stderr, "importing {} into tenant {}\n", *size, options.name);
-
   std::optional<ImportStream> stream;
-  Status status = copy_database(cluster, tenant, options, stream);
-  if (status.ok()) {
-    if (!stream) return status;
-    fmt::print(stderr, "the tenant follows the source until \"tenant cutover\", also if this command ends\n");
-    return stream->wait_until_current(TimePoint::max());
-  }
-  if (stream && !stream->drop_slot().ok())
-    fmt::print(stderr, "drop the slot and publication {} in the source\n", stream->slot_name);
-  proto::DeleteTenantRequest deletion;
-  deletion.set_name(options.name);
-  const bool is_deleted = cluster.call_role<proto::Empty>("controller", deletion, kControllerTimeout).ok();
-  return add_context(status, is_deleted ? "nothing was imported" : "the tenant is incomplete; delete it");
+  RETURN_IF_ERROR(create_copy(cluster, creation, options, stream));
+  if (!stream) return OkStatus();
+  fmt::print(stderr, "the tenant follows the source until \"tenant cutover\", also if this command ends\n");
+  return stream->wait_until_current(TimePoint::max());
 }
 
 }  // namespace

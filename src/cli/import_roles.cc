@@ -35,7 +35,7 @@ constexpr std::string_view kEscalationQuery = R"(
       WHERE roleid = owner.oid AND NOT rolsuper) AS dependent(description)
   WHERE rolname = 'postgres' AND NOT rolsuper)";
 
-/// These two return rows of a step number and a statement. $1 is the tenant's name.
+/// These three return rows of a step number and a statement. In the first two, $1 is the tenant's name.
 constexpr std::string_view kRoleStatements = R"(
   SELECT 1, format('CREATE ROLE %I %sSUPERUSER %sINHERIT %sCREATEROLE %sCREATEDB %sLOGIN %sREPLICATION '
                    '%sBYPASSRLS CONNECTION LIMIT %s %s', rolname,
@@ -49,6 +49,11 @@ constexpr std::string_view kRoleStatements = R"(
   SELECT 1, format('ALTER ROLE app %sINHERIT %sBYPASSRLS', CASE WHEN NOT (rolinherit OR rolsuper) THEN 'NO' END,
                    CASE WHEN NOT (rolbypassrls OR rolsuper) THEN 'NO' END)
     FROM copied_role WHERE rolname = 'app'
+  UNION ALL
+  SELECT 1, format('ALTER ROLE app %sCREATEROLE %sCREATEDB %sREPLICATION CONNECTION LIMIT %s',
+                   CASE WHEN NOT rolcreaterole THEN 'NO' END, CASE WHEN NOT rolcreatedb THEN 'NO' END,
+                   CASE WHEN NOT rolreplication THEN 'NO' END, rolconnlimit)
+    FROM copied_role WHERE rolname = 'app' AND NOT rolsuper
   UNION ALL
   -- Before PostgreSQL 16, a membership has neither of the last two options.
   SELECT 2, format('GRANT %I TO %I WITH ADMIN %s, INHERIT %s, SET %s', pg_get_userbyid(roleid), rolname,
@@ -72,6 +77,11 @@ constexpr std::string_view kDatabaseStatements = R"(
     FROM source, aclexplode(datacl) LEFT JOIN copied_role ON grantee = copied_role.oid
     WHERE grantee = 0 OR rolname IS NOT NULL
   UNION ALL
+  SELECT 2, format('COMMENT ON DATABASE %I IS %L', $1::text, shobj_description(oid, 'pg_database')) FROM source
+  UNION ALL
+  -- The script of an extension such as postgis_topology has set parameters of the database.
+  SELECT 1, 'DELETE FROM pg_db_role_setting WHERE setrole = 0'
+  UNION ALL
   -- ALTER ROLE ... SET would need different quoting for each parameter that is a list.
   SELECT 3, format('INSERT INTO pg_db_role_setting SELECT %s, %L::regrole, %L FROM pg_database WHERE datname = %L',
                    CASE setdatabase WHEN 0 THEN '0' ELSE 'oid' END, coalesce(quote_ident(rolname), '-'),
@@ -79,21 +89,62 @@ constexpr std::string_view kDatabaseStatements = R"(
     FROM source, pg_db_role_setting LEFT JOIN copied_role ON setrole = copied_role.oid
     WHERE setdatabase IN (0, source.oid) AND (setrole = 0 OR rolname IS NOT NULL))";
 
+/// Needs PostgreSQL 15. A parameter that PostgreSQL has since removed needs no privilege.
+constexpr std::string_view kParameterStatements = R"(
+  SELECT 1, format('BEGIN GRANT %s ON PARAMETER %I TO %s %s; EXCEPTION WHEN invalid_name OR undefined_object THEN END',
+                   privilege_type, parname, coalesce(quote_ident(rolname), 'PUBLIC'),
+                   CASE WHEN is_grantable THEN 'WITH GRANT OPTION' END)
+    FROM pg_parameter_acl, aclexplode(paracl) LEFT JOIN copied_role ON grantee = copied_role.oid
+    WHERE (grantee = 0 OR NOT rolsuper))";
+
 /// Runs on the tenant, and gives the default role access to all imported data without making it a superuser.
 /// It joins the ordinary owners. On the objects of the others it gets every privilege but TRIGGER, which
-/// would run its code as their users.
+/// would run its code as their users, and those that would bypass row-level security.
 constexpr std::string_view kDefaultRoleScript = R"(
   DO $$ DECLARE statement text; BEGIN FOR statement IN
-    WITH ordinary_role AS (
+    WITH RECURSIVE ordinary_role AS (
       SELECT oid FROM pg_roles r WHERE rolname !~ '^pg_' AND NOT EXISTS (
         SELECT FROM pg_roles p WHERE pg_has_role(r.oid, p.oid, 'MEMBER')
-          AND (p.rolsuper OR p.rolname = 'app' OR p.rolname ~ '^pg_.*_server_'))),
+          AND (p.rolsuper OR p.rolbypassrls OR p.rolreplication OR p.rolname = 'app'
+               OR p.rolname ~ '^pg_' AND p.rolname <> 'pg_database_owner'))),
     user_schema AS (
       SELECT tableoid, * FROM pg_namespace WHERE nspname !~ '^(pg_|information_schema$|baton$)'),
+    -- A query applies only the policies of the table that it names, not those of its parents or children.
+    secured_family(id) AS (
+      SELECT oid FROM pg_class WHERE relrowsecurity
+      UNION SELECT CASE id WHEN inhrelid THEN inhparent ELSE inhrelid END
+        FROM secured_family JOIN pg_inherits ON id IN (inhrelid, inhparent)),
+    -- pg_depend omits the references to system objects.
+    view_reference(view_id, kind, id) AS (
+      SELECT ev_class, (match)[1], (match)[2]::oid
+      FROM pg_rewrite JOIN pg_class c ON ev_class = c.oid,
+        regexp_matches(ev_action, ':(relid|funcid) ([0-9]+)', 'g') AS match
+      WHERE relkind IN ('v', 'm') AND c.oid >= 16384),
+    view_input(view_id, kind, id, is_stored) AS (
+      SELECT oid, 'relid' COLLATE "C", oid, false FROM pg_class WHERE relkind IN ('v', 'm') AND oid >= 16384
+      UNION SELECT i.view_id, r.kind, r.id, is_stored OR relkind = 'm'
+        FROM view_input i JOIN view_reference r ON (i.kind, i.id) = ('relid', r.view_id)
+          JOIN pg_class c ON r.view_id = c.oid),
+    -- A view reads relations as its owner. A materialized view has also run functions as its owner.
+    unsafe_relation(id) AS (
+      SELECT id FROM secured_family JOIN pg_class ON id = oid WHERE NOT relrowsecurity
+      UNION SELECT view_id FROM view_input JOIN pg_class v ON view_id = v.oid
+        WHERE NOT EXISTS (SELECT FROM pg_options_to_table(reloptions)
+                          WHERE CASE option_name WHEN 'security_invoker' THEN option_value::bool END)
+          AND CASE kind
+            WHEN 'funcid' THEN is_stored AND EXISTS (
+              SELECT FROM pg_proc WHERE oid = id AND (provolatile = 'v' OR provolatile = 's' AND oid >= 16384))
+            ELSE id IN (TABLE secured_family) OR EXISTS (
+              SELECT FROM pg_class c WHERE oid = id
+                AND (is_stored AND oid < 16384 OR NOT has_table_privilege('public', oid, 'SELECT'))
+                AND (relnamespace NOT IN (SELECT oid FROM user_schema) OR EXISTS (
+                  SELECT FROM pg_depend WHERE (classid, objid, deptype) = (c.tableoid, c.oid, 'e')))) END),
     object(catalog, id, owner, privileges) AS (
       SELECT tableoid, oid, nspowner, format('ALL ON SCHEMA %I', nspname) FROM user_schema
       UNION ALL SELECT tableoid, oid, relowner,
-          CASE relkind WHEN 'S' THEN 'ALL ON SEQUENCE '
+          CASE WHEN relkind = 'S' THEN 'ALL ON SEQUENCE '
+            WHEN oid IN (TABLE unsafe_relation) THEN NULL
+            WHEN relrowsecurity THEN 'SELECT, INSERT, UPDATE, DELETE, MAINTAIN ON '
             ELSE 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, MAINTAIN ON ' END || oid::regclass
         FROM pg_class
         WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND relnamespace IN (SELECT oid FROM user_schema)
@@ -142,6 +193,12 @@ StatusOr<RoleScripts> read_role_scripts(const std::string& source_url, const std
                 fmt::format("{} SELECT rolname FROM copied_role WHERE rolname = 'app' AND NOT rolsuper",
                             kDefinitions)));
   if (limited_default_role.empty()) scripts.after_restore.emplace_back(kDefaultRoleScript);
+  ASSIGN_OR_RETURN(const std::string parameter_catalog,
+                   run_query(source_url, "SELECT to_regclass('pg_parameter_acl')"));
+  if (!parameter_catalog.empty()) {
+    ASSIGN_OR_RETURN(scripts.after_restore.emplace_back(),
+                     run_query(source_url, make_script_query(kParameterStatements)));
+  }
   // The settings come last, because they apply to the import's later connections.
   ASSIGN_OR_RETURN(scripts.after_restore.emplace_back(),
                    run_query(source_url, make_script_query(kDatabaseStatements), {tenant_name}));

@@ -9,16 +9,43 @@ namespace baton::cli {
 namespace {
 
 constexpr Duration kMaxCurrentLag = 2s;
+constexpr Duration kSlotReleaseTimeout = 10s;
 
 /// A publication makes UPDATE and DELETE fail on a table without a replica identity.
 constexpr const char* kObstacleQuery = R"(
-  WITH user_table AS (SELECT * FROM pg_class WHERE relkind = 'r' AND oid >= 16384)
+  WITH RECURSIVE user_table AS (SELECT * FROM pg_class WHERE relkind = 'r' AND oid >= 16384),
+  -- Without a key, the subscription finds a row by comparing all its columns.
+  compared_type(table_id, type_id) AS (
+    SELECT t.oid, reltype FROM user_table t WHERE relpersistence = 'p' AND relreplident = 'f'
+      AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = t.oid AND indisprimary AND indimmediate)
+    UNION SELECT table_id, part FROM compared_type JOIN pg_type ON type_id = pg_type.oid, LATERAL (
+      SELECT typbasetype WHERE typtype = 'd'
+      UNION ALL SELECT typelem WHERE typtype = 'b' AND typcategory = 'A'
+      UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped
+    ) AS parts(part))
   SELECT string_agg(obstacle, '; ') FROM (
     SELECT 'its wal_level is not logical' WHERE current_setting('wal_level') <> 'logical'
+    UNION ALL SELECT format('the role %I of --from is no superuser', current_user)
+      WHERE NOT current_setting('is_superuser')::bool
     UNION ALL SELECT format('table %s needs a primary key or REPLICA IDENTITY FULL', oid::regclass)
       FROM user_table t WHERE relpersistence = 'p' AND relreplident <> 'f' AND NOT EXISTS (
         SELECT FROM pg_index WHERE indrelid = t.oid AND indisvalid AND indimmediate
           AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END)
+    UNION ALL SELECT format('table %s needs a primary key, because the type %s has no equality',
+                            table_id::regclass, type_id::regtype)
+      FROM compared_type JOIN pg_type ON type_id = pg_type.oid
+      WHERE typtype = 'b' AND typcategory <> 'A' AND NOT EXISTS (
+        SELECT FROM pg_opclass JOIN pg_am ON opcmethod = pg_am.oid
+        WHERE opcdefault AND amname IN ('btree', 'hash') AND (opcintype = type_id OR opcintype IN (
+          SELECT casttarget FROM pg_cast WHERE (castsource, castmethod, castcontext) = (type_id, 'b', 'i'))))
+    -- The hash of an enum value depends on its OID, so the copy has the rows in other partitions.
+    UNION ALL SELECT format('table %s is partitioned by the hash of an enum', partrelid::regclass)
+      FROM pg_partitioned_table WHERE partstrat = 'h' AND EXISTS (
+        SELECT FROM pg_opclass WHERE oid = ANY (partclass) AND opcintype = 'anyenum'::regtype)
+    UNION ALL SELECT format('trigger %I on %s would also fire in the tenant: give it the mode ENABLE or DISABLE '
+                            'until the cutover', tgname, tgrelid::regclass)
+      FROM pg_trigger JOIN user_table t ON tgrelid = t.oid
+      WHERE relpersistence = 'p' AND tgenabled IN ('A', 'R')
     UNION ALL SELECT format('table %s is unlogged', oid::regclass) FROM user_table WHERE relpersistence = 'u'
     UNION ALL SELECT format('table %s forces row-level security on its owner', t.oid::regclass)
       FROM user_table t JOIN pg_roles r ON relowner = r.oid
@@ -33,6 +60,11 @@ Status run_formatted(const std::string& url, const std::string& pattern, const s
   return run_query(url, statement).status();
 }
 
+/// The source's event triggers would log the statement as a change of the application.
+Status run_without_triggers(const std::string& url, const std::string& statement) {
+  return run_query(url, "SET session_replication_role = replica; " + statement).status();
+}
+
 Status subscribe(const ImportStream& stream, std::string_view options) {
   return run_formatted(stream.tenant_url,
                        fmt::format("CREATE SUBSCRIPTION {} CONNECTION %L PUBLICATION {} "
@@ -43,6 +75,11 @@ Status subscribe(const ImportStream& stream, std::string_view options) {
 
 }  // namespace
 
+StatusOr<std::string> make_import_url(ClusterClient& cluster, const proto::TenantRecord& tenant) {
+  ASSIGN_OR_RETURN(const std::string url, make_tenant_url(cluster, tenant, {.is_admin = true}));
+  return url + "?options=--event_triggers%3Doff%20--statement_timeout%3D0%20--transaction_timeout%3D0";
+}
+
 Status check_followable(const std::string& source_url) {
   ASSIGN_OR_RETURN(const std::string obstacles, run_query(source_url, kObstacleQuery));
   if (obstacles.empty()) return OkStatus();
@@ -51,13 +88,13 @@ Status check_followable(const std::string& source_url) {
 
 StatusOr<ImportStream::Snapshot> ImportStream::create_slot() const {
   // A subscription to an empty publication tests the connection before the copy, which can take hours.
-  RETURN_IF_ERROR(run_query(source_url, "CREATE PUBLICATION " + slot_name).status());
+  RETURN_IF_ERROR(run_without_triggers(source_url, "CREATE PUBLICATION " + slot_name));
   RETURN_IF_ERROR(
       add_context(subscribe(*this, "enabled = false, slot_name = NONE"), "the tenant cannot use --from"));
   RETURN_IF_ERROR(run_query(tenant_url, fmt::format("DROP SUBSCRIPTION {}", kImportSubscription)).status());
   RETURN_IF_ERROR(drop_slot());
   RETURN_IF_ERROR(
-      run_query(source_url, fmt::format("CREATE PUBLICATION {} FOR ALL TABLES", slot_name)).status());
+      run_without_triggers(source_url, fmt::format("CREATE PUBLICATION {} FOR ALL TABLES", slot_name)));
 
   const std::array<const char*, 3> keywords = {"dbname", "replication", nullptr};
   const std::array<const char*, 3> values = {source_url.c_str(), "database", nullptr};
@@ -65,16 +102,24 @@ StatusOr<ImportStream::Snapshot> ImportStream::create_slot() const {
   PQclear(PQexec(connection.get(), "SET idle_in_transaction_session_timeout = 0"));
   const std::string command =
       fmt::format("CREATE_REPLICATION_SLOT {} LOGICAL pgoutput EXPORT_SNAPSHOT", slot_name);
-  const std::unique_ptr<PGresult, decltype(&PQclear)> result(PQexec(connection.get(), command.c_str()),
-                                                             PQclear);
-  if (PQresultStatus(result.get()) != PGRES_TUPLES_OK) {
-    return make_error(StatusCode::kFailedPrecondition, "cannot create a slot in the source: {}",
-                      PQerrorMessage(connection.get()));
-  }
-  return Snapshot{connection, PQgetvalue(result.get(), 0, PQfnumber(result.get(), "snapshot_name"))};
+  const StatusOr<QueryResult> result = run_statement(connection.get(), command);
+  RETURN_IF_ERROR(add_context(result.status(), "cannot create a slot in the source"));
+  return Snapshot{connection, PQgetvalue(result->get(), 0, PQfnumber(result->get(), "snapshot_name"))};
 }
 
 Status ImportStream::create_subscription() const { return subscribe(*this, "slot_name = " + slot_name); }
+
+Status ImportStream::check_source() const {
+  ASSIGN_OR_RETURN(const std::string problem, run_query(source_url, R"(
+    SELECT CASE WHEN database IS NULL THEN format('the source has no slot %s', $1::name)
+      WHEN database <> current_database() THEN
+        format('the tenant follows the database %I, but --from names %I', database, current_database())
+      WHEN NOT EXISTS (SELECT FROM pg_publication WHERE pubname = $1 AND puballtables) THEN
+        format('the source has no publication %s', $1) END
+    FROM (SELECT) AS one_row LEFT JOIN pg_replication_slots ON slot_name = $1)",
+                                                        {slot_name}));
+  return problem.empty() ? OkStatus() : absl::FailedPreconditionError(problem);
+}
 
 Status ImportStream::wait_for_commits(TimePoint deadline) const {
   // The message follows every earlier commit in the WAL, including the asynchronous ones.
@@ -91,7 +136,7 @@ Status ImportStream::wait_for_commits(TimePoint deadline) const {
     if (lag.empty()) return make_error(StatusCode::kNotFound, "the source has no slot {}", slot_name);
     if (Clock::now() >= deadline) {
       return make_error(StatusCode::kDeadlineExceeded,
-                        "the tenant lags by {} of WAL; its agent's log has the subscription's errors", lag);
+                        "the tenant lags by {} of WAL; `tenant logs` has the subscription's errors", lag);
     }
     if (Clock::now() < report_time) continue;
     fmt::print(stderr, "lag: {} of WAL\n", lag);
@@ -108,12 +153,22 @@ Status ImportStream::wait_until_current(TimePoint deadline) const {
 }
 
 Status ImportStream::drop_slot() const {
+  // The WAL sender of a former subscriber may still hold the slot.
+  const TimePoint deadline = Clock::now() + kSlotReleaseTimeout;
+  for (;; std::this_thread::sleep_for(50ms)) {
+    ASSIGN_OR_RETURN(const std::string was_active,
+                     run_query(source_url,
+                               "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots "
+                               "WHERE slot_name = $1",
+                               {slot_name}));
+    if (was_active.empty() || Clock::now() >= deadline) break;
+  }
   RETURN_IF_ERROR(
       run_query(source_url,
                 "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1",
                 {slot_name})
           .status());
-  return run_query(source_url, "DROP PUBLICATION IF EXISTS " + slot_name).status();
+  return run_without_triggers(source_url, "DROP PUBLICATION IF EXISTS " + slot_name);
 }
 
 }  // namespace baton::cli

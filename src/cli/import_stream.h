@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "cli/cluster_client.h"
 #include "common/ids.h"
 #include "common/status.h"
 #include "common/units.h"
@@ -16,6 +17,10 @@ inline constexpr const char* kImportSubscription = "baton_import";
 inline std::string make_import_slot_name(TimelineId timeline) {
   return fmt::format("{}_{}", kImportSubscription, timeline);
 }
+
+/// Returns the URL of `tenant`'s superuser, for sessions that neither fire the imported event triggers nor
+/// get the imported timeouts.
+StatusOr<std::string> make_import_url(ClusterClient& cluster, const proto::TenantRecord& tenant);
 
 /// Fails, naming each obstacle, unless a subscription would get every change to the database's rows.
 Status check_followable(const std::string& source_url);
@@ -38,11 +43,13 @@ struct ImportStream {
   [[nodiscard]] StatusOr<Snapshot> create_slot() const;
   /// The tenant has the contents of that snapshot.
   [[nodiscard]] Status create_subscription() const;
+  /// Fails unless source_url names the database of the slot and the publication.
+  [[nodiscard]] Status check_source() const;
   /// Waits until the tenant has every transaction that committed before the call, and prints the lag.
   [[nodiscard]] Status wait_for_commits(TimePoint deadline) const;
   /// Repeats wait_for_commits until it returns quickly.
   [[nodiscard]] Status wait_until_current(TimePoint deadline) const;
-  /// Drops the slot and the publication, if they exist.
+  /// Drops the slot and the publication, if they exist. Nothing may reconnect to the slot.
   [[nodiscard]] Status drop_slot() const;
 };
 

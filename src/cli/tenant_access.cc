@@ -1,26 +1,77 @@
 #include "cli/tenant_access.h"
 
 #include <absl/strings/ascii.h>
-#include <libpq-fe.h>
+#include <poll.h>
 
 #include <array>
 #include <thread>
+
+#include "cli/interruption.h"
 
 namespace baton::cli {
 namespace {
 
 constexpr Duration kServingTimeout = 60s;
+constexpr int kInterruptionCheckIntervalMs = 100;
+constexpr Duration kCancelTimeout = 5s;
+constexpr const char* kSessionSettings =
+    "SET search_path = pg_catalog; SET default_transaction_read_only = off; "
+    "SET default_transaction_isolation = 'read committed'";
+
+/// Returns whether PQgetResult would not block. After an interruption it waits for the statement's end too,
+/// so that the caller's cleanup comes after it, but only for kCancelTimeout.
+bool wait_for_result(PGconn* connection) {
+  TimePoint deadline = TimePoint::max();
+  while (PQisBusy(connection) == 1) {
+    if (Clock::now() >= deadline) return false;
+    if (!check_interruption().ok()) {
+      deadline = std::min(deadline, Clock::now() + kCancelTimeout);
+      const std::unique_ptr<PGcancelConn, decltype(&PQcancelFinish)> request(PQcancelCreate(connection),
+                                                                             PQcancelFinish);
+      PQcancelBlocking(request.get());
+    }
+    pollfd descriptor{.fd = PQsocket(connection), .events = POLLIN};
+    poll(&descriptor, 1, kInterruptionCheckIntervalMs);
+    if (PQconsumeInput(connection) == 0) break;
+  }
+  return true;
+}
 
 Status repeat_query(const std::string& url, const std::string& statement) {
   const TimePoint deadline = Clock::now() + kServingTimeout;
   while (true) {
     Status status = run_query(url, statement).status();
-    if (status.ok() || Clock::now() > deadline) return status;
+    if (status.ok() || absl::IsCancelled(status) || Clock::now() > deadline) return status;
     std::this_thread::sleep_for(20ms);
   }
 }
 
 }  // namespace
+
+StatusOr<QueryResult> run_statement(PGconn* connection, const std::string& statement,
+                                    const std::vector<std::string>& parameters) {
+  RETURN_IF_ERROR(check_interruption());
+  std::vector<const char*> values;
+  values.reserve(parameters.size());
+  for (const std::string& parameter : parameters) values.push_back(parameter.c_str());
+  QueryResult result(nullptr, PQclear);
+  // A replication connection has no extended protocol.
+  if (PQstatus(connection) == CONNECTION_OK &&
+      (values.empty() ? PQsendQuery(connection, statement.c_str())
+                      : PQsendQueryParams(connection, statement.c_str(), static_cast<int>(values.size()),
+                                          nullptr, values.data(), nullptr, nullptr, 0)) == 1) {
+    while (wait_for_result(connection)) {
+      PGresult* next_result = PQgetResult(connection);
+      if (next_result == nullptr) break;
+      result.reset(next_result);
+    }
+  }
+  RETURN_IF_ERROR(check_interruption());
+  if (const char* message = PQresultErrorField(result.get(), PG_DIAG_MESSAGE_PRIMARY))
+    return absl::InvalidArgumentError(message);
+  if (PQstatus(connection) == CONNECTION_OK && result) return result;
+  return absl::UnavailableError(absl::StripAsciiWhitespace(PQerrorMessage(connection)));
+}
 
 StatusOr<std::string> run_query(const std::string& url, const std::string& statement,
                                 const std::vector<std::string>& parameters) {
@@ -28,22 +79,9 @@ StatusOr<std::string> run_query(const std::string& url, const std::string& state
   const std::array<const char*, 3> values = {"15", url.c_str(), nullptr};
   const std::unique_ptr<PGconn, decltype(&PQfinish)> connection(
       PQconnectdbParams(keywords.data(), values.data(), 1), PQfinish);
-  if (PQstatus(connection.get()) == CONNECTION_OK) {
-    PQclear(
-        PQexec(connection.get(), "SET search_path = pg_catalog; SET default_transaction_read_only = off"));
-    std::vector<const char*> parameter_values;
-    parameter_values.reserve(parameters.size());
-    for (const std::string& parameter : parameters) parameter_values.push_back(parameter.c_str());
-    const std::unique_ptr<PGresult, decltype(&PQclear)> result(
-        PQexecParams(connection.get(), statement.c_str(), static_cast<int>(parameters.size()), nullptr,
-                     parameter_values.data(), nullptr, nullptr, 0),
-        PQclear);
-    if (const char* message = PQresultErrorField(result.get(), PG_DIAG_MESSAGE_PRIMARY))
-      return absl::InvalidArgumentError(message);
-    if (PQstatus(connection.get()) == CONNECTION_OK)
-      return PQntuples(result.get()) > 0 ? PQgetvalue(result.get(), 0, 0) : "";
-  }
-  return absl::UnavailableError(absl::StripAsciiWhitespace(PQerrorMessage(connection.get())));
+  RETURN_IF_ERROR(run_statement(connection.get(), kSessionSettings).status());
+  ASSIGN_OR_RETURN(const QueryResult result, run_statement(connection.get(), statement, parameters));
+  return PQntuples(result.get()) > 0 ? PQgetvalue(result.get(), 0, 0) : "";
 }
 
 Status wait_until_serving(ClusterClient& cluster, const proto::TenantRecord& tenant) {

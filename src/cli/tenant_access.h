@@ -1,5 +1,8 @@
 #pragma once
 
+#include <libpq-fe.h>
+
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -9,6 +12,12 @@
 namespace baton::cli {
 
 inline std::filesystem::path get_postgres_bin_directory() { return get_install_directory() / "postgres/bin"; }
+
+using QueryResult = std::unique_ptr<PGresult, decltype(&PQclear)>;
+
+/// Runs one statement, and cancels it once check_interruption fails. Its errors are those of run_query.
+StatusOr<QueryResult> run_statement(PGconn* connection, const std::string& statement,
+                                    const std::vector<std::string>& parameters = {});
 
 /// Runs one statement on a new connection and returns the first value of its result. A connection
 /// failure is Unavailable; an SQL error is InvalidArgument. The search path is pg_catalog, so that a

@@ -1,0 +1,208 @@
+"""An import gives the source's rows, query results and privileges, or is refused before it copies anything."""
+
+import contextlib
+
+import psycopg
+import pytest
+from psycopg.conninfo import make_conninfo
+
+from support.cluster import run_program
+from support.pgbench_tables import execute_on
+from support.plain_postgres import run_plain_postgres
+
+VARIED_SCHEMA = r"""
+    CREATE TYPE region AS ENUM ('north', 'south');
+    CREATE DOMAIN code AS varchar(8);
+    CREATE TYPE address AS (postcode code, floors int[]);
+    CREATE TABLE parcel (
+        id serial PRIMARY KEY, label text, body json,
+        lookup_key text GENERATED ALWAYS AS (regexp_replace(label, '\s', '', 'g')) STORED);
+    CREATE TABLE scan (parcel_id int, region region, address address, period int4range, network cidr);
+    CREATE TABLE keyed_event (id int PRIMARY KEY, location point);
+    ALTER TABLE scan REPLICA IDENTITY FULL;
+    ALTER TABLE keyed_event REPLICA IDENTITY FULL;
+    CREATE TABLE route (id int, region region, PRIMARY KEY (id, region)) PARTITION BY LIST (region);
+    CREATE TABLE north_route PARTITION OF route FOR VALUES IN ('north') PARTITION BY HASH (id);
+    CREATE TABLE north_route_0 PARTITION OF north_route FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+    CREATE TABLE north_route_1 PARTITION OF north_route FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+    CREATE TABLE south_route PARTITION OF route DEFAULT PARTITION BY RANGE (id);
+    CREATE TABLE south_route_all PARTITION OF south_route FOR VALUES FROM (MINVALUE) TO (MAXVALUE);
+    ALTER TABLE route ADD FOREIGN KEY (id) REFERENCES parcel ON DELETE CASCADE, ADD CHECK (id > 0);
+    CREATE INDEX ON route (region);
+    CREATE TABLE ledger (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), event text);
+    CREATE FUNCTION log_change() RETURNS trigger LANGUAGE plpgsql AS
+        $$ BEGIN INSERT INTO public.ledger (event) VALUES (tg_op || ' é'); RETURN NULL; END $$;
+    CREATE TRIGGER log_change AFTER INSERT OR DELETE ON route FOR EACH ROW EXECUTE FUNCTION log_change();
+    CREATE TRIGGER disabled AFTER INSERT ON parcel FOR EACH ROW EXECUTE FUNCTION log_change();
+    ALTER TABLE parcel DISABLE TRIGGER disabled;
+    CREATE VIEW spaced_parcel AS SELECT id FROM parcel WHERE label ~ '\s';
+    CREATE MATERIALIZED VIEW route_count AS SELECT count(*) FROM route;
+    CREATE MATERIALIZED VIEW a_route_total AS TABLE route_count;
+    CREATE TABLE ddl_log (id serial PRIMARY KEY, tag text);
+    CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS
+        $$ BEGIN INSERT INTO public.ddl_log (tag) VALUES (tg_tag); END $$;
+    CREATE EVENT TRIGGER log_ddl ON ddl_command_end EXECUTE FUNCTION log_ddl();
+"""
+CHANGE_ROWS = """
+    WITH added AS (
+        INSERT INTO parcel (label, body) SELECT 'SW1' || chr(160) || n, '{}' FROM generate_series(1, 9) AS n
+        RETURNING id)
+    INSERT INTO route SELECT id, 'north' FROM added;
+    INSERT INTO scan SELECT id, 'north', ROW('SW1', '{1}')::address, '[1,2)', '10.0.0.0/8' FROM parcel;
+    INSERT INTO keyed_event SELECT id, '(1,2)' FROM parcel ON CONFLICT (id) DO UPDATE SET location = '(3,4)';
+    UPDATE route SET region = 'south' WHERE id % 3 = 0;
+    DELETE FROM scan WHERE parcel_id % 2 = 0;
+    DELETE FROM parcel WHERE id % 4 = 0;
+    REFRESH MATERIALIZED VIEW route_count;
+    REFRESH MATERIALIZED VIEW a_route_total;
+"""
+SECURED_SCHEMA = """
+    CREATE TABLE salary (year int, amount int) PARTITION BY LIST (year);
+    CREATE TABLE salary_2026 PARTITION OF salary DEFAULT;
+    CREATE TABLE document (id int);
+    CREATE TABLE contract () INHERITS (document);
+    CREATE TABLE depot AS SELECT 1 AS id;
+    INSERT INTO salary VALUES (2026, 100);
+    INSERT INTO contract VALUES (1);
+    ALTER TABLE salary ENABLE ROW LEVEL SECURITY;
+    ALTER TABLE contract ENABLE ROW LEVEL SECURITY;
+    CREATE VIEW salary_view AS TABLE salary;
+    CREATE VIEW nested_view AS SELECT (SELECT max(amount) FROM salary_view);
+    CREATE VIEW invoker_view WITH (security_invoker) AS TABLE salary;
+    CREATE VIEW verifier_view AS SELECT passwd FROM pg_shadow;
+    CREATE VIEW depot_view AS SELECT id, relname FROM depot, pg_class WHERE relname = 'depot';
+    CREATE FUNCTION sum_salaries() RETURNS bigint STABLE LANGUAGE sql AS 'SELECT sum(amount) FROM public.salary';
+    CREATE MATERIALIZED VIEW stored_salary AS TABLE salary;
+    CREATE MATERIALIZED VIEW stored_sum AS SELECT sum_salaries();
+    CREATE MATERIALIZED VIEW stored_depot AS SELECT abs(id), now() FROM depot;
+    CREATE ROLE backup BYPASSRLS;
+    CREATE ROLE backup_operator IN ROLE backup;
+    CREATE ROLE feed REPLICATION;
+    CREATE ROLE analyst IN ROLE pg_read_all_data;
+    CREATE ROLE loader;
+    GRANT SET ON PARAMETER session_replication_role TO loader;
+"""
+
+
+@pytest.fixture(scope="module", params=[15, 17])
+def server_url(request):
+    with run_plain_postgres("postgres", is_version_15=request.param == 15, wal_level="logical") as url:
+        yield url
+
+
+@pytest.fixture
+def create_source(shared_cluster, server_url):
+    """The database is called depot, as is the tenant that a test imports it into."""
+
+    def create_database(schema, locale_clauses=""):
+        execute_on(server_url, f"CREATE DATABASE depot TEMPLATE template0 {locale_clauses}")
+        url = make_conninfo(server_url, dbname="depot")
+        execute_on(url, schema)
+        return url
+
+    yield create_database
+    shared_cluster.run("tenant", "delete", "depot", "--purge", check=False)
+    execute_on(server_url, "DROP DATABASE depot (FORCE)")
+
+
+def import_database(cluster, source_url, *arguments, check=True):
+    return cluster.run(
+        "tenant", "import", "depot", "--set=shared_buffers=32MB", "--from", source_url, *arguments, check=check
+    )
+
+
+def read_all_relations(url):
+    names = execute_on(
+        url, "SELECT relname FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relkind IN ('r', 'v', 'm')"
+    )
+    return {name: sorted(execute_on(url, f"SELECT t::text FROM {name} t")) for (name,) in names}
+
+
+def try_query(url, statement):
+    with contextlib.suppress(psycopg.errors.InsufficientPrivilege):
+        return execute_on(url, statement) or []
+    return "denied"
+
+
+def test_online_import_gives_the_rows_and_results_of_the_source(shared_cluster, create_source):
+    source_url = create_source(VARIED_SCHEMA + CHANGE_ROWS, "LOCALE_PROVIDER libc")
+    import_database(shared_cluster, source_url, "--follow")
+    execute_on(source_url, CHANGE_ROWS)
+    shared_cluster.run("tenant", "cutover", "depot", "--from", source_url)
+
+    url = shared_cluster.get_url("depot")
+    expected = read_all_relations(source_url)
+    assert read_all_relations(url) == expected
+    execute_on(url, "CREATE TABLE courier ()")
+    assert execute_on(url, "SELECT count(*) FROM ddl_log") == [(len(expected["ddl_log"]) + 1,)]
+
+
+@pytest.mark.parametrize("locale_clauses", ["LOCALE_PROVIDER icu ICU_LOCALE 'en'", "LOCALE_PROVIDER libc LOCALE 'C'"])
+def test_tenant_has_the_locale_of_the_source_and_exposes_no_object_of_its_own(
+    shared_cluster, create_source, locale_clauses
+):
+    source_url = create_source("CREATE TABLE tokens (id int)", locale_clauses)
+    import_database(shared_cluster, source_url, "--set=wal_level=logical")
+
+    url = shared_cluster.get_url("depot", admin=True)
+    query = "SELECT 'a' < 'B', upper('é')"
+    assert execute_on(url, query) == execute_on(source_url, query)
+    assert "baton" not in run_program("pg_dump", url).stdout
+    execute_on(url, "CREATE PUBLICATION feed FOR ALL TABLES")
+    assert execute_on(url, "SELECT schemaname, tablename FROM pg_publication_tables") == [("public", "tokens")]
+
+
+def test_online_import_names_what_it_could_not_follow(shared_cluster, create_source):
+    source_url = create_source(
+        VARIED_SCHEMA
+        + """
+        ALTER TABLE parcel ENABLE REPLICA TRIGGER disabled;
+        ALTER TABLE route ENABLE ALWAYS TRIGGER log_change;
+        ALTER TYPE address ADD ATTRIBUTE notes xml[];
+        ALTER TABLE keyed_event DROP CONSTRAINT keyed_event_pkey;
+        CREATE DOMAIN district AS region;
+        CREATE TABLE zone (district district PRIMARY KEY) PARTITION BY HASH (district)"""
+    )
+    result = import_database(shared_cluster, source_url, "--follow", check=False)
+
+    assert result.returncode == 1 and "importing" not in result.stderr
+    for expected_text in [
+        "trigger disabled on public.parcel",
+        "trigger log_change on public.north_route_0",
+        "public.scan needs a primary key, because the type xml",
+        "public.keyed_event needs a primary key, because the type point",
+        "public.zone is partitioned by the hash of an enum",
+    ]:
+        assert expected_text in result.stderr
+
+
+def test_default_role_bypasses_no_row_security(shared_cluster, create_source):
+    source_url = create_source(SECURED_SCHEMA)
+    import_database(shared_cluster, source_url)
+
+    url = shared_cluster.get_url("depot")
+    visible_row_counts = {"salary": 0, "contract": 0, "invoker_view": 0, "depot": 1, "depot_view": 1, "stored_depot": 1}
+    for name in read_all_relations(source_url):
+        expected = [(visible_row_counts[name],)] if name in visible_row_counts else "denied"
+        assert try_query(url, f"SELECT count(*) FROM {name}") == expected, name
+    assert try_query(url, "TABLE salary") == []
+    for statement in ("TRUNCATE salary", "TRUNCATE contract"):
+        assert try_query(url, statement) == "denied"
+    for role in ("backup", "backup_operator", "feed", "analyst"):
+        assert try_query(url, f"GRANT {role} TO app WITH SET true") == "denied"
+        assert try_query(url, f"ALTER ROLE {role} LOGIN PASSWORD 'new'") == "denied"
+    assert (
+        try_query(url, "GRANT loader TO app WITH SET true; SET ROLE loader; SET session_replication_role = replica")
+        == []
+    )
+
+
+@pytest.mark.parametrize("attributes", ["CONNECTION LIMIT 20", "CREATEROLE CREATEDB REPLICATION"])
+def test_role_app_keeps_its_attributes(shared_cluster, create_source, attributes):
+    source_url = create_source(
+        f"DROP ROLE IF EXISTS app; CREATE ROLE app LOGIN {attributes}; GRANT USAGE ON SCHEMA public TO app"
+    )
+    import_database(shared_cluster, source_url)
+
+    query = "SELECT rolcreaterole, rolcreatedb, rolreplication, rolconnlimit FROM pg_roles WHERE rolname = 'app'"
+    assert execute_on(shared_cluster.get_url("depot"), query) == execute_on(source_url, query)
