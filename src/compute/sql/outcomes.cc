@@ -133,6 +133,12 @@ Outcome resolve_outcome(text* token) {
   LockAcquire(&lock, ExclusiveLock, false, false);
   Outcome outcome = find_outcome(token);
   if (outcome == Outcome::kUnresolved) {
+    if (is_purged_commit(token)) {
+      ereport(ERROR, errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
+              errmsg("the outcome of token \"%s\" has been purged", text_to_cstring(token)),
+              errdetail(
+                  "A transaction with this token, or with its fingerprint, had committed before the purge."));
+    }
     insert_aborted_token(token);
     outcome = Outcome::kAborted;
   }

@@ -1,12 +1,20 @@
 #include "compute/sql/token_table.h"
 
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <span>
+#include <utility>
+
 extern "C" {
 #include "access/genam.h"
 #include "access/heapam.h"
 #include "access/table.h"
+#include "access/xact.h"
 #include "catalog/indexing.h"
 #include "catalog/namespace.h"
 #include "storage/bufmgr.h"
+#include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 #include "utils/rel.h"
@@ -30,9 +38,9 @@ Relation open_token_table() {
   return table;
 }
 
-ItemPointerData insert_row(Relation table, text* token, bool is_committed) {
-  Datum values[] = {PointerGetDatum(token), BoolGetDatum(is_committed),
-                    TimestampTzGetDatum(GetCurrentTimestamp())};
+ItemPointerData insert_row(Relation table, text* token, bool is_committed,
+                           TimestampTz resolution_time = GetCurrentTimestamp()) {
+  Datum values[] = {PointerGetDatum(token), BoolGetDatum(is_committed), TimestampTzGetDatum(resolution_time)};
   bool is_null[lengthof(values)] = {};
   HeapTuple row = heap_form_tuple(RelationGetDescr(table), values, is_null);
   CatalogTupleInsert(table, row);
@@ -66,7 +74,110 @@ XLogRecPtr freeze_row(Relation table, ItemPointerData row_id) {
   return lsn;
 }
 
+Datum get_column(Relation table, HeapTuple row, Column column) {
+  bool is_null = false;
+  return heap_getattr(row, column, RelationGetDescr(table), &is_null);
+}
+
+// A purged token that had committed leaves a fingerprint. Fingerprint rows have `resolved_at` infinity, and
+// their `token` is kFingerprintPrefix followed by fingerprints in descending order. The rows' ranges are
+// disjoint, so the primary key finds the only row that can hold a given fingerprint.
+
+/// 60 bits of the token's SHA-256 hash, as characters that are valid in every encoding.
+using Fingerprint = std::array<char, 10>;
+constexpr char kFingerprintPrefix = '\1';
+constexpr size_t kMaxFingerprintsPerRow = 32;
+constexpr size_t kMaxBatchFingerprintCount = 100'000;
+
+Fingerprint make_fingerprint(const text* token) {
+  const bytea* hash = DatumGetByteaPP(DirectFunctionCall1(sha256_bytea, PointerGetDatum(token)));
+  Fingerprint fingerprint;
+  for (size_t index = 0; index < fingerprint.size(); ++index)
+    fingerprint[index] = static_cast<char>('0' + (VARDATA_ANY(hash)[index] & 63));
+  pfree(const_cast<bytea*>(hash));
+  return fingerprint;
+}
+
+text* encode_fingerprints(std::span<const Fingerprint> ascending_fingerprints) {
+  std::array<char, 1 + kMaxFingerprintsPerRow * sizeof(Fingerprint)> buffer = {kFingerprintPrefix};
+  char* end = &buffer[1];
+  for (size_t index = ascending_fingerprints.size(); index > 0; --index)
+    end = std::ranges::copy(ascending_fingerprints[index - 1], end).out;
+  return cstring_to_text_with_len(buffer.data(), static_cast<int>(end - buffer.data()));
+}
+
+struct FingerprintRow {
+  ItemPointerData id = {};
+  /// 0 if there is no such row.
+  size_t count = 0;
+  std::array<Fingerprint, kMaxFingerprintsPerRow> descending_fingerprints = {};
+};
+
+/// Returns the first row whose greatest fingerprint is at least `fingerprint`.
+FingerprintRow find_fingerprint_row(Relation table, const Fingerprint& fingerprint) {
+  text* lower_bound = encode_fingerprints({&fingerprint, 1});
+  constexpr char kNextPrefix = kFingerprintPrefix + 1;
+  text* upper_bound = cstring_to_text_with_len(&kNextPrefix, 1);
+  ScanKeyData keys[2];
+  ScanKeyInit(&keys[0], kTokenColumn, BTGreaterEqualStrategyNumber, F_TEXT_GE, PointerGetDatum(lower_bound));
+  ScanKeyInit(&keys[1], kTokenColumn, BTLessStrategyNumber, F_TEXT_LT, PointerGetDatum(upper_bound));
+  // Unlike SnapshotSelf, this sees exactly one version of a row that another purge replaces.
+  Snapshot snapshot = RegisterSnapshot(GetLatestSnapshot());
+  Relation index = index_open(RelationGetPrimaryKeyIndex(table), AccessShareLock);
+  SysScanDesc scan = systable_beginscan_ordered(table, index, snapshot, lengthof(keys), keys);
+  FingerprintRow result;
+  while (HeapTuple row = systable_getnext_ordered(scan, ForwardScanDirection)) {
+    if (!TIMESTAMP_IS_NOEND(DatumGetTimestampTz(get_column(table, row, kResolvedAtColumn)))) continue;
+    const text* token = DatumGetTextPP(get_column(table, row, kTokenColumn));
+    result.id = row->t_self;
+    result.count = std::min((VARSIZE_ANY_EXHDR(token) - 1) / sizeof(Fingerprint), kMaxFingerprintsPerRow);
+    std::memcpy(result.descending_fingerprints.data(), VARDATA_ANY(token) + 1,
+                result.count * sizeof(Fingerprint));
+    break;
+  }
+  systable_endscan_ordered(scan);
+  index_close(index, AccessShareLock);
+  UnregisterSnapshot(snapshot);
+  pfree(lower_bound);
+  pfree(upper_bound);
+  return result;
+}
+
+/// Merges `fingerprints` into the rows, and splits those that become too long.
+void store_fingerprints(Relation table, std::span<Fingerprint> fingerprints) {
+  std::ranges::sort(fingerprints);
+  auto* merged = palloc_array(Fingerprint, fingerprints.size() + kMaxFingerprintsPerRow);
+  while (!fingerprints.empty()) {
+    const FingerprintRow row = find_fingerprint_row(table, fingerprints.front());
+    const auto stored = std::span(row.descending_fingerprints).first(row.count);
+    const auto added_end =
+        stored.empty() ? fingerprints.end() : std::ranges::upper_bound(fingerprints, stored.front());
+    Fingerprint* merged_end =
+        std::merge(fingerprints.begin(), added_end, stored.rbegin(), stored.rend(), merged);
+    std::span rest(merged, std::unique(merged, merged_end));
+    if (!stored.empty()) CatalogTupleDelete(table, const_cast<ItemPointer>(&row.id));
+    for (size_t row_count = (rest.size() - 1) / kMaxFingerprintsPerRow + 1; row_count > 0; --row_count) {
+      const size_t count = rest.size() / row_count;
+      text* token = encode_fingerprints(rest.first(count));
+      insert_row(table, token, /*is_committed=*/false, DT_NOEND);
+      pfree(token);
+      rest = rest.subspan(count);
+    }
+    fingerprints = {added_end, fingerprints.end()};
+  }
+  pfree(merged);
+  CommandCounterIncrement();
+}
+
 }  // namespace
+
+bool is_purged_commit(text* token) {
+  Relation table = open_token_table();
+  const Fingerprint fingerprint = make_fingerprint(token);
+  const FingerprintRow row = find_fingerprint_row(table, fingerprint);
+  table_close(table, NoLock);
+  return std::ranges::count(std::span(row.descending_fingerprints).first(row.count), fingerprint) > 0;
+}
 
 Outcome find_outcome(text* token) {
   Relation table = open_token_table();
@@ -76,9 +187,7 @@ Outcome find_outcome(text* token) {
       systable_beginscan(table, RelationGetPrimaryKeyIndex(table), true, SnapshotSelf, 1, &key);
   Outcome outcome = Outcome::kUnresolved;
   if (HeapTuple row = systable_getnext(scan)) {
-    bool is_null = false;
-    const bool is_committed =
-        DatumGetBool(heap_getattr(row, kIsCommittedColumn, RelationGetDescr(table), &is_null));
+    const bool is_committed = DatumGetBool(get_column(table, row, kIsCommittedColumn));
     outcome = is_committed ? Outcome::kCommitted : Outcome::kAborted;
   }
   systable_endscan(scan);
@@ -109,10 +218,19 @@ int64_t delete_tokens_before(TimestampTz time) {
   Snapshot snapshot = RegisterSnapshot(GetLatestSnapshot());
   SysScanDesc scan = systable_beginscan(table, InvalidOid, false, snapshot, 1, &key);
   int64_t row_count = 0;
+  auto* fingerprints = palloc_array(Fingerprint, kMaxBatchFingerprintCount);
+  size_t fingerprint_count = 0;
   while (HeapTuple row = systable_getnext(scan)) {
+    if (DatumGetBool(get_column(table, row, kIsCommittedColumn)))
+      fingerprints[fingerprint_count++] =
+          make_fingerprint(DatumGetTextPP(get_column(table, row, kTokenColumn)));
     CatalogTupleDelete(table, &row->t_self);
     ++row_count;
+    if (fingerprint_count == kMaxBatchFingerprintCount)
+      store_fingerprints(table, {fingerprints, std::exchange(fingerprint_count, 0)});
   }
+  store_fingerprints(table, {fingerprints, fingerprint_count});
+  pfree(fingerprints);
   systable_endscan(scan);
   UnregisterSnapshot(snapshot);
   table_close(table, NoLock);

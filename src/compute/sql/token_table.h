@@ -26,4 +26,8 @@ void insert_aborted_token(text* token);
 /// Deletes the tokens resolved before `time` and returns their count. Calls must not run concurrently.
 int64_t delete_tokens_before(TimestampTz time);
 
+/// Returns whether delete_tokens_before has deleted a committed token with the same fingerprint. Call it
+/// after find_outcome, so that a concurrent purge cannot hide the token from both.
+bool is_purged_commit(text* token);
+
 }  // namespace baton::compute

@@ -157,6 +157,25 @@ def test_only_the_database_owner_purges(connect, token):
     tag_transaction(owner, token)
 
 
+def test_purged_commit_never_reads_as_aborted(connect, token):
+    owner = connect()
+    owner.execute(
+        """CREATE FUNCTION pg_temp.try_outcome(token text) RETURNS text LANGUAGE plpgsql AS
+           $$ BEGIN RETURN baton.get_outcome(token); EXCEPTION WHEN SQLSTATE '55000' THEN RETURN 'purged'; END $$"""
+    )
+    # Later purges merge their fingerprints into the rows of earlier ones, and split them.
+    for first, last in [(1, 1), (2, 200), (201, 210), (211, 700)]:
+        owner.execute(
+            "SELECT baton.tag_transaction(%s::text || n) FROM generate_series(%s::int, %s) n", (token, first, last)
+        )
+        assert get_value(owner, "SELECT baton.purge_tokens('0')") >= last - first + 1
+    assert get_value(owner, "SELECT baton.purge_tokens('-infinity')") == 0
+    statement = (
+        "SELECT pg_temp.try_outcome(%s::text || n), min(n), max(n) FROM generate_series(1, 750) n GROUP BY 1 ORDER BY 2"
+    )
+    assert owner.execute(statement, (token,)).fetchall() == [("purged", 1, 700), ("aborted", 701, 750)]
+
+
 @pytest.mark.parametrize(
     "statement, sqlstate",
     [
