@@ -18,6 +18,11 @@ inline constexpr char kLostTransactionMessage[] =
 inline constexpr std::string_view kUnnamedStatementKey = "u";
 inline constexpr std::string_view kOmittedDefinition = "?";
 
+/// Before a request's first effect outside the database, a replica sends a StateUpdate with this key, which
+/// is no entry. It then waits for a credit of 0 bytes, so that the proxy knows of the effect if the replica
+/// is lost.
+inline constexpr std::string_view kOutsideEffectKey = "!";
+
 /// A swap usually follows this fatal error, and the proxy then continues the session on the successor.
 inline constexpr char kFullDiskMessage[] =
     "terminating connection because the disk of the compute's machine is full";

@@ -74,7 +74,7 @@ void ClientSession::handle_cancel_request() {
 
 void ClientSession::consume_client_output(size_t size_bytes) {
   client_output_start_ += size_bytes;
-  if (client_output_start_ * 2 >= client_output_.size())
+  if (client_output_start_ * 2 >= client_output_.size() && !has_withheld_output())
     client_output_.erase(0, std::exchange(client_output_start_, 0));
   if (client_output_.empty() && !has_outstanding_request()) {
     for (std::string* buffer : {&client_output_, &held_bytes_}) {
@@ -165,6 +165,7 @@ void ClientSession::handle_credit(size_t size_bytes) {
 void ClientSession::close() {
   if (phase_ == Phase::kAttached && !is_closed_by_compute_) output_.send_close();
   phase_ = Phase::kClosed;
+  withheld_output_offset_ = std::string::npos;
   held_chunks_.clear();
 }
 
@@ -194,7 +195,8 @@ void ClientSession::close_with_error(std::string_view code, std::string_view cau
 
 std::string_view ClientSession::get_closing_sqlstate() const {
   // Requests that have been answered before only start a transaction.
-  if (can_write_ && requests_.has_sent_request() && view_.get_repeating_request_count() == 0)
+  if ((can_write_ || has_outside_effect_) && requests_.has_sent_request() &&
+      view_.get_repeating_request_count() == 0)
     return sqlstate::kOutcomeUnknown;
   return is_established_ ? sqlstate::kAdminShutdown : sqlstate::kCannotConnectNow;
 }

@@ -94,7 +94,7 @@ class ClientSession {
   void close();
   void handle_cancel_request();
   [[nodiscard]] std::string_view get_client_output() const {
-    return std::string_view(client_output_).substr(client_output_start_);
+    return std::string_view(client_output_).substr(0, withheld_output_offset_).substr(client_output_start_);
   }
   /// Returns the size of the fatal error that ends the output, or 0.
   [[nodiscard]] size_t get_fatal_error_bytes() const { return fatal_error_bytes_; }
@@ -153,7 +153,7 @@ class ClientSession {
   }
   [[nodiscard]] bool has_held_replies() const { return !held_chunks_.empty(); }
   [[nodiscard]] bool has_outstanding_request() const {
-    return !is_established_ || requests_.get_unanswered_count() > 0;
+    return !is_established_ || requests_.get_unanswered_count() > 0 || has_withheld_output();
   }
   /// Whether the outstanding request has failed, and waits only for the client to complete it.
   [[nodiscard]] bool is_discarding_request() const { return is_discarding_request_; }
@@ -182,6 +182,8 @@ class ClientSession {
     std::optional<uint64_t> consumed_input_bytes;
     std::vector<StateChange> state_changes;
   };
+
+  [[nodiscard]] bool has_withheld_output() const { return withheld_output_offset_ != std::string::npos; }
 
   // client_session.cc
   /// Whether the client has sent a message that the compute has yet to answer.
@@ -242,6 +244,9 @@ class ClientSession {
   Portability portability_ = Portability::kPortable;
   std::string client_output_;
   size_t client_output_start_ = 0;
+  /// A logged reply lacks its ParameterStatus messages. The output from its ReadyForQuery on waits until the
+  /// next compute has reported the parameters, which are inserted here.
+  size_t withheld_output_offset_ = std::string::npos;
   size_t fatal_error_bytes_ = 0;
   absl::btree_map<std::string, std::string> reported_parameters_;
   /// The number of the oldest request whose reply is not yet released.
@@ -289,6 +294,8 @@ class ClientSession {
   /// The size and checksum of what has been consumed of the current request's reply.
   uint64_t partial_reply_bytes_ = 0;
   uint32_t partial_reply_checksum_ = 0;
+  /// A replica has announced that the current request acts outside the database.
+  bool has_outside_effect_ = false;
   bool is_closed_by_compute_ = false;
   bool is_interrupted_ = false;
   bool is_interruption_confirmed_ = false;

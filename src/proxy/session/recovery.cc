@@ -11,6 +11,7 @@
 namespace baton::proxy {
 namespace {
 
+constexpr size_t kReadyForQueryBytes = kMessageHeaderBytes + 1;
 constexpr std::string_view kLostStateCause =
     "the compute was replaced, and this session had state that cannot move to its successor, such as a "
     "temporary table, an advisory lock, a held cursor or LISTEN";
@@ -93,6 +94,9 @@ void ClientSession::recover(const TermOutcome& outcome, bool is_handover) {
                             "the compute was lost after a request had taken effect at least in part, and the "
                             "reply cannot be reproduced");
   }
+  if (has_outside_effect_ && requests_.has_sent_request())
+    return terminate(
+        "the replica was lost during a request that may have had an effect outside the database");
   // A request whose messages are all answered is not running, and so has not caused the loss.
   if (!is_handover && requests_.has_sent_request() && (is_reply_expected() || view_.is_repeating())) {
     ++interruption_counts_.total;
@@ -154,6 +158,8 @@ bool ClientSession::forward_logged_reply(const RequestOutcome& record) {
   // Later chunks depend on at least as much as the unusable ones of this request.
   while (has_held_replies()) discard_first_chunk();
   forward_messages(reply.substr(partial_reply_bytes_));
+  if (phase_ != Phase::kClosed && !has_withheld_output())
+    withheld_output_offset_ = client_output_.size() - kReadyForQueryBytes;
   for (const StateChange& change : record.state_changes) state_.add_change(change);
   if (record.has_lost_state) portability_ = Portability::kNotPortable;
   finish_request(request.end_offset);
@@ -164,7 +170,7 @@ void ClientSession::detach() {
   phase_ = Phase::kDetached;
   term_check_ = nullptr;
   primary_ = nullptr;
-  can_write_ = is_closed_by_compute_ = is_interrupted_ = false;
+  can_write_ = has_outside_effect_ = is_closed_by_compute_ = is_interrupted_ = false;
   setup_step_ = SetupStep::kDone;
   held_chunks_.clear();
   next_state_changes_.clear();
@@ -225,6 +231,8 @@ void ClientSession::fail_current_request() {
   has_unreported_rollback_ = !reply.has_error;
   is_discarding_request_ = true;
   discard_failed_request();
+  // No compute is attached until the client, which may wait for this output, has completed the request.
+  if (is_discarding_request_) withheld_output_offset_ = std::string::npos;
 }
 
 std::optional<std::string_view> ClientSession::find_failure_hazard() const {

@@ -76,15 +76,34 @@ TEST_F(RecoveryTest, LostReplyOfSurvivingCommitComesFromTheLog) {
   RequestOutcome record = make_commit("2 C:INSERT Z:I");
   record.state_changes = {{"currval", "5"}};
   crash_compute({{0, record}});
-  EXPECT_EQ(read_client(), "2 C:INSERT Z:I");
   EXPECT_EQ(move_session(), "Q:read");
+  EXPECT_EQ(read_client(), "2 C:INSERT Z:I");
   EXPECT_EQ(opened_state_["currval"], "5");
+}
+
+TEST_F(RecoveryTest, LoggedReplyEndsAfterTheParametersOfTheSuccessor) {
+  send_request("Q:write");
+  crash_compute({{0, make_commit("C Z:I")}});
+  EXPECT_EQ(read_client(), "C");
+  ASSERT_TRUE(session_.needs_compute());
+  attach();
+  session_.handle_reply({.bytes = encode_message('S', "client_encoding\0LATIN1\0"s)});
+  send_open_reply();
+  EXPECT_EQ(read_client(), "S:client_encoding Z:I");
+}
+
+TEST_F(RecoveryTest, LoggedReplyIsCompletedWithoutSuccessor) {
+  send_request("Q:write");
+  crash_compute({{0, make_commit("C Z:I")}});
+  session_.refuse_service("cause");
+  EXPECT_EQ(read_client(), "C Z:I F:57P03");
 }
 
 TEST_F(RecoveryTest, LoggedReplyOmitsWhatTheClientHas) {
   run_request("P H", "1");
   send_request("B E S");
   crash_compute({{0, make_commit("1 2 C Z:I")}});
+  move_session();
   EXPECT_EQ(read_client(), "2 C Z:I");
 }
 
@@ -127,6 +146,7 @@ TEST_F(RecoveryTest, CrashWarningIsWithheldAndTheLogDecides) {
   session_.handle_reply({.bytes = encode_words("2") + encode_message('N', "VWARNING\0Rquickdie\0\0"s)});
   confirm_tickets();
   crash_compute({{0, make_commit("2 C Z:I")}});
+  move_session();
   EXPECT_EQ(read_client(), "2 C Z:I");
 }
 
@@ -161,6 +181,7 @@ TEST_F(RecoveryTest, SecondCrashFindsCommitOfTheRepetition) {
   crash_compute();
   attach();
   crash_compute({{0, make_commit("C Z:I")}});
+  move_session();
   EXPECT_EQ(read_client(), "C Z:I");
   EXPECT_TRUE(session_.is_idle());
 }
@@ -250,6 +271,7 @@ TEST_F(RecoveryTest, SurvivingCommitOfTransactionSucceeds) {
   show_result_in_transaction();
   send_request("Q:commit");
   crash_compute({{2, make_commit("C:COMMIT Z:I")}});
+  move_session();
   EXPECT_EQ(read_client(), "C:COMMIT Z:I");
   EXPECT_TRUE(session_.is_idle());
 }
@@ -261,6 +283,7 @@ TEST_F(RecoveryTest, WriteAfterRollbackOfLostTransactionIsResolvedAfterSecondCra
   move_session();
   answer_fail_transaction_query();
   crash_compute({{1, make_commit("C:ROLLBACK C:INSERT Z:I")}});
+  move_session();
   EXPECT_EQ(read_client(), "C:ROLLBACK C:INSERT Z:I");
 }
 

@@ -21,7 +21,10 @@ std::string_view find_last_message(std::string_view bytes, uint64_t offset) {
 }  // namespace
 
 void ClientSession::handle_state_change(StateChange change) {
-  if (phase_ == Phase::kAttached) next_state_changes_.push_back(std::move(change));
+  if (phase_ != Phase::kAttached) return;
+  if (change.first != kOutsideEffectKey) return next_state_changes_.push_back(std::move(change));
+  has_outside_effect_ = true;
+  output_.send_credit(0);
 }
 
 void ClientSession::handle_reply(const ReplyChunk& chunk) {
@@ -193,10 +196,12 @@ void ClientSession::forward_parameter_status(std::string_view message) {
   std::string& reported_value = reported_parameters_[std::string(consume_string(value).value_or(""))];
   if (reported_value == value) return;
   reported_value = value;
-  client_output_.append(message);
+  client_output_.insert(std::min(withheld_output_offset_, client_output_.size()), message);
+  if (has_withheld_output()) withheld_output_offset_ += message.size();
 }
 
 void ClientSession::forward_setup_message(std::string_view message) {
+  if (message[0] == backend::kReadyForQuery) withheld_output_offset_ = std::string::npos;
   if (is_established_ || message[0] == backend::kAuthentication) return;
   if (message[0] == backend::kBackendKeyData) {
     if (message.size() >= kMessageHeaderBytes + sizeof(process_id_))
@@ -240,7 +245,8 @@ void ClientSession::detect_interruption(std::string_view message) {
     is_interrupted_ = true;
     refusal_ = find_error_field(body, error_field::kMessage);
   } else if (is_interruption_error(body) ||
-             (can_write_ && setup_step_ == SetupStep::kDone && requests_.has_sent_request())) {
+             ((can_write_ || has_outside_effect_) && setup_step_ == SetupStep::kDone &&
+              requests_.has_sent_request())) {
     // A fatal error can follow a commit, so only the log shows whether the request had an effect.
     is_interrupted_ = true;
     interruption_error_ = message;
@@ -272,6 +278,7 @@ void ClientSession::finish_setup_step() {
 
 void ClientSession::finish_request(uint64_t consumed_offset) {
   ++request_number_;
+  has_outside_effect_ = false;
   partial_reply_bytes_ = partial_reply_checksum_ = 0;
   requests_.mark_answered(consumed_offset);
   if (consumed_offset > answered_offset_) {

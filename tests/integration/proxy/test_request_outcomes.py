@@ -6,8 +6,9 @@ import signal
 import pytest
 from psycopg.conninfo import conninfo_to_dict
 
-from support.computes import crash_primary, wait_for_event
+from support.computes import crash_primary, pin_backend, wait_for_event
 from support.libpq_requests import read_error, read_result, send_query
+from support.processes import find_processes, kill_tree, send_signal
 from support.storage import get_value
 from support.waiting import wait_until
 
@@ -97,6 +98,30 @@ def test_remote_commit_after_failed_subtransaction_has_unknown_outcome(shared_cl
     remote.execute("SELECT pg_advisory_unlock(0)")
     wait_until(lambda: get_value(remote, "SELECT count(*) FROM item"), "the remote row")
     assert read_error(connection)[0] == "08007"
+
+
+def test_logged_reply_reports_changed_parameters(shared_cluster):
+    shared_cluster.create_tenant("depot", "--replicas", 1)
+    blocker, setting, resetting = (shared_cluster.connect("depot", client_encoding="UTF8") for _ in range(3))
+    blocker.execute(CREATE_ITEM_TABLE)
+    postmaster_pid, blocker_pid = shared_cluster.wait_for_primary("depot")["primary"]["pid"], pin_backend(
+        shared_cluster, blocker, "depot"
+    )
+    blocker.execute("SELECT pg_advisory_lock(0)")
+    replica = shared_cluster.connect("depot", replica=True)
+    resetting.execute("BEGIN; SET LOCAL client_encoding = LATIN1; INSERT INTO item VALUES (1)")
+    send_query(resetting, "COMMIT")
+    send_query(setting, "SET client_encoding = LATIN1; INSERT INTO item VALUES (2)")
+    for connection in (setting, resetting):
+        wait_for_event(blocker, connection, "advisory")
+    send_signal(find_processes(postmaster_pid, "gateway"), signal.SIGSTOP)
+    os.kill(blocker_pid, signal.SIGTERM)
+    wait_until(lambda: get_value(replica, "SELECT count(*) FROM item") == 2, "both commits to be durable")
+    kill_tree(postmaster_pid)
+    for connection, expected_encoding in [(setting, "LATIN1"), (resetting, "UTF8")]:
+        while result := read_result(connection):
+            assert result.command_status
+        assert connection.info.parameter_status("client_encoding") == expected_encoding
 
 
 def test_lost_transaction_is_not_chained_with_default_isolation(shared_cluster):
