@@ -180,6 +180,7 @@ Status create_copy(ClusterClient& cluster, const proto::CreateTenantRequest& cre
   if (status.ok()) return OkStatus();
   proto::DeleteTenantRequest deletion;
   deletion.set_name(tenant.name());
+  deletion.set_expected_timeline(tenant.timeline());
   const Status deletion_status =
       cluster.call_role<proto::Empty>("controller", deletion, kControllerTimeout).status();
   const bool is_deleted = deletion_status.ok() || absl::IsNotFound(deletion_status);

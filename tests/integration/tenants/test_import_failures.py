@@ -109,6 +109,17 @@ def test_killed_import_serves_no_application(shared_cluster, source_url, tmp_pat
         shared_cluster.query("SELECT", name="depot")
 
 
+def test_failed_import_spares_a_later_tenant_of_its_name(shared_cluster, source_url):
+    with hold_command(shared_cluster, "import", source_url, "COPY public.parcel") as (process, relay):
+        shared_cluster.run("tenant", "delete", "depot")
+        shared_cluster.create_tenant("depot")
+        relay.release()
+        assert "nothing was imported" in wait_for_failure(process)
+
+    assert shared_cluster.query("SELECT to_regclass('parcel')", name="depot") == [(None,)]
+    assert execute_on(source_url, LIST_IMPORT_OBJECTS) == []
+
+
 @pytest.mark.parametrize(
     "parameters, expected_text",
     [({"dbname": "postgres"}, "but --from names postgres"), ({"user": "courier"}, "superuser")],
