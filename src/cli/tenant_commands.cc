@@ -1,4 +1,5 @@
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 
 #include "catalog/candidates.h"
 #include "catalog/tenant_size.h"
@@ -194,6 +195,11 @@ Status update_tenant(ClusterClient& cluster, const Arguments& arguments) {
   request.set_rotate_passwords(arguments.rotates_passwords);
   ASSIGN_OR_RETURN(const auto tenant,
                    cluster.call_role<proto::TenantRecord>("controller", request, kControllerTimeout));
+  // A suspended tenant may have subscriptions that this level lets run. A connection resumes it.
+  const bool raises_level = std::ranges::any_of(arguments.options.settings(), [](const auto& setting) {
+    return absl::EqualsIgnoreCase(setting.first, "wal_level") && setting.second == "logical";
+  });
+  if (raises_level) RETURN_IF_ERROR(add_context(wait_until_serving(cluster, tenant), "the change is stored"));
   if (arguments.is_json) print_json(describe_record(tenant));
   return OkStatus();
 }
