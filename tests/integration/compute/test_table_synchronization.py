@@ -13,7 +13,7 @@ from support.pgbench_tables import execute_on
 from support.plain_postgres import run_plain_postgres
 from support.waiting import wait_until
 
-DROP_SYNC_SLOT = r'DROP_REPLICATION_SLOT "pg_\d+_sync_'
+DROP_SYNC_SLOT = r'DROP_REPLICATION_SLOT "?pg_\d+_sync_'
 CREATE_TABLE = "CREATE TABLE parcel (id serial PRIMARY KEY)"
 INSERT_ROW = "INSERT INTO parcel DEFAULT VALUES"
 LIST_SYNC_SLOTS = "SELECT slot_name FROM pg_replication_slots WHERE slot_name ~ '_sync_'"
@@ -21,9 +21,10 @@ SETTINGS = {"wal_level": "logical", "wal_retrieve_retry_interval": "200ms", "sha
 
 
 @pytest.fixture
-def plain_url():
+def plain_url(request):
     """Without the library baton, the bundled server synchronizes tables as an unpatched one does."""
-    with run_plain_postgres("postgres", **SETTINGS, max_replication_slots=30, max_wal_senders=30) as url:
+    is_version_15 = getattr(request, "param", 17) == 15
+    with run_plain_postgres("postgres", is_version_15, **SETTINGS, max_replication_slots=30, max_wal_senders=30) as url:
         yield url
 
 
@@ -77,6 +78,7 @@ def test_subscribing_tenant_ends_at_the_drop_of_its_slot(shared_cluster, create_
         assert execute_on(plain_url, LIST_SYNC_SLOTS) == []
 
 
+@pytest.mark.parametrize("plain_url", [15, 17], indirect=True)
 @pytest.mark.parametrize("fault", ["crash", "swap", "disconnection"])
 def test_stock_subscriber_misses_the_reply_to_the_drop_of_its_slot(shared_cluster, create_tenant, plain_url, fault):
     url = create_tenant("publisher")
