@@ -13,9 +13,9 @@ constexpr std::string_view kDefinitions = R"(
     UNION ALL SELECT tableoid, oid, typnamespace FROM pg_type),
   dumped AS (
     SELECT catalog, id FROM user_object JOIN pg_namespace n ON namespace = n.oid
-    WHERE id >= 16384 AND nspname !~ '^pg_'
-      AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid) = (catalog, id) AND deptype IN ('e', 'i')
-                        AND (refclassid, refobjid) <> (catalog, id))),
+    WHERE id >= 16384 AND nspname !~ '^(pg_|information_schema$)'
+      AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid) = (catalog, id)
+                        AND (deptype = 'e' OR deptype = 'i' AND catalog <> 'pg_class'::regclass))),
   relation AS (SELECT oid::regclass AS id, relkind FROM pg_class WHERE (tableoid, oid) IN (TABLE dumped)))";
 
 // These return descriptions that are equal in all versions of PostgreSQL.
@@ -34,7 +34,7 @@ constexpr std::string_view kOtherObjects = R"(
   UNION ALL SELECT format('index %s', indexrelid::regclass) FROM pg_index JOIN relation ON indrelid = id
     WHERE indisvalid
   UNION ALL SELECT format('constraint %I on %s', conname, id) FROM pg_constraint JOIN relation ON conrelid = id
-    WHERE conislocal AND contype IN ('c', 'f')
+    WHERE contype = 'c' OR contype = 'f' AND conislocal
   UNION ALL SELECT format('trigger %I on %s', tgname, id) FROM pg_trigger JOIN relation ON tgrelid = id
     WHERE NOT tgisinternal
   UNION ALL SELECT format('policy %I on %s', polname, id) FROM pg_policy JOIN relation ON polrelid = id

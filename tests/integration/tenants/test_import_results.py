@@ -206,3 +206,17 @@ def test_role_app_keeps_its_attributes(shared_cluster, create_source, attributes
 
     query = "SELECT rolcreaterole, rolcreatedb, rolreplication, rolconnlimit FROM pg_roles WHERE rolname = 'app'"
     assert execute_on(shared_cluster.get_url("depot"), query) == execute_on(source_url, query)
+
+
+def test_online_import_from_another_tenant(shared_cluster):
+    shared_cluster.create_tenant("origin", settings={"wal_level": "logical", "shared_buffers": "32MB"})
+    source_url = shared_cluster.get_url("origin", admin=True)
+    execute_on(source_url, VARIED_SCHEMA + CHANGE_ROWS)
+    shared_cluster.run("tenant", "import", "copy", "--follow", "--from", source_url)
+    execute_on(source_url, CHANGE_ROWS)
+    shared_cluster.run("tenant", "cutover", "copy", "--from", source_url)
+
+    assert read_all_relations(shared_cluster.get_url("copy", admin=True)) == read_all_relations(source_url)
+    assert execute_on(source_url, "TABLE pg_replication_slots") == []
+    with pytest.raises(psycopg.OperationalError, match="too many connections"):
+        shared_cluster.query("SELECT", name="origin")
