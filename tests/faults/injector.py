@@ -140,9 +140,12 @@ class Injector:
 
 
 def is_stopped(process):
-    """A compute's agent may kill it as soon as it stops."""
+    """Whether a process that was sent SIGSTOP runs no further instruction.
+
+    A compute's agent may kill it as soon as it stops. A parent in vfork sleeps for as long as its child is stopped.
+    """
     try:
-        return process.status() in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE)
+        return process.status() in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE, psutil.STATUS_DISK_SLEEP)
     except psutil.NoSuchProcess:
         return True
 
