@@ -122,6 +122,21 @@ Task<> ComputeConnector::supervise_attempt(catalog::TenantPtr tenant, proto::Wri
   signal->abandon();
 }
 
+Task<> ComputeConnector::probe_gateway(catalog::TenantPtr tenant, proto::Writer writer,
+                                       ComputeAddress compute) {
+  if (!probed_computes_.insert(compute).second) co_return;
+  const TimePoint start_time = Clock::now();
+  const auto signal = start_attempt(tenant, writer);
+  const Status status = co_await links_.probe_gateway(compute, {start_time + wait_limit_, signal});
+  signal->abandon();
+  if (status.ok()) {
+    primaries_.report_response(compute.timeline);
+  } else {
+    (co_await handle_failed_attempt(tenant, writer, start_time, status)).IgnoreError();
+  }
+  probed_computes_.erase(compute);
+}
+
 Task<Status> ComputeConnector::handle_failed_attempt(catalog::TenantPtr tenant, proto::Writer writer,
                                                      TimePoint start_time, Status error) {
   const TimelineId timeline(tenant->timeline());
@@ -190,7 +205,7 @@ Task<StatusOr<RoleLogin>> ComputeConnector::fetch_login(Destination destination,
     const PrimaryLocator::Location location = primaries_.locate_primary(*link->tenant);
     if (!location.unavailable_reason.empty()) co_return absl::UnavailableError(location.unavailable_reason);
     if (Term(location.writer.term()) == compute.term)
-      primaries_.report_failure(link->tenant, location.writer, start_time);
+      spawn(node_.executor, probe_gateway(link->tenant, location.writer, compute));
   }
   StatusOr<RoleLogin> login = *answer->login;
   if (login.ok()) {

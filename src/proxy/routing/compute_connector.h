@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 
 #include "proxy/login/startup_packet.h"
@@ -50,6 +51,8 @@ class ComputeConnector final : public ComputeFinder {
   std::shared_ptr<AbandonSignal> start_attempt(const catalog::TenantPtr& tenant, const proto::Writer& writer);
   Task<> supervise_attempt(catalog::TenantPtr tenant, proto::Writer writer,
                            std::shared_ptr<AbandonSignal> signal);
+  /// Counts toward a swap only if the gateway is silent: a login also waits for locks, pages and drains.
+  Task<> probe_gateway(catalog::TenantPtr tenant, proto::Writer writer, ComputeAddress compute);
   /// Waits for the next attempt, and returns `error` with the compute's name.
   Task<Status> handle_failed_attempt(catalog::TenantPtr tenant, proto::Writer writer, TimePoint start_time,
                                      Status error);
@@ -62,6 +65,7 @@ class ComputeConnector final : public ComputeFinder {
   const PartitionMonitor& partition_monitor_;
   const Duration wait_limit_;
   ReplicaLocator replicas_;
+  std::set<ComputeAddress> probed_computes_;
 };
 
 }  // namespace baton::proxy

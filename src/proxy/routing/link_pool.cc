@@ -60,6 +60,12 @@ Task<StatusOr<Lsn>> LinkPool::retire_link(LinkPtr link, Deadline deadline) {
   co_return Lsn(greeting.reply.retired_end_lsn());
 }
 
+Task<Status> LinkPool::probe_gateway(ComputeAddress compute, Deadline deadline) {
+  const Status status =
+      (co_await link::greet_compute(compute.address, make_hello(node_.secret, compute), deadline)).status();
+  co_return absl::IsFailedPrecondition(status) ? OkStatus() : status;
+}
+
 std::vector<LinkPtr> LinkPool::list_open_links() {
   std::erase_if(links_, [](const auto& entry) { return !entry.second->is_open; });
   std::vector<LinkPtr> links;

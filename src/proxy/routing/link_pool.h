@@ -25,6 +25,8 @@ class LinkPool {
                                    Deadline deadline);
   /// Makes the compute of `link` end its sessions. Returns a committed position above all of their records.
   Task<StatusOr<Lsn>> retire_link(LinkPtr link, Deadline deadline);
+  /// Succeeds if the compute's gateway answers a new connection, which needs no catalog and no page.
+  Task<Status> probe_gateway(ComputeAddress compute, Deadline deadline);
   /// Also forgets the closed links.
   std::vector<LinkPtr> list_open_links();
 
