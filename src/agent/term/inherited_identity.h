@@ -7,8 +7,8 @@
 
 namespace baton::agent {
 
-/// The comment on the agent's role, which records the last provisioning in the data's history. A field that
-/// it lacks is 0 or empty.
+/// The comment on the tablespace pg_global, which records the last provisioning in the data's history. A
+/// field that it lacks is 0 or empty.
 struct ProvisioningMarker {
   static ProvisioningMarker parse(const std::string& text);
   [[nodiscard]] std::string format_text() const;

@@ -38,6 +38,7 @@ Task<std::optional<IdleMonitor::FinalState>> maintain_primary(Context* context,
     error = add_context(error, "cannot save or restore its state");
     if (auto hot_pages = saved_state.take_hot_pages()) spares->set_hot_pages(*std::move(hot_pages));
     error.Update(add_context(co_await provisioner->provision_tenant(), "cannot change passwords"));
+    error.Update(add_context(co_await provisioner->update_marker(), "cannot record its provisioning"));
     const auto final_state = co_await idle_monitor.try_stop_compute();
     if (final_state.ok() && *final_state) co_return *final_state;
     compute->set_autovacuum_expedited(idle_monitor.is_waiting_for_autovacuum() ||

@@ -26,18 +26,48 @@ StatusOr<std::string> make_password_statement(const SqlConnection& connection,
   return fmt::format("ALTER ROLE {} PASSWORD {};", role, connection.quote_literal(verifier));
 }
 
-Task<StatusOr<ProvisioningMarker>> read_marker(SqlConnection* connection) {
-  CO_ASSIGN_OR_RETURN(const auto markers, co_await connection->execute(fmt::format(
-                                              "SELECT description FROM pg_shdescription WHERE objoid = "
-                                              "to_regrole('{}') AND classoid = 'pg_authid'::regclass",
-                                              kAgentRole)));
-  co_return ProvisioningMarker::parse(markers.empty() ? "" : markers[0][0]);
+/// A renamed role keeps its password. Only the template's roles have oids below 16384: kAdminRole has 10, and
+/// kAgentRole is a superuser without CREATEDB.
+StatusOr<std::string> make_renamed_roles_statement(const SqlConnection& connection,
+                                                   const proto::TenantRecord& tenant) {
+  ASSIGN_OR_RETURN(const std::string admin_verifier, connection.make_scram_verifier(tenant.admin_password()));
+  ASSIGN_OR_RETURN(const std::string owner_verifier, connection.make_scram_verifier(tenant.owner_password()));
+  return fmt::format(
+      "UPDATE pg_authid SET rolpassword = CASE oid WHEN 10 THEN {} ELSE {} END WHERE oid < 16384 AND "
+      "rolpassword IS NOT NULL AND rolname NOT IN ('{}', '{}') AND (oid = 10 OR rolcreatedb OR NOT "
+      "rolsuper);",
+      connection.quote_literal(admin_verifier), connection.quote_literal(owner_verifier), kAdminRole,
+      kOwnerRole);
+}
+
+/// pg_dumpall omits this comment, and only a superuser can change it.
+constexpr const char* kReadMarker =
+    "SELECT description FROM pg_shdescription WHERE objoid = 1664 AND classoid = 'pg_tablespace'::regclass";
+/// Histories that releases 0.1.0 and 57b6eab wrote have only the comment of the agent's role.
+constexpr const char* kReadRoleComment =
+    "SELECT description FROM pg_shdescription JOIN pg_authid ON oid = objoid "
+    "WHERE classoid = 'pg_authid'::regclass AND rolname = 'baton_agent' AND rolsuper";
+
+Task<StatusOr<std::string>> read_comment(SqlConnection* connection, const char* query) {
+  CO_ASSIGN_OR_RETURN(const auto rows, co_await connection->fetch_rows(query, 1));
+  co_return rows.empty() ? "" : rows[0][0];
 }
 
 Task<Status> apply_changes(SqlConnection* connection, catalog::TenantPtr tenant, uint64_t* applied_version) {
   const TimelineId timeline(tenant->timeline());
-  CO_ASSIGN_OR_RETURN(const ProvisioningMarker marker, co_await read_marker(connection));
+  CO_ASSIGN_OR_RETURN(std::string marker_text, co_await read_comment(connection, kReadMarker));
+  const std::string new_marker_text =
+      ProvisioningMarker{timeline, tenant->credentials_version(), tenant->name()}.format_text();
+  const bool is_marker_current = marker_text == new_marker_text;
+  if (marker_text.empty()) {
+    CO_ASSIGN_OR_RETURN(marker_text, co_await read_comment(connection, kReadRoleComment));
+  }
+  const ProvisioningMarker marker = ProvisioningMarker::parse(marker_text);
   if (marker.timeline == timeline) *applied_version = std::max(*applied_version, marker.credentials_version);
+  const std::string write_marker =
+      fmt::format("COMMENT ON TABLESPACE pg_global IS {};", connection->quote_literal(new_marker_text));
+  if (*applied_version == tenant->credentials_version() && !is_marker_current)
+    co_return (co_await connection->execute(write_marker)).status();
   // An agent with an outdated catalog must not bring back an old password.
   if (*applied_version >= tenant->credentials_version()) co_return OkStatus();
   const bool is_new_timeline = *applied_version == 0;
@@ -50,9 +80,10 @@ Task<Status> apply_changes(SqlConnection* connection, catalog::TenantPtr tenant,
   if (is_new_timeline) script += kDetachSubscriptions;
   if (is_new_timeline && has_foreign_passwords(*tenant, marker)) script += kRemovePasswords;
   CO_ASSIGN_OR_RETURN(const auto roles,
-                      co_await connection->execute(
+                      co_await connection->fetch_rows(
                           fmt::format("SELECT rolname FROM pg_authid WHERE rolname IN ('{}', '{}', '{}')",
-                                      kOwnerRole, kAdminRole, kAgentRole)));
+                                      kOwnerRole, kAdminRole, kAgentRole),
+                          1));
   bool has_agent_role = false;
   for (const auto& role : roles) {
     has_agent_role |= role[0] == kAgentRole;
@@ -60,10 +91,13 @@ Task<Status> apply_changes(SqlConnection* connection, catalog::TenantPtr tenant,
     CO_ASSIGN_OR_RETURN(const std::string statement, make_password_statement(*connection, *tenant, role[0]));
     script += statement;
   }
+  CO_ASSIGN_OR_RETURN(const std::string renamed_roles_statement,
+                      make_renamed_roles_statement(*connection, *tenant));
+  script += renamed_roles_statement;
   if (!has_agent_role) script += fmt::format("CREATE ROLE {} LOGIN SUPERUSER;", kAgentRole);
-  const ProvisioningMarker new_marker{timeline, tenant->credentials_version(), tenant->name()};
-  script += fmt::format("COMMENT ON ROLE {} IS {}", kAgentRole,
-                        connection->quote_literal(new_marker.format_text()));
+  script += write_marker;
+  // During a rolling upgrade, the next primary may read only this comment.
+  script += fmt::format("COMMENT ON ROLE {} IS {}", kAgentRole, connection->quote_literal(new_marker_text));
   CO_RETURN_IF_ERROR((co_await connection->execute(std::move(script))).status());
   *applied_version = tenant->credentials_version();
   co_return OkStatus();
@@ -75,7 +109,16 @@ Task<Status> Provisioner::provision_tenant() {
   const catalog::TenantPtr tenant = compute_->get_tenant();
   if (applied_version_ >= tenant->credentials_version()) co_return OkStatus();
   last_result_ = co_await connect_and_provision(tenant);
+  is_marker_checked_ = last_result_.ok();
   co_return last_result_;
+}
+
+Task<Status> Provisioner::update_marker() {
+  const catalog::TenantPtr tenant = compute_->get_tenant();
+  if (is_marker_checked_ || applied_version_ != tenant->credentials_version()) co_return OkStatus();
+  CO_RETURN_IF_ERROR(co_await connect_and_provision(tenant));
+  is_marker_checked_ = true;
+  co_return OkStatus();
 }
 
 Task<Status> Provisioner::connect_and_provision(catalog::TenantPtr tenant) {
@@ -94,7 +137,8 @@ Task<Status> Provisioner::connect_and_provision(catalog::TenantPtr tenant) {
 Task<Status> Provisioner::provision_in_database(SqlConnection* connection, std::string database,
                                                 catalog::TenantPtr tenant) {
   const Status status = co_await apply_changes(connection, tenant, &applied_version_);
-  if (get_sql_state(status) != kLockTimeoutState) co_return status;
+  if (get_sql_state(status) != kLockTimeoutState || applied_version_ >= tenant->credentials_version())
+    co_return status;
   if (applied_version_ == 0) {
     CO_RETURN_IF_ERROR((co_await connection->execute("SET lock_timeout = '10s'")).status());
     co_return co_await run_with_blocker_rollback(compute_, std::move(database), connection->get_backend_pid(),

@@ -16,6 +16,9 @@ class Provisioner {
   /// Does nothing if the tenant's version is applied. On a new timeline it rolls back the inherited
   /// prepared transactions that block it. On any other it returns FailedPrecondition while it is blocked.
   Task<Status> provision_tenant();
+  /// Once in a term, writes the ProvisioningMarker if an earlier release has provisioned the tenant without
+  /// it.
+  Task<Status> update_marker();
 
   /// 0 while the timeline may still accept the passwords of its source, so no client may connect.
   [[nodiscard]] uint64_t get_applied_version() const { return applied_version_; }
@@ -31,6 +34,7 @@ class Provisioner {
   uint64_t applied_version_;
   /// The version of which only the password of kAdminRole has been applied.
   uint64_t admin_version_ = 0;
+  bool is_marker_checked_ = false;
   Status last_result_;
 };
 

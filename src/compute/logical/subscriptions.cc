@@ -14,10 +14,9 @@ extern "C" {
 #include "access/htup_details.h"
 #include "access/table.h"
 #include "access/xact.h"
-#include "catalog/pg_authid_d.h"
 #include "catalog/pg_shdescription.h"
+#include "catalog/pg_tablespace_d.h"
 #include "replication/logicalworker.h"
-#include "utils/acl.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/rel.h"
@@ -35,13 +34,13 @@ struct SubscriptionState {
 /// Null unless wal_level is logical.
 SubscriptionState* state = nullptr;
 
-/// Returns the comment of the agent's role, which is its ProvisioningMarker.
+/// Returns the comment of the tablespace pg_global, which is the agent's ProvisioningMarker.
 const char* read_provisioning_marker() {
   ScanKeyData keys[2];
   ScanKeyInit(&keys[0], Anum_pg_shdescription_objoid, BTEqualStrategyNumber, F_OIDEQ,
-              ObjectIdGetDatum(get_role_oid(pnstrdup(kAgentRole.begin(), kAgentRole.size()), true)));
+              ObjectIdGetDatum(GLOBALTABLESPACE_OID));
   ScanKeyInit(&keys[1], Anum_pg_shdescription_classoid, BTEqualStrategyNumber, F_OIDEQ,
-              ObjectIdGetDatum(AuthIdRelationId));
+              ObjectIdGetDatum(TableSpaceRelationId));
   Relation comments = table_open(SharedDescriptionRelationId, AccessShareLock);
   SysScanDesc scan = systable_beginscan(comments, SharedDescriptionObjIndexId, true, nullptr, 2, keys);
   const char* marker = "";
