@@ -78,7 +78,7 @@ void adopt_channel_binding(Port* port) {
 }
 
 void admit_client(Port* port) {
-  if (gateway::is_pooled_backend()) return;
+  if (gateway::is_pooled_backend()) return gateway::wait_for_pool_catalog();
   check_proxy_token(port);
   if (port->user_name == kAgentRole) {
     admit_agent(port, find_option(port, "baton.control_password"));

@@ -135,7 +135,11 @@ int put_message(char type, const char* data, size_t size_bytes) {
     return 0;
   }
   if (type == PqMsg_ReadyForQuery) ready_for_query_handler();
-  if (type == PqMsg_ErrorResponse) body = truncate_fatal_error(body);
+  if (type == PqMsg_ErrorResponse) {
+    body = truncate_fatal_error(body);
+    // After an error in any extended-protocol message, also a Flush, PostgreSQL skips input until a Sync.
+    claimed_session->is_in_request.store(true, std::memory_order_relaxed);
+  }
   is_writing = true;
   append_message_header(reply_bytes, type, body.size());
   for (; body.size() > kReplyChunkBytes; body.remove_prefix(kReplyChunkBytes)) {

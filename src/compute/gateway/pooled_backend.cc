@@ -2,8 +2,6 @@
 
 #include <netdb.h>
 
-#include <vector>
-
 #include "compute/gateway/backend_io.h"
 #include "compute/log/reply_dependency.h"
 #include "compute/log/request_log.h"
@@ -88,8 +86,7 @@ const Task& read_task() {
 }
 
 void answer_get_login() {
-  const char* role_name = read_task<proto::link::GetLogin>().role_name().c_str();
-  proto::link::Login login = session::read_login(role_name);
+  proto::link::Login login = session::read_login(read_task<proto::link::GetLogin>());
   login.set_dependency_lsn(std::max(login.dependency_lsn(), get_reply_dependency_lsn().value));
   queue_login(login);
 }
@@ -109,21 +106,16 @@ void set_client_address(const proto::link::OpenSession& request) {
   freeaddrinfo(address);
 }
 
-std::vector<session::Entry> view_entries(
-    const google::protobuf::RepeatedPtrField<proto::link::Entry>& entries) {
-  std::vector<session::Entry> views;
-  for (const proto::link::Entry& entry : entries) views.push_back({entry.key(), entry.value()});
-  return views;
-}
-
 void open_claimed_session() {
   const auto& request = read_task<proto::link::OpenSession>();
   SetCurrentStatementStartTimestamp();
   set_client_address(request);
-  session::check_login(request.role_oid());
+  // A session stays in its database if that is renamed.
+  session::check_login(request.role_oid(),
+                       request.state_entries().empty() ? MyProcPort->database_name : nullptr);
   MemoryContextSwitchTo(MessageContext);
-  session::open_session(claimed_session->handle, view_entries(request.parameters()),
-                        view_entries(request.state_entries()),
+  session::open_session(claimed_session->handle, session::view_entries(request.parameters()),
+                        session::view_entries(request.state_entries()),
                         {request.tls_version(), request.tls_cipher(), request.tls_key_bits()});
   BeginReportingGUCOptions();
   StringInfoData message;
@@ -272,7 +264,7 @@ void become_pooled_backend(BackendSlot& backend) {
   MyProcPort->user_name = MemoryContextStrdup(TopMemoryContext, pool.role_name.data());
   MyProcPort->proto = FrontendProtocol = PG_PROTOCOL_LATEST;
   MyBackendType = B_BACKEND;
-  session::init_pooled_backend(pool.role_oid);
+  session::init_pooled_backend(pool.role_oid, pool.database_oid);
   redirect_output(finish_request);
 
   static ClientTransport transport;
@@ -293,5 +285,11 @@ void become_pooled_backend(BackendSlot& backend) {
 }
 
 bool is_pooled_backend() { return own_backend != nullptr; }
+
+void wait_for_pool_catalog() {
+  constexpr int kTimeoutMs = 1000;
+  if (get_spec().is_replica())
+    wait_for_replay(Lsn(shared_state.pools[own_backend->pool_index].replay_lsn), kTimeoutMs, FATAL);
+}
 
 }  // namespace baton::compute::gateway

@@ -9,4 +9,8 @@ void become_pooled_backend(BackendSlot& backend);
 
 bool is_pooled_backend();
 
+/// Call it in a pooled backend before its first catalog access. A replica may not have replayed the creation
+/// of its role or database yet.
+void wait_for_pool_catalog();
+
 }  // namespace baton::compute::gateway

@@ -9,6 +9,17 @@ Name make_name(std::string_view text) {
   return name;
 }
 
+constexpr std::string_view kTooManyConnections = "53300";
+/// The others are a SIGTERM that removes unused backends from a database, unreachable page servers, and a
+/// conflict with a replica's replay.
+constexpr std::string_view kTemporaryStartErrors[] = {kTooManyConnections, "57P01", "58030", "40001",
+                                                      "40P01"};
+
+std::string_view find_sqlstate(std::string_view error_response) {
+  const size_t offset = error_response.find(std::string_view("\0C", 2), /*pos=*/5);
+  return offset == std::string_view::npos ? "" : error_response.substr(offset + 2, 5);
+}
+
 }  // namespace
 
 Scheduler::Scheduler(Host& host, SharedState state, Limits limits)
@@ -18,7 +29,7 @@ Scheduler::Scheduler(Host& host, SharedState state, Limits limits)
       backends_(limits.max_backend_count),
       is_withdrawn_(state.sessions.size()) {}
 
-uint32_t Scheduler::acquire_pool(const PoolKey& key) {
+uint32_t Scheduler::acquire_pool(const PoolKey& key, uint64_t replay_lsn) {
   if (pools_.size() == state_.pools.size()) remove_unused_backends(TimePoint());
   const auto [entry, is_new] = pools_.try_emplace(key);
   Pool& pool = entry->second;
@@ -30,6 +41,8 @@ uint32_t Scheduler::acquire_pool(const PoolKey& key) {
     slot.database_name = make_name(key.database_name);
     slot.role_name = make_name(key.role_name);
     slot.role_oid = key.role_oid;
+    slot.database_oid = key.database_oid;
+    slot.replay_lsn = replay_lsn;
     pool.observed_pop_count = slot.run_queue.get_pop_count();
   }
   ++pool.session_count;
@@ -61,6 +74,8 @@ void Scheduler::dequeue_session(uint32_t pool_index, uint32_t session_index) {
 }
 
 void Scheduler::handle_progress(uint32_t backend_index, TimePoint now) {
+  if (backends_[backend_index].state == BackendState::kStarting)
+    pools_by_index_[backends_[backend_index].pool_index]->start_error.clear();
   backends_[backend_index].state = BackendState::kBusy;
   backends_[backend_index].change_time = now;
 }
@@ -86,6 +101,10 @@ void Scheduler::handle_exit(uint32_t backend_index, std::string_view start_error
   backend_allocator_.free_index(backend_index);
   next_cleanup_time_ = std::min(next_cleanup_time_, now + kIdleTimeout);
   if (backend.state == BackendState::kExiting) --exiting_count_;
+  const std::string_view sqlstate = find_sqlstate(start_error);
+  if (sqlstate == kTooManyConnections) pool.busy_time = now;
+  if (std::ranges::count(kTemporaryStartErrors, sqlstate) != 0) start_error = {};
+  if (backend.state == BackendState::kStarting) pool.start_error = start_error;
   if (backend.state != BackendState::kStarting) {
     next_start_time_ = now;
   } else if (start_error.empty() || std::ranges::any_of(pool.backend_indexes, [&](uint32_t index) {
@@ -138,6 +157,25 @@ void Scheduler::withdraw_sessions(Pool& pool) {
   pool.observed_pop_count = run_queue.get_pop_count();
 }
 
+void Scheduler::expire_sessions(Pool& pool, TimePoint now) {
+  const size_t queued_count = pool.queue.size();
+  remove_claimed_sessions(pool);
+  const bool is_at_backend_limit = backend_indexes_.size() == limits_.max_backend_count;
+  if (is_at_backend_limit || pool.queue.size() < queued_count) pool.busy_time = now;
+  if (is_at_backend_limit) pool.start_error.clear();
+  const auto has_expired_session = [&] {
+    return !pool.queue.empty() && now - pool.queue.front().enqueue_time >= pool.queue.front().timeout;
+  };
+  if (has_expired_session()) withdraw_sessions(pool);
+  for (; has_expired_session(); pool.queue.pop_front()) {
+    if (pool.start_error.empty()) {
+      host_.expire_session(pool.queue.front().index, now - pool.busy_time < kObservationLifetime);
+    } else {
+      host_.reject_session(pool.queue.front().index, pool.start_error);
+    }
+  }
+}
+
 TimePoint Scheduler::dispatch_sessions(TimePoint now) {
   TimePoint next_time = TimePoint::max();
   is_saturated_ = has_starved_pool_ = false;
@@ -147,13 +185,7 @@ TimePoint Scheduler::dispatch_sessions(TimePoint now) {
     return std::pair(pool->backend_indexes.size(), pool->backend_start_time);
   });
   std::erase_if(active_pools_, [&](Pool* pool) {
-    remove_claimed_sessions(*pool);
-    const auto has_expired_session = [&] {
-      return !pool->queue.empty() && now - pool->queue.front().enqueue_time >= pool->queue.front().timeout;
-    };
-    if (has_expired_session()) withdraw_sessions(*pool);
-    for (; has_expired_session(); pool->queue.pop_front())
-      host_.reject_session(pool->queue.front().index, {});
+    expire_sessions(*pool, now);
     publish_sessions(*pool);
     pool->is_active = !pool->queue.empty();
     if (pool->is_active) next_time = std::min(next_time, adjust_backends(*pool, now));

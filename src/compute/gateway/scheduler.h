@@ -15,6 +15,7 @@ struct PoolKey {
   std::string database_name;
   std::string role_name;
   uint32_t role_oid = 0;
+  uint32_t database_oid = 0;
 
   auto operator<=>(const PoolKey&) const = default;
 };
@@ -33,8 +34,9 @@ class Scheduler {
     virtual void send_command(uint32_t backend_index, Command command) = 0;
     /// Returns whether the backend waits for a lock, a page, a timer or its client.
     virtual bool is_backend_blocked(uint32_t backend_index) = 0;
-    /// Ends a session that has left the queue. An empty `error_response` means that it timed out.
+    /// These end a session that has left the queue, because no backend can start or after its timeout.
     virtual void reject_session(uint32_t session_index, std::string_view error_response) = 0;
+    virtual void expire_session(uint32_t session_index, bool are_backends_busy) = 0;
   };
 
   struct Limits {
@@ -51,13 +53,16 @@ class Scheduler {
   /// After this wait, a pool without backends gets the slot of the next idle backend of any pool.
   static constexpr Duration kStarvationTimeout = 100ms;
   static constexpr Duration kIdleTimeout = 20s;
+  /// For this long, a claim or the backend limit shows that a pool's queue waits for busy backends.
+  static constexpr Duration kObservationLifetime = 1s;
 
   Scheduler(Host& host, SharedState state, Limits limits);
 
-  /// Returns the index of the pool of `key`, which is valid until the matching release_pool().
-  uint32_t acquire_pool(const PoolKey& key);
+  /// Returns the index of the pool of `key`, which is valid until the matching release_pool(). On a replica,
+  /// its role and database exist at `replay_lsn`.
+  uint32_t acquire_pool(const PoolKey& key, uint64_t replay_lsn = 0);
   void release_pool(uint32_t pool_index);
-  /// Queues a session until a backend claims it or Host::reject_session is called.
+  /// Queues a session until a backend claims it or the host is told to end it.
   void enqueue_session(uint32_t pool_index, uint32_t session_index, TimePoint now, Duration timeout);
   /// Keeps backends from claiming a queued session until dispatch_sessions(). Returns false if one has
   /// claimed it.
@@ -68,8 +73,8 @@ class Scheduler {
   /// Call it when a backend starts a request, or has started up.
   void handle_progress(uint32_t backend_index, TimePoint now);
   void handle_idle(uint32_t backend_index, TimePoint now);
-  /// `start_error` is the ErrorResponse of a start-up that must not be retried, or empty. It ends the queued
-  /// sessions unless another backend can serve them.
+  /// `start_error` is the ErrorResponse of a failed start-up, or empty. A permanent one ends the queued
+  /// sessions: at once, or at their timeout if another backend may serve them.
   void handle_exit(uint32_t backend_index, std::string_view start_error, TimePoint now);
 
   /// While paused, no backend claims a session.
@@ -111,6 +116,10 @@ class Scheduler {
     std::vector<uint32_t> idle_backend_indexes;
     /// When the pool last started a backend.
     TimePoint backend_start_time;
+    /// When a backend last claimed a session, or the backend limit prevented a start.
+    TimePoint busy_time;
+    /// The permanent error of its last start, or empty.
+    std::string start_error;
     bool is_active = false;
   };
 
@@ -124,6 +133,7 @@ class Scheduler {
   void remove_claimed_sessions(Pool& pool);
   void publish_sessions(Pool& pool);
   void withdraw_sessions(Pool& pool);
+  void expire_sessions(Pool& pool, TimePoint now);
   Load measure_load(Pool& pool, TimePoint now);
   /// Returns when the pool needs the next call.
   TimePoint adjust_backends(Pool& pool, TimePoint now);

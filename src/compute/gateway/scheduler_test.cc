@@ -30,6 +30,9 @@ class SchedulerTest : public testing::Test, public Scheduler::Host {
   void reject_session(uint32_t session_index, std::string_view error_response) override {
     rejections[session_index] = error_response;
   }
+  void expire_session(uint32_t session_index, bool are_backends_busy) override {
+    rejections[session_index] = are_backends_busy ? "busy" : "not started";
+  }
 
   void enqueue_sessions(uint32_t pool_index, size_t session_count) {
     for (size_t count = 0; count < session_count; ++count) {
@@ -95,6 +98,25 @@ TEST_F(SchedulerTest, WakesMostRecentlyUsedBackendAtOnce) {
   EXPECT_THAT(commands, ElementsAre(Pair(0, Command::kRun)));
 }
 
+TEST_F(SchedulerTest, TimeoutWithoutBusyBackendsBlamesTheStart) {
+  enqueue_sessions(pool, 1);
+  scheduler.dispatch_sessions(now);
+  scheduler.dispatch_sessions(now + kTimeout);
+  EXPECT_THAT(rejections, ElementsAre(Pair(0, "not started")));
+}
+
+TEST_F(SchedulerTest, TimeoutReportsThePermanentErrorOfTheLastStart) {
+  enqueue_sessions(pool, 1);
+  advance_time();
+  blocked_backends = {0};
+  enqueue_sessions(pool, 1);
+  scheduler.dispatch_sessions(now);
+  scheduler.handle_exit(1, "the role does not exist", now);
+  EXPECT_THAT(rejections, IsEmpty());
+  scheduler.dispatch_sessions(now + kTimeout);
+  EXPECT_THAT(rejections, ElementsAre(Pair(1, "the role does not exist")));
+}
+
 TEST_F(SchedulerTest, ReplacesBlockedBackend) {
   enqueue_sessions(pool, 10);
   advance_time();
@@ -135,7 +157,7 @@ TEST_F(SchedulerTest, RejectsOnlyExpiredSessionsAtBackendLimit) {
   advance_time(kTimeout / 2);
   enqueue_sessions(pool, 1);
   advance_time(kTimeout / 2);
-  EXPECT_THAT(rejections, ElementsAre(Pair(6, "")));
+  EXPECT_THAT(rejections, ElementsAre(Pair(6, "busy")));
   EXPECT_EQ(claim_session(0), 7);
 }
 

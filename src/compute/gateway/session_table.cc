@@ -7,6 +7,7 @@
 #include "common/bytes.h"
 #include "compute/gateway/request_boundary.h"
 #include "compute/session/listen_channels.h"
+#include "compute/session/login.h"
 
 #include "compute/postgres_api.h"
 
@@ -73,7 +74,10 @@ Status SessionTable::handle_message(Origin origin, const link::Message& message)
   SessionSlot& slot = shared_state.sessions[session.index];
   switch (message.type) {
     case MessageType::kData:
-      if (session.backlog.size() - session.backlog_offset > link::kWindowBytes + rpc::kMaxRequestBytes) {
+      // The part of the task that is still in the backlog does not count.
+      if (std::cmp_greater(std::ssize(session.backlog) - static_cast<int64_t>(session.backlog_offset) +
+                               std::min<int64_t>(session.owed_credit_bytes, 0),
+                           link::kWindowBytes + rpc::kMaxRequestBytes)) {
         return absl::InvalidArgumentError("a session's input exceeds its window");
       }
       append_input(session, message.body);
@@ -110,7 +114,7 @@ Status SessionTable::open_session(Origin origin, const link::Message& message) {
   }
   proto::link::OpenSession request;
   RETURN_IF_ERROR(link::parse_protobuf(message.body, request));
-  PoolKey pool_key = {.role_oid = request.role_oid()};
+  PoolKey pool_key = {.role_oid = request.role_oid(), .database_oid = request.database_oid()};
   for (const proto::link::Entry& parameter : request.parameters()) {
     if (parameter.key() == "user") pool_key.role_name = parameter.value();
     if (parameter.key() == "database") pool_key.database_name = parameter.value();
@@ -119,9 +123,12 @@ Status SessionTable::open_session(Origin origin, const link::Message& message) {
   if (pool_key.role_oid == 0 || pool_key.database_name.c_str()[0] == '\0') {
     return absl::InvalidArgumentError("OpenSession has no role_oid or no database");
   }
-  Session* session = create_session(origin, message, pool_key);
+  Session* session = create_session(origin, message, pool_key, request.min_replay_lsn());
   if (session == nullptr) return OkStatus();
-  ++opened_session_count_;
+  if (opened_session_count_++ == 0) session::expect_moved_sessions();
+  session::reserve_moved_session(shared_state.sessions[session->index].handle,
+                                 session::view_entries(request.state_entries()), pool_key.role_oid,
+                                 pool_key.database_oid);
   sessions_by_key_[session->key] = session;
   if (request.backend_timeout_ms() != 0) session->backend_timeout = request.backend_timeout_ms() * 1ms;
   shared_state.sessions[session->index].request_number = request.next_request_number();
@@ -141,7 +148,7 @@ void SessionTable::move_session(Session& session, Origin origin) {
 }
 
 SessionTable::Session* SessionTable::create_session(Origin origin, const link::Message& message,
-                                                    const PoolKey& pool_key) {
+                                                    const PoolKey& pool_key, uint64_t replay_lsn) {
   const bool is_login = message.type == MessageType::kGetLogin;
   const bool has_slot = session_allocator_.get_allocated_count() < shared_state.sessions.size();
   const auto handle = has_slot && !is_login ? session::allocate_session(message.session_key)
@@ -156,12 +163,13 @@ SessionTable::Session* SessionTable::create_session(Origin origin, const link::M
   }
   const uint32_t index = session_allocator_.allocate_index();
   sessions_.resize(std::max<size_t>(sessions_.size(), index + 1));
-  sessions_[index] = std::make_unique<Session>(Session{.index = index,
-                                                       .key = message.session_key,
-                                                       .origin = origin,
-                                                       .pool_index = scheduler_.acquire_pool(pool_key),
-                                                       .is_login = is_login,
-                                                       .backend_timeout = kDefaultBackendTimeout});
+  sessions_[index] =
+      std::make_unique<Session>(Session{.index = index,
+                                        .key = message.session_key,
+                                        .origin = origin,
+                                        .pool_index = scheduler_.acquire_pool(pool_key, replay_lsn),
+                                        .is_login = is_login,
+                                        .backend_timeout = kDefaultBackendTimeout});
   SessionSlot& slot = shared_state.sessions[index];
   slot.key = message.session_key;
   slot.handle = handle;
@@ -286,6 +294,11 @@ void SessionTable::signal_session(uint64_t session_key, int signal_number) {
   SessionSlot& slot = shared_state.sessions[session.index];
   if (signal_number == SIGTERM) {
     slot.is_terminated = true;
+    // DROP DATABASE waits for the session's end, and keeps its pool from starting a backend meanwhile.
+    if (session.phase == Phase::kQueued && scheduler_.withdraw_session(session.pool_index, session.index)) {
+      scheduler_.dequeue_session(session.pool_index, session.index);
+      session.phase = Phase::kIdle;
+    }
   } else if (session.phase == Phase::kQueued || slot.is_in_request) {
     slot.canceled_request_number = slot.request_number.load();
     cancel_queued_request(session);
@@ -315,12 +328,23 @@ void SessionTable::destroy_session(Session& session) {
 
 void SessionTable::reject_session(uint32_t session_index, std::string_view error_response) {
   Session& session = *sessions_[session_index];
-  const std::string timeout_error = make_fatal_error(
-      "53300", fmt::format("sorry, too many clients already: no backend became free within {} ms, and "
-                           "max_connections is {}",
-                           to_milliseconds(session.backend_timeout), MaxConnections));
-  report_session_end(session, error_response.empty() ? timeout_error : error_response);
+  report_session_end(session, error_response);
   destroy_session(session);
+}
+
+void SessionTable::expire_session(uint32_t session_index, bool are_backends_busy) {
+  const auto timeout_ms = to_milliseconds(sessions_[session_index]->backend_timeout);
+  const std::string message =
+      are_backends_busy
+          ? fmt::format(
+                "sorry, too many clients already: no backend became free within {} ms, and "
+                "max_connections is {}",
+                timeout_ms, MaxConnections)
+          : fmt::format(
+                "the compute could not start a backend within {} ms: it may lack a page server, or a "
+                "system catalog is locked",
+                timeout_ms);
+  reject_session(session_index, make_fatal_error(are_backends_busy ? "53300" : "57P03", message));
 }
 
 std::vector<uint64_t> SessionTable::abandon_sessions(uint64_t link_id) {
@@ -463,10 +487,7 @@ void SessionTable::handle_backend_exit(uint32_t backend_index) {
     report_session_end(*session, session->is_login ? error : "");
     destroy_session(*session);
   }
-  // The connection limit, and a SIGTERM that removes unused backends from a database, are temporary.
-  const bool is_temporary =
-      error.find("\0C53300\0"sv) != std::string::npos || error.find("\0C57P01\0"sv) != std::string::npos;
-  scheduler_.handle_exit(backend_index, is_temporary ? "" : error, now_);
+  scheduler_.handle_exit(backend_index, error, now_);
 }
 
 }  // namespace baton::compute::gateway

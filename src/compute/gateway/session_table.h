@@ -91,11 +91,13 @@ class SessionTable final : Scheduler::Host {
     return BackendTable::is_backend_blocked(backend_index);
   }
   void reject_session(uint32_t session_index, std::string_view error_response) override;
+  void expire_session(uint32_t session_index, bool are_backends_busy) override;
 
   Status open_session(Origin origin, const link::Message& message);
   void move_session(Session& session, Origin origin);
   /// Returns null at the session limit.
-  Session* create_session(Origin origin, const link::Message& message, const PoolKey& pool_key);
+  Session* create_session(Origin origin, const link::Message& message, const PoolKey& pool_key,
+                          uint64_t replay_lsn = 0);
   void append_input(Session& session, std::string_view bytes);
   void write_backlog(Session& session);
   void return_credit(Session& session, size_t size_bytes);

@@ -53,6 +53,10 @@ struct PoolSlot {
   Name database_name;
   Name role_name;
   uint32_t role_oid;
+  /// With 0, the name selects the database.
+  uint32_t database_oid;
+  /// A replica's backend can start once this position is replayed.
+  uint64_t replay_lsn;
   IndexQueue run_queue;
 };
 

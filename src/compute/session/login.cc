@@ -8,7 +8,9 @@
 #include "compute/session/stored_session.h"
 
 extern "C" {
+#include "access/genam.h"
 #include "access/htup_details.h"
+#include "access/table.h"
 #include "catalog/pg_authid.h"
 #include "catalog/pg_database.h"
 #include "commands/event_trigger.h"
@@ -18,7 +20,9 @@ extern "C" {
 #include "storage/lmgr.h"
 #include "storage/procarray.h"
 #include "utils/acl.h"
+#include "utils/fmgroids.h"
 #include "utils/memutils.h"
+#include "utils/relcache.h"
 #include "utils/syscache.h"
 }
 
@@ -58,6 +62,22 @@ const FormData_pg_authid& read_role(Oid role) {
   return *reinterpret_cast<Form_pg_authid>(GETSTRUCT(tuple));
 }
 
+/// Unlike get_database_oid(), this works in a backend without a database, which may be unable to open an
+/// index.
+Oid find_database(const char* name) {
+  ScanKeyData key;
+  ScanKeyInit(&key, Anum_pg_database_datname, BTEqualStrategyNumber, F_NAMEEQ, CStringGetDatum(name));
+  Relation databases = table_open(DatabaseRelationId, AccessShareLock);
+  SysScanDesc scan =
+      systable_beginscan(databases, DatabaseNameIndexId, criticalSharedRelcachesBuilt, nullptr, 1, &key);
+  HeapTuple tuple = systable_getnext(scan);
+  const Oid database =
+      tuple != nullptr ? reinterpret_cast<Form_pg_database>(GETSTRUCT(tuple))->oid : InvalidOid;
+  systable_endscan(scan);
+  table_close(databases, AccessShareLock);
+  return database;
+}
+
 /// The counts include the attached session.
 void check_connection_limits() {
   const FormData_pg_authid& role = read_role(GetAuthenticatedUserId());
@@ -75,13 +95,21 @@ void check_connection_limits() {
 
 }  // namespace
 
-proto::link::Login read_login(const char* role_name) {
+std::vector<Entry> view_entries(const google::protobuf::RepeatedPtrField<proto::link::Entry>& entries) {
+  std::vector<Entry> views;
+  for (const proto::link::Entry& entry : entries) views.push_back({entry.key(), entry.value()});
+  return views;
+}
+
+proto::link::Login read_login(const proto::link::GetLogin& request) {
   Oid role = InvalidOid;
+  Oid database = InvalidOid;
   const char* verifier = "";
   const MemoryContext caller_context = CurrentMemoryContext;
   run_in_transaction([&] {
-    // PostgreSQL truncates the name of a start-up packet in the same way.
-    const char* name = pnstrdup(role_name, NAMEDATALEN - 1);
+    // PostgreSQL truncates the names of a start-up packet in the same way.
+    database = find_database(pnstrdup(request.database_name().c_str(), NAMEDATALEN - 1));
+    const char* name = pnstrdup(request.role_name().c_str(), NAMEDATALEN - 1);
     if (name == kAgentRole) return;
     role = get_role_oid(name, /*missing_ok=*/true);
     const char* reason = nullptr;
@@ -90,11 +118,12 @@ proto::link::Login read_login(const char* role_name) {
   });
   proto::link::Login login;
   login.set_role_oid(role);
+  login.set_database_oid(database);
   login.set_verifier(verifier);
   return login;
 }
 
-void check_login(uint32_t role_oid) {
+void check_login(uint32_t role_oid, const char* database_name) {
   run_in_transaction([&] {
     // This waits for a command that drops, renames or copies the database.
     LockSharedObject(DatabaseRelationId, MyDatabaseId, 0, RowExclusiveLock);
@@ -104,6 +133,11 @@ void check_login(uint32_t role_oid) {
               errmsg("role \"%s\" is not permitted to log in", NameStr(role.rolname)));
     }
     const FormData_pg_database& database = read_database();
+    if (database_name != nullptr && strncmp(NameStr(database.datname), database_name, NAMEDATALEN - 1) != 0) {
+      ereport(ERROR, errcode(ERRCODE_UNDEFINED_DATABASE),
+              errmsg("database \"%s\" does not exist", database_name),
+              errdetail("It seems to have just been dropped or renamed."));
+    }
     if (!database.datallowconn) {
       ereport(ERROR, errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
               errmsg("database \"%s\" is not currently accepting connections", NameStr(database.datname)));

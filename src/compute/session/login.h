@@ -1,19 +1,23 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "compute/session/session_state.h"
 #include "protocol/link.pb.h"
 
 namespace baton::compute::session {
 
-/// Returns what the proxy needs to authenticate `role_name`, except `dependency_lsn`. Call it outside a
-/// transaction. Can raise an error.
-proto::link::Login read_login(const char* role_name);
+std::vector<Entry> view_entries(const google::protobuf::RepeatedPtrField<proto::link::Entry>& entries);
 
-/// Raises an error unless `role_oid` is this backend's role and may connect to its database. Call it
-/// outside a transaction, before open_session(), which checks the connection limits.
-void check_login(uint32_t role_oid);
+/// Returns what the proxy needs to authenticate a client and open its session, except `dependency_lsn`. Call
+/// it outside a transaction. Can raise an error.
+proto::link::Login read_login(const proto::link::GetLogin& request);
+
+/// Raises an error unless `role_oid` is this backend's role and may connect to its database, which must have
+/// `database_name` unless that is null. Call it outside a transaction, before open_session(), which checks
+/// the connection limits.
+void check_login(uint32_t role_oid, const char* database_name);
 
 /// Gives SYSTEM_USER the value that the proxy's authentication implies. Call it once, outside a transaction.
 void set_system_user();

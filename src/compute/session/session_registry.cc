@@ -1,11 +1,16 @@
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
 #include <atomic>
 #include <csignal>
 
 #include "common/crypto.h"
-#include "compute/session/session_registry.h"
+#include "common/units.h"
 #include "compute/shared_memory.h"
+#include "compute/spec.h"
+
+// It includes PostgreSQL's headers.
+#include "compute/session/session_registry.h"
 
 extern "C" {
 #include "access/twophase.h"
@@ -21,8 +26,19 @@ namespace {
 
 constexpr char kRegistryName[] = "BatonSessionRegistry";
 
+// After a swap, proxies reopen their idle sessions in batches, 100 ms apart. They begin up to 700 ms after
+// their first request if the previous primary is frozen.
+constexpr Duration kFirstArrivalTimeout = 1s;
+constexpr Duration kNextArrivalTimeout = 500ms;
+/// From the end of the arrivals. An exhausted pool cannot open the sessions.
+constexpr Duration kOpenTimeout = 2s;
+constexpr Duration kMaxWaitTime = 10s;
+
 struct Registry {
   std::atomic<uint64_t> last_session_id;
+  /// Until then, further sessions may move here. Only the gateway writes it.
+  std::atomic<TimePoint> arrival_end_time;
+  std::atomic<uint32_t> reserved_count;
   /// Protects the other fields.
   LWLock lock;
   int last_pid;
@@ -48,6 +64,24 @@ void create_registry(std::span<char> memory) {
   registry->last_pid = MIN_SESSION_PID + generate_random_id() % (INT_MAX - MIN_SESSION_PID);
 }
 
+void extend_arrivals(Duration timeout) {
+  // A replica lists only its own sessions, so it has no predecessor whose list it would continue.
+  if (get_spec().is_replica()) return;
+  registry->arrival_end_time = std::max(registry->arrival_end_time.load(), Clock::now() + timeout);
+}
+
+/// Waits until the registry has the previous primary's sessions, then up to `open_timeout` for their opening.
+void wait_for_moved_sessions(Duration open_timeout = {}) {
+  if (!IsPooledBackend) return;
+  for (const TimePoint deadline = Clock::now() + kMaxWaitTime; Clock::now() < deadline;) {
+    const Duration timeout = registry->reserved_count > 0 ? open_timeout : Duration();
+    if (Clock::now() >= registry->arrival_end_time.load() + timeout) return;
+    CHECK_FOR_INTERRUPTS();
+    WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, /*timeout=*/20, PG_WAIT_EXTENSION);
+    ResetLatch(MyLatch);
+  }
+}
+
 std::optional<SessionIdentity> find_identity(int pid) {
   std::optional<SessionIdentity> identity;
   LWLockAcquire(&registry->lock, LW_SHARED);
@@ -58,6 +92,7 @@ std::optional<SessionIdentity> find_identity(int pid) {
 }
 
 List* list_sessions(Oid database, Oid role) {
+  wait_for_moved_sessions();
   List* pids = NIL;
   LWLockAcquire(&registry->lock, LW_SHARED);
   for (const auto& [pid, session] : registry->sessions_by_pid) {
@@ -71,7 +106,11 @@ List* list_sessions(Oid database, Oid role) {
 }
 
 PGPROC* find_session(int pid) {
-  const std::optional<SessionIdentity> identity = find_identity(pid);
+  std::optional<SessionIdentity> identity = find_identity(pid);
+  if (!identity) {
+    wait_for_moved_sessions();
+    identity = find_identity(pid);
+  }
   if (!identity) return nullptr;
   auto* process = palloc0_object(PGPROC);
   process->roleId = identity->login_role;
@@ -125,6 +164,12 @@ void add_tls_status(PgBackendStatus& status, MemoryContext context) {
 }
 
 LocalPgBackendStatus* add_idle_sessions(LocalPgBackendStatus* table, int* count) {
+  const auto is_unused_backend = [](const LocalPgBackendStatus& status) {
+    return status.backendStatus.st_procpid < MIN_SESSION_PID &&
+           IsPooledProc(GetPGProcByNumber(status.proc_number));
+  };
+  *count = static_cast<int>(std::remove_if(table, table + *count, is_unused_backend) - table);
+  wait_for_moved_sessions(kOpenTimeout);
   static absl::flat_hash_set<int> attached_pids;
   attached_pids.clear();
   for (int index = 0; index < *count; ++index) attached_pids.insert(table[index].backendStatus.st_procpid);
@@ -143,6 +188,12 @@ LocalPgBackendStatus* add_idle_sessions(LocalPgBackendStatus* table, int* count)
     add_tls_status(table[index].backendStatus, GetMemoryChunkContext(table));
   LWLockRelease(&registry->lock);
   return table;
+}
+
+/// The caller holds the registry's lock.
+void erase_session(const StoredSession& session) {
+  registry->sessions_by_pid.erase(session.identity.pid);
+  if (session.identity.is_reserved) --registry->reserved_count;
 }
 
 /// Copies as much of `source` as fits, with a terminating zero byte.
@@ -166,6 +217,28 @@ void set_signal_sender(SignalSender send_signal) { signal_sender = send_signal; 
 
 uint64_t allocate_session_id() { return ++registry->last_session_id; }
 
+void expect_moved_sessions() {
+  if (get_spec().attach().writer().term() > 1) extend_arrivals(kFirstArrivalTimeout);
+}
+
+void reserve_session(StoredSession& session, std::string_view moved_entry, Oid role, Oid database) {
+  if (moved_entry.size() != sizeof(IdentityEntry) || moved_entry[0] != kEntryFormatVersion) return;
+  const auto entry = load_value<IdentityEntry>(moved_entry.data());
+  const int pid = entry.pid;
+  extend_arrivals(kNextArrivalTimeout);
+  LWLockAcquire(&registry->lock, LW_EXCLUSIVE);
+  if (pid >= MIN_SESSION_PID && registry->sessions_by_pid.emplace(pid, &session).second) {
+    session.identity = {.pid = pid,
+                        .is_reserved = true,
+                        .database = database,
+                        .login_role = role,
+                        .start_time = entry.start_time,
+                        .session_key = session.identity.session_key};
+    ++registry->reserved_count;
+  }
+  LWLockRelease(&registry->lock);
+}
+
 void register_session(std::string_view moved_entry, const ClientTls& tls) {
   IdentityEntry entry = {.start_time = GetCurrentTimestamp()};
   if (!moved_entry.empty()) {
@@ -178,6 +251,8 @@ void register_session(std::string_view moved_entry, const ClientTls& tls) {
     entry = EntryReader(moved_entry).read_value<IdentityEntry>();
   }
   SessionIdentity& identity = attached_session->identity;
+  LWLockAcquire(&registry->lock, LW_EXCLUSIVE);
+  erase_session(*attached_session);
   identity = {.database = MyDatabaseId,
               .login_role = GetAuthenticatedUserId(),
               .client_address_bytes = MyProcPort->raddr.salen,
@@ -187,8 +262,6 @@ void register_session(std::string_view moved_entry, const ClientTls& tls) {
   tls.version.copy(attached_session->tls.ssl_version, NAMEDATALEN - 1);
   tls.cipher.copy(attached_session->tls.ssl_cipher, NAMEDATALEN - 1);
   attached_session->tls.ssl_bits = static_cast<int>(tls.key_bits);
-
-  LWLockAcquire(&registry->lock, LW_EXCLUSIVE);
   int pid = entry.pid;
   while (pid < MIN_SESSION_PID || !registry->sessions_by_pid.emplace(pid, attached_session).second) {
     pid = registry->last_pid = registry->last_pid < INT_MAX ? registry->last_pid + 1 : MIN_SESSION_PID;
@@ -200,7 +273,7 @@ void register_session(std::string_view moved_entry, const ClientTls& tls) {
 
 void unregister_session(const StoredSession& session) {
   LWLockAcquire(&registry->lock, LW_EXCLUSIVE);
-  registry->sessions_by_pid.erase(session.identity.pid);
+  erase_session(session);
   LWLockRelease(&registry->lock);
 }
 

@@ -8,6 +8,7 @@
 #include "compute/session/backend_resources.h"
 #include "compute/session/libraries.h"
 #include "compute/session/listen_channels.h"
+#include "compute/session/literal_environment.h"
 #include "compute/session/named_statements.h"
 #include "compute/session/plan_sharing.h"
 #include "compute/session/sequence_values.h"
@@ -22,12 +23,16 @@ extern "C" {
 namespace baton::compute::session {
 namespace {
 
+/// Limits what a session takes of its proxy's memory, and of one frame of their link.
+constexpr size_t kMaxReportedStateBytes = size_t{64} << 20;
+
 StoredSession* get_stored_session(SessionHandle session) { return reinterpret_cast<StoredSession*>(session); }
 
 void prepare_backend() {
   set_system_user();
   install_setting_hooks();
   install_plan_hooks();
+  install_literal_hooks();
   install_named_statement_hooks();
   install_unnamed_statement_hook();
   install_sequence_hooks();
@@ -69,6 +74,7 @@ void install_stored_state() {
   attach_settings();
   attach_named_statements();
   attach_random_state();
+  PooledSessionSSL = attached_session->tls.ssl_version[0] != '\0' ? &attached_session->tls : nullptr;
   show_session_activity();
 }
 
@@ -87,6 +93,9 @@ void restore_entry(const Entry& entry) {
       return restore_named_statement(key.get_remaining(), entry.value);
     case EntryKind::kUnnamedStatement:
       attached_session->unnamed_statement = entry.value;
+      return;
+    case EntryKind::kLiteralEnvironment:
+      attached_session->literal_environments.emplace(key.read_value<uint64_t>(), SharedString(entry.value));
       return;
     case EntryKind::kSequenceValue:
       return restore_sequence_value(key.read_value<Oid>(), value.read_value<int64_t>());
@@ -129,6 +138,7 @@ void report_changes(ChangeVisitor visit_change, ReportMode mode) {
   report_settings(visit_change, mode);
   report_named_statements(visit_change, mode);
   report_unnamed_statement(visit_change, mode);
+  report_literal_environments(visit_change, mode);
   report_sequence_values(visit_change, mode);
   report_random_state(visit_change, mode);
 }
@@ -139,13 +149,15 @@ void init_session_state() {
   init_shared_heap();
   init_session_registry();
   init_plan_sharing();
+  init_literal_environments();
   init_libraries();
   init_listen_channels();
 }
 
-void init_pooled_backend(uint32_t role_oid) {
+void init_pooled_backend(uint32_t role_oid, uint32_t database_oid) {
   IsPooledBackend = true;
   PooledRoleId = role_oid;
+  PooledDatabaseId = database_oid;
 }
 
 SessionHandle allocate_session(uint64_t session_key) {
@@ -160,6 +172,12 @@ void free_session(SessionHandle session) {
   unregister_session(*stored);
   stored->~StoredSession();
   free_shared(stored);
+}
+
+void reserve_moved_session(SessionHandle session, std::span<const Entry> moved_entries, uint32_t role_oid,
+                           uint32_t database_oid) {
+  reserve_session(*get_stored_session(session), find_entry(moved_entries, EntryKind::kIdentity), role_oid,
+                  database_oid);
 }
 
 void drop_unnamed_statement(SessionHandle session, ChangeVisitor visit_change) {
@@ -196,7 +214,13 @@ int get_session_pid() { return attached_session->identity.pid; }
 
 void collect_state_changes(ChangeVisitor visit_change) {
   if (!IsTransactionOrTransactionBlock()) release_empty_temporary_schema();
-  report_changes(visit_change, ReportMode::kCollect);
+  const auto visit_within_limit = [&](std::string_view key, std::optional<std::string_view> value) {
+    StoredSession& session = *attached_session;
+    session.has_unreported_state |=
+        session.statement_bytes + session.settings.size() > kMaxReportedStateBytes;
+    if (!session.has_unreported_state) visit_change(key, value);
+  };
+  report_changes(visit_within_limit, ReportMode::kCollect);
   collect_listen_channels(visit_change);
 }
 
@@ -208,7 +232,8 @@ bool peek_state_changes(ChangeVisitor visit_change) {
 }
 
 Pin get_pin() {
-  if (has_backend_resources()) return Pin::kImmovable;
+  if (has_backend_resources() || (attached_session != nullptr && attached_session->has_unreported_state))
+    return Pin::kImmovable;
   if (GetListenChannels() != NIL) return std::max(get_library_pin(), Pin::kMovableAtHandover);
   return std::max(get_library_pin(), has_pinning_setting() ? Pin::kMovable : Pin::kNone);
 }
@@ -217,6 +242,7 @@ void detach_session() {
   if (attached_session == nullptr) return;
   hide_backend_activity();
   detach_named_statements();
+  detach_literal_environments();
   detach_sequence_values();
   attached_session = nullptr;
   flush_statistics_within_budget();

@@ -57,14 +57,20 @@ void set_signal_sender(SignalSender send_signal);
 /// Call it in a pooled backend before InitPostgres. The backend then applies neither the settings of
 /// its role and database nor login triggers: open_session() does both for each session.
 ///
-/// It also skips the login checks, and runs as `role_oid` whatever that role is named by now. With 0 it
-/// runs as the role that its start-up packet names.
-void init_pooled_backend(uint32_t role_oid = 0);
+/// It also skips the login checks, and runs as `role_oid` in `database_oid`, whatever they are named by now.
+/// For 0 it uses the name in its start-up packet.
+void init_pooled_backend(uint32_t role_oid, uint32_t database_oid);
 
 /// These two work in every process that has a PGPROC, including the gateway. allocate_session()
 /// returns kInvalid if memory is exhausted. No live backend may have a freed session attached.
 SessionHandle allocate_session(uint64_t session_key);
 void free_session(SessionHandle session);
+/// Makes a session that has moved here visible to the others before a backend opens it. For the gateway.
+void reserve_moved_session(SessionHandle session, std::span<const Entry> moved_entries, uint32_t role_oid,
+                           uint32_t database_oid);
+/// Call it when a proxy first uses this compute, whose predecessor may have left sessions that will move
+/// here.
+void expect_moved_sessions();
 /// Erases the unnamed statement of `session`, which no backend has attached. The gateway may call it.
 void drop_unnamed_statement(SessionHandle session, ChangeVisitor visit_change);
 

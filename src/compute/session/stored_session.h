@@ -37,6 +37,8 @@ struct StoredStatement {
   /// Distinguishes it from the session's other statements, including deallocated ones.
   uint64_t number = 0;
   StatementDigest digest = {};
+  /// Of its literal environment.
+  uint64_t key = 0;
   PlanCounters counters;
   /// The prepare time, then the definition.
   SharedString entry;
@@ -62,9 +64,11 @@ struct IdleActivity {
   char query[1024] = {};
 };
 
-/// Constant while the session is in the registry.
+/// Changes only under the registry's lock, and not after the session has been opened.
 struct SessionIdentity {
   int pid = 0;
+  /// The session has moved here, and no backend has opened it yet.
+  bool is_reserved = false;
   Oid database = InvalidOid;
   Oid login_role = InvalidOid;
   socklen_t client_address_bytes = 0;
@@ -84,15 +88,21 @@ struct StoredSession {
   /// Of the server's defaults for the settings that the client was last told in ParameterStatus messages.
   uint64_t reported_defaults_hash = 0;
   bool had_temporary_schema = false;
+  /// Its state has been too large for the proxy, whose copy is therefore incomplete.
+  bool has_unreported_state = false;
   SharedString settings;
   SharedString libraries;
   std::optional<std::array<uint64_t, 2>> random_state;
 
   SharedMap<SharedString, StoredStatement, StringHash> statements;
   uint64_t last_statement_number = 0;
+  /// The size of all their entries.
+  size_t statement_bytes = 0;
   SharedString unnamed_statement;
   /// Increases whenever the client replaces or closes the unnamed statement.
   uint64_t unnamed_statement_version = 0;
+  /// By statement key.
+  SharedMap<uint64_t, SharedString> literal_environments;
 
   SharedMap<Oid, StoredSequence> sequences;
   Oid last_sequence = InvalidOid;

@@ -29,6 +29,7 @@ Task<StatusOr<ClientLogin::Result>> ClientLogin::log_in(AsyncSocket* client, Sta
     error = destination.status();
     if (get_sqlstate(error)) co_return error;
   }
+  co_await sleep_for(request.deadline - Clock::now());
   co_return make_client_error(
       sqlstate::kCannotConnectNow,
       describe_missing_compute(request.identity.route, options_.wait_limit, std::string(error.message())));
@@ -53,7 +54,12 @@ Task<StatusOr<Destination>> ClientLogin::try_login(Request* request) {
   CO_ASSIGN_OR_RETURN(const RoleLogin login,
                       co_await connector_.fetch_login(destination, identity.packet, request->deadline));
   CO_RETURN_IF_ERROR(co_await check_password(request, login.verifier));
+  if (login.database_oid == 0) {
+    co_return make_client_error(sqlstate::kUnknownDatabase,
+                                fmt::format("database \"{}\" does not exist", identity.packet.database));
+  }
   identity.role_oid = login.role_oid;
+  identity.database_oid = login.database_oid.value_or(0);
   co_return destination;
 }
 

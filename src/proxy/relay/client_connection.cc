@@ -14,8 +14,13 @@ constexpr Duration kInterruptionTimeout = 200ms;
 constexpr Duration kSwapTimeout = 3s;
 /// A link is in an outage once it has lacked an answer or a quorum for this long.
 constexpr Duration kMinOutageTime = 500ms;
+/// Time on a healthy link is exempt from the wait limit, because the request may be running. A shorter time
+/// than this counts, since the request may as well have been queued or paused by a drain.
+constexpr Duration kMinExemptTime = 2s;
 /// Lets the timeout of a single step, whose error names the cause, expire first.
 constexpr Duration kStallMargin = 300ms;
+/// Exceeds a tick, so that no further attempt follows a compute's refusal after the whole wait limit.
+constexpr Duration kBackendTimeoutMargin = 150ms;
 
 }  // namespace
 
@@ -69,6 +74,7 @@ void ClientConnection::write_output() {
   if (const std::string_view output = session_.get_client_output(); !output.empty()) {
     if (session_.is_established()) {
       stall_time_ = {};
+      wait_start_time_.reset();
       stall_cause_.clear();
     }
     // libpq takes a fatal error that it reads together with a reply for a notice, and drops its SQLSTATE.
@@ -107,18 +113,32 @@ void ClientConnection::handle_tick(Duration elapsed) {
 
 void ClientConnection::limit_stall_time(Duration elapsed) {
   if (!session_.has_outstanding_request() || session_.is_discarding_request()) return;
-  const bool awaits_replay = identity_.route.is_replica && !session_.is_established();
-  if (!awaits_replay && session_.get_phase() == ClientSession::Phase::kAttached && link_ != nullptr &&
-      std::max(link_->get_outage_time(), link_->get_unresponsive_time()) < kMinOutageTime) {
+  if (!wait_start_time_) wait_start_time_ = Clock::now();
+  const Duration outage_time =
+      link_ != nullptr ? std::max(link_->get_outage_time(), link_->get_unresponsive_time()) : Duration();
+  if (!session_.is_opening() && session_.get_phase() == ClientSession::Phase::kAttached && link_ != nullptr &&
+      outage_time < kMinOutageTime) {
     return;
   }
-  stall_time_ += elapsed;
-  if (stall_time_ < identity_.wait_limit + kStallMargin) return;
+  const Duration wait_time = Clock::now() - *wait_start_time_;
+  // The start of an outage counts once it has been recognized.
+  stall_time_ = std::max(stall_time_ + elapsed, std::min(outage_time, wait_time));
+  if (wait_time - stall_time_ < kMinExemptTime) stall_time_ = wait_time;
+  if (stall_time_ < identity_.wait_limit + kStallMargin || is_within_wait_limit()) return;
+  if (link_ != nullptr && link_->get_outage_time() >= kMinOutageTime) stall_cause_ = link_->describe_outage();
   const std::string cause = describe_missing_compute(
       identity_.route, identity_.wait_limit,
       stall_cause_.empty() ? "its compute or its keepers did not answer in time" : stall_cause_);
-  session_.needs_compute() ? session_.refuse_service(cause) : session_.terminate(cause);
+  // A primary may already execute the requests that were sent behind OpenSession.
+  const bool has_no_effect =
+      session_.needs_compute() || (session_.is_opening() && identity_.route.is_replica);
+  has_no_effect ? session_.refuse_service(cause) : session_.terminate(cause);
   schedule();
+}
+
+bool ClientConnection::is_within_wait_limit() const {
+  return session_.has_outstanding_request() &&
+         (!wait_start_time_ || Clock::now() - *wait_start_time_ < identity_.wait_limit);
 }
 
 bool ClientConnection::has_interruption_expired() const {
@@ -150,8 +170,9 @@ void ClientConnection::send_open(uint64_t next_request_number, const PortableSta
     request.set_tls_key_bits(SSL_get_cipher_bits(tls, nullptr));
   }
   request.set_role_oid(identity_.role_oid);
+  request.set_database_oid(identity_.database_oid);
   request.set_next_request_number(next_request_number);
-  request.set_backend_timeout_ms(to_milliseconds(identity_.wait_limit));
+  request.set_backend_timeout_ms(to_milliseconds(identity_.wait_limit + kBackendTimeoutMargin));
   const Destination& destination = link_->get_destination();
   request.set_min_replay_lsn(destination.min_replay_lsn.value);
   request.set_replay_timeout_ms(std::max<int64_t>(to_milliseconds(destination.replay_timeout), 1));

@@ -21,6 +21,7 @@ struct SessionIdentity {
   ComputeFinder::Route route;
   StartupPacket packet;
   uint32_t role_oid = 0;
+  uint32_t database_oid = 0;
   HostPort client_address;
   Duration wait_limit{};
   /// The part of wait_limit that the login has used.
@@ -59,6 +60,9 @@ class ClientConnection final : public Poller::Listener, private ClientSession::O
   [[nodiscard]] bool has_interruption_expired() const;
   /// Returns the time since the connection's last turn.
   [[nodiscard]] Duration get_inactive_time() const { return inactive_time_; }
+  /// Whether the client has waited for less than the wait limit. Timeouts that add up ticks, or that include
+  /// the earlier part of an outage, can expire before that.
+  [[nodiscard]] bool is_within_wait_limit() const;
   void terminate(std::string_view cause);
   /// Sets what the error names if the outstanding request reaches the wait limit.
   void set_stall_cause(std::string cause) { stall_cause_ = std::move(cause); }
@@ -103,6 +107,8 @@ class ClientConnection final : public Poller::Listener, private ClientSession::O
   bool is_abandoned_ = false;
   Duration interruption_time_{};
   Duration stall_time_ = identity_.login_wait_time;
+  /// No earlier than the start of the wait for the outstanding request's next output.
+  std::optional<TimePoint> wait_start_time_ = Clock::now() - identity_.login_wait_time;
   std::string stall_cause_;
   Duration closing_time_{};
   Duration inactive_time_{};

@@ -34,7 +34,10 @@ Portability convert_pin(uint8_t pin) {
 
 StatusOr<RoleLogin> convert_login(const proto::link::Login& login) {
   const std::string_view error = login.error_response();
-  if (error.empty()) return RoleLogin{login.role_oid(), login.verifier()};
+  if (error.empty()) {
+    return RoleLogin{login.role_oid(), login.verifier(),
+                     login.has_database_oid() ? std::optional(login.database_oid()) : std::nullopt};
+  }
   const std::string_view fields = error.substr(std::min(error.size(), kMessageHeaderBytes));
   const std::string_view code = find_error_field(fields, error_field::kSqlState);
   const std::string_view message = find_error_field(fields, error_field::kMessage);
@@ -275,16 +278,20 @@ void ComputeLink::handle_tick(Duration elapsed) {
   if (!is_writer_silent(*primary_)) outage_time_ = {};
 }
 
-void ComputeLink::fail_outstanding_requests() {
+std::string ComputeLink::describe_outage() const {
   const std::string outage =
       is_writer_silent(*primary_)
           ? "is cut off from its quorum of keepers, and no replacement has been elected"
           : fmt::format("has no quorum of keepers: {} unreachable or recovering",
                         fmt::join(term_check_.list_missing_keepers(*primary_, probe_ticket_), ", "));
+  return fmt::format("the primary of tenant \"{}\" {}", handle_->tenant->name(), outage);
+}
+
+void ComputeLink::fail_outstanding_requests() {
+  const std::string cause = describe_outage();
   for (const auto& [session_key, connection] : connections_) {
     const ClientSession& session = connection->get_session();
-    if (session.has_outstanding_request() || session.has_held_replies())
-      connection->terminate(fmt::format("the primary of tenant \"{}\" {}", handle_->tenant->name(), outage));
+    if (session.has_outstanding_request() || session.has_held_replies()) connection->terminate(cause);
   }
 }
 

@@ -48,6 +48,8 @@ class ComputeLink final : public Poller::Listener {
   void handle_tick(Duration elapsed);
   /// Ends the sessions that wait for the primary, and names the cause of its outage.
   void fail_outstanding_requests();
+  /// Requires a positive get_outage_time().
+  [[nodiscard]] std::string describe_outage() const;
   /// For how long the compute's machine has left packets unanswered.
   [[nodiscard]] Duration get_unresponsive_time() const { return unresponsive_time_; }
   /// For how long the primary has had no quorum, or has been silent.

@@ -43,7 +43,10 @@ void SessionRouter::update_connection(ClientConnection& connection) {
     link->remove_connection(connection);
     if (std::optional<std::string> refusal = session.take_refusal()) {
       connection.set_stall_cause(*refusal);
-      waits_[connection.get_id()].cause = *std::move(refusal);
+      Wait& wait = waits_[connection.get_id()];
+      wait.cause = *std::move(refusal);
+      if (session.has_outstanding_request() && !connection.is_within_wait_limit())
+        wait.elapsed = options_.wait_limit;
       finder_.suspect_compute(link->get_handle());
     }
   }
@@ -95,7 +98,7 @@ void SessionRouter::handle_destination(const ComputeFinder::Route& route,
       connection->terminate(std::string(destination.status().message()));
     } else if (!destination.ok()) {
       wait.cause = std::string(destination.status().message());
-    } else if ((waiting.is_in_search || !route.is_replica) && wait.elapsed < options_.wait_limit) {
+    } else if ((waiting.is_in_search || !route.is_replica) && !has_expired(wait, *connection)) {
       attach_connection(*connection, *destination, generate_random_id());
     }
     wait.is_listed = connection->get_session().can_attach();
@@ -117,7 +120,7 @@ void SessionRouter::enforce_wait_limit(Duration elapsed) {
     const bool is_awaited = session.needs_compute() || session.has_outstanding_request();
     wait.elapsed = is_awaited ? wait.elapsed + elapsed : Duration::zero();
     if (!session.needs_compute()) return !wait.is_listed && !session.is_opening();
-    if (wait.elapsed < options_.wait_limit) return false;
+    if (!has_expired(wait, *connection)) return false;
     const ComputeFinder::Route& route = connection->get_identity().route;
     session.refuse_service(describe_missing_compute(route, options_.wait_limit, wait.cause));
     connection->schedule();

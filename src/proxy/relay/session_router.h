@@ -60,6 +60,9 @@ class SessionRouter {
   void request_compute(ClientConnection& connection);
   void start_search(const ComputeFinder::Route& route);
   void handle_destination(const ComputeFinder::Route& route, const StatusOr<Destination>& destination);
+  [[nodiscard]] bool has_expired(const Wait& wait, const ClientConnection& connection) const {
+    return wait.elapsed >= options_.wait_limit && !connection.is_within_wait_limit();
+  }
   void enforce_wait_limit(Duration elapsed);
 
   void check_link(ComputeLink& link, Duration elapsed);

@@ -49,6 +49,41 @@ def test_proxy_requests_swap_of_primary_that_accepts_no_connections(cluster):
         assert connection.execute("SELECT baton.get_term()").fetchone()[0] > tenant["term"]
 
 
+def test_no_refusal_comes_before_the_wait_limit(new_cluster):
+    cluster = new_cluster
+    cluster.start(node_options=SHORT_WAIT_LIMIT)
+    connections = [cluster.connect() for _ in range(5)]
+    for agent in cluster.list_nodes("agent"):
+        kill_tree(agent["pid"])
+
+    def measure_refusal(index):
+        time.sleep(0.5 + 0.023 * index)
+        start_time = time.monotonic()
+        if index < len(connections):
+            send_query(connections[index], "SELECT 1")
+            assert read_error(connections[index], timeout=5)[0] == "57P03"
+        else:
+            assert request_session(cluster, user="app", database="main")[0] == "57P03"
+        return time.monotonic() - start_time
+
+    with ThreadPoolExecutor(10) as pool:
+        assert min(pool.map(measure_refusal, range(10))) >= 3
+
+
+def test_wait_limit_includes_a_short_time_before_the_outage(new_cluster):
+    cluster = new_cluster
+    cluster.start(node_options=SHORT_WAIT_LIMIT)
+    connection, agents = cluster.connect(), cluster.list_nodes("agent")
+    start_time = time.monotonic()
+    send_query(connection, "SELECT pg_sleep(60)")
+    assert not has_result(connection, timeout=1.2)
+    for agent in agents:
+        kill_tree(agent["pid"])
+
+    assert read_error(connection, timeout=5)[0] == "08007"
+    assert 3 <= time.monotonic() - start_time < 3.75
+
+
 @pytest.mark.parametrize("fault", [kill_tree, freeze_tree])
 def test_lost_quorum_gives_errors_that_name_the_keepers(new_cluster, fault):
     cluster = new_cluster

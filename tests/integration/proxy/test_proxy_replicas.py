@@ -1,6 +1,7 @@
 """The replica port: a new connection never sees less than an earlier one."""
 
 import socket
+import time
 
 import psutil
 import psycopg
@@ -8,7 +9,7 @@ import pytest
 
 from support import wire
 from support.libpq_requests import has_result, read_error, read_result, send_query
-from support.processes import kill_trees
+from support.processes import freeze_tree, kill_trees
 from support.waiting import wait_until
 
 
@@ -55,6 +56,28 @@ def test_lagging_replica_refuses_connections(new_cluster):
     )
 
 
+@pytest.mark.parametrize("replica", [False, True])
+def test_backend_that_cannot_start_gives_57p03_at_the_wait_limit(new_cluster, replica):
+    cluster = new_cluster
+    cluster.start(node_options={"proxy.wait_limit": "3s"})
+    cluster.create_tenant("depot", "--replicas", 1, settings={"shared_buffers": "1MB", "baton.file_cache_size": "0"})
+    cluster.query("CREATE TABLE filler AS SELECT generate_series(1, 200000) AS id", name="depot")
+    cluster.query("CREATE INDEX ON filler (id)", name="depot")
+    holder, refused = (cluster.connect("depot", replica=replica) for _ in range(2))
+    # An index scan evicts the catalogs that a new backend needs.
+    holder.execute(
+        "BEGIN; SET enable_seqscan = off; SET enable_bitmapscan = off; SELECT max(ctid) FROM filler WHERE id > 0"
+    )
+    for node in cluster.list_nodes("pageserver"):
+        freeze_tree(node["pid"])
+
+    start_time = time.monotonic()
+    send_query(refused, "SELECT 1")
+    sqlstate, message = read_error(refused, timeout=5)
+    assert time.monotonic() - start_time >= 3
+    assert sqlstate == "57P03" and "could not start a backend" in message
+
+
 def test_session_of_lost_replica_waits_for_a_lagging_one_instead_of_going_backward(replicated_cluster):
     cluster, statement = replicated_cluster, "SELECT inet_server_port()"
     lagging = cluster.connect("depot", admin=True, replica=True)
@@ -82,6 +105,27 @@ def test_session_of_lost_replica_waits_for_a_lagging_one_instead_of_going_backwa
     lagging.execute("SELECT pg_wal_replay_resume()")
     result = read_result(reader)
     assert (result.get_value(0, 0), result.get_value(0, 1)) == (b"1", b"7MB")
+
+
+def test_wait_limit_includes_the_opening_of_a_moved_session(replicated_cluster):
+    cluster, statement = replicated_cluster, "SELECT inet_server_port()"
+    connections = {}
+
+    def connect_to_both_replicas():
+        connection = cluster.connect("depot", replica=True)
+        connections[connection.execute(statement).fetchone()[0]] = connection
+        return len(connections) == 2
+
+    wait_until(connect_to_both_replicas, "a link to each replica")
+    lost_pid, frozen_pid = (replica["pid"] for replica in cluster.get_tenant("depot")["replicas"])
+    [port] = {entry.laddr.port for entry in psutil.Process(lost_pid).connections()} & set(connections)
+    for agent in cluster.list_nodes("agent"):
+        psutil.Process(agent["pid"]).suspend()
+    freeze_tree(frozen_pid)
+    kill_trees([lost_pid])
+
+    send_query(connections[port], "SELECT 1")
+    assert read_error(connections[port], timeout=7)[0] == "57P03"
 
 
 def test_outside_effect_of_lost_replica_is_not_repeated(replicated_cluster):

@@ -130,6 +130,14 @@ def test_verified_client_reaches_compute_over_tls(deployment, replica, channel_b
     assert rows == [("TLSv1.3",)]
 
 
+def test_sslinfo_describes_the_connection_to_the_proxy(deployment):
+    deployment.query("CREATE EXTENSION sslinfo", name="large", admin=True)
+    statement = (
+        "SELECT ssl_is_used(), ssl_version(), ssl_cipher() = cipher FROM pg_stat_ssl WHERE pid = pg_backend_pid()"
+    )
+    assert deployment.query(statement, name="large") == [(True, "TLSv1.3", True)]
+
+
 def test_agent_connects_over_tls(deployment):
     statement = "SELECT DISTINCT ssl FROM pg_stat_ssl JOIN pg_stat_activity USING (pid) WHERE usename = 'baton_agent'"
     assert deployment.query(statement, name="large", admin=True) == [(True,)]

@@ -112,6 +112,65 @@ def test_shared_plans_keep_no_literal_of_another_session(connect, statement):
     assert len({session.query(encode_execution("s") + SYNC)[0] for session in sessions * 3}) == 3
 
 
+LITERALS = (
+    "concat_ws(' ', extract(epoch FROM '01/02/2003'::timestamptz), extract(epoch FROM '02/13/2003'::date),"
+    " extract(epoch FROM '-1 2:00'::interval), ('{NULL}'::text[])[1] IS NULL, (1 = NULL) IS NULL, 'text'::xml)"
+)
+CHANGE_LITERAL_SETTINGS = (
+    "SET TimeZone = Japan; SET DateStyle = DMY; SET IntervalStyle = sql_standard; SET array_nulls = off;"
+    " SET transform_null_equals = on; SET xmloption = document"
+)
+
+
+def test_literals_keep_their_meaning_on_other_backends_and_computes(connect, shared_cluster):
+    session = connect()
+    session.query(f"CREATE FUNCTION get_literals() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN {LITERALS}; END $$")
+    session.query(f"PREPARE s AS SELECT {LITERALS}")
+    [expected] = session.query("SELECT get_literals()")
+    session.query(CHANGE_LITERAL_SETTINGS)
+
+    for move in (lambda: move_to_another_backend(connect, session), lambda: crash_primary(shared_cluster)):
+        move()
+        assert session.query("EXECUTE s; SELECT get_literals()") == [expected] * 2
+        assert connect(options="-c TimeZone=Japan").query("SELECT get_literals()") != [expected]
+        assert session.query("SELECT get_literals(); SHOW DateStyle") == [expected, ("ISO, DMY",)]
+    assert "out of range" in session.get_error("DISCARD PLANS; EXECUTE s")
+
+
+def test_now_keeps_the_time_of_its_first_analysis(connect):
+    session = connect()
+    session.query(
+        """CREATE FUNCTION get_first_time() RETURNS timestamptz LANGUAGE plpgsql
+        AS $$ BEGIN RETURN 'now'::timestamptz; END $$;
+        SELECT set_config('app.time', get_first_time()::text, false) IS NULL;
+        PREPARE s AS SELECT 'now' = current_setting('app.time')::timestamptz"""
+    )
+    move_to_another_backend(connect, session)
+    assert session.query("EXECUTE s; SELECT get_first_time()::text = current_setting('app.time')") == [("t",)] * 2
+
+    session.query(encode_parse("", "SELECT 'now' < now()") + SYNC)
+    connect().query("SELECT 1")
+    assert session.query(encode_execution("") + SYNC) == [("t",)]
+
+
+def test_transaction_statistics_omit_other_sessions(connect):
+    session, other = (connect(admin=True, options="-c track_functions=all") for _ in range(2))
+    session.query(
+        """CREATE TABLE counted (id int);
+        CREATE FUNCTION add_row() RETURNS void LANGUAGE plpgsql AS $$ BEGIN INSERT INTO counted VALUES (1); END $$"""
+    )
+    # Only a backend that has changed sessions this often leaves counts unreported.
+    for _ in range(30_000):
+        other.pooled.execute("")
+    observation = (
+        "SELECT add_row(); SELECT seq_scan, n_tup_ins, pg_stat_get_xact_function_calls('add_row'::regproc)"
+        " FROM pg_stat_xact_user_tables WHERE relname = 'counted'"
+    )
+    for _ in range(200):
+        other.pooled.query("SELECT add_row(); SELECT FROM counted LIMIT 1")
+        assert session.pooled.query(observation)[-1] == ("0", "1", "1")
+
+
 def test_shared_plans_keep_no_folded_setting_of_another_session(connect):
     connect().query(
         "CREATE FUNCTION get_user_id() RETURNS text IMMUTABLE LANGUAGE plpgsql"

@@ -1,0 +1,40 @@
+"""One session's invalid input or large state has no effect on the others."""
+
+import contextlib
+
+from support.protocol_client import SYNC, ProtocolClient, encode_execution, encode_message, encode_parse
+
+
+def connect(cluster):
+    return contextlib.closing(ProtocolClient(cluster.get_url()))
+
+
+def prepare_statements(client, size_megabytes):
+    for index in range(size_megabytes):
+        client.query(encode_parse(f"s{index}", f"SELECT {index} -- {'x' * 2**20}") + SYNC)
+
+
+def test_invalid_flush_does_not_skip_the_request_of_another_session(shared_cluster):
+    with connect(shared_cluster) as faulty, connect(shared_cluster) as other:
+        for _ in range(5):
+            faulty.socket.sendall(encode_message(b"H", b"x"))
+            assert faulty.reader.peek(1).startswith(b"E")
+            assert other.query(encode_parse("", "SELECT 1") + encode_execution("") + SYNC) == [("1",)]
+            assert [message[0] for message in faulty.execute(SYNC)] == ["E", "Z"]
+
+
+def test_session_whose_state_exceeds_the_input_window_moves(shared_cluster):
+    with connect(shared_cluster) as client:
+        prepare_statements(client, 40)
+        # The request is sent right behind the session's state.
+        shared_cluster.kill_primary()
+        assert client.query("EXECUTE s39") == [("39",)]
+
+
+def test_session_whose_state_exceeds_the_limit_is_pinned(shared_cluster):
+    with connect(shared_cluster) as client, connect(shared_cluster) as other:
+        prepare_statements(client, 65)
+        assert client.query("EXECUTE s64") == [("64",)]
+        shared_cluster.kill_primary()
+        assert other.query("SELECT 1") == [("1",)]
+        assert client.execute("SELECT 1")[0][:2] == ("E", "FATAL")
