@@ -9,6 +9,7 @@ from psycopg.pq import ConnStatus, PGconn
 
 from support.wire import encode_message
 
+FLUSH = encode_message(b"H", b"")
 SYNC = encode_message(b"S", b"")
 
 
@@ -30,6 +31,10 @@ def encode_execution(name, *parameters):
     values = b"".join(struct.pack("!I", len(value)) + value.encode() for value in parameters)
     bind = encode_strings("", name) + struct.pack("!HH", 0, len(parameters)) + values + bytes(2)
     return encode_message(b"B", bind) + encode_message(b"D", b"P\0") + encode_message(b"E", bytes(5))
+
+
+def encode_statement(text, *parameters):
+    return encode_parse("", text) + encode_execution("", *parameters)
 
 
 def encode_describe(name):

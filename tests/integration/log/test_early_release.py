@@ -1,6 +1,7 @@
 """A commit releases its locks before it is durable, and no client observes it until then."""
 
 import contextlib
+import select
 import signal
 import socket
 
@@ -67,9 +68,18 @@ def wait_for_condition(postmaster_pid, observer, condition):
             return set()
 
     previous_backends = list_failed_backends()
+    # Only the division fails the transaction. Any other error makes the wait time out.
     send_query(
         observer,
-        f"BEGIN; DO $$ BEGIN WHILE NOT {condition} LOOP PERFORM pg_sleep(0.01); END LOOP; RAISE 'done'; END $$",
+        f"""BEGIN;
+            DO $$ DECLARE holds boolean; BEGIN
+              LOOP
+                EXECUTE $condition$SELECT {condition} FROM pg_sleep(0.01)$condition$ INTO holds;
+                EXIT WHEN holds;
+              END LOOP;
+            EXCEPTION WHEN OTHERS OR query_canceled THEN PERFORM pg_sleep(600);
+            END $$;
+            SELECT 1 / 0""",
     )
     wait_until(lambda: list_failed_backends() - previous_backends, condition)
 
@@ -173,6 +183,30 @@ def test_outside_effect_waits_for_the_log_and_is_not_repeated(shared_cluster, co
         with listener.accept()[0]:
             shared_cluster.kill_primary()
         assert read_error(connection)[0] == "08007"
+
+
+@pytest.mark.parametrize("cleanup", [SEQUENTIAL_SCAN, PRUNE, VACUUM], ids=["hint_bits", "pruning", "index_vacuum"])
+def test_running_outside_effect_waits_for_a_commit_that_it_observes(shared_cluster, connect, cleanup):
+    writer, observer, cleaner, blocker, exporter = *(connect() for _ in range(4)), connect(admin=True)
+    blocker.execute(
+        f"""CREATE OR REPLACE FUNCTION count_after_lock() RETURNS bigint LANGUAGE plpgsql
+              AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN ({INDEX_SCAN}); END';
+            SELECT pg_advisory_lock(1)"""
+    )
+    writer.execute("BEGIN; DELETE FROM items WHERE id = 1")
+    xid = get_value(writer, "SELECT pg_current_xact_id()")
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        program = f'bash -c "cat > /dev/tcp/127.0.0.1/{listener.getsockname()[1]}"'
+        send_query(exporter, f"COPY (SELECT count_after_lock()) TO PROGRAM '{program}'")
+        listener.settimeout(60)
+        with listener.accept()[0] as output:
+            with stall_log(shared_cluster) as postmaster_pid:
+                start_commit(postmaster_pid, writer, observer, xid)
+                send_query(cleaner, cleanup)
+                assert not has_result(cleaner, HOLD_TIME)
+                send_query(blocker, "SELECT pg_advisory_unlock(1)")
+                assert not select.select([output], [], [], HOLD_TIME)[0]
+            assert output.recv(16) == b"0\n"
 
 
 def test_sequence_value_is_held_until_its_record_is_durable(shared_cluster, connect):

@@ -1,0 +1,153 @@
+"""Generated message sequences get truthful replies, at whichever message a swap interrupts them.
+
+BATON_SEQUENCE_SEED_COUNT sets the number of sequences.
+"""
+
+import contextlib
+import os
+import random
+import re
+import select
+import socket
+import time
+
+import psycopg
+import pytest
+
+from support.computes import crash_primary
+from support.plain_postgres import run_plain_postgres
+from support.protocol_client import FLUSH, SYNC, ProtocolClient, encode_query, encode_statement
+from support.wire import encode_message
+
+SEED_COUNT = int(os.environ.get("BATON_SEQUENCE_SEED_COUNT", 3))
+ROWS_PER_TRANSACTION = 2
+CREATE_TABLE = "DROP TABLE IF EXISTS item; CREATE TABLE item (session int, transaction int)"
+CREATE_WAIT_FUNCTION = "CREATE OR REPLACE FUNCTION wait_for_swap() RETURNS void LANGUAGE sql AS 'SELECT pg_sleep({})'"
+
+
+def split_messages(data):
+    while data:
+        size = 1 + int.from_bytes(data[1:5], "big")
+        yield data[:size]
+        data = data[size:]
+
+
+def make_transaction(generator, session, transaction):
+    """Returns the messages of a transaction that inserts ROWS_PER_TRANSACTION rows."""
+    insert = f"INSERT INTO item VALUES ({session}, {transaction}) RETURNING transaction"
+    copy_data = encode_message(b"d", f"{session}\t{transaction}\n".encode()) + encode_message(b"c", b"")
+    statements = [generator.choice([insert, insert, "COPY item FROM STDIN"]) for _ in range(ROWS_PER_TRANSACTION)]
+    is_explicit, is_simple = generator.random() < 0.6, generator.random() < 0.3
+    reads = ["SELECT repeat('x', 900) FROM generate_series(1, 40)", "SELECT wait_for_swap()", "SET work_mem = '5MB'"]
+    statements.insert(generator.randrange(3), generator.choice(reads + ["SAVEPOINT start"] * is_explicit))
+    if is_explicit:
+        statements = ["BEGIN", *statements, "COMMIT"]
+    elif is_simple:
+        return [encode_query("; ".join(statements))] + list(
+            split_messages(copy_data * "".join(statements).count("COPY"))
+        )
+    data = b""
+    for statement in statements:
+        data += encode_query(statement) if is_simple else encode_statement(statement)
+        data += copy_data if statement.startswith("COPY") else b""
+        if not is_simple and statement != "COMMIT":
+            data += generator.choice([b"", FLUSH] + [SYNC] * is_explicit)
+    return list(split_messages(data if is_simple else data + SYNC))
+
+
+def make_sequence(seed, session):
+    generator = random.Random(seed)
+    return [make_transaction(generator, session, transaction) for transaction in range(4)]
+
+
+def read_replies(client, messages):
+    """Returns the replies to `messages`, which end early at a disconnect."""
+    replies = []
+    with contextlib.suppress(ConnectionError):
+        for _ in range(sum(message[:1] in b"QS" for message in messages)):
+            replies += client.execute(b"")
+            if not replies or replies[-1][0] != "Z":
+                break
+    return replies
+
+
+def check_error_is_solicited(client, sent_messages):
+    """Drivers take an error for a notice if they have a reply to each message that they have sent."""
+    if not select.select([client.socket], [], [], 0)[0]:
+        return
+    received = [message[:1] for message in split_messages(client.socket.recv(1 << 20, socket.MSG_PEEK))]
+    sent = [message[:1] for message in sent_messages]
+    if b"E" not in received or sum(kind in b"QS" for kind in sent) > received[: received.index(b"E")].count(b"Z"):
+        return
+    last_request = re.split(b"[QS]", b"".join(sent))[-1]
+    last_reply = b"".join(received).split(b"E")[0].split(b"Z")[-1]
+    is_fatal = b"SFATAL" in client.socket.recv(1 << 20, socket.MSG_PEEK)
+    assert is_fatal or len(re.findall(b"[PBDE]", last_request)) > len(re.findall(b"[12TnC]", last_reply)), last_reply
+
+
+def check_session(client, sequence, expected_replies, count_rows):
+    """Checks each transaction's replies against those of plain PostgreSQL and against its rows."""
+    for transaction, messages in enumerate(sequence):
+        replies = read_replies(client, messages)
+        errors = [reply[1:3] for reply in replies if reply[0] == "E"]
+        is_complete = sum(reply[0] == "Z" for reply in replies) == sum(message[:1] in b"QS" for message in messages)
+        if not is_complete:
+            # A connection reset can destroy the fatal error, which leaves the outcome unknown.
+            sqlstate = next((sqlstate for severity, sqlstate in errors if severity == "FATAL"), "08007")
+            assert sqlstate in ("57P01", "08007"), replies
+            allowed_counts = {0} if sqlstate == "57P01" else {0, ROWS_PER_TRANSACTION}
+            assert {count_rows(later) for later in range(transaction, len(sequence))} <= allowed_counts
+            return
+        if errors:
+            assert set(errors) <= {("ERROR", "40001"), ("ERROR", "25P02")}, replies
+            shown_count = [reply[0] for reply in replies].index("E")
+            assert replies[:shown_count] == expected_replies[transaction][:shown_count]
+        else:
+            assert replies == expected_replies[transaction]
+        assert count_rows(transaction) == (0 if errors else ROWS_PER_TRANSACTION), replies
+    assert client.execute("ROLLBACK")[-2:] == [("C", b"ROLLBACK\0"), ("Z", b"I")]
+    assert client.query("SELECT 7") == [("7",)]
+
+
+@pytest.fixture(scope="module")
+def plain_url():
+    with run_plain_postgres("postgres") as url:
+        with psycopg.connect(url) as connection:
+            connection.execute(f"{CREATE_TABLE}; {CREATE_WAIT_FUNCTION.format(0)}")
+        yield url
+
+
+@pytest.mark.parametrize(
+    "seed, fault",
+    [(seed, "crash") for seed in range(SEED_COUNT)] + [(seed, "swap") for seed in range(0, SEED_COUNT, 3)],
+)
+def test_replies_are_truthful_after_a_swap_at_each_message(shared_cluster, plain_url, seed, fault):
+    cluster, sequence = shared_cluster, make_sequence(seed, 0)
+    with contextlib.closing(ProtocolClient(plain_url)) as client:
+        client.socket.sendall(b"".join(sum(sequence, [])))
+        expected_replies = [read_replies(client, messages) for messages in sequence]
+    delay = f"(baton.get_term() = {cluster.wait_for_primary()['term']})::int * 600"
+    cluster.query(f"{CREATE_TABLE}; {CREATE_WAIT_FUNCTION.format(delay)}")
+
+    with contextlib.ExitStack() as stack:
+        # Each session has sent as many messages as its index before the swap.
+        sequences = [make_sequence(seed, session) for session in range(sum(map(len, sequence)))]
+        clients = [stack.enter_context(contextlib.closing(ProtocolClient(cluster.get_url()))) for _ in sequences]
+        for session, client in enumerate(clients):
+            client.socket.sendall(b"".join(sum(sequences[session], [])[:session]))
+        # The checks hold with any timing. This lets most sessions reach their last message.
+        time.sleep(0.5)
+        crash_primary(cluster) if fault == "crash" else cluster.swap()
+        observer = stack.enter_context(cluster.connect())
+        for session, client in enumerate(clients):
+            with contextlib.suppress(ConnectionError):
+                check_error_is_solicited(client, sum(sequences[session], [])[:session])
+                client.socket.sendall(b"".join(sum(sequences[session], [])[session:]))
+
+        for session, client in enumerate(clients):
+
+            def count_rows(transaction):
+                statement = "SELECT count(*) FROM item WHERE session = %s AND transaction = %s"
+                return observer.execute(statement, (session, transaction)).fetchone()[0]
+
+            check_session(client, sequences[session], expected_replies, count_rows)
