@@ -102,6 +102,13 @@ void add_private_entry(Oid relation) {
   if (std::ranges::count(private_relations, relation) == 0) private_relations.push_back(relation);
 }
 
+/// PostgreSQL keeps the operators that it has found for a type that contains an altered row type, and for a
+/// table whose parents have changed.
+void reset_operator_caches(Datum /*argument*/, Oid /*relation*/) {
+  CallSyscacheCallbacks(CLAOID, /*hashvalue=*/0);
+  CallSyscacheCallbacks(CASTSOURCETARGET, /*hashvalue=*/0);
+}
+
 void process_utility(PlannedStmt* statement, const char* text, bool is_tree_read_only,
                      ProcessUtilityContext context, ParamListInfo parameters, QueryEnvironment* environment,
                      DestReceiver* destination, QueryCompletion* completion) {
@@ -124,6 +131,7 @@ void init_plan_sharing() { previous_utility_hook = std::exchange(ProcessUtility_
 void install_plan_hooks() {
   session_hooks.hash_environment = hash_environment;
   session_hooks.add_private_entry = add_private_entry;
+  CacheRegisterRelcacheCallback(reset_operator_caches, 0);
 }
 
 void attach_caches() {

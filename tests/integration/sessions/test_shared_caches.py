@@ -195,6 +195,36 @@ def test_first_call_in_an_open_transaction_sees_a_catalog_change(servers):
             servers.change_schema(reversal)
 
 
+def test_later_session_finds_the_operator_of_an_altered_element_type(servers):
+    servers.change_schema("CREATE TABLE document (body json)")
+    query = "SELECT DISTINCT NULL::document[] IS NULL FROM (SELECT DISTINCT '{}'::document[]) documents"
+    with servers.connect() as session:
+        assert "equality operator" in session.get_error(query)
+    servers.change_schema("ALTER TABLE document ALTER body TYPE jsonb")
+    for _ in range(4):
+        with servers.connect() as session:
+            assert session.query(query) == [("t",)]
+
+
+def test_function_of_the_type_cache_survives_a_failed_recompilation(servers):
+    servers.change_schema(
+        """SET search_path = public, yen;
+        CREATE FUNCTION get_distance(high float8, low float8) RETURNS float8 IMMUTABLE LANGUAGE plpgsql
+          AS 'DECLARE distance invoice.total%TYPE := high - low; BEGIN RETURN distance; END';
+        CREATE TYPE span AS RANGE (subtype = float8, subtype_diff = get_distance);
+        CREATE TABLE booking AS SELECT span(day, day + 1) AS period FROM generate_series(1, 1000) AS day;
+        GRANT SELECT ON booking TO PUBLIC;
+        ANALYZE booking"""
+    )
+    query = "SELECT count(*) FROM booking WHERE period && '[5.5,70.5)'::span"
+    with servers.connect() as first, servers.connect({"search_path": "public"}) as second:
+        term = first.pooled.query("SELECT baton.get_term()")
+        for _ in range(3):
+            assert first.query(query) == [("66",)]
+            assert [second.get_error(query) for _ in range(2)] == ['relation "invoice" does not exist'] * 2
+        assert first.pooled.query("SELECT baton.get_term()") == term
+
+
 @pytest.mark.parametrize("renewal", ["DISCARD PLANS", "DEALLOCATE s; PREPARE s AS SELECT get_claim('customer')"])
 def test_renewed_plan_reaches_every_backend(servers, renewal):
     with servers.connect() as session, servers.connect() as blocker:
