@@ -20,6 +20,7 @@ extern "C" {
 #include "storage/proc.h"
 #include "tcop/pquery.h"
 #include "tcop/utility.h"
+#include "utils/inval.h"
 #include "utils/pg_lsn.h"
 
 PG_FUNCTION_INFO_V1(baton_get_term);
@@ -98,14 +99,15 @@ extern "C" Datum baton_wait_for_lsn(PG_FUNCTION_ARGS) {
   if (IsolationUsesXactSnapshot()) end_transaction_after_statement(fcinfo);
   if (get_spec().is_replica()) {
     wait_for_replay(Lsn(lsn), get_wait_timeout_ms(), ERROR);
-    PG_RETURN_VOID();
-  }
-  if (const XLogRecPtr end_lsn = GetXLogInsertRecPtr(); lsn > end_lsn) {
+  } else if (const XLogRecPtr end_lsn = GetXLogInsertRecPtr(); lsn > end_lsn) {
     ereport(ERROR, errcode(ERRCODE_INVALID_PARAMETER_VALUE),
             errmsg("lsn %X/%X is beyond the end of this tenant's WAL at %X/%X", LSN_FORMAT_ARGS(lsn),
                    LSN_FORMAT_ARGS(end_lsn)));
+  } else {
+    wait_for_visible_commits();
   }
-  wait_for_visible_commits();
+  // A later statement of this transaction may take no new lock, and would then use the cached catalog.
+  AcceptInvalidationMessages();
   PG_RETURN_VOID();
 }
 

@@ -104,24 +104,37 @@ def encode_pipeline(*statements, first_row_limit=0):
     return b"".join(requests) + encode_message(b"S", b"")
 
 
-def test_no_statement_after_the_wait_uses_an_older_snapshot(tenant):
+def query_behind_change(tenant, replica, change, wait_form, read):
+    """Pipelines the wait and `read` to the replica while it lacks `change`, and returns the last row."""
     primary, admin = tenant.connect(), tenant.connect(replica=True, admin=True)
-    primary.execute("CREATE TABLE counter AS SELECT 0 AS value")
+    admin.execute("SELECT pg_wal_replay_pause()")
+    wait_until(lambda: primary.execute("SELECT pg_current_xact_id()") and is_replay_paused(admin), "the pause")
+    primary.execute(change)
+    call = f"baton.wait_for_lsn('{get_value(primary, 'SELECT baton.get_session_lsn()')}')"
+    with ThreadPoolExecutor() as pool:
+        rows = pool.submit(replica.query, encode_pipeline(wait_form.format(call), read))
+        is_waiting = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'RecoveryWalStream' AND usename = 'app'"
+        wait_until(lambda: admin.execute(is_waiting).fetchall(), "the wait")
+        admin.execute("SELECT pg_wal_replay_resume()")
+        return rows.result()[-1]
+
+
+def test_statement_after_the_wait_uses_the_current_catalog(tenant):
+    definition = "CREATE OR REPLACE FUNCTION get_rate() RETURNS int LANGUAGE sql RETURN {}"
+    tenant.connect().execute(definition.format(1))
+    with contextlib.closing(ProtocolClient(tenant.cluster.get_url(tenant.name, replica=True))) as replica:
+        assert replica.query("BEGIN; SELECT get_rate()") == [("1",)]
+        assert query_behind_change(tenant, replica, definition.format(2), "SELECT {}", "SELECT get_rate()") == ("2",)
+
+
+def test_no_statement_after_the_wait_uses_an_older_snapshot(tenant):
+    tenant.connect().execute("CREATE TABLE counter AS SELECT 0 AS value")
     replica = ProtocolClient(tenant.cluster.get_url(tenant.name, replica=True))
     replica.query("SET default_transaction_isolation = 'repeatable read'")
-    read = "SELECT value FROM counter"
+    call, read = "baton.wait_for_lsn('0/0')", "SELECT value FROM counter"
 
     for value, form in enumerate(["SELECT {}", "SELECT * FROM {}", "SELECT {}::text"], start=1):
-        admin.execute("SELECT pg_wal_replay_pause()")
-        wait_until(lambda: primary.execute("SELECT pg_current_xact_id()") and is_replay_paused(admin), "the pause")
-        primary.execute("UPDATE counter SET value = %s", [value])
-        call = f"baton.wait_for_lsn('{get_value(primary, 'SELECT baton.get_session_lsn()')}')"
-        with ThreadPoolExecutor() as pool:
-            rows = pool.submit(replica.query, encode_pipeline(form.format(call), read))
-            is_waiting = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'RecoveryWalStream' AND usename = 'app'"
-            wait_until(lambda: admin.execute(is_waiting).fetchall(), "the wait")
-            admin.execute("SELECT pg_wal_replay_resume()")
-            assert rows.result()[-1] == (str(value),), form
+        assert query_behind_change(tenant, replica, f"UPDATE counter SET value = {value}", form, read) == (str(value),)
 
     for request in (
         encode_pipeline(read, f"SELECT {call}", read),
