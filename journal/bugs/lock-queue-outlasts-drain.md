@@ -15,11 +15,16 @@ row are as old as the queue is long, so it never paused, although only a pause e
 
 ## Fix
 
-A transaction's time counts from its latest lock wait, so the lock's holder decides whether a queue can empty. After the deadline, the last
+A transaction's time no longer includes its lock waits, so the lock's holder decides whether a queue can empty. After the deadline, the last
 pause lasts until no short transaction runs, for at most half of the timeout.
 
 Rejected: a higher age limit, which fails for a longer queue; and pausing for as long as transactions keep finishing, because staggered
 long transactions would look like a queue.
+
+## Failed attempts
+
+The first version restarted the time at every lock wait. An independent tester (a model) of the area session fixes showed that parallel bulk loads, which
+often wait to extend their table, then never counted as long: other sessions were held for 7.7 s. Only the first observed wait now restarts the time.
 
 ## Cost
 
@@ -28,4 +33,4 @@ A forced swap can take 7.5 s instead of 5.1 s, and holds new transactions back w
 ## Test
 
 `test_short_transactions_queued_for_a_row_lock_see_no_error` in `tests/integration/swaps/test_planned_swaps.py`. On 57b6eab, 27
-transactions fail in both of its cases. `drain_test.cc` covers the decisions.
+transactions fail in both of its cases. `drain_test.cc` covers the decisions and the run time.

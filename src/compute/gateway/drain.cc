@@ -5,6 +5,16 @@
 
 namespace baton::compute::gateway {
 
+void RunTimeClock::record_lock_wait(TimePoint now) {
+  start_time_ = std::exchange(has_waited_, true) ? start_time_ + (now - sample_time_) : now;
+  sample_time_ = now;
+}
+
+Duration RunTimeClock::sample_run_time(TimePoint now) {
+  sample_time_ = now;
+  return now - start_time_;
+}
+
 void Drain::Activity::add_running_transaction(Duration run_time) {
   min_run_time = std::min(min_run_time.value_or(run_time), run_time);
   max_run_time = std::max(max_run_time.value_or(run_time), run_time);

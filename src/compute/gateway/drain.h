@@ -6,6 +6,21 @@
 
 namespace baton::compute::gateway {
 
+/// Estimates from a drain's samples for how long a transaction has run without waiting for a lock.
+class RunTimeClock {
+ public:
+  explicit RunTimeClock(TimePoint start_time = {}) : start_time_(start_time) {}
+
+  /// The first call restarts the clock, because the wait may have begun before the drain.
+  void record_lock_wait(TimePoint now);
+  Duration sample_run_time(TimePoint now);
+
+ private:
+  TimePoint start_time_;
+  TimePoint sample_time_;
+  bool has_waited_ = false;
+};
+
 /// Finds a moment without open transactions for a planned swap. Performs no I/O and reads no clock.
 ///
 /// New transactions are held back only while no open one is long, so a long transaction delays the swap and
@@ -21,7 +36,6 @@ class Drain {
     kAbandon,
   };
 
-  /// A transaction's run time counts from its start or from its latest lock wait.
   struct Activity {
     /// Of the open transactions that wait for no lock. Both are unset if there is none.
     std::optional<Duration> min_run_time;

@@ -18,6 +18,16 @@ Drain::Activity make_activity(std::initializer_list<Duration> run_times, Drain::
   return activity;
 }
 
+TEST(RunTimeClockTest, OnlyFirstLockWaitRestartsTheClock) {
+  RunTimeClock clock(kStartTime);
+  EXPECT_EQ(clock.sample_run_time(kStartTime + 2s), 2s);
+  clock.record_lock_wait(kStartTime + 3s);
+  EXPECT_EQ(clock.sample_run_time(kStartTime + 4s), 1s);
+  clock.record_lock_wait(kStartTime + 5s);
+  clock.record_lock_wait(kStartTime + 6s);
+  EXPECT_EQ(clock.sample_run_time(kStartTime + 7s), 2s);
+}
+
 TEST(DrainTest, PausesBeforeHandoverEvenWithoutTransactions) {
   Drain drain(kStartTime, kTimeout, /*is_forced=*/false);
   EXPECT_EQ(drain.choose_action(kStartTime, {}), kPause);

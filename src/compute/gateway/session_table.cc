@@ -246,7 +246,7 @@ void SessionTable::schedule_session(Session& session) {
 
 void SessionTable::resume_pinned_session(Session& session) {
   session.phase = Phase::kActive;
-  session.transaction_start_time = now_;
+  session.run_time_clock = RunTimeClock(now_);
   scheduler_.handle_progress(session.backend_index.value(), now_);
   send_command(*session.backend_index, Command::kRun);
 }
@@ -379,9 +379,9 @@ Drain::Activity SessionTable::sample_activity() {
     if (session->phase == Phase::kActive &&
         BackendTable::is_waiting_for_lock(session->backend_index.value())) {
       activity.has_lock_waiter = true;
-      session->transaction_start_time = now_;
+      session->run_time_clock.record_lock_wait(now_);
     } else if (session->phase == Phase::kActive) {
-      activity.add_running_transaction(now_ - session->transaction_start_time);
+      activity.add_running_transaction(session->run_time_clock.sample_run_time(now_));
     } else if (session->phase == Phase::kQueued && !scheduler_.is_withdrawn(session->index)) {
       activity.add_running_transaction(0ms);
     }
@@ -458,7 +458,7 @@ void SessionTable::handle_event(uint32_t backend_index, const EventHeader& heade
       session = sessions_by_backend_[backend_index] = sessions_[header.argument].get();
       session->backend_index = backend_index;
       session->phase = Phase::kActive;
-      session->transaction_start_time = now_;
+      session->run_time_clock = RunTimeClock(now_);
       if (std::exchange(session->is_interrupt_pending, false)) interrupt_backend(*session);
       // Input or credit that arrived since the claim has woken no backend.
       if (std::exchange(session->is_wakeup_pending, false)) BackendTable::request_wakeup(backend_index);
@@ -466,7 +466,7 @@ void SessionTable::handle_event(uint32_t backend_index, const EventHeader& heade
     }
     case EventKind::kOutput:
       if (session->origin.connection != nullptr) session->origin.connection->get_batch().append(body);
-      if (body.ends_with(kIdleReadyForQuery)) session->transaction_start_time = now_;
+      if (body.ends_with(kIdleReadyForQuery)) session->run_time_clock = RunTimeClock(now_);
       return;
     case EventKind::kReleased:
       session->phase = Phase::kIdle;

@@ -43,7 +43,6 @@ class SessionTable final : Scheduler::Host {
   std::vector<uint64_t> abandon_sessions(uint64_t link_id);
   /// Returns whether a backend may still execute a request that came from this link.
   [[nodiscard]] bool has_sessions(uint64_t link_id) const;
-  /// Also restarts the run time of each transaction that waits for a lock.
   Drain::Activity sample_activity();
   [[nodiscard]] proto::link::GatewayStatus get_status() const;
 
@@ -73,8 +72,8 @@ class SessionTable final : Scheduler::Host {
     bool is_notification_flush_started = false;
     /// Set while it is active or pinned.
     std::optional<uint32_t> backend_index;
-    /// During a drain, a lock wait advances it.
-    TimePoint transaction_start_time;
+    /// Of the current transaction.
+    RunTimeClock run_time_clock{};
     Duration backend_timeout{};
     /// Input that did not fit into the ring, from `backlog_offset` on.
     std::string backlog;
