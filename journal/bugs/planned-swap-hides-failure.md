@@ -14,7 +14,12 @@ The successor waited for the clean stop, which took 9.5 s, and ignored the prima
 
 ## Fix
 
-A more urgent request replaces the options of the running drain within 250 ms. A starting primary also checks its page servers every 0.5 s instead of every 2 s.
+A more urgent request replaces the options of the running drain within 250 ms.
+
+## Failed attempts
+
+The first version also shortened a starting primary's check of its page servers to 1 s, below the 1.5 s that its successor gets. An independent tester (a model)
+of the area storage fixes showed that page servers which answer everyone in 1.15 s then caused a swap every 4.7 s. That part was removed.
 
 ## Cost
 

@@ -294,6 +294,7 @@ void TenantSupervisor::launch_primary(consensus::SwapPolicy::Decision decision) 
 
 void TenantSupervisor::request_replacement(Term term, const std::string& reason,
                                            consensus::DrainOptions drain) {
+  if (starting_) starting_->expedite_swap(term, reason, drain);
   policy_.request_primary(term, reason, Clock::now() + kRequestLifetime, drain);
   schedule_reconcile();
 }

@@ -10,9 +10,6 @@ constexpr Duration kLivenessTimeout = 500ms;
 constexpr Duration kHandoverTimeout = 10s;
 constexpr Duration kAccessCheckInterval = 2s;
 constexpr Duration kAccessCheckTimeout = 2s;
-/// Clients already wait for a starting primary, and it has no cache to lose.
-constexpr Duration kStartAccessCheckInterval = 500ms;
-constexpr Duration kShortAccessCheckTimeout = 1s;
 
 Task<bool> request_takeover(node::Node* node, std::shared_ptr<const Primary> primary,
                             proto::NodeAddress successor, std::string reason, consensus::DrainOptions drain) {
@@ -56,12 +53,11 @@ Task<> hand_over_primary(node::Node* node, std::shared_ptr<const Primary> primar
 
 Task<> watch_pageserver_access(node::Node* node, std::shared_ptr<const Primary> primary) {
   while (true) {
-    co_await sleep_for(primary->was_ready() ? kAccessCheckInterval : kStartAccessCheckInterval);
+    co_await sleep_for(kAccessCheckInterval);
     if (primary->get_end_cause()) co_return;
     if (!primary->get_term()) continue;
     const catalog::TenantPtr tenant = primary->get_tenant();
-    const Duration timeout = primary->was_ready() ? kAccessCheckTimeout : kShortAccessCheckTimeout;
-    if ((co_await check_pageservers(node, tenant, timeout)).ok()) continue;
+    if ((co_await check_pageservers(node, tenant, kAccessCheckTimeout)).ok()) continue;
     proto::CheckPageserversRequest request;
     request.set_timeline(tenant->timeline());
     for (const proto::NodeAddress& successor : list_successors(*node, *tenant)) {
@@ -69,7 +65,7 @@ Task<> watch_pageserver_access(node::Node* node, std::shared_ptr<const Primary> 
                .ok())
         continue;
       // The page servers may have come back for everyone.
-      if ((co_await check_pageservers(node, tenant, kShortAccessCheckTimeout)).ok()) break;
+      if ((co_await check_pageservers(node, tenant, kAccessCheckTimeout)).ok()) break;
       if (co_await request_takeover(node, primary, successor, node->get_id() + " reaches no page server", {}))
         break;
     }
