@@ -9,8 +9,11 @@
 
 extern "C" {
 #include "catalog/namespace.h"
+#include "catalog/pg_class_d.h"
+#include "catalog/pg_inherits.h"
 #include "tcop/utility.h"
 #include "utils/inval.h"
+#include "utils/lsyscache.h"
 #include "utils/relcache.h"
 #include "utils/syscache.h"
 }
@@ -99,7 +102,13 @@ uint64 hash_environment() {
 }
 
 void add_private_entry(Oid relation) {
-  if (std::ranges::count(private_relations, relation) == 0) private_relations.push_back(relation);
+  if (std::ranges::count(private_relations, relation) != 0) return;
+  private_relations.push_back(relation);
+  if (!OidIsValid(relation) || get_rel_relkind(relation) != RELKIND_PARTITIONED_TABLE) return;
+  // The constraint of each partition has a copy of the key.
+  const List* family = find_all_inheritors(relation, NoLock, nullptr);
+  for (int index = 1; index < list_length(family); ++index)
+    private_relations.push_back(list_nth_oid(family, index));
 }
 
 /// PostgreSQL keeps the operators that it has found for a type that contains an altered row type, and for a

@@ -206,6 +206,22 @@ def test_later_session_finds_the_operator_of_an_altered_element_type(servers):
             assert session.query(query) == [("t",)]
 
 
+def test_later_session_checks_a_partition_with_the_replaced_key_function(servers):
+    define_key = "CREATE OR REPLACE FUNCTION get_shard(id int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT id / {}'"
+    servers.change_schema(
+        f"""{define_key.format(10)};
+        CREATE TABLE account (id int) PARTITION BY LIST (get_shard(id));
+        CREATE TABLE account_0 PARTITION OF account FOR VALUES IN (0);
+        GRANT ALL ON account_0 TO PUBLIC"""
+    )
+    with servers.connect() as session:
+        assert "partition constraint" in session.get_error("INSERT INTO account_0 VALUES (50)")
+    servers.change_schema(define_key.format(100))
+    for _ in range(4):
+        with servers.connect() as session:
+            session.query("INSERT INTO account_0 VALUES (50)")
+
+
 def test_function_of_the_type_cache_survives_a_failed_recompilation(servers):
     servers.change_schema(
         """SET search_path = public, yen;
