@@ -137,11 +137,19 @@ void run_in_transaction(Body body) {
 /// Runs `body`, which must not be left half done: no cancel interrupts it, and an error ends the backend.
 template <class Body>
 void run_atomically(Body body) {
-  const bool previous_exit_on_error = std::exchange(ExitOnAnyError, true);
+  const MemoryContext caller_context = CurrentMemoryContext;
   HOLD_INTERRUPTS();
+  // ExitOnAnyError would do this, but it is the variable of a setting that `body` may change.
+  PG_TRY();
   body();
+  PG_CATCH();
+  MemoryContextSwitchTo(caller_context);
+  ErrorData* error = CopyErrorData();
+  FlushErrorState();
+  error->elevel = FATAL;
+  ThrowErrorData(error);
+  PG_END_TRY();
   RESUME_INTERRUPTS();
-  ExitOnAnyError = previous_exit_on_error;
 }
 
 }  // namespace baton::compute::session

@@ -23,6 +23,14 @@ def test_invalid_flush_does_not_skip_the_request_of_another_session(shared_clust
             assert [message[0] for message in faulty.execute(SYNC)] == ["E", "Z"]
 
 
+def test_exit_on_error_applies_only_to_its_session(shared_cluster):
+    with connect(shared_cluster) as strict, connect(shared_cluster) as other:
+        strict.query("SET exit_on_error = on")
+        for _ in range(3):
+            assert other.execute("SELECT 1 / 0")[0][:3] == ("E", "ERROR", "22012")
+            assert strict.query("SHOW exit_on_error") == [("on",)]
+
+
 def test_session_whose_state_exceeds_the_input_window_moves(shared_cluster):
     with connect(shared_cluster) as client:
         prepare_statements(client, 40)
