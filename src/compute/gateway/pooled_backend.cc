@@ -17,6 +17,7 @@ extern "C" {
 #include "libpq/libpq.h"
 #include "libpq/pqformat.h"
 #include "libpq/protocol.h"
+#include "postmaster/postmaster.h"
 #include "storage/procnumber.h"
 #include "tcop/backend_startup.h"
 #include "tcop/tcopprot.h"
@@ -203,6 +204,8 @@ void attach_next_session() {
 }
 
 bool should_continue_session() {
+  if (shared_state.pools[own_backend->pool_index].is_for_definitions && get_reported_pin() == Pin::kNone)
+    return false;
   return claimed_session->input.get_size() > 0 && !shared_state.gateway->is_dispatch_paused &&
          (transaction_count < kMaxConsecutiveTransactionCount || get_reported_pin() != Pin::kNone ||
           get_run_queue().is_empty());
@@ -267,8 +270,12 @@ void become_pooled_backend(BackendSlot& backend) {
   session::init_pooled_backend(pool.role_oid, pool.database_oid);
   redirect_output(finish_request);
 
+  static const std::pair reserved_counts(SuperuserReservedConnections, ReservedConnections);
+  if (pool.is_for_definitions) SuperuserReservedConnections = ReservedConnections = 0;
+
   static ClientTransport transport;
   const auto finish_startup = [] {
+    std::tie(SuperuserReservedConnections, ReservedConnections) = reserved_counts;
     pqsignal(SIGUSR2, handle_session_signal);
     own_backend->pid = MyProcPid;
     own_backend->process_number = MyProcNumber;

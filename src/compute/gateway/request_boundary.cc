@@ -9,11 +9,10 @@ namespace {
 
 constexpr size_t kHeaderBytes = 5;
 
-}  // namespace
-
-std::optional<size_t> find_cancelable_request_size(std::string_view input) {
-  // Query, FunctionCall, Parse and Bind.
-  std::string_view allowed_types = "QFPB";
+/// Returns nullopt unless the first message has one of `allowed_types`, and each further one of
+/// `later_types`.
+std::optional<size_t> find_request_size(std::string_view input, std::string_view allowed_types,
+                                        std::string_view later_types) {
   for (size_t offset = 0; input.size() - offset >= kHeaderBytes;) {
     const char type = input[offset];
     const size_t message_bytes = size_t{1} + ntohl(load_value<uint32_t>(input.data() + offset + 1));
@@ -23,10 +22,20 @@ std::optional<size_t> find_cancelable_request_size(std::string_view input) {
     }
     offset += message_bytes;
     if (type == 'Q' || type == 'F' || type == 'S') return offset;
-    // The extended protocol's messages, which PostgreSQL skips after an error, and Sync.
-    allowed_types = "PBDECHS";
+    allowed_types = later_types;
   }
   return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<size_t> find_cancelable_request_size(std::string_view input) {
+  // Query, FunctionCall, Parse or Bind. Then the messages that PostgreSQL skips after an error, and Sync.
+  return find_request_size(input, "QFPB", "PBDECHS");
+}
+
+bool starts_with_definition_request(std::string_view input) {
+  return find_request_size(input, "PDC", "PDCS").has_value();
 }
 
 bool drops_unnamed_statement(std::string_view request) {

@@ -10,6 +10,9 @@ namespace baton::compute::gateway {
 /// handle.
 std::optional<size_t> find_cancelable_request_size(std::string_view input);
 
+/// Returns whether `input` starts with a complete request that only parses, describes or closes statements.
+bool starts_with_definition_request(std::string_view input);
+
 /// Returns whether the complete `request` starts with a Query or with a Parse of the unnamed statement.
 bool drops_unnamed_statement(std::string_view request);
 

@@ -19,6 +19,13 @@ TEST(RequestBoundaryTest, ExcludesLaterRequestsOfPipeline) {
   EXPECT_EQ(find_cancelable_request_size(make_messages("PBDESBES")), 25);
 }
 
+TEST(RequestBoundaryTest, DefinitionRequestExecutesNothing) {
+  for (const char* types : {"PS", "CPDS", "PSBES"})
+    EXPECT_TRUE(starts_with_definition_request(make_messages(types)));
+  for (const char* types : {"P", "PBS", "PDH", "Q"})
+    EXPECT_FALSE(starts_with_definition_request(make_messages(types)));
+}
+
 TEST(RequestBoundaryTest, RejectsIncompleteAndUnusualRequests) {
   for (const char* types : {"", "PBEH", "S", "CS", "dQ", "PXS", "PQS"}) {
     EXPECT_EQ(find_cancelable_request_size(make_messages(types)), std::nullopt) << types;

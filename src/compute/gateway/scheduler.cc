@@ -1,5 +1,7 @@
 #include "compute/gateway/scheduler.h"
 
+#include "compute/gateway/request_boundary.h"
+
 namespace baton::compute::gateway {
 namespace {
 
@@ -27,13 +29,15 @@ Scheduler::Scheduler(Host& host, SharedState state, Limits limits)
       state_(state),
       limits_(limits),
       backends_(limits.max_backend_count),
-      is_withdrawn_(state.sessions.size()) {}
+      is_withdrawn_(state.sessions.size()),
+      queue_pool_indexes_(state.sessions.size()) {}
 
 uint32_t Scheduler::acquire_pool(const PoolKey& key, uint64_t replay_lsn) {
   if (pools_.size() == state_.pools.size()) remove_unused_backends(TimePoint());
   const auto [entry, is_new] = pools_.try_emplace(key);
   Pool& pool = entry->second;
   if (is_new) {
+    pool.key = key;
     pool.index = pool_allocator_.allocate_index();
     pools_by_index_.resize(std::max<size_t>(pools_by_index_.size(), pool.index + 1));
     pools_by_index_[pool.index] = &pool;
@@ -43,6 +47,7 @@ uint32_t Scheduler::acquire_pool(const PoolKey& key, uint64_t replay_lsn) {
     slot.role_oid = key.role_oid;
     slot.database_oid = key.database_oid;
     slot.replay_lsn = replay_lsn;
+    slot.is_for_definitions = key.is_for_definitions;
     pool.observed_pop_count = slot.run_queue.get_pop_count();
   }
   ++pool.session_count;
@@ -60,16 +65,17 @@ void Scheduler::enqueue_session(uint32_t pool_index, uint32_t session_index, Tim
   Pool& pool = *pools_by_index_[pool_index];
   pool.queue.push_back({session_index, now, timeout});
   is_withdrawn_[session_index] = true;
+  queue_pool_indexes_[session_index] = pool_index;
   if (!std::exchange(pool.is_active, true)) active_pools_.push_back(&pool);
 }
 
-bool Scheduler::withdraw_session(uint32_t pool_index, uint32_t session_index) {
-  if (!is_withdrawn(session_index)) withdraw_sessions(*pools_by_index_[pool_index]);
+bool Scheduler::withdraw_session(uint32_t session_index) {
+  if (!is_withdrawn(session_index)) withdraw_sessions(*pools_by_index_[queue_pool_indexes_[session_index]]);
   return is_withdrawn(session_index);
 }
 
-void Scheduler::dequeue_session(uint32_t pool_index, uint32_t session_index) {
-  std::erase_if(pools_by_index_[pool_index]->queue,
+void Scheduler::dequeue_session(uint32_t session_index) {
+  std::erase_if(pools_by_index_[queue_pool_indexes_[session_index]]->queue,
                 [&](const QueuedSession& session) { return session.index == session_index; });
 }
 
@@ -102,11 +108,11 @@ void Scheduler::handle_exit(uint32_t backend_index, std::string_view start_error
   next_cleanup_time_ = std::min(next_cleanup_time_, now + kIdleTimeout);
   if (backend.state == BackendState::kExiting) --exiting_count_;
   const std::string_view sqlstate = find_sqlstate(start_error);
-  if (sqlstate == kTooManyConnections) pool.busy_time = now;
+  if (sqlstate == kTooManyConnections) pool.busy_time = pool.limit_time = pool.refusal_time = now;
   if (std::ranges::count(kTemporaryStartErrors, sqlstate) != 0) start_error = {};
   if (backend.state == BackendState::kStarting) pool.start_error = start_error;
   if (backend.state != BackendState::kStarting) {
-    next_start_time_ = now;
+    next_start_time_ = exit_time_ = now;
   } else if (start_error.empty() || std::ranges::any_of(pool.backend_indexes, [&](uint32_t index) {
                return backends_[index].state != BackendState::kStarting;
              })) {
@@ -157,12 +163,36 @@ void Scheduler::withdraw_sessions(Pool& pool) {
   pool.observed_pop_count = run_queue.get_pop_count();
 }
 
+void Scheduler::move_definition_requests(Pool& pool) {
+  if (pool.key.is_for_definitions || pool.queue.empty() || pool.queue.back().is_inspected) return;
+  withdraw_sessions(pool);
+  PoolKey key = pool.key;
+  key.is_for_definitions = true;
+  std::string input;
+  for (QueuedSession& session : std::exchange(pool.queue, {})) {
+    SessionSlot& slot = state_.sessions[session.index];
+    const bool is_new = !std::exchange(session.is_inspected, true) && slot.task == SessionTask::kServe;
+    input.resize(is_new ? slot.input.get_size() : 0);
+    slot.input.peek_bytes(input);
+    if (!starts_with_definition_request(input)) {
+      pool.queue.push_back(session);
+      continue;
+    }
+    const uint32_t target_index = acquire_pool(key);
+    enqueue_session(target_index, session.index, session.enqueue_time, session.timeout);
+    release_pool(target_index);
+  }
+}
+
 void Scheduler::expire_sessions(Pool& pool, TimePoint now) {
   const size_t queued_count = pool.queue.size();
   remove_claimed_sessions(pool);
   const bool is_at_backend_limit = backend_indexes_.size() == limits_.max_backend_count;
   if (is_at_backend_limit || pool.queue.size() < queued_count) pool.busy_time = now;
-  if (is_at_backend_limit) pool.start_error.clear();
+  if (is_at_backend_limit) {
+    pool.start_error.clear();
+    pool.limit_time = now;
+  }
   const auto has_expired_session = [&] {
     return !pool.queue.empty() && now - pool.queue.front().enqueue_time >= pool.queue.front().timeout;
   };
@@ -180,6 +210,11 @@ TimePoint Scheduler::dispatch_sessions(TimePoint now) {
   TimePoint next_time = TimePoint::max();
   is_saturated_ = has_starved_pool_ = false;
   if (is_paused_) return next_time;
+  // This appends to active_pools_.
+  for (size_t index = 0, pool_count = active_pools_.size(); index < pool_count; ++index) {
+    Pool& pool = *active_pools_[index];
+    if (now - pool.limit_time < kObservationLifetime) move_definition_requests(pool);
+  }
   // At the backend limit, the smallest pool gets the next free slot. Equal pools get it in round-robin order.
   std::ranges::sort(active_pools_, {}, [](const Pool* pool) {
     return std::pair(pool->backend_indexes.size(), pool->backend_start_time);
@@ -247,8 +282,11 @@ TimePoint Scheduler::adjust_backends(Pool& pool, TimePoint now) {
 }
 
 bool Scheduler::start_backend(Pool& pool, TimePoint now) {
+  const bool is_refused = !pool.backend_indexes.empty() && pool.refusal_time > exit_time_ &&
+                          now < pool.refusal_time + kRefusalRetryDelay;
+  if (is_refused) pool.busy_time = pool.limit_time = now;
   // Dedicated connections also count toward max_connections, so a failed start indicates the limit too.
-  if (backend_indexes_.size() == limits_.max_backend_count || now < next_start_time_) {
+  if (backend_indexes_.size() == limits_.max_backend_count || is_refused || now < next_start_time_) {
     free_backend_slot(pool, now);
     return false;
   }
@@ -270,6 +308,9 @@ void Scheduler::free_backend_slot(const Pool& starved_pool, TimePoint now) {
   if (exiting_count_ >= std::min(active_pools_.size(), limits_.core_count)) return;
   const Pool* largest_pool = &starved_pool;
   for (auto& [key, pool] : pools_) {
+    // PostgreSQL would not give its reserved connection to another pool.
+    if (key.is_for_definitions && pool.backend_indexes.size() == 1 && !starved_pool.backend_indexes.empty())
+      continue;
     const bool is_larger = pool.backend_indexes.size() > starved_pool.backend_indexes.size() + 1;
     if (!pool.idle_backend_indexes.empty() && (pool.queue.empty() || is_larger))
       return stop_idle_backend(pool);
@@ -312,7 +353,7 @@ void Scheduler::remove_unused_backends(TimePoint now) {
       }
       stop_idle_backend(pool);
     }
-    const bool is_unused = pool.session_count == 0 && pool.backend_indexes.empty();
+    const bool is_unused = pool.session_count == 0 && pool.backend_indexes.empty() && pool.queue.empty();
     if (is_unused) {
       pool_allocator_.free_index(pool.index);
       std::erase(active_pools_, &pool);

@@ -16,6 +16,9 @@ struct PoolKey {
   std::string role_name;
   uint32_t role_oid = 0;
   uint32_t database_oid = 0;
+  /// While the pool without this flag is exhausted, this one serves its requests that only define statements.
+  /// Their clients may hold the open transactions. Its backends may use the reserved connections.
+  bool is_for_definitions = false;
 
   auto operator<=>(const PoolKey&) const = default;
 };
@@ -50,6 +53,8 @@ class Scheduler {
   static constexpr Duration kStartDelay = 500us;
   static constexpr Duration kLongRequestTime = 20ms;
   static constexpr Duration kStartRetryDelay = 50ms;
+  /// Replaces it for a pool that has backends when PostgreSQL has no free connection, until a backend exits.
+  static constexpr Duration kRefusalRetryDelay = 5s;
   /// After this wait, a pool without backends gets the slot of the next idle backend of any pool.
   static constexpr Duration kStarvationTimeout = 100ms;
   static constexpr Duration kIdleTimeout = 20s;
@@ -66,9 +71,9 @@ class Scheduler {
   void enqueue_session(uint32_t pool_index, uint32_t session_index, TimePoint now, Duration timeout);
   /// Keeps backends from claiming a queued session until dispatch_sessions(). Returns false if one has
   /// claimed it.
-  bool withdraw_session(uint32_t pool_index, uint32_t session_index);
+  bool withdraw_session(uint32_t session_index);
   /// Removes a withdrawn session from the queue.
-  void dequeue_session(uint32_t pool_index, uint32_t session_index);
+  void dequeue_session(uint32_t session_index);
 
   /// Call it when a backend starts a request, or has started up.
   void handle_progress(uint32_t backend_index, TimePoint now);
@@ -102,9 +107,12 @@ class Scheduler {
     uint32_t index = 0;
     TimePoint enqueue_time;
     Duration timeout;
+    /// move_definition_requests() has left it in this queue.
+    bool is_inspected = false;
   };
 
   struct Pool {
+    PoolKey key;
     uint32_t index = 0;
     size_t session_count = 0;
     /// The first `published_count` of these are also in the shared run queue.
@@ -118,6 +126,10 @@ class Scheduler {
     TimePoint backend_start_time;
     /// When a backend last claimed a session, or the backend limit prevented a start.
     TimePoint busy_time;
+    /// When the backend limit last prevented a start.
+    TimePoint limit_time;
+    /// When PostgreSQL last had no free connection for it.
+    TimePoint refusal_time;
     /// The permanent error of its last start, or empty.
     std::string start_error;
     bool is_active = false;
@@ -133,6 +145,7 @@ class Scheduler {
   void remove_claimed_sessions(Pool& pool);
   void publish_sessions(Pool& pool);
   void withdraw_sessions(Pool& pool);
+  void move_definition_requests(Pool& pool);
   void expire_sessions(Pool& pool, TimePoint now);
   Load measure_load(Pool& pool, TimePoint now);
   /// Returns when the pool needs the next call.
@@ -153,9 +166,13 @@ class Scheduler {
   std::vector<Backend> backends_;
   std::vector<uint32_t> backend_indexes_;
   std::vector<bool> is_withdrawn_;
+  /// By session index: the pool in whose queue the session last was.
+  std::vector<uint32_t> queue_pool_indexes_;
   IndexAllocator pool_allocator_;
   IndexAllocator backend_allocator_;
   TimePoint next_start_time_;
+  /// When a backend that had started last exited.
+  TimePoint exit_time_;
   TimePoint next_cleanup_time_ = TimePoint::max();
   size_t exiting_count_ = 0;
   /// At the backend limit, this pool gives its next idle backend up for a smaller pool.

@@ -117,6 +117,20 @@ TEST_F(SchedulerTest, TimeoutReportsThePermanentErrorOfTheLastStart) {
   EXPECT_THAT(rejections, ElementsAre(Pair(1, "the role does not exist")));
 }
 
+TEST_F(SchedulerTest, RepeatsRefusedStartOnlyAfterLongDelay) {
+  enqueue_sessions(pool, 1);
+  advance_time();
+  blocked_backends = {0};
+  scheduler.enqueue_session(pool, 1, now, 1min);
+  scheduler.dispatch_sessions(now);
+  starting_backends.clear();
+  scheduler.handle_exit(1, std::string_view("E\0\0\0\0SFATAL\0C53300\0", 19), now);
+  advance_time(Scheduler::kRefusalRetryDelay / 2);
+  EXPECT_EQ(get_backend_count(), 1);
+  advance_time(Scheduler::kRefusalRetryDelay / 2);
+  EXPECT_EQ(get_backend_count(), 2);
+}
+
 TEST_F(SchedulerTest, ReplacesBlockedBackend) {
   enqueue_sessions(pool, 10);
   advance_time();
@@ -236,9 +250,9 @@ TEST_F(SchedulerTest, PauseWithdrawsExactlyTheUnclaimedSessions) {
 TEST_F(SchedulerTest, DequeuesOnlyUnclaimedSession) {
   enqueue_sessions(pool, 5);
   advance_time();
-  EXPECT_FALSE(scheduler.withdraw_session(pool, 1));
-  ASSERT_TRUE(scheduler.withdraw_session(pool, 3));
-  scheduler.dequeue_session(pool, 3);
+  EXPECT_FALSE(scheduler.withdraw_session(1));
+  ASSERT_TRUE(scheduler.withdraw_session(3));
+  scheduler.dequeue_session(3);
   advance_time();
   EXPECT_EQ(claim_session(0), 2);
   EXPECT_EQ(claim_session(0), 4);

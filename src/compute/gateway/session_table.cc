@@ -252,8 +252,7 @@ void SessionTable::resume_pinned_session(Session& session) {
 }
 
 void SessionTable::cancel_queued_request(Session& session) {
-  if (session.phase != Phase::kQueued || !scheduler_.withdraw_session(session.pool_index, session.index))
-    return;
+  if (session.phase != Phase::kQueued || !scheduler_.withdraw_session(session.index)) return;
   SessionSlot& slot = shared_state.sessions[session.index];
   if (slot.task != SessionTask::kServe || slot.canceled_request_number != slot.request_number) return;
   std::string input(slot.input.get_size(), '\0');
@@ -261,7 +260,7 @@ void SessionTable::cancel_queued_request(Session& session) {
   const std::optional<size_t> request_bytes = find_cancelable_request_size(input);
   if (!request_bytes) return;
 
-  scheduler_.dequeue_session(session.pool_index, session.index);
+  scheduler_.dequeue_session(session.index);
   session.phase = Phase::kIdle;
   slot.input.read_bytes(std::span(input).first(*request_bytes));
   slot.consumed_input_bytes += *request_bytes;
@@ -295,8 +294,8 @@ void SessionTable::signal_session(uint64_t session_key, int signal_number) {
   if (signal_number == SIGTERM) {
     slot.is_terminated = true;
     // DROP DATABASE waits for the session's end, and keeps its pool from starting a backend meanwhile.
-    if (session.phase == Phase::kQueued && scheduler_.withdraw_session(session.pool_index, session.index)) {
-      scheduler_.dequeue_session(session.pool_index, session.index);
+    if (session.phase == Phase::kQueued && scheduler_.withdraw_session(session.index)) {
+      scheduler_.dequeue_session(session.index);
       session.phase = Phase::kIdle;
     }
   } else if (session.phase == Phase::kQueued || slot.is_in_request) {

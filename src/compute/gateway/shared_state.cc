@@ -39,12 +39,13 @@ void wake_futex(const volatile void* word) { syscall(SYS_futex, word, FUTEX_WAKE
 }  // namespace
 
 void init_shared_state(size_t session_count, size_t backend_count) {
-  shared_state = {.gateway = map_slots<GatewaySlot>(1).data(),
-                  .sessions = map_slots<SessionSlot>(session_count),
-                  // A pool exists while it has a session or a backend.
-                  .pools = map_slots<PoolSlot>(session_count + backend_count),
-                  .backends = map_slots<BackendSlot>(backend_count),
-                  .wake_descriptor = eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
+  shared_state = {
+      .gateway = map_slots<GatewaySlot>(1).data(),
+      .sessions = map_slots<SessionSlot>(session_count),
+      // A pool exists while it has a session or a backend. A session can be queued in a second pool.
+      .pools = map_slots<PoolSlot>(2 * session_count + backend_count),
+      .backends = map_slots<BackendSlot>(backend_count),
+      .wake_descriptor = eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
   if (shared_state.wake_descriptor < 0) ereport(FATAL, errmsg("cannot create an eventfd: %m"));
 }
 

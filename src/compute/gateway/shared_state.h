@@ -57,6 +57,8 @@ struct PoolSlot {
   uint32_t database_oid;
   /// A replica's backend can start once this position is replayed.
   uint64_t replay_lsn;
+  /// See PoolKey.
+  bool is_for_definitions;
   IndexQueue run_queue;
 };
 

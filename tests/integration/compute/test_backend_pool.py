@@ -82,6 +82,20 @@ def test_lock_holder_and_short_requests_pass_blocked_sessions(shared_cluster):
         assert [future.result().rowcount for future in futures] == [1] * waiter_count
 
 
+def test_statement_is_prepared_while_transactions_hold_every_backend(shared_cluster):
+    shared_cluster.create_tenant("exhausted", settings={"max_connections": BACKEND_LIMIT})
+    with open_sessions(shared_cluster, BACKEND_LIMIT + 1, "exhausted") as (preparing, *holders):
+        for holder in holders:
+            holder.pgconn.send_query(b"BEGIN")
+        wait_until(lambda: "remaining connection slots" in shared_cluster.read_tenant_log("exhausted"), "the limit")
+
+        for name in (b"first", b"second"):
+            assert preparing.pgconn.prepare(name, b"SELECT 7").error_message == b""
+        for holder in holders:
+            holder.close()
+        assert preparing.pgconn.exec_prepared(b"first", None).get_value(0, 0) == b"7"
+
+
 def test_request_at_backend_limit_waits_then_gets_53300(shared_cluster, small_tenant):
     # The agent's own connections would lower the limit of another role.
     with open_sessions(shared_cluster, BACKEND_LIMIT + 3, small_tenant, admin=True) as sessions:

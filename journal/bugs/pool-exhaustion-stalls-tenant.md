@@ -1,0 +1,19 @@
+# The pool deadlocked with clients that prepare synchronously
+
+**Found by** an independent tester (a model), in the area `clientleads`.
+
+**Symptom.** `pgbench -M prepared` with 1,400 clients on 8 threads committed nothing in 60 s, and PostgreSQL refused 20
+backend starts per second.
+
+**Cause.** Open transactions held every backend. The next session's Parse waited for one, and its thread, which owned those
+transactions, waited for the Parse. A refused start was repeated after 50 ms.
+
+**Fix.** While a pool is at the limit, requests that only parse, describe or close statements move to a second pool. Its
+backends may use the connections that PostgreSQL reserves for superusers, and serve one request at a time. A refused start is
+repeated after 5 s, or when a backend exits. Not fixed: a superuser's transactions can take the reserved connections too.
+
+**Cost.** At the limit, the gateway reads the input of each queued request once. Not measured.
+
+**Test.** `test_statement_is_prepared_while_transactions_hold_every_backend` in
+`tests/integration/compute/test_backend_pool.py`, which failed without the fix, and `RepeatsRefusedStartOnlyAfterLongDelay`
+in `scheduler_test.cc`.
