@@ -5,6 +5,7 @@
 #include <string>
 
 #include "common/bytes.h"
+#include "common/lost_transaction.h"
 #include "compute/log/reply_dependency.h"
 #include "wal/request_record.h"
 
@@ -88,7 +89,10 @@ void send_partial_reply() {
   if (sent_reply && sent_reply->size() + reply_bytes.size() > wal::RequestRecord::kMaxFieldBytes)
     sent_reply.reset();
   if (sent_reply) *sent_reply += reply_bytes;
-  // These bytes may show that the request has taken an advisory lock.
+  // These bytes may show that the request has prepared a statement, used a sequence or taken an advisory
+  // lock.
+  if (claimed_session->task == SessionTask::kServe)
+    session::collect_partial_state_changes(queue_state_update);
   reported_pin = std::max(reported_pin, session::get_pin());
   queue_reply(/*is_ready_for_query=*/false);
   publish_events(Urgency::kWithinPollInterval);
@@ -233,6 +237,23 @@ void publish_events(Urgency urgency) {
   pending_events.clear();
   if (pending_events.capacity() > kMiB) pending_events.shrink_to_fit();
   wake_gateway(urgency);
+}
+
+void announce_outside_effect() {
+  SessionSlot& session = *claimed_session;
+  if (!session.acknowledges_outside_effects) return;
+  const uint64_t previous_count = session.acknowledged_effect_count;
+  queue_state_update(kOutsideEffectKey, std::nullopt);
+  publish_events(Urgency::kImmediate);
+  wait_until(
+      [&] {
+        return session.acknowledged_effect_count != previous_count || session.is_closed ||
+               session.is_terminated;
+      },
+      WAIT_EVENT_CLIENT_WRITE, ProcessClientWriteInterrupt);
+  if (!session.is_terminated) return;
+  die(SIGTERM);
+  CHECK_FOR_INTERRUPTS();
 }
 
 void set_reported_pin(session::Pin pin) { reported_pin = pin; }

@@ -45,4 +45,7 @@ ssize_t read_client_bytes(void* buffer, size_t size_bytes);
 std::string_view read_task_body();
 bool is_next_message_sync();
 
+/// Returns once the proxy knows that the current request acts outside the database.
+void announce_outside_effect();
+
 }  // namespace baton::compute::gateway

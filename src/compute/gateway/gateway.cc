@@ -1,5 +1,7 @@
 #include "compute/gateway/gateway.h"
 
+#include <poll.h>
+
 #include "compute/client_admission.h"
 #include "compute/gateway/mailbox.h"
 #include "compute/log/reply_dependency.h"
@@ -18,6 +20,7 @@ namespace {
 using link::MessageType;
 
 constexpr Duration kHelloTimeout = 10s;
+constexpr Duration kSilenceTimeout = 10s;
 /// For the rare waits that nothing wakes the gateway from: a drain, and the retirement of a link.
 constexpr Duration kRecheckInterval = 500us;
 /// A listener that has not sent its last notifications by then is disconnected.
@@ -53,11 +56,13 @@ void Gateway::run_iteration() {
   now_ = Clock::now();
   sessions_.set_time(now_);
   sessions_.read_backend_events();
+  // A pg_cancel_backend call must not affect the input that follows its reply.
+  for (const epoll_event& event : events) {
+    if (Poller::get_source(event).kind == Poller::Kind::kMailbox) read_mailbox();
+  }
   for (const epoll_event& event : events) {
     const Poller::Source source = Poller::get_source(event);
-    if (source.kind == Poller::Kind::kMailbox) {
-      read_mailbox();
-    } else if (source.kind == Poller::Kind::kBackend) {
+    if (source.kind == Poller::Kind::kBackend) {
       sessions_.handle_backend_exit(source.id);
     } else if (source.kind == Poller::Kind::kLink && event.events != EPOLLOUT) {
       Link& link = links_.at(static_cast<int>(source.id));
@@ -97,6 +102,7 @@ void Gateway::accept_link(FileDescriptor socket) {
 
 Status Gateway::read_link(Link& link) {
   RETURN_IF_ERROR(link.connection.receive().status());
+  link.silence_deadline = now_ + kSilenceTimeout;
   while (true) {
     ASSIGN_OR_RETURN(const std::optional<link::Message> message, link.connection.read_message());
     if (!message) return OkStatus();
@@ -188,11 +194,22 @@ void Gateway::finish_retirement(Link& link) {
   link::append_protobuf(link.connection.get_batch(), MessageType::kHelloReply, 0, reply);
 }
 
+void Gateway::check_silence(Link& link) {
+  if (!link.hello.sends_heartbeats() || !link.silence_deadline || !link.error.ok()) return;
+  if (now_ < *link.silence_deadline) return wake_by(*link.silence_deadline);
+  link.silence_deadline.reset();
+  // This process may itself have been stalled since its last wait for events.
+  pollfd input = {.fd = link.connection.get_descriptor(), .events = POLLIN};
+  if (poll(&input, 1, 0) == 0 && sessions_.may_hold_locks(link.hello.link_id()))
+    fail_link(link, absl::DeadlineExceededError("its proxy has stopped sending heartbeats"));
+}
+
 void Gateway::flush_links() {
   const Lsn flush_lsn = get_quorum_flush_lsn();
   const Lsn commit_lsn = get_latest_commit_lsn();
   for (auto& [descriptor, link] : links_) {
     link::Connection& connection = link.connection;
+    check_silence(link);
     if (link.phase == LinkPhase::kRetiringLinks) {
       finish_retirement(link);
       wake_by(now_ + kRecheckInterval);

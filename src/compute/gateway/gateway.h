@@ -29,6 +29,8 @@ class Gateway {
     /// An upper bound of the dependencies of the replies that were sent.
     Lsn dependency_bound_lsn;
     TimePoint send_time;
+    /// When the proxy counts as frozen, unless it sends more.
+    std::optional<TimePoint> silence_deadline;
     bool is_awaiting_writable = false;
     bool is_awaiting_drain = false;
     /// Awaits the flush of the WAL.
@@ -49,6 +51,7 @@ class Gateway {
   /// Does nothing if `error` is OK.
   void fail_link(Link& link, Status error);
   void finish_retirement(Link& link);
+  void check_silence(Link& link);
   void flush_links();
 
   void advance_drain();

@@ -36,11 +36,17 @@ constexpr int kMaxConsecutiveTransactionCount = 16;
 int transaction_count = 0;
 /// An error in an interrupt handler can unwind that wait, which must then continue.
 bool is_awaiting_command = false;
+/// The position of the current message in the session's input.
+uint64_t command_offset = 0;
+/// Equals command_offset while that message can be canceled.
+std::atomic<uint64_t> cancelable_offset = UINT64_MAX;
+bool is_statement_cancelable = true;
 
 IndexQueue& get_run_queue() { return shared_state.pools[own_backend->pool_index].run_queue; }
 
 bool is_request_canceled(const SessionSlot& session) {
-  return session.task == SessionTask::kServe && session.canceled_request_number == session.request_number;
+  return session.task == SessionTask::kServe && session.canceled_request_number == session.request_number &&
+         cancelable_offset < session.canceled_input_bytes;
 }
 
 /// The gateway's signal may arrive after this backend has changed sessions, so the slot says what it means.
@@ -55,8 +61,10 @@ void handle_session_signal(int /*signal_number*/) {
 }
 
 void start_request(uint64_t request_number) {
+  is_statement_cancelable = true;
   begin_reply();
-  begin_request({claimed_session->key, request_number, get_retained_reply, is_next_message_sync});
+  begin_request({claimed_session->key, request_number, get_retained_reply, is_next_message_sync,
+                 announce_outside_effect});
 }
 
 void report_state() {
@@ -211,7 +219,7 @@ bool should_continue_session() {
           get_run_queue().is_empty());
 }
 
-bool prepare_command() {
+bool select_session() {
   if (is_awaiting_command) {
     publish_events(Urgency::kWithinPollInterval);
     wait_for_run_command();
@@ -233,6 +241,22 @@ bool prepare_command() {
   return false;
 }
 
+bool prepare_command() {
+  cancelable_offset.store(UINT64_MAX, std::memory_order_relaxed);
+  const bool is_opening = select_session();
+  command_offset = claimed_session->consumed_input_bytes;
+  return is_opening;
+}
+
+/// A cancel request may have waited for a backend or for a swap. PostgreSQL would have ignored it, so clients
+/// that pipeline a transaction rely on the success of the statements that control it.
+void start_statement(int tag) {
+  is_statement_cancelable = tag != CMDTAG_BEGIN && tag != CMDTAG_START_TRANSACTION &&
+                            tag != CMDTAG_SAVEPOINT && tag != CMDTAG_RELEASE && tag != CMDTAG_ROLLBACK;
+  cancelable_offset.store(is_statement_cancelable ? command_offset : UINT64_MAX, std::memory_order_relaxed);
+  if (is_request_canceled(*claimed_session)) StatementCancelHandler(SIGINT);
+}
+
 void start_command(int type) {
   switch (type) {
     case PqMsg_Flush:
@@ -245,17 +269,17 @@ void start_command(int type) {
     case PqMsg_CopyDone:
     case PqMsg_CopyFail:
       return;
-    case PqMsg_Query:
-    case PqMsg_Parse:
-    case PqMsg_Bind:
-    case PqMsg_Execute:
     case PqMsg_FunctionCall:
-      // The cancel may have arrived while the request waited for a backend.
-      if (is_request_canceled(*claimed_session)) StatementCancelHandler(SIGINT);
-      [[fallthrough]];
+      start_statement(CMDTAG_SELECT);
+      break;
+    case PqMsg_Describe:
+    case PqMsg_Sync:
+      if (is_statement_cancelable) cancelable_offset.store(command_offset, std::memory_order_relaxed);
+      break;
     default:
-      claimed_session->is_in_request.store(true, std::memory_order_relaxed);
+      break;
   }
+  claimed_session->is_in_request.store(true, std::memory_order_relaxed);
 }
 
 }  // namespace
@@ -287,7 +311,8 @@ void become_pooled_backend(BackendSlot& backend) {
                .read = read_client_bytes,
                .is_connected = [] { return claimed_session == nullptr || !claimed_session->is_closed; },
                .before_command = finish_startup,
-               .start_command = start_command};
+               .start_command = start_command,
+               .start_statement = start_statement};
   MyClientTransport = &transport;
 }
 

@@ -3,9 +3,12 @@
 #include <arpa/inet.h>
 
 #include "common/bytes.h"
+#include "common/transaction_start.h"
 
 namespace baton::compute::gateway {
 namespace {
+
+using namespace std::string_view_literals;
 
 constexpr size_t kHeaderBytes = 5;
 
@@ -40,6 +43,19 @@ bool starts_with_definition_request(std::string_view input) {
 
 bool drops_unnamed_statement(std::string_view request) {
   return request[0] == 'Q' || (request[0] == 'P' && request[kHeaderBytes] == '\0');
+}
+
+bool may_request_start_transaction(std::string_view request) {
+  bool has_unnamed_parse = false;
+  while (!request.empty()) {
+    const size_t message_bytes = size_t{1} + ntohl(load_value<uint32_t>(request.data() + 1));
+    const std::string_view body = request.substr(kHeaderBytes, message_bytes - kHeaderBytes);
+    const bool binds_checked_statement = request[0] == 'B' && has_unnamed_parse && body.starts_with("\0\0"sv);
+    if (!binds_checked_statement && may_start_transaction(request[0], body)) return true;
+    has_unnamed_parse |= request[0] == 'P' && body.starts_with('\0');
+    request.remove_prefix(message_bytes);
+  }
+  return false;
 }
 
 }  // namespace baton::compute::gateway

@@ -16,4 +16,7 @@ bool starts_with_definition_request(std::string_view input);
 /// Returns whether the complete `request` starts with a Query or with a Parse of the unnamed statement.
 bool drops_unnamed_statement(std::string_view request);
 
+/// Returns whether a message of the complete `request` may be a BEGIN or its Bind.
+bool may_request_start_transaction(std::string_view request);
+
 }  // namespace baton::compute::gateway

@@ -80,17 +80,19 @@ Status SessionTable::handle_message(Origin origin, const link::Message& message)
                            link::kWindowBytes + rpc::kMaxRequestBytes)) {
         return absl::InvalidArgumentError("a session's input exceeds its window");
       }
+      slot.received_input_bytes += message.body.size();
       append_input(session, message.body);
       break;
     case MessageType::kCancel: {
-      ASSIGN_OR_RETURN(slot.canceled_request_number, link::parse_number(message.body));
-      cancel_queued_request(session);
+      ASSIGN_OR_RETURN(const uint64_t request_number, link::parse_number(message.body));
+      cancel_request(session, request_number);
       interrupt_backend(session);
       break;
     }
     case MessageType::kCredit: {
       ASSIGN_OR_RETURN(const uint64_t credit_bytes, link::parse_number(message.body));
       slot.send_limit_bytes += credit_bytes;
+      if (credit_bytes == 0) ++slot.acknowledged_effect_count;
       // An idle listener may be waiting to send a notification.
       if (session.backend_index) BackendTable::request_wakeup(*session.backend_index);
       break;
@@ -108,12 +110,13 @@ Status SessionTable::handle_message(Origin origin, const link::Message& message)
 }
 
 Status SessionTable::open_session(Origin origin, const link::Message& message) {
+  proto::link::OpenSession request;
+  RETURN_IF_ERROR(link::parse_protobuf(message.body, request));
   if (const auto entry = sessions_by_key_.find(message.session_key); entry != sessions_by_key_.end()) {
+    shared_state.sessions[entry->second->index].request_number = request.next_request_number();
     move_session(*entry->second, origin);
     return OkStatus();
   }
-  proto::link::OpenSession request;
-  RETURN_IF_ERROR(link::parse_protobuf(message.body, request));
   PoolKey pool_key = {.role_oid = request.role_oid(), .database_oid = request.database_oid()};
   for (const proto::link::Entry& parameter : request.parameters()) {
     if (parameter.key() == "user") pool_key.role_name = parameter.value();
@@ -131,7 +134,9 @@ Status SessionTable::open_session(Origin origin, const link::Message& message) {
                                  pool_key.database_oid);
   sessions_by_key_[session->key] = session;
   if (request.backend_timeout_ms() != 0) session->backend_timeout = request.backend_timeout_ms() * 1ms;
-  shared_state.sessions[session->index].request_number = request.next_request_number();
+  SessionSlot& slot = shared_state.sessions[session->index];
+  slot.request_number = request.next_request_number();
+  slot.acknowledges_outside_effects = request.acknowledges_outside_effects();
   schedule_session(*session);
   return OkStatus();
 }
@@ -140,7 +145,8 @@ void SessionTable::move_session(Session& session, Origin origin) {
   SessionSlot& slot = shared_state.sessions[session.index];
   session.origin = origin;
   session.owed_credit_bytes = 0;
-  slot.consumed_input_bytes = 0;
+  slot.consumed_input_bytes = slot.received_input_bytes = 0;
+  slot.canceled_request_number = kNoRequest;
   slot.send_limit_bytes = slot.sent_bytes + link::kWindowBytes;
   link::append_reply(
       origin.connection->get_batch(), session.key,
@@ -173,7 +179,8 @@ SessionTable::Session* SessionTable::create_session(Origin origin, const link::M
   SessionSlot& slot = shared_state.sessions[index];
   slot.key = message.session_key;
   slot.handle = handle;
-  slot.consumed_input_bytes = slot.sent_bytes = 0;
+  slot.consumed_input_bytes = slot.received_input_bytes = slot.sent_bytes = 0;
+  slot.acknowledges_outside_effects = false;
   slot.task = is_login ? SessionTask::kReadLogin : SessionTask::kOpen;
   slot.is_in_request = slot.has_input_backlog = slot.is_closed = slot.is_terminated = false;
   slot.send_limit_bytes = link::kWindowBytes;
@@ -251,6 +258,14 @@ void SessionTable::resume_pinned_session(Session& session) {
   send_command(*session.backend_index, Command::kRun);
 }
 
+/// As in PostgreSQL, a cancel request does not affect what the client sends later.
+void SessionTable::cancel_request(Session& session, uint64_t request_number) {
+  SessionSlot& slot = shared_state.sessions[session.index];
+  slot.canceled_request_number = request_number;
+  slot.canceled_input_bytes = slot.received_input_bytes;
+  cancel_queued_request(session);
+}
+
 void SessionTable::cancel_queued_request(Session& session) {
   if (session.phase != Phase::kQueued || !scheduler_.withdraw_session(session.index)) return;
   SessionSlot& slot = shared_state.sessions[session.index];
@@ -259,6 +274,10 @@ void SessionTable::cancel_queued_request(Session& session) {
   slot.input.peek_bytes(input);
   const std::optional<size_t> request_bytes = find_cancelable_request_size(input);
   if (!request_bytes) return;
+  // The requests behind a canceled BEGIN would run in autocommit mode.
+  const bool has_later_input = slot.consumed_input_bytes + *request_bytes < slot.received_input_bytes;
+  if (has_later_input && may_request_start_transaction(std::string_view(input).substr(0, *request_bytes)))
+    return;
 
   scheduler_.dequeue_session(session.index);
   session.phase = Phase::kIdle;
@@ -299,8 +318,7 @@ void SessionTable::signal_session(uint64_t session_key, int signal_number) {
       session.phase = Phase::kIdle;
     }
   } else if (session.phase == Phase::kQueued || slot.is_in_request) {
-    slot.canceled_request_number = slot.request_number.load();
-    cancel_queued_request(session);
+    cancel_request(session, slot.request_number);
   }
   interrupt_backend(session);
   schedule_session(session);
@@ -362,6 +380,13 @@ std::vector<uint64_t> SessionTable::abandon_sessions(uint64_t link_id) {
     schedule_session(*session);
   }
   return interrupted_keys;
+}
+
+bool SessionTable::may_hold_locks(uint64_t link_id) const {
+  return std::ranges::any_of(sessions_, [&](const auto& session) {
+    return session && session->origin.link_id == link_id && session->origin.connection != nullptr &&
+           !session->is_login && (session->phase == Phase::kActive || session->pin == Pin::kImmovable);
+  });
 }
 
 bool SessionTable::has_sessions(uint64_t link_id) const {

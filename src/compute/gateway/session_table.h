@@ -43,6 +43,8 @@ class SessionTable final : Scheduler::Host {
   std::vector<uint64_t> abandon_sessions(uint64_t link_id);
   /// Returns whether a backend may still execute a request that came from this link.
   [[nodiscard]] bool has_sessions(uint64_t link_id) const;
+  /// Whether a session of the link is in a request or a transaction, or has state such as an advisory lock.
+  bool may_hold_locks(uint64_t link_id) const;
   Drain::Activity sample_activity();
   [[nodiscard]] proto::link::GatewayStatus get_status() const;
 
@@ -103,6 +105,7 @@ class SessionTable final : Scheduler::Host {
   /// Makes a backend look at the session's input, or destroys a session that has ended.
   void schedule_session(Session& session);
   void resume_pinned_session(Session& session);
+  void cancel_request(Session& session, uint64_t request_number);
   /// Answers a canceled request that no backend has claimed. schedule_session() must follow.
   void cancel_queued_request(Session& session);
   void interrupt_backend(Session& session);

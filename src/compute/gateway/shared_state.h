@@ -40,6 +40,13 @@ struct alignas(kCacheLineBytes) SessionSlot {
   /// The value of `sent_bytes` at which the backend waits for credit.
   std::atomic<uint64_t> send_limit_bytes;
   std::atomic<uint64_t> canceled_request_number;
+  /// The cancel applies to the messages that start below this value of `consumed_input_bytes`.
+  std::atomic<uint64_t> canceled_input_bytes;
+  /// The value that `consumed_input_bytes` has once the input is empty.
+  uint64_t received_input_bytes;
+  /// Whether the proxy acknowledges kOutsideEffectKey, and how often it has done so.
+  bool acknowledges_outside_effects;
+  std::atomic<uint64_t> acknowledged_effect_count;
 
   ByteRing<64 * kKiB> input;
 };

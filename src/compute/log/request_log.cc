@@ -39,6 +39,7 @@ std::string retained_changes;
 bool has_all_retained_changes = true;
 std::string commit_trailer;
 std::string no_repeat_record;
+bool is_outside_effect_announced = false;
 void (*previous_send_hook)() = nullptr;
 
 void append_command_complete(const QueryCompletion& completion) {
@@ -120,6 +121,7 @@ void init_request_log() {
 void begin_request(const RequestContext& context) {
   request = context;
   no_repeat_record.clear();
+  is_outside_effect_announced = false;
   retained_changes.clear();
   has_all_retained_changes = true;
   reset_reply_dependency();
@@ -137,7 +139,12 @@ void register_request_record() {
 void log_no_repeat_record() {
   if (!request || !no_repeat_record.empty()) return;
   if (RecoveryInProgress()) {
-    if (request->request_number >= kFirstNewReplicaRequestNumber || request->request_number == 0) return;
+    if (request->request_number == 0 || is_outside_effect_announced) return;
+    if (request->request_number >= kFirstNewReplicaRequestNumber) {
+      request->announce_outside_effect();
+      is_outside_effect_announced = true;
+      return;
+    }
     ereport(
         FATAL, errcode(ERRCODE_TRANSACTION_RESOLUTION_UNKNOWN),
         errmsg("a replica was lost during this request, which may have had an effect outside the database"));

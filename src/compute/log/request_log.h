@@ -16,6 +16,8 @@ struct RequestContext {
   std::optional<std::string_view> (*get_reply)() = nullptr;
   /// Returns whether the client's next message is a Sync that has already arrived.
   bool (*is_next_message_sync)() = nullptr;
+  /// Replaces the record of an outside effect on a replica, which has no log.
+  void (*announce_outside_effect)() = nullptr;
 };
 
 /// Call it from _PG_init.

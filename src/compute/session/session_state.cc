@@ -1,6 +1,7 @@
 #include "compute/session/session_state.h"
 
 #include <algorithm>
+#include <map>
 
 #include "compute/session/login.h"
 
@@ -25,6 +26,9 @@ namespace {
 
 /// Limits what a session takes of its proxy's memory, and of one frame of their link.
 constexpr size_t kMaxReportedStateBytes = size_t{64} << 20;
+
+/// What the proxy has been told since the last collect_state_changes(), and the stored session has not.
+std::map<std::string, std::optional<std::string>, std::less<>> partial_entries;
 
 StoredSession* get_stored_session(SessionHandle session) { return reinterpret_cast<StoredSession*>(session); }
 
@@ -132,6 +136,30 @@ void flush_statistics_within_budget() {
   pgstat_report_stat(/*force=*/true);
 }
 
+/// An entry that has returned to its stored value is no change for its component.
+void revert_partial_entry(std::string_view key, ChangeVisitor visit_change) {
+  const StoredSession& session = *attached_session;
+  EntryReader reader(key);
+  const auto kind = reader.read_value<EntryKind>();
+  if (kind == EntryKind::kUnnamedStatement) {
+    report_stored_unnamed_statement(visit_change);
+  } else if (kind == EntryKind::kSequenceValue) {
+    const auto sequence = session.sequences.find(reader.read_value<Oid>());
+    if (sequence == session.sequences.end()) return visit_change(key, std::nullopt);
+    visit_change(key, view_bytes(sequence->second.last_value));
+  } else if (kind == EntryKind::kLastSequence) {
+    visit_change(key, view_bytes(session.last_sequence));
+  } else if (kind == EntryKind::kRandomState && session.random_state) {
+    visit_change(key, view_bytes(*session.random_state));
+  }
+}
+
+bool is_state_within_limit() {
+  StoredSession& session = *attached_session;
+  session.has_unreported_state |= session.statement_bytes + session.settings.size() > kMaxReportedStateBytes;
+  return !session.has_unreported_state;
+}
+
 void report_changes(ChangeVisitor visit_change, ReportMode mode) {
   report_identity(visit_change, mode);
   report_libraries(visit_change, mode);
@@ -215,13 +243,28 @@ int get_session_pid() { return attached_session->identity.pid; }
 void collect_state_changes(ChangeVisitor visit_change) {
   if (!IsTransactionOrTransactionBlock()) release_empty_temporary_schema();
   const auto visit_within_limit = [&](std::string_view key, std::optional<std::string_view> value) {
-    StoredSession& session = *attached_session;
-    session.has_unreported_state |=
-        session.statement_bytes + session.settings.size() > kMaxReportedStateBytes;
-    if (!session.has_unreported_state) visit_change(key, value);
+    if (const auto entry = partial_entries.find(key); entry != partial_entries.end())
+      partial_entries.erase(entry);
+    if (is_state_within_limit()) visit_change(key, value);
   };
   report_changes(visit_within_limit, ReportMode::kCollect);
+  for (const auto& [key, value] : partial_entries) revert_partial_entry(key, visit_change);
+  partial_entries.clear();
   collect_listen_channels(visit_change);
+}
+
+void collect_partial_state_changes(ChangeVisitor visit_change) {
+  if (attached_session == nullptr || !is_state_within_limit()) return;
+  const auto visit_once = [&](std::string_view key, std::optional<std::string_view> value) {
+    const auto [entry, is_new] = partial_entries.try_emplace(std::string(key));
+    if (!is_new && entry->second == value) return;
+    entry->second = value;
+    visit_change(key, value);
+  };
+  for (const auto report : {report_libraries, report_named_statements, report_unnamed_statement,
+                            report_literal_environments, report_sequence_values, report_random_state}) {
+    report(visit_once, ReportMode::kPeek);
+  }
 }
 
 bool peek_state_changes(ChangeVisitor visit_change) {
@@ -241,6 +284,7 @@ Pin get_pin() {
 void detach_session() {
   if (attached_session == nullptr) return;
   hide_backend_activity();
+  partial_entries.clear();
   detach_named_statements();
   detach_literal_environments();
   detach_sequence_values();

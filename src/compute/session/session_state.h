@@ -96,6 +96,10 @@ int get_session_pid();
 /// and currval() are not transactional. Only state that would survive a rollback is reported.
 void collect_state_changes(ChangeVisitor visit_change);
 
+/// Reports the statements, sequence values and random state that a part of a reply may show, because the
+/// session can continue after that part. It saves nothing, so it may be called in the middle of a statement.
+void collect_partial_state_changes(ChangeVisitor visit_change);
+
 /// Passes to `visit_change` what collect_state_changes() would report if the current transaction
 /// committed now, without saving it, for the request's commit record. The changes are short for an
 /// ordinary write: about 20 bytes for each sequence that it used. Returns false if they cannot be

@@ -1,5 +1,6 @@
 #include "compute/session/unnamed_statement.h"
 
+#include "common/lost_transaction.h"
 #include "compute/session/literal_environment.h"
 #include "compute/session/statement_definition.h"
 
@@ -11,9 +12,10 @@ extern "C" {
 namespace baton::compute::session {
 namespace {
 
-/// Replaces a definition in commit records, and a long one in reports to the proxy. Almost every
-/// client parses a new unnamed statement before its next Bind, and so never needs the definition.
-constexpr std::string_view kOmittedDefinition = "?";
+static_assert(kUnnamedStatementKey[0] == static_cast<char>(EntryKind::kUnnamedStatement));
+
+/// kOmittedDefinition replaces a longer definition, and any in commit records and partial replies. Almost
+/// every client parses a new unnamed statement before its next Bind, and so never needs the definition.
 constexpr size_t kMaxReportedBytes = 256 << 10;
 
 /// Identifies the statement that `unnamed_stmt_psrc` holds, which stays for its session's return.
@@ -77,9 +79,14 @@ void report_unnamed_statement(ChangeVisitor visit_change, ReportMode mode) {
   if (std::string_view(definition) == stored) return;
   if (stored.capacity() > kMaxReportedBytes) SharedString().swap(stored);
   stored = definition;
-  const bool is_long = definition.size() > kMaxReportedBytes;
-  visit_change(make_key(EntryKind::kUnnamedStatement), is_long ? kOmittedDefinition : definition);
-  if (is_long) std::string().swap(definition);
+  report_stored_unnamed_statement(visit_change);
+  if (definition.size() > kMaxReportedBytes) std::string().swap(definition);
+}
+
+void report_stored_unnamed_statement(ChangeVisitor visit_change) {
+  const std::string_view definition = attached_session->unnamed_statement;
+  if (definition.empty()) return visit_change(kUnnamedStatementKey, std::nullopt);
+  visit_change(kUnnamedStatementKey, definition.size() > kMaxReportedBytes ? kOmittedDefinition : definition);
 }
 
 }  // namespace baton::compute::session

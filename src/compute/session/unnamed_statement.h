@@ -10,4 +10,6 @@ void install_unnamed_statement_hook();
 void attach_unnamed_statement();
 void report_unnamed_statement(ChangeVisitor visit_change, ReportMode mode);
 
+void report_stored_unnamed_statement(ChangeVisitor visit_change);
+
 }  // namespace baton::compute::session

@@ -256,8 +256,22 @@ std::vector<ClientConnection*> ComputeLink::take_lost_connections() {
   return lost_connections;
 }
 
+/// The kernel of a frozen proxy still answers TCP, so the compute needs these to release its sessions' locks.
+void ComputeLink::send_heartbeat(Duration elapsed) {
+  constexpr Duration kHeartbeatInterval = 1s;
+  heartbeat_age_ += elapsed;
+  if (heartbeat_age_ < kHeartbeatInterval || !connection_) return;
+  heartbeat_age_ = {};
+  const bool may_hold_locks = std::ranges::any_of(connections_, [](const auto& entry) {
+    const ClientSession& session = entry.second->get_session();
+    return !session.is_idle() || session.get_portability() != Portability::kPortable;
+  });
+  if (may_hold_locks) link::append_number(get_batch(), link::MessageType::kCredit, /*session_key=*/0, 0);
+}
+
 void ComputeLink::handle_tick(Duration elapsed) {
   ++tick_count_;
+  send_heartbeat(elapsed);
   handle_->active_session_count = std::exchange(active_session_count_, 0);
   unused_time_ = is_unused() ? unused_time_ + elapsed : Duration::zero();
   if (connection_) {

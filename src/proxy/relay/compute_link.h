@@ -69,6 +69,7 @@ class ComputeLink final : public Poller::Listener {
   };
 
   void handle_events(uint32_t events) override;
+  void send_heartbeat(Duration elapsed);
   Status receive_messages();
   Status handle_messages();
   Status handle_message(const link::Message& message);
@@ -99,6 +100,7 @@ class ComputeLink final : public Poller::Listener {
   bool is_readable_ = false;
   bool is_watching_output_ = false;
   bool has_input_since_tick_ = false;
+  Duration heartbeat_age_{};
   uint64_t tick_count_ = 1;
   size_t active_session_count_ = 0;
   uint64_t probe_ticket_ = 0;

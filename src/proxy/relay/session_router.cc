@@ -1,6 +1,8 @@
 #include "proxy/relay/session_router.h"
 
 #include <algorithm>
+#include <bit>
+#include <map>
 
 #include "common/crypto.h"
 #include "proxy/relay/relay_loop.h"
@@ -16,6 +18,8 @@ constexpr Duration kSuspicionTime = 700ms;
 constexpr Duration kUnusedLinkTimeout = 30s;
 /// Idle sessions must not delay the requests that have waited for a new compute.
 constexpr size_t kMaxReopenCountPerTick = 200;
+/// Requests that started within this much WAL of the latest one are resolved together.
+constexpr uint64_t kYoungestGroupBytes = 4 * kMiB;
 
 }  // namespace
 
@@ -168,24 +172,39 @@ void SessionRouter::resolve_sessions(const ComputeLink& link, const LinkPtr& han
                                      const std::vector<ClientConnection*>& connections) {
   // The requests may already have waited this long for the compute.
   const Duration elapsed = std::max(link.get_unresponsive_time(), link.get_outage_time());
-  OutcomeQuery query{.timeline = handle->compute.timeline,
-                     .term = handle->compute.term,
-                     .start_lsn = Lsn(UINT64_MAX),
-                     .deadline = Clock::now() + options_.wait_limit - elapsed};
-  std::vector<uint64_t> connection_ids;
+  const TimePoint start_time = Clock::now() - elapsed;
+  std::vector<std::pair<Lsn, ClientConnection*>> unresolved;
+  Lsn latest_lsn;
   for (ClientConnection* connection : connections) {
-    ClientSession& session = connection->get_session();
-    if (session.get_phase() != Phase::kUnresolved) continue;
-    query.start_lsn = std::min(query.start_lsn, session.get_unresolved_start_lsn());
-    query.session_keys.insert(session.get_session_key());
-    connection_ids.push_back(connection->get_id());
+    if (connection->get_session().get_phase() != Phase::kUnresolved) continue;
+    unresolved.emplace_back(connection->get_session().get_unresolved_start_lsn(), connection);
+    latest_lsn = std::max(latest_lsn, unresolved.back().first);
   }
-  if (connection_ids.empty()) return;
-  query.configuration = link.get_primary()->get_view().get_configuration();
-  const TimePoint start_time = query.deadline - options_.wait_limit;
-  finder_.find_outcome(handle, std::move(query), [=, this](StatusOr<TermOutcome> outcome) {
-    loop_.post([=, this] { handle_outcome(connection_ids, Clock::now() - start_time, outcome); });
-  });
+  // An old request's WAL may be too long to scan, or only in object storage. Each group therefore has a scan
+  // of its own, and spans four times as much WAL as the next younger one.
+  struct Group {
+    OutcomeQuery query{.start_lsn = Lsn(UINT64_MAX)};
+    std::vector<uint64_t> connection_ids;
+  };
+  std::map<uint64_t, Group> groups;
+  for (const auto& [start_lsn, connection] : unresolved) {
+    Group& group =
+        groups[(std::bit_width((latest_lsn.value - start_lsn.value) / kYoungestGroupBytes) + 1) / 2];
+    group.query.start_lsn = std::min(group.query.start_lsn, start_lsn);
+    group.query.session_keys.insert(connection->get_session().get_session_key());
+    group.connection_ids.push_back(connection->get_id());
+  }
+  for (auto& [age, group] : groups) {
+    group.query.timeline = handle->compute.timeline;
+    group.query.term = handle->compute.term;
+    group.query.configuration = link.get_primary()->get_view().get_configuration();
+    group.query.deadline = start_time + options_.wait_limit;
+    finder_.find_outcome(
+        handle, std::move(group.query),
+        [=, this, connection_ids = std::move(group.connection_ids)](StatusOr<TermOutcome> outcome) {
+          loop_.post([=, this] { handle_outcome(connection_ids, Clock::now() - start_time, outcome); });
+        });
+  }
 }
 
 void SessionRouter::handle_outcome(const std::vector<uint64_t>& connection_ids, Duration elapsed,

@@ -67,7 +67,9 @@ bool ClientView::record_message(char type, std::string_view body) {
     case backend::kCommandComplete: {
       const std::string_view tag = consume_string(body).value_or("");
       const bool is_begin = tag == "BEGIN" || tag == "START TRANSACTION";
-      const bool is_end = tag == "COMMIT" || tag == "ROLLBACK" || tag == "PREPARE TRANSACTION";
+      const bool can_commit = !is_in_transaction() && !reply_.has_begin;
+      const bool is_end = tag == "COMMIT" || tag == "ROLLBACK" || tag == "PREPARE TRANSACTION" ||
+                          (can_commit && (tag == "CALL" || tag == "DO" || tag == "DISCARD ALL"));
       reply_.has_begin |= is_begin;
       if (is_begin || is_end) reply_.has_transaction_end = is_end;
       reply_.has_state_change |= tag == "COMMIT" || tag == "PREPARE" || tag == "CALL" || tag == "DO" ||

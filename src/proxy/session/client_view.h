@@ -27,7 +27,7 @@ class ClientView {
     bool has_error = false;
     bool has_parse_complete = false;
     bool has_begin = false;
-    /// It ended a transaction or rolled back to a savepoint, and has not begun another one since.
+    /// It may have ended a transaction, and has not begun another one since.
     bool has_transaction_end = false;
     /// It completed a statement whose change of the session's state survives a rollback.
     bool has_state_change = false;

@@ -9,11 +9,17 @@ import pytest
 
 from support.computes import crash_primary, wait_for_event
 from support.libpq_requests import read_error, send_query
-from support.protocol_client import SYNC, ProtocolClient, encode_execution, encode_parse
+from support.protocol_client import (
+    FLUSH,
+    SYNC,
+    ProtocolClient,
+    encode_close,
+    encode_execution,
+    encode_parse,
+    encode_statement,
+)
 from support.storage import get_value
 from support.wire import encode_message
-
-FLUSH = encode_message(b"H", b"")
 
 
 @pytest.fixture
@@ -27,10 +33,6 @@ def observer(shared_cluster):
 def client(shared_cluster):
     with contextlib.closing(ProtocolClient(shared_cluster.get_url())) as protocol_client:
         yield protocol_client
-
-
-def encode_statement(text, *parameters):
-    return encode_parse("", text) + encode_execution("", *parameters)
 
 
 def make_sleep_in_this_term(cluster):
@@ -103,3 +105,22 @@ def test_extended_copy_gets_one_ready_for_query(shared_cluster, observer, client
     reply = client.execute(encode_message(b"d", b"lost\n") + encode_message(b"c", b"") + SYNC)
     assert [message[0] for message in reply] == ["E", "Z"] and reply[0][2] == "40001"
     assert [client.query(f"SELECT {number}") for number in range(3)] == [[("0",)], [("1",)], [("2",)]]
+
+
+def test_session_keeps_the_state_that_a_partial_reply_has_shown(shared_cluster, observer, client):
+    client.query("CREATE SEQUENCE item_id; SELECT nextval('item_id'); INSERT INTO item VALUES ('kept')")
+    client.query(encode_parse("closed", "SELECT 1") + encode_parse("", "DELETE FROM item") + SYNC)
+    query = f"""SELECT (SELECT nextval('item_id')), repeat('x', 1000),
+                  CASE WHEN n = 200 THEN {make_sleep_in_this_term(shared_cluster)} END
+                FROM generate_series(1, 200) n"""
+    client.socket.sendall(encode_close("closed") + encode_parse("parsed", "SELECT 2") + encode_statement(query) + SYNC)
+    while client.read_message()[0] != "D":
+        pass
+    crash_primary(shared_cluster)
+    assert [message[:3] for message in client.execute(b"")[-2:]] == [("E", "ERROR", "40001"), ("Z", b"I")]
+    assert client.query(encode_execution("parsed") + SYNC) == [("2",)]
+    assert client.query(encode_parse("closed", "SELECT currval('item_id')") + encode_execution("closed") + SYNC) == [
+        ("2",)
+    ]
+    assert client.execute(encode_execution("") + SYNC)[-1][:3] == ("E", "FATAL", "57P01")
+    assert get_value(observer, "SELECT count(*) FROM item") == 1

@@ -100,6 +100,23 @@ def test_remote_commit_after_failed_subtransaction_has_unknown_outcome(shared_cl
     assert read_error(connection)[0] == "08007"
 
 
+def test_outside_effect_of_a_lost_replica_has_unknown_outcome(shared_cluster, observer):
+    cluster = shared_cluster
+    cluster.create_tenant("reports", "--replicas", 1)
+    cluster.query("CREATE EXTENSION dblink", name="reports", admin=True)
+    writing, reading = (cluster.connect("reports", admin=True, replica=True) for _ in range(2))
+    write = f"SELECT dblink_exec('{cluster.get_url()}', 'INSERT INTO item VALUES (1)')"
+    reading.execute(f"BEGIN; {write}")
+    send_query(reading, "SELECT pg_sleep(600)")
+    writing.execute("BEGIN; SELECT 1")
+    send_query(writing, f"{write}; SELECT pg_sleep(600)")
+    wait_until(lambda: get_value(observer, "SELECT count(*) FROM item") == 2, "the remote rows")
+    kill_tree(cluster.get_tenant("reports")["replicas"][0]["pid"])
+    assert read_error(writing)[0] == "08007"
+    # Its outstanding request had no such effect. The new replica may take longer than the proxy waits.
+    assert read_error(reading)[0] in ("40001", "57P03")
+
+
 def test_logged_reply_reports_changed_parameters(shared_cluster):
     shared_cluster.create_tenant("depot", "--replicas", 1)
     blocker, setting, resetting = (shared_cluster.connect("depot", client_encoding="UTF8") for _ in range(3))

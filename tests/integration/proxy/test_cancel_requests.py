@@ -1,0 +1,80 @@
+"""A cancel request affects only a statement that was sent before it, and never a BEGIN."""
+
+import contextlib
+import select
+import signal
+
+import pytest
+
+from support.processes import find_processes, resume_processes, send_signal
+from support.protocol_client import FLUSH, SYNC, ProtocolClient, encode_statement
+from support.storage import get_value
+from support.waiting import wait_until
+
+
+@pytest.fixture
+def observer(shared_cluster):
+    with shared_cluster.connect() as connection:
+        connection.execute("DROP TABLE IF EXISTS item; CREATE TABLE item (amount int CHECK (amount > 0))")
+        yield connection
+
+
+@pytest.fixture
+def client(shared_cluster):
+    with contextlib.closing(ProtocolClient(shared_cluster.get_url())) as protocol_client:
+        yield protocol_client
+
+
+@contextlib.contextmanager
+def freeze_gateway(cluster):
+    processes = find_processes(cluster.wait_for_primary()["primary"]["pid"], "baton gateway")
+    send_signal(processes, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        resume_processes(processes)
+
+
+def list_sqlstates(reply):
+    return [message[2] for message in reply if message[0] == "E"]
+
+
+def test_cancel_of_delayed_pipeline_spares_its_begin(shared_cluster, observer, client):
+    statements = ["BEGIN", "INSERT INTO item VALUES (1)", "INSERT INTO item VALUES (-1)", "COMMIT"]
+    with freeze_gateway(shared_cluster):
+        client.socket.sendall(b"".join(encode_statement(statement) + SYNC for statement in statements))
+        client.pgconn.get_cancel().cancel()
+    replies = [client.execute(b"") for _ in statements]
+    assert replies[0][-2:] == [("C", b"BEGIN\0"), ("Z", b"T")]
+    assert get_value(observer, "SELECT count(*) FROM item") == 0
+
+
+def test_cancel_of_delayed_request_hits_the_statement_behind_begin(shared_cluster, client):
+    # The lock pins the session, so that a backend and not the gateway answers the request.
+    client.query("SELECT pg_advisory_lock(1)")
+    with freeze_gateway(shared_cluster):
+        client.socket.sendall(encode_statement("BEGIN") + encode_statement("SELECT pg_sleep(600)") + SYNC)
+        client.pgconn.get_cancel().cancel()
+    # The first cancel request can overtake the statement on its way to the proxy.
+    while not select.select([client.socket], [], [], 5)[0]:
+        client.pgconn.get_cancel().cancel()
+    reply = client.execute(b"")
+    assert list_sqlstates(reply) == ["57014"] and reply[-1] == ("Z", b"E")
+
+
+@pytest.mark.parametrize("source", ["protocol", "function"])
+def test_cancel_of_idle_pipeline_spares_later_statements(observer, client, source):
+    pid = client.pgconn.backend_pid
+    # Without a Flush, the proxy cannot tell that the statement has ended.
+    client.socket.sendall(encode_statement("INSERT INTO item VALUES (1)") + (FLUSH if source == "function" else b""))
+    statement = (
+        "SELECT count(*) FROM pg_stat_activity WHERE pid = %s AND backend_xid IS NOT NULL AND wait_event = 'ClientRead'"
+    )
+    wait_until(lambda: get_value(observer, statement, (pid,)), "the statement to end")
+    if source == "function":
+        observer.execute("SELECT pg_cancel_backend(%s)", (pid,))
+    else:
+        client.pgconn.get_cancel().cancel()
+    observer.execute("SELECT pg_sleep(1)")
+    assert list_sqlstates(client.execute(encode_statement("INSERT INTO item VALUES (2)") + SYNC)) == []
+    assert get_value(observer, "SELECT count(*) FROM item") == 2
