@@ -9,9 +9,11 @@
 #include "agent/process/memory_limit.h"
 #include "agent/process/settings_trial.h"
 #include "agent/tenant_supervisor.h"
+#include "agent/term/current_passwords.h"
 #include "agent/term/handover.h"
 #include "agent/term/pageserver_client.h"
 #include "catalog/tenant_size.h"
+#include "protocol/disaster_recovery.pb.h"
 #include "runtime/metrics.h"
 
 namespace baton::agent {
@@ -153,6 +155,11 @@ void AgentService::add_handlers(node::Node& node) {
       std::bind_front(&AgentService::get_term_end, this));
   node.router->add_async_handler<proto::CheckOptionsAppliedRequest>(
       std::bind_front(&AgentService::check_options_applied, this));
+  node.router->add_async_handler<proto::ReadPasswordsRequest>(
+      [this](const proto::ReadPasswordsRequest& request) {
+        const SupervisorPtr supervisor = find_supervisor(request.timeline());
+        return read_passwords(supervisor ? supervisor->get_primary() : nullptr);
+      });
   node.router->add_async_handler<proto::CheckSettingsRequest>(
       std::bind_front(&SettingsTrial::check_settings, &*settings_trial_));
   node.router->add_handler<proto::DegradationReport>(

@@ -49,6 +49,7 @@ struct CatalogCache::Implementation {
   std::atomic<uint64_t> catalog_id = 0;
   std::atomic<uint32_t> restore_count = 0;
   std::atomic<int64_t> tenant_revision = 0;
+  /// Set after the records, unlike catalog_id.
   std::atomic<bool> is_loaded = false;
 
   std::mutex refresh_mutex;
@@ -110,7 +111,7 @@ struct CatalogCache::Implementation {
 
   void finish_update(int64_t new_revision) {
     revision = new_revision;
-    is_loaded = true;
+    is_loaded = catalog_id != 0;
     const std::lock_guard lock(background_mutex);
     has_unsaved_changes = true;
     background_event.notify_all();
@@ -164,6 +165,11 @@ struct CatalogCache::Implementation {
     lock.lock();
     if (is_synchronized && snapshot.revision() <= revision) return OkStatus();
     RETURN_IF_ERROR(check_catalog_id(snapshot.catalog_id()));
+    if (snapshot.catalog_id() == 0 && snapshot.tenant_revision() != 0) {
+      return absl::FailedPreconditionError(
+          "etcd has tenant records but no identity: etcd lost its data, probably to an older copy; run "
+          "`baton catalog restore`");
+    }
     replace_records(snapshot);
     is_synchronized = true;
     return OkStatus();
@@ -209,6 +215,7 @@ struct CatalogCache::Implementation {
 
   Status apply_events(const std::vector<WatchEvent>& events) {
     const std::lock_guard lock(update_mutex);
+    if (!is_synchronized) return absl::UnavailableError("another node's copy has replaced etcd's");
     const int64_t known_revision = revision;
     for (const auto& [entry, is_deleted] : events) {
       if (entry.revision <= known_revision) continue;
@@ -235,7 +242,7 @@ struct CatalogCache::Implementation {
         [&](const std::vector<WatchEvent>& events) {
           if (status.ok()) status = apply_events(events);
         },
-        [&] { return is_stopping || !status.ok(); }));
+        [&] { return is_stopping || !is_synchronized || !status.ok(); }));
     return status;
   }
 
@@ -356,7 +363,7 @@ bool CatalogCache::is_loaded() const { return implementation_->is_loaded; }
 
 proto::CatalogSnapshot CatalogCache::get_header() const { return implementation_->get_header(); }
 
-bool CatalogCache::is_current() const { return implementation_->is_synchronized; }
+bool CatalogCache::is_current() const { return implementation_->is_synchronized && is_loaded(); }
 
 Status CatalogCache::refresh() { return implementation_->refresh(); }
 
@@ -375,10 +382,10 @@ void CatalogCache::add_node_listener(std::function<void(NodePtr)> listener) {
 void CatalogCache::adopt_snapshot(const proto::CatalogSnapshot& snapshot) {
   Implementation& cache = *implementation_;
   const std::lock_guard lock(cache.update_mutex);
-  if (get_version(snapshot) > get_version(cache.get_header()) &&
-      cache.check_catalog_id(snapshot.catalog_id()).ok()) {
-    cache.replace_records(snapshot);
-  }
+  if (cache.is_loaded || snapshot.catalog_id() == 0) return;
+  // If etcd has lost its data, its revisions are not comparable with this copy's.
+  cache.is_synchronized = false;
+  cache.replace_records(snapshot);
 }
 
 }  // namespace baton::catalog

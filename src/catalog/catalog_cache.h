@@ -18,7 +18,8 @@ using NodePtr = std::shared_ptr<const proto::NodeRecord>;
 
 /// A copy of the catalog that a background thread keeps current and saves to `cache_file`, from which
 /// it starts, so that a node restarts while etcd is down. Thread-safe; only `refresh` blocks.
-/// It ignores an etcd whose catalog_id differs from its own, so lost etcd data never reads as deletions.
+/// It ignores an etcd whose catalog_id differs from its own, so lost etcd data never reads as deletions,
+/// and tenant records without an identity, which other nodes have rejected as an older copy.
 class CatalogCache {
  public:
   /// Either pointer is null for a creation or a deletion. Runs in revision order on the cache's thread
@@ -37,7 +38,8 @@ class CatalogCache {
   [[nodiscard]] std::vector<NodePtr> list_nodes(const std::string& role) const;
   [[nodiscard]] proto::CatalogSnapshot get_snapshot() const;
 
-  /// Whether the copy came from etcd or from the cache file. Before that, absence proves nothing.
+  /// Whether there is a copy with an identity, from etcd, the cache file or another node. Before that,
+  /// absence proves nothing.
   [[nodiscard]] bool is_loaded() const;
 
   /// Returns the snapshot without its records. Its catalog_id is 0 while etcd has no identity.
@@ -54,7 +56,7 @@ class CatalogCache {
   /// Reports every known node, then each registration or change.
   void add_node_listener(std::function<void(NodePtr)> listener);
 
-  /// Adopts another node's copy if it is newer. For a node that has neither etcd nor a cache file.
+  /// Adopts another node's copy, unless this one is loaded.
   void adopt_snapshot(const proto::CatalogSnapshot& snapshot);
 
  private:

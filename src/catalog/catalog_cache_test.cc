@@ -65,6 +65,12 @@ class CatalogCacheTest : public testing::Test {
     }
   }
 
+  void put_identity() {
+    proto::CatalogIdentity identity;
+    identity.set_id(7);
+    put_record(kIdentityKey, identity);
+  }
+
   void start_cache() {
     cache_.reset();
     cache_.emplace(std::make_shared<EtcdClient>(endpoints_), directory_.get_path() / "cache");
@@ -148,6 +154,7 @@ TEST_F(CatalogCacheTest, GuardedWriteNeedsCurrentRevisionOfGuard) {
 
 TEST_F(CatalogCacheTest, RefreshSeesEveryEarlierChange) {
   start_members(1);
+  put_identity();
   start_cache();
   for (uint64_t timeline = 1; timeline <= 30; ++timeline) {
     put_tenant(std::to_string(timeline), timeline);
@@ -162,6 +169,7 @@ TEST_F(CatalogCacheTest, RefreshSeesEveryEarlierChange) {
 
 TEST_F(CatalogCacheTest, StartsFromFileAndReportsChangesMissedBeforeCompaction) {
   start_members(1);
+  put_identity();
   put_tenant("recreated", 1);
   put_tenant("unchanged", 2);
   start_cache();
@@ -185,6 +193,7 @@ TEST_F(CatalogCacheTest, StartsFromFileAndReportsChangesMissedBeforeCompaction) 
 
 TEST_F(CatalogCacheTest, LeavesFrozenMember) {
   start_members(3);
+  put_identity();
   start_cache();
   put_tenant("first", 1);
   ASSERT_TRUE(wait_until([&] { return cache_->find_tenant("first") != nullptr; }));
@@ -195,11 +204,18 @@ TEST_F(CatalogCacheTest, LeavesFrozenMember) {
   EXPECT_TRUE(wait_until([&] { return cache_->find_tenant("second") != nullptr; }));
 }
 
+TEST_F(CatalogCacheTest, IgnoresTenantsWithoutIdentity) {
+  start_members(1);
+  put_tenant("main", 1);
+  start_cache();
+
+  EXPECT_EQ(cache_->refresh().code(), StatusCode::kFailedPrecondition);
+  EXPECT_FALSE(cache_->is_loaded());
+}
+
 TEST_F(CatalogCacheTest, LostEtcdDataIsNoDeletion) {
   start_members(1);
-  proto::CatalogIdentity identity;
-  identity.set_id(7);
-  put_record(kIdentityKey, identity);
+  put_identity();
   put_tenant("main", 1);
   start_cache();
   ASSERT_OK(cache_->refresh());

@@ -1,6 +1,7 @@
 #include "cli/tenant_access.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <poll.h>
 
 #include <array>
@@ -37,10 +38,14 @@ bool wait_for_result(PGconn* connection) {
   return true;
 }
 
-Status repeat_query(const std::string& url, const std::string& statement) {
+/// If SQL has changed the superuser's password, a refusal of the catalog's shows that a compute is serving.
+Status repeat_query(const proto::TenantRecord& tenant, const std::string& url, const std::string& statement) {
   const TimePoint deadline = Clock::now() + kServingTimeout;
   while (true) {
     Status status = run_query(url, statement).status();
+    if (!tenant.credentials_timelines().empty() &&
+        absl::StrContains(status.message(), "password authentication failed"))
+      return OkStatus();
     if (status.ok() || absl::IsCancelled(status) || Clock::now() > deadline) return status;
     std::this_thread::sleep_for(20ms);
   }
@@ -86,12 +91,12 @@ StatusOr<std::string> run_query(const std::string& url, const std::string& state
 
 Status wait_until_serving(ClusterClient& cluster, const proto::TenantRecord& tenant) {
   ASSIGN_OR_RETURN(const std::string url, make_tenant_url(cluster, tenant, {.is_admin = true}));
-  RETURN_IF_ERROR(add_context(repeat_query(url, "SELECT pg_current_xact_id()"),
+  RETURN_IF_ERROR(add_context(repeat_query(tenant, url, "SELECT pg_current_xact_id()"),
                               fmt::format("tenant {} does not accept writes", tenant.name())));
   if (tenant.replica_agents().empty()) return OkStatus();
   ASSIGN_OR_RETURN(const std::string replica_url,
                    make_tenant_url(cluster, tenant, {.is_replica = true, .is_admin = true}));
-  return add_context(repeat_query(replica_url, "SELECT 1"),
+  return add_context(repeat_query(tenant, replica_url, "SELECT 1"),
                      fmt::format("tenant {} has no running replica", tenant.name()));
 }
 

@@ -6,6 +6,7 @@ namespace baton::controller {
 namespace {
 
 constexpr size_t kMaxPageServerAttemptCount = 3;
+constexpr Duration kIdentityTimeout = 10s;
 
 }  // namespace
 
@@ -23,7 +24,14 @@ Inventory Cluster::make_inventory() const {
 }
 
 Task<Status> Cluster::refresh_catalog() {
-  return call_etcd([this](catalog::EtcdClient&) { return node.catalog->refresh(); });
+  // The first controller of a new cluster creates the identity just after its start.
+  for (const TimePoint deadline = Clock::now() + kIdentityTimeout;; co_await sleep_for(50ms)) {
+    CO_RETURN_IF_ERROR(co_await call_etcd([this](catalog::EtcdClient&) { return node.catalog->refresh(); }));
+    if (node.catalog->is_loaded()) co_return OkStatus();
+    if (Clock::now() >= deadline)
+      co_return absl::UnavailableError(
+          "etcd has no catalog yet; if it lost its data, run `baton catalog restore`");
+  }
 }
 
 Task<Status> Cluster::check_upgrade_is_finished(std::string action) {

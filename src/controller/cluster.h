@@ -41,6 +41,7 @@ class Cluster {
     return run_blocking(etcd_pool_.get_executor(),
                         [this, function = std::move(function)] { return function(*node.etcd); });
   }
+  /// Fails while etcd has no catalog, in which absence proves nothing.
   Task<Status> refresh_catalog();
   /// As catalog::check_nodes_are_upgraded, for every registered node.
   Task<Status> check_upgrade_is_finished(std::string action);

@@ -24,7 +24,8 @@ namespace {
 /// Marks a new catalog. If this node or object storage has another one, etcd lost its data and stays
 /// unmarked.
 Task<Status> create_catalog_identity(Cluster* cluster) {
-  CO_RETURN_IF_ERROR(co_await cluster->refresh_catalog());
+  CO_RETURN_IF_ERROR(
+      co_await cluster->call_etcd([&](catalog::EtcdClient&) { return cluster->node.catalog->refresh(); }));
   if (cluster->node.catalog->get_header().catalog_id() != 0) co_return OkStatus();
   const Status backup_status = (co_await read_catalog_backup(cluster)).status();
   if (!absl::IsNotFound(backup_status)) {

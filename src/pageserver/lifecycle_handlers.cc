@@ -78,7 +78,8 @@ class LifecycleHandlers {
     const TimelineId timeline(request.timeline());
     BranchPoint point{.lsn = Lsn(request.source_lsn()) + request.source_tail_wal().size(),
                       .tail_lsn = Lsn(request.source_lsn()),
-                      .tail_wal = request.source_tail_wal()};
+                      .tail_wal = request.source_tail_wal(),
+                      .sealed_position = request.source_sealed_position()};
     if (request.has_source_time_us()) point.time_us = request.source_time_us();
     if (source && point.time_us && *point.time_us < source->created_at_us()) {
       co_return make_error(StatusCode::kOutOfRange, "the time is before the creation of tenant {}",
@@ -89,7 +90,8 @@ class LifecycleHandlers {
     std::vector<Task<StatusOr<Lsn>>> creations;
     for (ShardId shard{1, shard_count}; shard.index < shard_count; ++shard.index) {
       creations.push_back(
-          create_shard({timeline, shard}, source, {start_lsn, std::nullopt, point.tail_lsn, point.tail_wal}));
+          create_shard({timeline, shard}, source,
+                       {start_lsn, std::nullopt, point.tail_lsn, point.tail_wal, point.sealed_position}));
     }
     for (const StatusOr<Lsn>& shard_lsn : co_await await_all(std::move(creations))) {
       CO_RETURN_IF_ERROR(shard_lsn.status());

@@ -71,6 +71,7 @@ class Primary : public std::enable_shared_from_this<Primary> {
   /// Unset while the attempt lasts, OK after a suspension.
   [[nodiscard]] const std::optional<Status>& get_end_cause() const { return end_cause_; }
   /// Null until the attempt has been admitted.
+  [[nodiscard]] proto::Writer describe_writer() const;
   [[nodiscard]] const Compute* get_compute() const { return compute_.get(); }
 
  private:
@@ -88,7 +89,6 @@ class Primary : public std::enable_shared_from_this<Primary> {
   Task<Status> provision_compute();
   Task<> supervise_compute();
   static Task<> maintain_compute(std::shared_ptr<Primary> self);
-  [[nodiscard]] proto::Writer describe_writer() const;
   void republish_writer();
   void handle_phase_change(Phase previous_phase);
   void record_step(std::string_view name);

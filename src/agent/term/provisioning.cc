@@ -84,16 +84,28 @@ Task<Status> apply_changes(SqlConnection* connection, catalog::TenantPtr tenant,
                           fmt::format("SELECT rolname FROM pg_authid WHERE rolname IN ('{}', '{}', '{}')",
                                       kOwnerRole, kAdminRole, kAgentRole),
                           1));
+  // The inherited data has had this version applied, so SQL may have changed its passwords since.
+  const bool has_current_credentials =
+      marker.credentials_version == tenant->credentials_version() &&
+      std::ranges::count(tenant->credentials_timelines(), marker.timeline.value) > 0;
   bool has_agent_role = false;
   for (const auto& role : roles) {
     has_agent_role |= role[0] == kAgentRole;
     if (role[0] == kAgentRole) continue;
-    CO_ASSIGN_OR_RETURN(const std::string statement, make_password_statement(*connection, *tenant, role[0]));
-    script += statement;
+    const proto::LoginVerifiers& inherited = tenant->inherited_verifiers();
+    if (is_new_timeline && inherited.credentials_version() == tenant->credentials_version() &&
+        inherited.roles().contains(role[0])) {
+      script += fmt::format("UPDATE pg_authid SET rolpassword = nullif({}, '') WHERE rolname = '{}';",
+                            connection->quote_literal(inherited.roles().at(role[0])), role[0]);
+    } else if (!has_current_credentials) {
+      CO_ASSIGN_OR_RETURN(const std::string statement,
+                          make_password_statement(*connection, *tenant, role[0]));
+      script += statement;
+    }
   }
   CO_ASSIGN_OR_RETURN(const std::string renamed_roles_statement,
                       make_renamed_roles_statement(*connection, *tenant));
-  script += renamed_roles_statement;
+  if (!has_current_credentials) script += renamed_roles_statement;
   if (!has_agent_role) script += fmt::format("CREATE ROLE {} LOGIN SUPERUSER;", kAgentRole);
   script += write_marker;
   // During a rolling upgrade, the next primary may read only this comment.

@@ -68,6 +68,7 @@ class Restoration {
     const auto add_addresses = [&](const proto::CatalogSnapshot& snapshot) {
       for (const auto& record : snapshot.nodes()) addresses.push_back(record.node().address());
     };
+    for (const auto& [id, record] : nodes_) addresses.push_back(record.node().address());
     add_addresses(cluster_.node.catalog->get_snapshot());
     if (backup.ok()) add_addresses(backup->snapshot);
     std::ranges::sort(addresses);
@@ -294,6 +295,11 @@ class Restoration {
       for (proto::ShardPlacement& shard : *tenant.mutable_shards())
         shard.set_owner_epoch(uint64_t{identity.restore_count()} << kOwnerEpochShift);
       writes.push_back(create_key(catalog::get_tenant_key(tenant.name()), encode_stored_message(tenant)));
+      // A controller may have stored this deletion while it worked on an older copy of etcd's data.
+      if (tenant.state() == TenantRecord::ACTIVE) {
+        writes.push_back(cluster_.call_etcd(
+            [&tenant](catalog::EtcdClient& etcd) { return etcd.remove(catalog::get_deletion_key(tenant)); }));
+      }
     }
     // These replace any that an older copy of etcd's data has.
     for (const proto::Deletion& deletion : copy_.deletions()) {

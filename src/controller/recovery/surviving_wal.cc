@@ -6,15 +6,14 @@
 #include "consensus/fork_detection.h"
 #include "consensus/quorum.h"
 #include "controller/recovery/log_sealing.h"
+#include "controller/recovery/surviving_pages.h"
 #include "log_client/log_reader.h"
 #include "protocol/keeper_peer.pb.h"
-#include "protocol/pageserver.pb.h"
 
 namespace baton::controller {
 namespace {
 
 constexpr Duration kRequestTimeout = 3s;
-constexpr Duration kFlushTimeout = 60s;
 /// Above the 16 MiB that a writer leaves uncommitted, and below the size limit of a request.
 constexpr uint64_t kMaxTailBytes = 24 * kMiB;
 
@@ -28,17 +27,25 @@ class WalSearch {
   WalSearch(Cluster& cluster, const proto::TenantRecord& tenant) : cluster_(cluster), tenant_(tenant) {}
 
   Task<StatusOr<SurvivingWal>> run() {
-    result_.committed_lsn = Lsn(tenant_.start_lsn());
-    CO_RETURN_IF_ERROR(co_await read_archive_end());
-    CO_RETURN_IF_ERROR(co_await read_ingested_positions());
+    CO_ASSIGN_OR_RETURN(pages_, co_await find_surviving_pages(&cluster_, tenant_));
+    CO_RETURN_IF_ERROR(co_await extend_by_archive());
+    add_source("object storage", result_.committed_lsn.value, "committed");
+    result_.sources.insert(result_.sources.end(), pages_.sources.begin(), pages_.sources.end());
+    if (pages_.get_ingested_lsn() > result_.committed_lsn) {
+      CO_RETURN_IF_ERROR(co_await upload_surviving_pages(&cluster_, tenant_, &pages_));
+      CO_RETURN_IF_ERROR(co_await extend_by_archive());
+    }
     co_await read_keeper_states();
     if (result_.fork_lsn != Lsn()) {
       CO_RETURN_IF_ERROR(co_await select_longest_fork());
-      co_return std::move(result_);
+    } else {
+      // A keeper may have filled a gap in object storage.
+      CO_RETURN_IF_ERROR(co_await extend_by_archive());
+      // Beyond its own commit position, the donor's WAL may diverge from what another source committed.
+      if (Lsn(donor_.commit_lsn()) == result_.committed_lsn) CO_RETURN_IF_ERROR(co_await fetch_tail());
     }
-    if (ingested_lsn_ > result_.committed_lsn) CO_RETURN_IF_ERROR(co_await upload_ingested_wal());
-    // Beyond its own commit position, the donor's WAL may diverge from what another source committed.
-    if (Lsn(donor_.commit_lsn()) == result_.committed_lsn) CO_RETURN_IF_ERROR(co_await fetch_tail());
+    if (Lsn(pages_.get_sealed_position().lsn()) <= result_.committed_lsn)
+      result_.sealed_position = pages_.get_sealed_position();
     co_return std::move(result_);
   }
 
@@ -63,51 +70,16 @@ class WalSearch {
     source.set_remark(remark);
   }
 
-  Task<Status> read_archive_end() {
+  /// Advances committed_lsn over the uploaded pages and the WAL objects that follow without a gap. Keepers
+  /// upload several objects at once, so later ones can exist.
+  Task<Status> extend_by_archive() {
     if (!cluster_.node.object_store)
       co_return absl::FailedPreconditionError("a recovery needs a controller with object_store settings");
     const log_client::WalArchive archive(cluster_.node.object_store, TimelineId(tenant_.timeline()));
-    CO_ASSIGN_OR_RETURN(const auto segments, co_await run_blocking(cluster_.node.blocking_executor, [&] {
-                          return archive.list_segments(Lsn());
+    const Lsn start_lsn = std::max(result_.committed_lsn, Lsn(pages_.get_sealed_position().lsn()));
+    CO_ASSIGN_OR_RETURN(result_.committed_lsn, co_await run_blocking(cluster_.node.blocking_executor, [&] {
+                          return archive.find_contiguous_end(start_lsn);
                         }));
-    const Lsn end_lsn = segments.empty() ? Lsn() : segments.back().end_lsn;
-    add_source("object storage", end_lsn.value, "committed");
-    result_.committed_lsn = std::max(result_.committed_lsn, end_lsn);
-    co_return OkStatus();
-  }
-
-  template <class Request>
-  Task<StatusOr<proto::TimelineStatus>> call_shard_owner(Request request, int shard_index, Duration timeout) {
-    request.set_timeline(tenant_.timeline());
-    request.mutable_shard()->set_index(shard_index);
-    request.mutable_shard()->set_count(tenant_.shards_size());
-    return cluster_.call_node<proto::TimelineStatus>(tenant_.shards(shard_index).pageservers(0), request,
-                                                     timeout);
-  }
-
-  Task<Status> read_ingested_positions() {
-    std::set<Lsn> positions;
-    for (int index = 0; index < tenant_.shards_size(); ++index) {
-      CO_ASSIGN_OR_RETURN(const auto status,
-                          co_await call_shard_owner(proto::GetTimelineStatusRequest(), index, kFlushTimeout));
-      add_source(tenant_.shards(index).pageservers(0), status.ingested_lsn(),
-                 fmt::format("committed; shard {}", index));
-      positions.emplace(status.ingested_lsn());
-    }
-    // Without the WAL, a shard that is ahead cannot return to the position of another.
-    if (positions.size() == 1) ingested_lsn_ = *positions.begin();
-    co_return OkStatus();
-  }
-
-  Task<Status> upload_ingested_wal() {
-    proto::FlushTimelineRequest request;
-    request.set_lsn(ingested_lsn_.value);
-    Lsn uploaded_lsn = ingested_lsn_;
-    for (int index = 0; index < tenant_.shards_size(); ++index) {
-      CO_ASSIGN_OR_RETURN(const auto status, co_await call_shard_owner(request, index, kFlushTimeout));
-      uploaded_lsn = std::min(uploaded_lsn, Lsn(status.uploaded_lsn()));
-    }
-    result_.committed_lsn = std::max(result_.committed_lsn, uploaded_lsn);
     co_return OkStatus();
   }
 
@@ -122,7 +94,7 @@ class WalSearch {
   Task<> read_keeper_states() {
     proto::GetLogStateRequest request;
     request.set_timeline(tenant_.timeline());
-    const Lsn known_lsn = std::max(result_.committed_lsn, ingested_lsn_);
+    const Lsn known_lsn = result_.committed_lsn;
     for (const proto::NodeAddress& keeper : consensus::list_keepers(tenant_.keepers())) {
       const auto state =
           co_await cluster_.node.client->call<proto::LogState>(keeper.address(), request, kRequestTimeout);
@@ -172,8 +144,10 @@ class WalSearch {
           consensus::find_writer_term(donor_.history(), result_.fork_lsn))
         rival_lsn = std::max(rival_lsn, Lsn(state.flush_lsn()));
     }
-    if (ingested_lsn_ > std::max(rival_lsn, result_.fork_lsn))
-      CO_RETURN_IF_ERROR(co_await upload_ingested_wal());
+    if (pages_.get_ingested_lsn() > std::max(rival_lsn, result_.fork_lsn)) {
+      CO_RETURN_IF_ERROR(co_await upload_surviving_pages(&cluster_, tenant_, &pages_));
+      result_.committed_lsn = std::max(result_.committed_lsn, Lsn(pages_.get_sealed_position().lsn()));
+    }
     // Without a rival keeper, it is the page servers that have the other history.
     const bool is_on_donor_history = rival_lsn != Lsn() || result_.committed_lsn == result_.fork_lsn;
     result_.tail.clear();
@@ -202,8 +176,7 @@ class WalSearch {
   Cluster& cluster_;
   const proto::TenantRecord& tenant_;
   SurvivingWal result_;
-  /// The position of every shard's owner; 0 if they differ.
-  Lsn ingested_lsn_;
+  SurvivingPages pages_;
   /// The keeper that an election would copy from.
   proto::LogState donor_;
   std::string donor_address_;

@@ -15,10 +15,13 @@ struct SurvivingWal {
   std::string tail;
   /// Where the keepers' histories diverge; 0 if they do not.
   Lsn fork_lsn;
+  /// At or below committed_lsn. A branch needs no earlier WAL.
+  proto::SealedPosition sealed_position;
 };
 
-/// Asks the keepers, the page servers and object storage. Its only side effect is that page servers upload
-/// what no other source has. Returns FailedPrecondition if the keepers form a quorum.
+/// Asks the keepers, the page servers and object storage. Its only side effect is that the most advanced page
+/// server of each shard becomes its owner and uploads what object storage lacks. Returns FailedPrecondition
+/// if the keepers form a quorum.
 Task<StatusOr<SurvivingWal>> find_surviving_wal(Cluster* cluster, proto::TenantRecord tenant);
 
 /// Seals the log, and returns the WAL that an election would have adopted.

@@ -6,6 +6,7 @@
 #include "controller/recovery/serving_nodes.h"
 #include "controller/recovery/surviving_wal.h"
 #include "controller/tenant/branch_point.h"
+#include "controller/tenant/current_passwords.h"
 #include "controller/tenant/deletion_records.h"
 #include "controller/tenant/tenant_creation.h"
 #include "controller/tenant/tenant_deletion.h"
@@ -61,6 +62,7 @@ void adopt_successor(TenantRecord& tenant, const TenantRecord& successor, const 
   tenant.set_timeline(successor.timeline());
   tenant.set_start_lsn(successor.start_lsn());
   tenant.set_created_at_us(get_unix_time_us());
+  *tenant.mutable_inherited_verifiers() = successor.inherited_verifiers();
   *tenant.mutable_keepers() = successor.keepers();
   *tenant.mutable_shards() = successor.shards();
   *tenant.mutable_agents() = successor.agents();
@@ -106,6 +108,11 @@ Task<StatusOr<TenantRecord>> activate_successor(Cluster* cluster, TenantRecord t
   if (!replacement.is_restore) CO_RETURN_IF_ERROR(co_await check_quorum_is_lost(cluster, tenant));
   CO_RETURN_IF_ERROR(co_await check_writers_can_be_stopped(cluster, tenant, TimelineId(successor.timeline()),
                                                            replacement.stopped_ids));
+  if (replacement.is_restore) {
+    *successor.mutable_inherited_verifiers() = co_await read_current_passwords(cluster, tenant);
+  } else if (successor.start_lsn() == tenant.start_lsn()) {
+    *successor.mutable_inherited_verifiers() = tenant.inherited_verifiers();
+  }
   const auto replace_record = [&](OptionalTenant& current) {
     if (!current || current->state() != TenantRecord::ACTIVE || current->timeline() != tenant.timeline() ||
         current->pending_successor().timeline() != successor.timeline() ||
@@ -210,6 +217,7 @@ Task<StatusOr<proto::TenantRecovery>> recover_tenant(Cluster* cluster, proto::Re
 
   replacement.source.set_source_timeline(tenant.timeline());
   replacement.source.set_source_lsn(wal.committed_lsn.value);
+  *replacement.source.mutable_source_sealed_position() = wal.sealed_position;
   replacement.source.set_source_tail_wal(std::move(wal.tail));
   CO_RETURN_IF_ERROR(co_await replace_timeline(cluster, tenant, std::move(replacement), &recovery));
   co_return recovery;

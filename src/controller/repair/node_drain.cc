@@ -25,15 +25,18 @@ bool has_assignment(const proto::TenantRecord& tenant, const std::string& node_i
 /// A tenant may end up with fewer page servers or agents, but never with fewer keepers.
 Status check_remaining_nodes(const Cluster& cluster, const proto::NodeRecord& record) {
   const std::string& node_id = record.node().id();
-  const auto is_other_proxy = [&](const catalog::NodePtr& proxy) {
-    return proxy->node().id() != node_id && !proxy->is_draining() && cluster.is_live(proxy->node().id());
+  const auto is_other_live_node = [&](const catalog::NodePtr& other) {
+    return other->node().id() != node_id && !other->is_draining() && cluster.is_live(other->node().id());
   };
-  if (record.role() == kProxy && cluster.is_live(node_id) &&
-      std::ranges::none_of(cluster.node.catalog->list_nodes(kProxy), is_other_proxy)) {
+  const bool is_last_live_node =
+      cluster.is_live(node_id) &&
+      std::ranges::none_of(cluster.node.catalog->list_nodes(record.role()), is_other_live_node);
+  if (record.role() == kProxy && is_last_live_node) {
     return make_error(StatusCode::kFailedPrecondition, "cannot drain {}: no other proxy accepts clients",
                       node_id);
   }
-  const size_t remaining_count = cluster.make_inventory().count_nodes(record.role()) - 1;
+  const size_t remaining_count =
+      is_last_live_node ? 0 : cluster.make_inventory().count_nodes(record.role()) - 1;
   for (const catalog::TenantPtr& tenant : cluster.node.catalog->list_tenants()) {
     const size_t required_count = record.role() == kKeeper ? tenant->keepers().members_size() : 1;
     if (remaining_count >= required_count || !has_assignment(*tenant, node_id)) continue;

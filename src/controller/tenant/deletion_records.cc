@@ -51,6 +51,7 @@ Deletion make_deletion(TenantRecord tenant) {
   if (!tenant.has_history_end()) {
     tenant.clear_owner_password();
     tenant.clear_admin_password();
+    tenant.clear_inherited_verifiers();
   }
   tenant.clear_abandoned_record();
   tenant.clear_pending_successor();
@@ -155,6 +156,7 @@ Task<Status> end_retention(Cluster* cluster, TenantRecord tenant) {
     record.clear_retention_seconds();
     record.clear_owner_password();
     record.clear_admin_password();
+    record.clear_inherited_verifiers();
     return OkStatus();
   });
   co_return result.status();

@@ -9,6 +9,7 @@
 #include "consensus/quorum.h"
 #include "controller/placement/placement.h"
 #include "controller/tenant/branch_point.h"
+#include "controller/tenant/current_passwords.h"
 #include "controller/tenant/deletion_records.h"
 #include "controller/tenant/tenant_deletion.h"
 #include "controller/tenant/tenant_options.h"
@@ -84,11 +85,6 @@ uint64_t choose_buffers_bytes(const Cluster& cluster, const TenantRecord& tenant
 Task<StatusOr<Creation>> plan_creation(Cluster* cluster, proto::CreateTenantRequest request) {
   CO_RETURN_IF_ERROR(validate_tenant_name(request.name()));
   CO_RETURN_IF_ERROR(co_await cluster->refresh_catalog());
-  CO_RETURN_IF_ERROR(co_await retry_until(Clock::now() + kRetryTimeout, [&]() -> Task<Status> {
-    if (cluster->node.catalog->get_header().catalog_id() != 0) co_return OkStatus();
-    co_return absl::UnavailableError(
-        "etcd has no catalog yet; if it lost its data, run `baton catalog restore`");
-  }));
   Creation creation;
   if (request.is_undeletion()) {
     CO_RETURN_IF_ERROR(co_await cluster->check_upgrade_is_finished("undelete a tenant"));
@@ -107,7 +103,17 @@ Task<StatusOr<Creation>> plan_creation(Cluster* cluster, proto::CreateTenantRequ
                         co_await select_branch_point(cluster, *creation.source, request));
   }
   TenantRecord& tenant = creation.tenant = make_initial_record(request.name(), creation.source);
-  if (creation.source && request.keep_passwords()) inherit_passwords(*creation.source, tenant);
+  if (creation.source && request.keep_passwords()) {
+    const TenantRecord& source = *creation.source;
+    inherit_passwords(source, tenant);
+    // At the end of a source that has run, the data has its current passwords.
+    if (request.has_source_lsn() || request.has_source_time_us() ||
+        creation.timeline_request.source_lsn() == source.start_lsn()) {
+      *tenant.mutable_inherited_verifiers() = source.inherited_verifiers();
+      if (!request.is_undeletion())
+        *tenant.mutable_inherited_verifiers() = co_await read_current_passwords(cluster, source);
+    }
+  }
   if (creation.source && request.is_undeletion()) {
     tenant.set_source_name(creation.source->source_name());
     *tenant.mutable_former_timelines() = creation.source->former_timelines();

@@ -3,6 +3,7 @@
 #include "consensus/quorum.h"
 #include "controller/recovery/catalog_backup.h"
 #include "controller/recovery/log_sealing.h"
+#include "controller/tenant/current_passwords.h"
 #include "controller/tenant/deletion_records.h"
 #include "controller/tenant/history_end.h"
 #include "log_client/log_reader.h"
@@ -18,6 +19,11 @@ constexpr Duration kQuorumTimeout = 5s;
 constexpr Duration kDeleteLogTimeout = 10s;
 constexpr Duration kDeleteTimelineTimeout = 10min;
 
+bool is_retired(const Cluster& cluster, const std::string& keeper_id) {
+  const catalog::NodePtr keeper = cluster.node.catalog->find_node(keeper_id);
+  return !keeper || (keeper->is_draining() && !cluster.is_live(keeper_id));
+}
+
 /// Returns the pending keepers that have deleted the log or are retired.
 Task<NodeIds> delete_logs(Cluster* cluster, Deletion deletion) {
   proto::DeleteLogRequest request;
@@ -27,9 +33,8 @@ Task<NodeIds> delete_logs(Cluster* cluster, Deletion deletion) {
       co_await cluster->call_live_nodes<proto::Empty>(keeper_ids, request, kDeleteLogTimeout);
   NodeIds finished_ids;
   for (size_t index = 0; index < keeper_ids.size(); ++index) {
-    const catalog::NodePtr keeper = cluster->node.catalog->find_node(keeper_ids[index]);
-    const bool is_retired = !keeper || (keeper->is_draining() && !cluster->is_live(keeper_ids[index]));
-    if (replies[index].ok() || is_retired) finished_ids.push_back(keeper_ids[index]);
+    if (replies[index].ok() || is_retired(*cluster, keeper_ids[index]))
+      finished_ids.push_back(keeper_ids[index]);
   }
   co_return finished_ids;
 }
@@ -66,6 +71,8 @@ Task<Status> archive_history(Cluster* cluster, Deletion deletion) {
 Task<Status> delete_data(Cluster* cluster, Deletion deletion) {
   const TenantRecord& tenant = deletion.tenant();
   if (tenant.has_history_end()) co_return co_await archive_history(cluster, deletion);
+  // A step of resume_deletions can start long after its list was read from an etcd that was rejected since.
+  CO_RETURN_IF_ERROR(co_await cluster->refresh_catalog());
   // A keeper may upload WAL until it learns of the deletion, so objects are deleted after each one.
   const NodeIds keeper_ids = co_await delete_logs(cluster, deletion);
   if (keeper_ids.empty() && !deletion.has_objects()) co_return OkStatus();
@@ -91,12 +98,14 @@ Task<> attempt_deletion(Cluster* cluster, TenantRecord tenant) {
 /// Stores state DELETING in the record of `name` if it satisfies `is_selected`, and returns the result, or
 /// NotFound. The same write ends the retention of a purged tenant's former timelines.
 Task<StatusOr<TenantRecord>> mark_deleted(Cluster* cluster, std::string name, bool purges_history,
-                                          std::function<bool(const TenantRecord&)> is_selected) {
+                                          std::function<bool(const TenantRecord&)> is_selected,
+                                          proto::LoginVerifiers final_verifiers = {}) {
   CO_ASSIGN_OR_RETURN(OptionalTenant marked,
                       co_await cluster->modify_tenant(name, [&](OptionalTenant& current) {
                         if (!current || !is_selected(*current)) return make_missing_tenant_error(name);
                         current->set_state(TenantRecord::DELETING);
                         current->clear_history_end();
+                        *current->mutable_inherited_verifiers() = final_verifiers;
                         if (purges_history) current->clear_retention_seconds();
                         if (current->retention_seconds() != 0)
                           current->mutable_history_end()->set_time_us(get_unix_time_us());
@@ -126,8 +135,16 @@ Task<Status> check_history_can_be_retained(Cluster* cluster, TenantRecord tenant
 Task<Status> delete_and_retain(Cluster* cluster, proto::DeleteTenantRequest request) {
   CO_ASSIGN_OR_RETURN(TenantRecord tenant, co_await cluster->read_active_tenant(request.name()));
   CO_RETURN_IF_ERROR(co_await check_history_can_be_retained(cluster, tenant));
-  CO_ASSIGN_OR_RETURN(tenant, co_await mark_deleted(cluster, request.name(), /*purges_history=*/false,
-                                                    std::bind_front(is_requested_tenant, request)));
+  const proto::LoginVerifiers verifiers = co_await read_current_passwords(cluster, tenant);
+  if (!is_requested_tenant(request, tenant)) co_return make_missing_tenant_error(request.name());
+  request.set_expected_timeline(tenant.timeline());
+  const StatusOr<TenantRecord> marked =
+      co_await mark_deleted(cluster, request.name(), /*purges_history=*/false,
+                            std::bind_front(is_requested_tenant, request), verifiers);
+  // With --if-exists, NotFound would count as success.
+  if (absl::IsNotFound(marked.status()) && (co_await cluster->read_active_tenant(request.name())).ok())
+    co_return absl::CancelledError("another request has restored or recreated the tenant");
+  CO_ASSIGN_OR_RETURN(tenant, marked);
   const BusyTimeline busy_timeline(*cluster, TimelineId(tenant.timeline()));
   CO_RETURN_IF_ERROR(co_await store_deletions(cluster, tenant.name()));
   if (tenant.has_history_end()) {
@@ -183,6 +200,32 @@ Task<Status> purge_tenant(Cluster* cluster, proto::DeleteTenantRequest request) 
   co_return OkStatus();
 }
 
+/// Only an ACTIVE timeline gets a writer. So if the log of one in state CREATING has had a term, the record
+/// is outdated, as in an older copy of etcd's data that no node has rejected yet.
+Task<Status> check_log_is_unused(Cluster* cluster, TenantRecord tenant) {
+  proto::GetLogStateRequest request;
+  request.set_timeline(tenant.timeline());
+  const NodeIds keeper_ids = list_ids(tenant.keepers().members());
+  const auto states = co_await cluster->call_live_nodes<proto::LogState>(keeper_ids, request, kQuorumTimeout);
+  std::set<std::string> checked_ids;
+  for (size_t index = 0; index < keeper_ids.size(); ++index) {
+    if (states[index].ok() || is_retired(*cluster, keeper_ids[index])) checked_ids.insert(keeper_ids[index]);
+    if (states[index].ok() && (states[index]->term() != 0 ||
+                               states[index]->configuration().generation() > tenant.keepers().generation())) {
+      co_return make_error(
+          StatusCode::kFailedPrecondition,
+          "timeline {} of tenant {:?} was read in state CREATING, but {} knows it as active: "
+          "etcd may be an older copy",
+          TimelineId(tenant.timeline()), tenant.name(), keeper_ids[index]);
+    }
+  }
+  if (consensus::has_quorum(tenant.keepers(),
+                            [&](const std::string& id) { return checked_ids.contains(id); }))
+    co_return OkStatus();
+  co_return make_error(StatusCode::kUnavailable, "no quorum of keepers confirms that timeline {} is unused",
+                       TimelineId(tenant.timeline()));
+}
+
 /// Returns AlreadyExists if the timeline is ACTIVE.
 Task<Status> remove_unfinished_record(Cluster* cluster, TenantRecord tenant) {
   const auto result = co_await cluster->modify_tenant(tenant.name(), [&](OptionalTenant& current) {
@@ -207,6 +250,8 @@ Task<StatusOr<proto::Empty>> delete_tenant(Cluster* cluster, proto::DeleteTenant
 }
 
 Task<Status> abandon_tenant(Cluster* cluster, TenantRecord tenant) {
+  if (tenant.state() == TenantRecord::CREATING)
+    CO_RETURN_IF_ERROR(co_await check_log_is_unused(cluster, tenant));
   const Status status = co_await remove_unfinished_record(cluster, std::move(tenant));
   co_return absl::IsAlreadyExists(status) ? OkStatus() : status;
 }

@@ -1,9 +1,12 @@
 #include "pageserver/remote/branch.h"
 
+#include <ranges>
+
 #include "log_client/log_reader.h"
 #include "pageserver/remote/family.h"
 #include "pageserver/remote/history.h"
 #include "pageserver/store/compaction.h"
+#include "pageserver/store/merge_cursor.h"
 #include "wal/ingest/ingester.h"
 
 namespace baton::pageserver {
@@ -91,9 +94,53 @@ class TailBuilder {
     return is_done;
   }
 
+  /// Advances to `position` without WAL, by the versions of the `parent` shard and the snapshot of another
+  /// shard, which is the same in all of them. Must precede `ingest`. Blocks.
+  Status skip_to(const proto::SealedPosition& position, const ShardKey& parent_key,
+                 const proto::Manifest& parent) {
+    const Lsn start_lsn = ingester_->get_record_end_lsn();
+    const Lsn end_lsn(position.lsn());
+    if (end_lsn <= start_lsn) return OkStatus();
+    const ShardKey sealed_key{parent_key.timeline, {position.shard_index(), parent_key.shard.count}};
+    ASSIGN_OR_RETURN(const StoredManifest sealed, read_active_manifest(*context_.objects, sealed_key));
+    HistoryReader sealed_history(*context_.objects, sealed.manifest);
+    ASSIGN_OR_RETURN(
+        const ViewReader::Value snapshot,
+        SealReader(context_.storage, sealed_key, sealed_history).read_value(kSnapshotKey, end_lsn));
+    if (snapshot.lsn != end_lsn || get_uploaded_lsn(parent) < end_lsn) {
+      return make_error(StatusCode::kDataLoss, "{} or {} is not uploaded up to lsn={}", to_string(sealed_key),
+                        to_string(parent_key), end_lsn);
+    }
+    ASSIGN_OR_RETURN(const RunInfoList runs, HistoryReader(*context_.objects, parent).read_runs(end_lsn));
+    View view{parent_key.timeline, parent_key.shard, decode_runs(runs, context_.cache)};
+    RunList new_runs = view.runs;
+    std::erase_if(new_runs, [&](const RunPtr& run) { return run->end_lsn <= start_lsn; });
+    memtable_ = std::make_shared<Memtable>(key_.shard, start_lsn);
+    RETURN_IF_ERROR(copy_versions({context_.storage, view}, new_runs, end_lsn));
+    ASSIGN_OR_RETURN(ingester_, wal::Ingester::restore(snapshot.bytes));
+    return seal();
+  }
+
   [[nodiscard]] Lsn get_received_lsn() const { return ingester_->get_received_lsn(); }
 
  private:
+  /// Adds the versions of `runs` from the memtable's start to `end_lsn`.
+  Status copy_versions(const RunJob& job, const RunList& runs, Lsn end_lsn) {
+    MergeCursor cursor(job, runs, /*should_read_bulk_layers=*/true);
+    while (true) {
+      ASSIGN_OR_RETURN(const bool has_key, cursor.advance_key());
+      if (!has_key) return OkStatus();
+      std::vector<std::tuple<Lsn, VersionKind, std::string>> versions;
+      while (true) {
+        ASSIGN_OR_RETURN(const Version* version, cursor.read_version());
+        if (version == nullptr || version->lsn <= memtable_->get_start_lsn()) break;
+        if (version->lsn <= end_lsn) versions.emplace_back(version->lsn, version->kind, version->bytes);
+      }
+      for (const auto& [lsn, kind, bytes] : std::views::reverse(versions))
+        memtable_->add_version(cursor.get_key(), {lsn, kind, bytes});
+    }
+  }
+
   Status seal() {
     if (ingester_->get_record_end_lsn() == memtable_->get_start_lsn()) return OkStatus();
     ASSIGN_OR_RETURN(const IngestState state, IngestState::capture(*ingester_));
@@ -206,6 +253,11 @@ Task<StatusOr<Lsn>> create_branch_shard(Context* context, rpc::Client* client, S
     return restore_ingester(*context, parent_key, inheritance.parent, point, manifest);
   }));
   TailBuilder builder(*context, key, manifest, std::move(ingester));
+  if (point.sealed_position.lsn() != 0) {
+    CO_RETURN_IF_ERROR(co_await context->upload_pool.run(key.timeline, [&] {
+      return builder.skip_to(point.sealed_position, parent_key, inheritance.parent);
+    }));
+  }
   CO_RETURN_IF_ERROR(
       co_await replay_source_wal(context, &reader, &builder, parent_key.timeline, key.timeline, point));
 

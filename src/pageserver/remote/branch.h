@@ -5,6 +5,7 @@
 #include "catalog/catalog_cache.h"
 #include "pageserver/context.h"
 #include "pageserver/remote/manifest.h"
+#include "protocol/disaster_recovery.pb.h"
 #include "rpc/client.h"
 
 namespace baton::pageserver {
@@ -18,6 +19,8 @@ struct BranchPoint {
   /// Forced recovery: the source's WAL from `tail_lsn` on, which its keepers do not serve.
   Lsn tail_lsn{UINT64_MAX};
   std::string_view tail_wal;
+  /// Forced recovery: no WAL below it is read. Its lsn is 0 otherwise.
+  proto::SealedPosition sealed_position;
 };
 
 /// Creates shard `key` as a copy-on-write branch of `source`, unless it exists, and returns its start

@@ -1,15 +1,20 @@
 """What `tenant recover` refuses, and which surviving WAL it keeps."""
 
 import contextlib
+import json
 import re
 
+import psycopg
 import pytest
 
-from support.control_plane import disconnect_from_etcd
-from support.items import insert_item, list_items, run_sql
+from support.control_plane import disconnect_from_etcd, make_s3_client
+from support.items import create_item_tenant, insert_item, list_items, run_sql
 from support.processes import freeze_tree, resume_processes
 from support.rpc import call_node
+from support.storage import run_amcheck
+from support.waiting import wait_until
 
+KEEPER_IDS = ["keeper-1", "keeper-2", "keeper-3"]
 RECOVER = ["tenant", "recover", "main", "--accept-data-loss"]
 
 
@@ -63,3 +68,99 @@ def test_recovery_seals_the_old_log_against_nodes_without_etcd(cluster):
     cluster.run(*RECOVER)
     state = call_node(cluster, "keeper-3", "GetLogStateRequest", f"timeline: 0x{timeline}", "LogState")
     assert f"term: {2**64 - 1}" in state
+
+
+def wait_until_ingested(cluster, tenant, node_id, shard_index, lsn):
+    shard = f"shard {{ index: {shard_index} count: {tenant['shard_count']} }}"
+    request = f"timeline: 0x{tenant['timeline']} {shard}"
+
+    def has_ingested():
+        status = call_node(cluster, node_id, "GetTimelineStatusRequest", request, "TimelineStatus")
+        return int(re.search(r"ingested_lsn: (\d+)", status)[1]) >= lsn
+
+    wait_until(has_ingested, f"{node_id} to ingest shard {shard_index} up to {lsn}")
+
+
+def get_flush_lsn(url):
+    return int(run_sql(url, "SELECT pg_current_wal_flush_lsn() - '0/0'"))
+
+
+def find_tenant(cluster, name):
+    return next(
+        tenant for tenant in json.loads(cluster.run("tenant", "list", "--json").stdout) if tenant["name"] == name
+    )
+
+
+def read_shard_pageservers(cluster, name):
+    """Returns the owner and the followers of each shard."""
+    snapshot = call_node(cluster, "controller-1", "GetCatalogRequest", "", "CatalogSnapshot")
+    record = next(text for text in snapshot.split("\ntenants {") if f'\n  name: "{name}"' in text)
+    return [re.findall(r'pageservers: "(.*)"', shard) for shard in re.findall(r"shards {(.*?)}", record, re.DOTALL)]
+
+
+def test_recovery_keeps_what_only_a_follower_has_ingested(new_cluster):
+    cluster = new_cluster
+    url = cluster.start(node_options={"controller.failover_timeout": "1h"})
+    run_sql(url, "CREATE TABLE item (id int)")
+    owner_id, follower_id = cluster.get_tenant()["pageservers"]
+    cluster.run("tenant", "flush", "main")
+    cluster.run("blob", "fault", "--outage")
+    insert_item(url, 1)
+    wait_until_ingested(cluster, find_tenant(cluster, "main"), follower_id, 0, get_flush_lsn(url))
+    wipe_nodes(cluster, [*KEEPER_IDS, owner_id])
+    cluster.run("blob", "fault", "--clear")
+    wait_until(lambda: cluster.run(*RECOVER, check=False).returncode == 0, "the recovery")
+    assert list_items(url) == [1]
+
+
+def test_recovery_keeps_what_every_shard_has_ingested(new_cluster):
+    cluster = new_cluster
+    cluster.start(
+        "--pageservers", "4", node_options={"controller.failover_timeout": "1h", "controller.balance": "false"}
+    )
+    url = create_item_tenant(cluster, "depot", "--shards=2")
+    tenant = find_tenant(cluster, "depot")
+    shards = read_shard_pageservers(cluster, "depot")
+    cluster.run("tenant", "flush", "depot")
+    cluster.run("blob", "fault", "--outage")
+    run_sql(url, "CREATE INDEX ON item (id); INSERT INTO item SELECT generate_series(1, 300000)")
+    with psycopg.connect(url, autocommit=True) as connection:
+        connection.execute("CREATE TABLE later (id int); INSERT INTO later VALUES (0)")
+        # The backend must not need a page of the frozen shard later.
+        connection.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 1))")
+        [(lsn,)] = connection.execute("SELECT pg_current_wal_flush_lsn() - '0/0'")
+        for node_id in shards[1]:
+            wait_until_ingested(cluster, tenant, node_id, 1, lsn)
+        assert set(shards[0]).isdisjoint(shards[1])
+        with contextlib.ExitStack() as stack:
+            for node_id in shards[1]:
+                stack.callback(resume_processes, freeze_tree(cluster.get_node(node_id)["pid"]))
+            # A frozen page server receives the reply to one read, which is smaller than this.
+            for _ in range(3):
+                connection.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 3000000))")
+            connection.execute("INSERT INTO later VALUES (1)")
+            [(later_lsn,)] = connection.execute("SELECT pg_current_wal_flush_lsn() - '0/0'")
+            wait_until_ingested(cluster, tenant, shards[0][0], 0, later_lsn)
+            wipe_nodes(cluster, KEEPER_IDS)
+    cluster.run("blob", "fault", "--clear")
+
+    cluster.run("tenant", "recover", "depot", "--accept-data-loss")
+    assert run_sql(url, "SELECT sum(id) FROM item") == 300000 * 300001 // 2
+    assert run_sql(url, "SELECT array_agg(id) FROM later") == [0]
+    run_amcheck(cluster.get_url("depot", admin=True))
+
+
+def test_recovery_ends_at_a_gap_in_the_archived_wal(cluster):
+    url = cluster.get_url()
+    run_sql(url, "CREATE TABLE item AS SELECT 1 AS id")
+    cluster.run("tenant", "flush", "main")
+    for node_id in ("pageserver-1", "pageserver-2"):
+        cluster.kill_node(node_id, wipe=True)
+    wipe_nodes(cluster, KEEPER_IDS)
+    # An upload that overtook an earlier one has left this object; only its name is read.
+    timeline = find_tenant(cluster, "main")["timeline"]
+    make_s3_client(cluster).put_object(Bucket="baton", Key=f"{timeline}/wal/{2**33:016x}-{2**32:016x}", Body=b"")
+    for node_id in ("pageserver-1", "pageserver-2"):
+        cluster.start_node(node_id)
+    wait_until(lambda: cluster.run(*RECOVER, check=False).returncode == 0, "the recovery", timeout=30)
+    assert list_items(url) == [1]

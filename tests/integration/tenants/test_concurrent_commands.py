@@ -8,7 +8,7 @@ import pytest
 
 from support.control_plane import ControllerCrasher, list_etcd_keys, list_stored_timelines, select_controller
 from support.items import create_item_tenant, insert_item, list_items
-from support.processes import freeze_tree, kill_tree, resume_processes
+from support.processes import freeze_tree, kill_trees, resume_processes
 from support.rpc import call_node
 from support.waiting import wait_until
 
@@ -159,13 +159,17 @@ def test_restore_interrupted_by_a_controller_crash_leaks_no_timeline(cluster):
     early_time = insert_item(url, 1)
     timelines = list_stored_timelines(cluster)
     select_controller(cluster, "controller-1")
-    pid = cluster.get_node("controller-1")["pid"]
+    # A page server that continued the creation could upload an object after the deletion.
+    node_ids = ["controller-1", "pageserver-1", "pageserver-2"]
+    pids = [cluster.get_node(node_id)["pid"] for node_id in node_ids]
     cluster.run("blob", "fault", "--latency-ms=200")
     with ThreadPoolExecutor(1) as pool:
         pool.submit(cluster.run, "tenant", "restore", "depot", "--at", early_time, check=False)
         wait_until(lambda: list_stored_timelines(cluster) != timelines, "the new timeline")
-        kill_tree(pid)
+        kill_trees(pids)
     cluster.run("blob", "fault", "--clear")
+    for node_id in node_ids:
+        cluster.start_node(node_id)
     assert list_items(url) == [1]
     cluster.run("tenant", "delete", "depot", "--purge")
     wait_until(lambda: not list_stored_timelines(cluster), "the deletion of every object", timeout=30)

@@ -1,0 +1,74 @@
+"""Controllers and proxies that have no later copy of the catalog than an etcd that lost its data."""
+
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.control_plane import list_etcd_keys
+from support.items import list_items, run_sql
+from support.processes import freeze_tree, resume_processes
+from support.waiting import wait_until
+
+# Exceeds the repairer's intervals.
+REPAIR_SECONDS = 4
+
+
+def replace_directory(cluster, node_id, copy=None):
+    shutil.rmtree(cluster.directory / "data" / node_id)
+    if copy:
+        shutil.copytree(copy, cluster.directory / "data" / node_id)
+
+
+@pytest.mark.parametrize("is_controller_restored", [False, True])
+def test_copy_of_etcd_from_a_creation_deletes_no_tenant(cluster, tmp_path, is_controller_restored):
+    control_ids = ["etcd-1", "controller-1"]
+    other_ids = [node_id for node_id in cluster.list_local_node_ids() if node_id not in control_ids]
+    with ThreadPoolExecutor(1) as pool:
+        processes = freeze_tree(cluster.get_node("blob-1")["pid"])
+        creation = pool.submit(cluster.create_tenant, "depot")
+        try:
+            wait_until(lambda: list_etcd_keys(cluster, "/baton/v1/catalog/tenants/depot"), "the reserved name")
+            shutil.copytree(cluster.directory / "data/etcd-1", tmp_path / "etcd-1")
+            (tmp_path / "controller-1").mkdir()
+            shutil.copy(cluster.directory / "data/controller-1/catalog.cache", tmp_path / "controller-1")
+        finally:
+            resume_processes(processes)
+        creation.result()
+    url = cluster.get_url("depot")
+    run_sql(url, "CREATE TABLE item AS SELECT 1 AS id")
+    cluster.stop()
+
+    replace_directory(cluster, "etcd-1", tmp_path / "etcd-1")
+    replace_directory(cluster, "controller-1", tmp_path / "controller-1" if is_controller_restored else None)
+    for node_id in control_ids if is_controller_restored else ["etcd-1"]:
+        cluster.start_node(node_id)
+    time.sleep(REPAIR_SECONDS * is_controller_restored)
+    for node_id in other_ids:
+        cluster.start_node(node_id)
+    wait_until(lambda: not list_etcd_keys(cluster, "/baton/v1/catalog/identity"), "the rejection of etcd")
+    cluster.start_node("controller-1")
+    time.sleep(REPAIR_SECONDS)
+    cluster.run("catalog", "restore")
+
+    cluster.run("tenant", "flush", "depot")
+    assert list_items(url) == [1]
+    assert not list_etcd_keys(cluster, "/baton/v1/deletions/")
+
+
+def test_nodes_with_empty_disks_do_not_take_an_empty_etcd_for_the_catalog(cluster):
+    url = cluster.get_url()
+    run_sql(url, "CREATE TABLE item AS SELECT 1 AS id")
+    node_ids = ["etcd-1", "proxy-1", "controller-1"]
+    for node_id in node_ids:
+        cluster.stop_node(node_id)
+        replace_directory(cluster, node_id)
+    for node_id in node_ids:
+        cluster.start_node(node_id)
+
+    assert "lost its data" in cluster.run("tenant", "delete", "main", "--purge", "--if-exists", check=False).stderr
+    assert "lost its data" in cluster.run("node", "drain", "keeper-1", check=False).stderr
+    assert list_items(url) == [1]
+    cluster.run("catalog", "restore")
+    cluster.create_tenant("depot")

@@ -1,0 +1,64 @@
+"""Passwords that SQL has changed, across a restore or an undeletion."""
+
+import re
+
+import psycopg
+import pytest
+
+from support.items import create_item_tenant, insert_item, list_items, run_sql
+from support.waiting import wait_until
+
+
+def change_password(url, password):
+    """Returns the URL with the new password."""
+    run_sql(url, f"ALTER ROLE CURRENT_USER PASSWORD '{password}'")
+    return re.sub(":[^:]*@", f":{password}@", url)
+
+
+def check_is_refused(url):
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        list_items(url)
+
+
+@pytest.mark.parametrize("point", ["before", "after"])
+@pytest.mark.parametrize("command", ["restore", "undelete"])
+def test_replaced_passwords_stay_replaced(shared_cluster, command, point):
+    name = f"{command}_{point}"
+    old_urls = [create_item_tenant(shared_cluster, name), shared_cluster.get_url(name, admin=True)]
+    times = {"before": insert_item(old_urls[0], 1)}
+    new_urls = [change_password(url, "changed") for url in old_urls]
+    times["after"] = run_sql(new_urls[0], "SELECT clock_timestamp()::text")
+    insert_item(new_urls[0], 2)
+    if command == "undelete":
+        shared_cluster.run("tenant", "delete", name)
+    shared_cluster.run("tenant", command, name, "--at", times[point])
+
+    for old_url, new_url in zip(old_urls, new_urls):
+        assert list_items(new_url) == [1]
+        check_is_refused(old_url)
+
+
+def test_undeletion_keeps_a_password_that_followed_a_rotation(shared_cluster):
+    create_item_tenant(shared_cluster, "rotated")
+    shared_cluster.run("tenant", "set", "rotated", "--rotate-passwords")
+    old_url = shared_cluster.get_url("rotated")
+    new_url = change_password(old_url, "changed")
+    shared_cluster.run("tenant", "delete", "rotated")
+    shared_cluster.run("tenant", "undelete", "rotated")
+    assert list_items(new_url) is None
+    check_is_refused(old_url)
+
+
+def test_restore_of_a_suspended_tenant_keeps_its_password_until_a_rotation(shared_cluster):
+    old_url = create_item_tenant(shared_cluster, "suspended")
+    time = insert_item(old_url, 1)
+    new_url = change_password(old_url, "changed")
+    shared_cluster.run("tenant", "set", "suspended", "--suspend-after=1s")
+    wait_until(lambda: shared_cluster.get_tenant("suspended")["state"] == "suspended", "the suspension")
+    shared_cluster.run("tenant", "restore", "suspended", "--at", time)
+    assert list_items(new_url) == [1]
+
+    shared_cluster.run("tenant", "set", "suspended", "--rotate-passwords")
+    shared_cluster.run("tenant", "restore", "suspended", "--undo")
+    assert list_items(shared_cluster.get_url("suspended")) == [1]
+    check_is_refused(new_url)
