@@ -14,6 +14,9 @@ pooled backend read `pg_depend` to see whether the session's temporary schema is
 - As a guard, no wait times out while PostgreSQL holds interrupts for a commit or an abort, or after `DROP DATABASE` has invalidated
   its database (patch 26). If every page server refuses such a read, the code is `08007`.
 
+**Failed attempt.** The first version did not catch the check's error in a session with `exit_on_error`, which a further tester (a model, area `review-storage`) found.
+The check now clears that setting.
+
 **Cost.** Each drop scans the buffer headers, as it already did for any relation that exists. A `DROP DATABASE` that lacks a page
 after its point of no return waits out the outage.
 

@@ -49,6 +49,8 @@ bool is_schema_empty(Oid schema) {
 bool try_check_schema_empty(Oid schema, bool* is_empty) {
   const MemoryContext caller_context = CurrentMemoryContext;
   const uint32 holdoff_count = InterruptHoldoffCount;
+  // With exit_on_error, an error would be fatal instead of being caught.
+  const bool exits_on_error = std::exchange(ExitOnAnyError, false);
   volatile bool has_failed = false;
   set_optional_read_timeout(kSchemaCheckTimeout);
   PG_TRY();
@@ -69,6 +71,7 @@ bool try_check_schema_empty(Oid schema, bool* is_empty) {
   PG_END_TRY();
   set_optional_read_timeout(std::nullopt);
   InterruptHoldoffCount = holdoff_count;
+  ExitOnAnyError = exits_on_error;
   return !has_failed;
 }
 

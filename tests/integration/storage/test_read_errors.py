@@ -38,7 +38,9 @@ def test_commit_that_drops_an_unread_relation_needs_no_pageserver(cluster, conne
     assert cluster.get_tenant("depot")["term"] == term
 
 
-def test_commit_of_a_session_with_a_temporary_table_needs_no_pageserver(cluster, connection):
+@pytest.mark.parametrize("exit_on_error", ["off", "on"])
+def test_commit_of_a_session_with_a_temporary_table_needs_no_pageserver(cluster, connection, exit_on_error):
+    connection.execute(f"SET exit_on_error = {exit_on_error}")
     connection.execute("CREATE TABLE item (id int); CREATE TEMPORARY TABLE staging AS SELECT 7 AS id")
     connection.execute("BEGIN; INSERT INTO item VALUES (1)")
     with cluster.connect("depot", admin=True) as other:
