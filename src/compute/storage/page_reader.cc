@@ -226,6 +226,8 @@ void read_ahead(const ForkId& fork, BlockRange read) {
 
 /// Copies `block` from its request, whose position add_block has checked during this read.
 void receive_page(const ForkId& fork, BlockNumber block, void* buffer) {
+  // A prefetch can be so old that the history at its position has expired.
+  bool may_be_prefetch = true;
   while (true) {
     RequestQueue::Slot slot = get_queue().find_slot(fork, block);
     if (!slot.request) {
@@ -235,7 +237,8 @@ void receive_page(const ForkId& fork, BlockNumber block, void* buffer) {
       continue;
     }
     const PageServerClient::CallId call_id = slot.request->call_id;
-    const bool has_reply = await_call(call_id, fork);
+    const bool has_reply =
+        await_call(call_id, fork, /*repeats_refusal=*/std::exchange(may_be_prefetch, false));
     // An interrupt handler may have read pages during the wait.
     slot = get_queue().find_slot(fork, block);
     if (!slot.request || slot.request->call_id != call_id) continue;

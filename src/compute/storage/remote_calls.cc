@@ -49,8 +49,8 @@ bool is_rollback_impossible() {
   uint32 lock_count = 0;
   ForEachLWLockHeldByMe([](LWLock*, LWLockMode, void* count) { ++*static_cast<uint32*>(count); },
                         &lock_count);
-  // A backend sets ExitOnAnyError while it attaches a session, whose request has not begun.
-  return InterruptHoldoffCount > lock_count && !ExitOnAnyError;
+  // A backend attaches a session, whose request has not begun, with ExitOnAnyError and in a transaction.
+  return InterruptHoldoffCount > lock_count && !(ExitOnAnyError && IsTransactionState());
 }
 
 [[noreturn]] void raise_call_error(CallId id, const ForkId& fork, const char* cause) {
@@ -153,7 +153,7 @@ void fill_position(proto::ReadPosition& message, ReadPosition position) {
   message.set_not_modified_since(position.not_modified_since.value);
 }
 
-bool await_call(CallId id, const ForkId& fork) {
+bool await_call(CallId id, const ForkId& fork, bool repeats_refusal) {
   const auto start_time = Clock::now();
   auto step_time = start_time;
   Clock::duration elapsed{};
@@ -161,7 +161,8 @@ bool await_call(CallId id, const ForkId& fork) {
     pgstat_report_wait_start(WAIT_EVENT_DATA_FILE_READ);
     const CallState state = get_pageserver_client().advance_call(id);
     pgstat_report_wait_end();
-    if (state == CallState::kFailed) raise_call_error(id, fork, "every page server returned an error");
+    if (state == CallState::kFailed && !repeats_refusal)
+      raise_call_error(id, fork, "every page server returned an error");
     if (state == CallState::kSucceeded) record_page_wait(Clock::now() - start_time);
     if (state != CallState::kPending) return state == CallState::kSucceeded;
 

@@ -36,8 +36,9 @@ void fill_position(proto::ReadPosition& message, ReadPosition position);
 /// Waits for the reply to call `id`, and handles interrupts such as a cancellation meanwhile. Returns false
 /// if the call was erased, as by a route change; the caller then starts another one. Raises an error that
 /// names `fork` if every server refuses the call or none answers within baton.pageserver_timeout. The
-/// timeout does not apply where the transaction can no longer be rolled back.
-bool await_call(PageServerClient::CallId id, const ForkId& fork);
+/// timeout does not apply where the transaction can no longer be rolled back. With `repeats_refusal`, a
+/// refusal returns false too.
+bool await_call(PageServerClient::CallId id, const ForkId& fork, bool repeats_refusal = false);
 
 /// While set, `timeout` limits every wait, because the caller catches the error and continues without the
 /// page.
