@@ -15,8 +15,12 @@
 #include "compute/postgres_api.h"
 
 extern "C" {
+#include "access/heapam_xlog.h"
 #include "access/xact.h"
+#include "catalog/pg_control.h"
+#include "libpq/auth.h"
 #include "libpq/libpq-be.h"
+#include "replication/message.h"
 #include "storage/proc.h"
 }
 
@@ -70,16 +74,27 @@ BackpressureState* state = nullptr;
 int max_ingest_lag_mb = 0;
 /// WAL that this process has inserted under throttling and not yet waited for.
 uint64_t uncharged_bytes = 0;
+/// The last transaction that has inserted other WAL than a read does. Index builds and messages need no id.
+LocalTransactionId writing_transaction_id = InvalidLocalTransactionId;
 
 bool is_vacuuming() { return (MyProc->statusFlags & PROC_IN_VACUUM) != 0; }
 
-/// Readers insert WAL too, by pruning, but are neither throttled nor rejected.
-bool is_writing() {
-  return IsTransactionState() && (TransactionIdIsValid(GetTopTransactionIdIfAny()) || is_vacuuming() ||
-                                  (MyProc->statusFlags & PROC_IN_SAFE_IC) != 0);
+/// Returns whether a read can insert such a record: by pruning, by evicting a page, or for Baton's own state.
+bool is_reader_record(uint8 resource_manager, uint8 info) {
+  if (resource_manager == RM_HEAP2_ID) return (info & XLOG_HEAP_OPMASK) == XLOG_HEAP2_PRUNE_ON_ACCESS;
+  const uint8 type = info & ~XLR_INFO_MASK;
+  return resource_manager == RM_STANDBY_ID ||
+         (resource_manager == RM_XLOG_ID && (type == XLOG_FPI_FOR_HINT || type == XLOG_NOOP));
 }
 
-void record_filled_pages(XLogRecPtr start_lsn, XLogRecPtr end_lsn) {
+/// Readers are neither throttled nor rejected, and nor is the copy of unlogged relations in a clean stop.
+bool is_writing() {
+  const bool has_written = writing_transaction_id == MyProc->vxid.lxid && !IsPrivilegedSession;
+  return IsTransactionState() &&
+         (has_written || TransactionIdIsValid(GetTopTransactionIdIfAny()) || is_vacuuming());
+}
+
+void record_filled_pages(XLogRecPtr start_lsn, XLogRecPtr end_lsn, uint8 resource_manager, uint8 info) {
   const bool is_bulk = is_bulk_transaction();
   if (is_bulk && !state->has_bulk_write) state->has_bulk_write = true;
   const uint64_t flush_bytes =
@@ -90,6 +105,10 @@ void record_filled_pages(XLogRecPtr start_lsn, XLogRecPtr end_lsn) {
   const uint64_t size_bytes = (end_lsn / XLOG_BLCKSZ - start_lsn / XLOG_BLCKSZ) * XLOG_BLCKSZ;
   if (state->bulk.rate_limit.load(std::memory_order_relaxed) == 0) return;
   uncharged_bytes += size_bytes;
+  // These two can follow a commit, after which nothing may be rejected.
+  if (resource_manager != RM_XACT_ID && resource_manager != RM_DBASE_ID &&
+      !is_reader_record(resource_manager, info))
+    writing_transaction_id = MyProc->vxid.lxid;
   InterruptPending = true;
 }
 
@@ -141,6 +160,7 @@ void init_backpressure() {
   *find_rendezvous_variable(kBackgroundRateHookName) = reinterpret_cast<void*>(get_rate);
   xlog_page_filled_hook = record_filled_pages;
   process_interrupts_hook = throttle_writer;
+  emit_message_hook = check_log_quota;
 }
 
 bool has_recent_bulk_write(TimePoint now) {

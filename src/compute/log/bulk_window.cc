@@ -38,8 +38,8 @@ process_interrupts_hook_type previous_interrupt_hook = nullptr;
 
 bool is_step_complete() { return is_bulk_transaction() && progress.step_bytes >= state->window_bytes / 2; }
 
-void count_filled_pages(XLogRecPtr start_lsn, XLogRecPtr end_lsn) {
-  previous_page_hook(start_lsn, end_lsn);
+void count_filled_pages(XLogRecPtr start_lsn, XLogRecPtr end_lsn, uint8 resource_manager, uint8 info) {
+  previous_page_hook(start_lsn, end_lsn, resource_manager, info);
   const uint64_t size_bytes = (end_lsn / XLOG_BLCKSZ - start_lsn / XLOG_BLCKSZ) * XLOG_BLCKSZ;
   progress.total_bytes += size_bytes;
   progress.step_bytes += size_bytes;

@@ -1,0 +1,14 @@
+# WAL without a transaction id escaped the quota and the lag bound
+
+**Found by** independent testers (models), areas `keepers` and `logleads`.
+
+**Symptom.** `CREATE INDEX CONCURRENTLY` on an expression and non-transactional logical messages wrote 100 MB at a quota of 16 MB. With slow page servers they delayed a swap by 20 s.
+
+**Cause.** Only transactions with an id, `VACUUM` and builds of plain indexes counted as writers.
+
+**Fix.** A transaction counts once it inserts any record other than those that reads cause: pruning, hint images and Baton's own records. `pg_logical_emit_message` checks the
+quota before it writes (patch 28).
+
+**Cost.** Such statements are now throttled like other writers.
+
+**Test.** `tests/integration/log/test_wal_without_xid.py`. Both cases failed without the fix.
