@@ -1,5 +1,7 @@
 """An agent with a full disk gives its computes up, and etcd returns once its disk has space."""
 
+import contextlib
+
 import psycopg
 import pytest
 
@@ -87,6 +89,27 @@ def test_primary_without_a_successor_stays_and_reports_the_full_disk(cluster, ag
     cluster.wait_for_primary("orders", above_term=term, timeout=RECOVERY_LIMIT_SECONDS)
     assert cluster.query("SELECT id FROM item", name="orders") == [(2,)]
     assert cluster.query("SELECT gid FROM pg_prepared_xacts", name="orders") == []
+
+
+def test_statistics_that_cannot_grow_crash_no_backend(new_cluster, tmp_path):
+    def run_for_tables(statement, batch):
+        loop = f"FOR i IN 1..500 LOOP EXECUTE format('{statement}', 'item_{batch}_' || i); END LOOP"
+        new_cluster.query(f"DO $$ BEGIN {loop}; END $$")
+
+    new_cluster.start("--agents", 1)
+    with mount_small_disks(new_cluster, {"agent-1": 200}, tmp_path) as disks:
+        term = new_cluster.query("SELECT baton.get_term()")
+        for batch in range(12):
+            run_for_tables("CREATE TABLE %s (id int)", batch)
+        filler_path = fill_disk(disks["agent-1"])
+        with pytest.raises(psycopg.OperationalError):
+            for batch in range(36):
+                run_for_tables("SELECT FROM %s", batch // 3)
+        # This reads the entry whose allocation has failed.
+        with contextlib.suppress(psycopg.OperationalError):
+            run_for_tables("SELECT FROM %s", batch // 3)
+        filler_path.unlink()
+        assert new_cluster.query("SELECT baton.get_term()") == term
 
 
 def test_etcd_returns_once_its_disk_has_space(cluster, tmp_path):
