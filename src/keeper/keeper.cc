@@ -12,10 +12,17 @@ namespace {
 
 /// Keeps sums of a position and a size from overflowing.
 constexpr uint64_t kMaxValidLsn = UINT64_MAX / 2;
+constexpr Duration kJournalStallTimeout = 10s;
 
 Status validate_log(uint64_t timeline, const proto::Configuration& configuration) {
   if (timeline == 0) return make_error(StatusCode::kInvalidArgument, "timeline must not be 0");
   return Membership::validate_configuration(configuration);
+}
+
+/// A keeper of an earlier release names no recipient.
+Status check_recipient(const std::string& recipient_id, const std::string& keeper_id) {
+  if (recipient_id.empty() || recipient_id == keeper_id) return OkStatus();
+  return make_error(StatusCode::kUnavailable, "the address of {} belongs to {}", recipient_id, keeper_id);
 }
 
 }  // namespace
@@ -70,6 +77,7 @@ Keeper::Keeper(Options options, Environment& environment)
 
 Status Keeper::start() {
   RETURN_IF_ERROR(store_.open());
+  for (const auto& [timeline, log] : store_.get_logs()) log->has_page_servers = true;
   RETURN_IF_ERROR(verifier_.start());
   for (const auto& [timeline, log] : store_.get_logs()) {
     silence_detector_.add_restored_log(*log, environment_.get_time());
@@ -108,7 +116,9 @@ void Keeper::handle_tenant(const proto::TenantRecord& tenant) {
   Log* log = tenant.state() == proto::TenantRecord::ACTIVE
                  ? membership_.apply_configuration(timeline, tenant.keepers(), Lsn(tenant.start_lsn()))
                  : store_.find_log(timeline);
-  if (log != nullptr) log->quota_bytes = tenant.log_quota_bytes();
+  if (log == nullptr) return;
+  log->quota_bytes = tenant.log_quota_bytes();
+  log->has_page_servers = !tenant.shards().empty();
 }
 
 void Keeper::handle_create_log(const proto::CreateLogRequest& request,
@@ -210,7 +220,7 @@ void Keeper::handle_vote(const proto::VoteRequest& request, ReplyHandler<proto::
   Log* log = request.is_pre_vote()
                  ? store_.find_log(timeline)
                  : membership_.apply_configuration(timeline, request.configuration(), Lsn());
-  const bool is_granted = log != nullptr && log->is_active() &&
+  const bool is_granted = log != nullptr && log->is_active() && store_.get_journal().has_space_for_terms() &&
                           log->acceptor.can_grant_vote(request, options_.keeper_id,
                                                        !log->is_writer_silent && !log->acceptor.is_idle());
   const auto send_reply = [this, request, is_granted, handler = std::move(handler)] {
@@ -240,6 +250,12 @@ void Keeper::handle_attach(ConnectionId connection, bool is_cluster_node, const 
   if (log == nullptr || log->is_removed() || log->is_diverged())
     return handler(streams_.make_state(timeline, true));
 
+  if (const Term term(request.writer().term()); term >= log->acceptor.get_term() &&
+                                                !log->acceptor.is_attached(term) &&
+                                                !store_.get_journal().has_space_for_terms()) {
+    return handler(
+        make_error(StatusCode::kResourceExhausted, "the journal of {} is full", options_.keeper_id));
+  }
   const StatusOr<bool> is_attached = log->acceptor.attach(request);
   if (is_attached.ok() && *is_attached) {
     streams_.bind_writer(connection, timeline, log->acceptor.get_term());
@@ -331,11 +347,14 @@ void Keeper::handle_reader_progress(const proto::ReaderProgress& progress) {
 
 void Keeper::handle_poll_peer(const proto::PollPeerRequest& request,
                               ReplyHandler<proto::PollPeerReply> handler) {
-  poller_.handle_request(request, std::move(handler));
+  const Status status = check_recipient(request.recipient_id(), options_.keeper_id);
+  status.ok() ? poller_.handle_request(request, std::move(handler)) : handler(status);
 }
 
 void Keeper::handle_fetch_wal(const proto::FetchWalRequest& request,
                               PayloadReplyHandler<proto::FetchWalReply> handler) {
+  if (const Status status = check_recipient(request.recipient_id(), options_.keeper_id); !status.ok())
+    return handler(status, {});
   const StatusOr<Log*> log = get_hosted_log(request.timeline());
   log.ok() ? read_server_.fetch_wal(**log, request, std::move(handler)) : handler(log.status(), {});
 }
@@ -349,6 +368,12 @@ void Keeper::handle_upload_progress(const proto::UploadProgress& progress) {
 
 bool Keeper::is_recovering() const {
   return !store_.get_state().has_all_logs() || synchronizer_.count_incomplete_logs() > 0;
+}
+
+Status Keeper::check_health() const {
+  if (store_.get_journal().get_stall_duration() < kJournalStallTimeout) return OkStatus();
+  return make_error(StatusCode::kUnavailable, "its journal has completed no write for {} s",
+                    kJournalStallTimeout / 1s);
 }
 
 Keeper::Statistics Keeper::get_statistics() {

@@ -76,12 +76,14 @@ class Keeper {
   [[nodiscard]] bool can_create_logs() const { return verifier_.has_all_logs(); }
   /// Whether a log may be missing, is not active yet, or lacks WAL that is not in object storage.
   [[nodiscard]] bool is_recovering() const;
+  /// Returns an error while the journal completes no write.
+  [[nodiscard]] Status check_health() const;
   [[nodiscard]] Statistics get_statistics();
   /// Visits each log that has a writer, WAL to upload or a fork.
   void visit_busy_logs(const std::function<void(const proto::LogState&, const proto::LogPressure&)>& visit);
   /// Returns 0 without a live replica.
   [[nodiscard]] Lsn get_slowest_replay_lsn(TimelineId timeline) const {
-    return readers_.get_oldest_replica_lsn(timeline, environment_.get_time(), /*includes_restart_lsn=*/false);
+    return readers_.get_oldest_replica_lsn(timeline, environment_.get_time());
   }
   [[nodiscard]] Status get_upload_error(TimelineId timeline) const {
     return uploader_.get_upload_error(timeline);
@@ -107,7 +109,7 @@ class Keeper {
   CongestionTracker congestion_{background_rate_};
   LogStore store_;
   WalReader reader_;
-  ReaderTracker readers_;
+  ReaderTracker readers_{environment_.get_time()};
   Streams streams_;
   AppendScheduler scheduler_;
   SilenceDetector silence_detector_;

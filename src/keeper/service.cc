@@ -77,6 +77,7 @@ class KeeperService : public node::Service {
   }
 
   [[nodiscard]] bool is_recovering() const override { return keeper_->is_recovering(); }
+  [[nodiscard]] Status check_health() const override { return keeper_->check_health(); }
 
   void collect_metrics(metrics::Snapshot& snapshot) const override {
     collect_tenant_metrics(*keeper_, *node_->catalog, snapshot);

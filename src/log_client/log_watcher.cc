@@ -42,7 +42,12 @@ struct LogWatcher::Implementation : std::enable_shared_from_this<Implementation>
                                                   const std::string& keeper_id) {
     auto router = std::make_shared<rpc::Router>();
     router->add_handler<proto::LogState>(
-        [self, keeper_id](const rpc::Responder&, proto::LogState&& state, std::string_view) {
+        [self, keeper_id](const rpc::Responder& responder, proto::LogState&& state, std::string_view) {
+          // The next stream uses the address of the latest configuration.
+          if (state.keeper_id() != keeper_id) {
+            return responder.get_connection()->close(
+                make_error(StatusCode::kUnavailable, "its address belongs to {}", state.keeper_id()));
+          }
           if (self->table.update_state(keeper_id, state)) self->report_change(TimelineId(state.timeline()));
         });
     router->add_handler<proto::Pong>([](const rpc::Responder&, proto::Pong&&, std::string_view) {});

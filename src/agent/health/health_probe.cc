@@ -125,12 +125,16 @@ Task<> HealthProbe::check_storage(node::Node* node, std::shared_ptr<Compute> com
   const auto states = co_await log_client::read_quorum_states(
       node->client.get(), TimelineId(tenant->timeline()), tenant->keepers(), kStorageCheckTimeout);
   Lsn flush_lsn = stall->keeper_flush_lsn;
+  bool is_journal_full = false;
   for (const proto::LogState& state : states.value_or(std::vector<proto::LogState>())) {
+    // A successor could not append the start of its term.
+    is_journal_full |= state.is_journal_full();
     flush_lsn = std::max(flush_lsn, Lsn(state.flush_lsn()));
   }
   const Lsn previous_lsn = std::exchange(stall->keeper_flush_lsn, flush_lsn);
   const bool is_writing = !compute->is_replica() && previous_lsn != Lsn() && flush_lsn > previous_lsn;
-  if (is_writing || !states.ok() || !(co_await check_pageservers(node, tenant, kStorageCheckTimeout)).ok()) {
+  if (is_writing || is_journal_full || !states.ok() ||
+      !(co_await check_pageservers(node, tenant, kStorageCheckTimeout)).ok()) {
     stall->unexplained_interval_count = 0;
   }
 }

@@ -41,6 +41,31 @@ Task<StatusOr<TenantRecord>> store_configuration(Cluster* cluster, TenantRecord 
                            });
 }
 
+/// Returns whether a keeper has registered with another address than `keepers` had.
+bool update_addresses(const Cluster& cluster, consensus::KeeperList& keepers) {
+  bool has_changed = false;
+  for (proto::NodeAddress& keeper : keepers) {
+    const catalog::NodePtr record = cluster.node.catalog->find_node(keeper.id());
+    if (!record || record->node().address() == keeper.address()) continue;
+    keeper = record->node();
+    has_changed = true;
+  }
+  return has_changed;
+}
+
+/// Returns the next generation with the same quorums, if an address has changed. A step can need that keeper,
+/// so this cannot wait for the end of the change.
+std::optional<proto::Configuration> find_address_update(const Cluster& cluster,
+                                                        proto::Configuration configuration) {
+  bool has_changed = false;
+  for (auto* keepers : {configuration.mutable_members(), configuration.mutable_new_members(),
+                        configuration.mutable_learners()}) {
+    has_changed |= update_addresses(cluster, *keepers);
+  }
+  configuration.set_generation(configuration.generation() + 1);
+  return has_changed ? std::optional(configuration) : std::nullopt;
+}
+
 bool should_abort(const Cluster& cluster, const TenantRecord& tenant, Duration failover_timeout) {
   const auto is_usable = [&](const std::string& keeper_id) {
     return !cluster.monitor.get_health(keeper_id).is_down_for(failover_timeout);
@@ -71,9 +96,13 @@ Task<StatusOr<TenantRecord>> complete_change(Cluster* cluster, TenantRecord tena
 Task<StatusOr<TenantRecord>> run_step(Cluster* cluster, TenantRecord tenant, Duration failover_timeout) {
   const TimelineId timeline(tenant.timeline());
   const NodeIds keeper_ids = list_ids(consensus::list_keepers(tenant.keepers()));
-  consensus::MembershipStep step(timeline, tenant.keepers(), tenant.keeper_change().target());
+  consensus::KeeperList target = tenant.keeper_change().target();
+  update_addresses(*cluster, target);
+  consensus::MembershipStep step(timeline, tenant.keepers(), std::move(target));
   const TimePoint start_time = Clock::now();
   for (Duration delay = 5ms;; delay = std::min<Duration>(2 * delay, 200ms)) {
+    if (const auto next = find_address_update(*cluster, tenant.keepers()))
+      co_return co_await store_configuration(cluster, tenant, *next);
     for (const auto& state : co_await cluster->call_live_nodes<proto::LogState>(
              keeper_ids, step.make_request(), kRequestTimeout)) {
       if (state.ok()) step.handle_reply(*state);

@@ -8,6 +8,8 @@ namespace {
 constexpr uint64_t kMaxQueuedBytes = 64 * kMiB;
 /// Well below a writer's window, so that the keeper receives one batch while it writes another.
 constexpr uint64_t kMaxBatchBytes = 4 * kMiB;
+/// This fraction of the disk is left when the last writer is rejected.
+constexpr uint64_t kReadReserveDivisor = 16;
 constexpr size_t kMaxUnusedBatchCount = 8;
 constexpr size_t kIdleUnusedBatchCount = 3;
 
@@ -32,16 +34,30 @@ Journal::Journal(const Options& options, Environment& environment, const Journal
 
 bool Journal::has_space(uint64_t size_bytes, bool may_use_reserve) const {
   // Large WAL is split into records of a quarter segment, which can leave that much of a segment unused.
-  const uint64_t end_offset = tail_offset_ + size_bytes + size_bytes / 2 + 2 * kBlockBytes;
-  const uint64_t end_segment_id = tail_segment_id_ + end_offset / options_.segment_bytes;
+  const uint64_t reserved_bytes = options_.segment_bytes / (may_use_reserve ? 8 : 1);
   return queued_bytes_ < kMaxQueuedBytes &&
-         end_segment_id + (may_use_reserve ? 0 : 1) <= segments_.get_last_segment_id();
+         size_bytes + size_bytes / 2 + 2 * kBlockBytes + reserved_bytes < get_prepared_bytes();
+}
+
+bool Journal::has_space_for_terms() const {
+  return !segments_.is_full() || get_prepared_bytes() > options_.segment_bytes / 2;
 }
 
 uint64_t Journal::get_available_bytes() const {
   const bool has_reserve = tail_segment_id_ < segments_.get_last_segment_id();
-  return segments_.get_available_bytes() +
-         (has_reserve ? options_.segment_bytes - std::min(tail_offset_, options_.segment_bytes) : 0);
+  const uint64_t size_bytes =
+      segments_.get_available_bytes() +
+      (has_reserve ? options_.segment_bytes - std::min(tail_offset_, options_.segment_bytes) : 0);
+  return size_bytes - std::min(size_bytes, segments_.get_limit_bytes() / kReadReserveDivisor);
+}
+
+Duration Journal::get_stall_duration() const {
+  return batches_.empty() ? Duration() : environment_.get_time() - progress_time_;
+}
+
+uint64_t Journal::get_prepared_bytes() const {
+  const uint64_t end_bytes = (segments_.get_last_segment_id() + 1) * options_.segment_bytes;
+  return end_bytes - std::min(end_bytes, tail_segment_id_ * options_.segment_bytes + tail_offset_);
 }
 
 void Journal::append(const Record& record, uint64_t state_digest) {
@@ -95,6 +111,7 @@ void Journal::add_batch(uint64_t record_bytes) {
     tail_offset_ = 0;
     segments_.set_current_segment(++tail_segment_id_);
   }
+  if (batches_.empty()) progress_time_ = environment_.get_time();
   if (unused_batches_.empty()) unused_batches_.push_back(std::make_shared<Batch>());
   Batch& batch = *batches_.emplace_back(std::move(unused_batches_.back()));
   unused_batches_.pop_back();
@@ -142,6 +159,7 @@ void Journal::finish_batch() {
   std::shared_ptr<Batch> batch = std::move(batches_.front());
   batches_.pop_front();
   --submitted_count_;
+  progress_time_ = environment_.get_time();
   const uint64_t size_bytes = batch->builder.get_bytes().size();
   durable_sequence_ = batch->header.sequence;
   durable_segment_id_ = batch->header.segment_id;

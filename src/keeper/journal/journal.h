@@ -33,11 +33,17 @@ class Journal {
   Journal(const Options& options, Environment& environment, const JournalTail& tail, Handlers handlers);
 
   /// Returns whether `size_bytes` of WAL fit into the write queue and into the prepared segments, less
-  /// one that is reserved for votes and for trimming unless `may_use_reserve` is set.
+  /// one that is reserved for votes and for trimming. `may_use_reserve` leaves only an eighth of that one.
   [[nodiscard]] bool has_space(uint64_t size_bytes, bool may_use_reserve = false) const;
-  /// Returns how much more the journal can grow, the rest of its current segment included, without the
-  /// reserve.
+  /// Returns whether half of the reserved segment is left. The rest is for the records that free space.
+  [[nodiscard]] bool has_space_for_terms() const;
+  /// Returns whether WAL fits only after segments have been released.
+  [[nodiscard]] bool is_full() const { return segments_.is_full() && !has_space(0); }
+  /// Returns how much more the journal can grow, the rest of its current segment included, before only the
+  /// space for term starts and for the WAL of reads is left. Markers stop there too.
   [[nodiscard]] uint64_t get_available_bytes() const;
+  /// Returns for how long no batch has become durable although one is queued.
+  [[nodiscard]] Duration get_stall_duration() const;
   /// Copies `record`. If no segment is ready for it, it and all later records wait for one.
   /// `state_digest` describes the state after this record.
   void append(const Record& record, uint64_t state_digest);
@@ -75,6 +81,8 @@ class Journal {
 
   /// Locks the last batch, after adding one unless the last is open and has space for `record_bytes`.
   std::unique_lock<std::mutex> lock_open_batch(uint64_t record_bytes);
+  /// Returns the unused bytes of the prepared segments.
+  [[nodiscard]] uint64_t get_prepared_bytes() const;
   void add_batch(uint64_t record_bytes);
   void submit_batches();
   /// Runs on the writer thread.
@@ -96,6 +104,8 @@ class Journal {
   /// The batches that are not yet reported as durable. The first `submitted_count_` are submitted.
   std::deque<std::shared_ptr<Batch>> batches_;
   size_t submitted_count_ = 0;
+  /// When the first of them became the first.
+  TimePoint progress_time_;
   uint64_t last_sequence_;
   uint64_t state_digest_ = 0;
   std::vector<std::shared_ptr<Batch>> unused_batches_;

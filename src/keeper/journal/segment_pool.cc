@@ -91,13 +91,16 @@ uint64_t SegmentPool::get_size_bytes() const {
   return (last_segment_id_ + 1 - first_segment_id_) * options_.segment_bytes;
 }
 
-uint64_t SegmentPool::get_available_bytes() const {
+uint64_t SegmentPool::get_limit_bytes() const {
   uint64_t limit_bytes = subtract_saturating(get_size_bytes() + free_bytes_, options_.disk_headroom_bytes);
   // Files that the journal already has remain usable when others fill the file system.
   limit_bytes = std::max(limit_bytes, get_size_bytes());
-  if (options_.disk_quota_bytes != 0) limit_bytes = std::min(limit_bytes, options_.disk_quota_bytes);
+  return options_.disk_quota_bytes != 0 ? std::min(limit_bytes, options_.disk_quota_bytes) : limit_bytes;
+}
+
+uint64_t SegmentPool::get_available_bytes() const {
   const uint64_t used_segment_count = current_segment_id_ + 1 - first_needed_segment_id_;
-  return subtract_saturating(limit_bytes, (used_segment_count + 1) * options_.segment_bytes);
+  return subtract_saturating(get_limit_bytes(), (used_segment_count + 1) * options_.segment_bytes);
 }
 
 uint64_t SegmentPool::get_spare_count() const {
@@ -182,12 +185,17 @@ void SegmentPool::create_segment() {
   should_fill_ = get_spare_count() >= 2 && use_duration >= kFillIntervalFactor * fill_duration_;
   const bool is_over_quota =
       options_.disk_quota_bytes != 0 && get_size_bytes() + options_.segment_bytes > options_.disk_quota_bytes;
+  // A journal needs its current segment and one set of spares, whatever the headroom.
+  const bool is_in_headroom =
+      get_size_bytes() > options_.spare_segment_count * options_.segment_bytes &&
+      subtract_saturating(free_bytes_, options_.disk_headroom_bytes) < options_.segment_bytes;
   is_operation_running_ = true;
   environment_.run_in_background(
       WorkKind::kSegmentFile,
       [=, this, storage = &environment_.get_storage(), segment_id = last_segment_id_ + 1,
        size_bytes = options_.segment_bytes]() -> Status {
         if (is_over_quota) return make_error(StatusCode::kResourceExhausted, "disk_quota is exhausted");
+        if (is_in_headroom) return make_error(StatusCode::kResourceExhausted, "only disk_headroom is free");
         RETURN_IF_ERROR(storage->create_segment(segment_id, size_bytes, should_fill_));
         SectorTable().store(*storage, journal_id_, segment_id);
         return OkStatus();

@@ -34,9 +34,11 @@ class SegmentPool {
     return sector_tables_.at(segment_id);
   }
   [[nodiscard]] uint64_t get_size_bytes() const;
+  /// Returns the size that the disk quota and the file system permit.
+  [[nodiscard]] uint64_t get_limit_bytes() const;
   /// Returns by how much the journal's content can grow within the disk quota and the file system.
   [[nodiscard]] uint64_t get_available_bytes() const;
-  /// Whether the disk quota or the file system refused the last new segment.
+  /// Whether the disk quota, the headroom or the file system refused the last new segment.
   [[nodiscard]] bool is_full() const { return is_full_; }
 
  private:

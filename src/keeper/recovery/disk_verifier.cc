@@ -98,7 +98,8 @@ void DiskVerifier::advance_idle_journal(TimePoint now) {
     idle_start_time_ = now;
   if (now < idle_start_time_ + (is_etcd_late_ ? options_.marker_interval : kIdleMarkerInterval)) return;
   idle_start_time_ = now;
-  if (!store_.get_logs().empty() && journal.has_space(0)) journal.append_batch();
+  if (!store_.get_logs().empty() && journal.has_space(0) && journal.get_available_bytes() > 0)
+    journal.append_batch();
 }
 
 void DiskVerifier::publish_shutdown(std::function<void()> finish) {

@@ -42,8 +42,9 @@ void PeerPoller::handle_request(const proto::PollPeerRequest& request,
                                 ReplyHandler<proto::PollPeerReply> handler) {
   store_.merge_incarnations(request.incarnations());
   const proto::DiskMarker known_marker = record_peer_marker(request.keeper_id(), request.marker());
-  const bool is_save_deferred = request.needs_durable_marker() && request.logs().empty();
-  if (request.needs_durable_marker() && !is_save_deferred) store_.save_state();
+  const bool syncs_marker = request.needs_durable_marker() && store_.get_journal().get_available_bytes() > 0;
+  const bool is_save_deferred = syncs_marker && request.logs().empty();
+  if (syncs_marker && !is_save_deferred) store_.save_state();
 
   std::vector<const Log*> logs;
   for (const proto::PollPeerRequest::Log& entry : request.logs()) {
@@ -54,8 +55,11 @@ void PeerPoller::handle_request(const proto::PollPeerRequest& request,
     store_.record_fork(*log, Lsn(entry.fork_lsn()));
     logs.push_back(log);
   }
-  auto send_reply = [this, logs, known_marker, peer_id = request.keeper_id(), handler = std::move(handler)] {
+  auto send_reply = [this, logs, known_marker, peer_id = request.keeper_id(),
+                     is_unsynced = request.needs_durable_marker() && !syncs_marker,
+                     handler = std::move(handler)] {
     proto::PollPeerReply reply;
+    reply.set_is_marker_unsynced(is_unsynced);
     *reply.mutable_incarnations() = store_.get_state().incarnations();
     *reply.mutable_known_marker() = known_marker;
     if (const auto peer = peers_.find(peer_id); peer != peers_.end() && peer->second.is_marker_checked)
@@ -112,6 +116,7 @@ void PeerPoller::send_request(Peer& peer) {
 
   auto request = std::make_shared<proto::PollPeerRequest>();
   request->set_keeper_id(options_.keeper_id);
+  request->set_recipient_id(peer.node.id());
   *request->mutable_incarnations() = store_.get_state().incarnations();
   if (peer.is_marker_checked) {
     *request->mutable_marker() = *marker;
@@ -151,7 +156,7 @@ void PeerPoller::handle_reply(Peer& peer, const proto::PollPeerRequest& request,
       peer.is_request_running = true;
       verifier_.check_peer_marker(peer_id, reply->known_marker());
     }
-    if (request.needs_durable_marker())
+    if (request.needs_durable_marker() && !reply->is_marker_unsynced())
       verifier_.get_peer_witnesses().record_durable_marker(peer_id, peer.request_time);
     store_.merge_incarnations(reply->incarnations());
     record_peer_marker(peer_id, reply->marker());

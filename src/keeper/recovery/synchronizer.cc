@@ -199,7 +199,7 @@ void Synchronizer::adopt_peer_history(Sync& sync) {
     if (peer.metadata().history().empty()) continue;
     if (donor == nullptr || get_rank(peer) > get_rank(*donor)) donor = &peer;
   }
-  if (donor == nullptr) return;
+  if (donor == nullptr || !store_.get_journal().has_space_for_terms()) return;
   const consensus::Acceptor& acceptor = log.acceptor;
   const bool is_donor_ahead =
       consensus::get_log_position(*donor) >
@@ -218,7 +218,7 @@ void Synchronizer::adopt_peer_positions(Sync& sync) {
     commit_lsn = std::max(commit_lsn, std::min(Lsn(peer.commit_lsn()), find_common_lsn(log, peer)));
   }
   store_.advance_commit_lsn(log, commit_lsn);
-  if (!can_extend(log)) return;
+  if (!can_extend(log) || store_.get_journal().is_full()) return;
   log.acceptor.skip_to(std::min(commit_lsn, log.uploaded_lsn));
   // A joining keeper copies everything in order, so that a membership change never drops a copy.
   const auto& members = log.acceptor.get_configuration().members();
@@ -324,6 +324,7 @@ void Synchronizer::start_fetch(Sync& sync, const Fetch& fetch) {
   proto::FetchWalRequest request;
   request.set_timeline(log.timeline.value);
   request.set_start_lsn(fetch.range.start_lsn.value);
+  request.set_recipient_id(fetch.peer_id);
   const uint64_t fetch_bytes = fetch.is_gap ? kFetchBytes
                                             : std::clamp<uint64_t>(kCatchUpFactor * sync.commit_growth_bytes,
                                                                    kFetchBytes, kUrgentFetchBytes);

@@ -71,29 +71,30 @@ proto::LogPressure ReaderTracker::get_pressure(const Log& log, TimePoint now) {
   return pressure;
 }
 
-Lsn ReaderTracker::get_oldest_replica_lsn(TimelineId timeline, TimePoint now,
-                                          bool includes_restart_lsn) const {
+Lsn ReaderTracker::get_oldest_replica_lsn(TimelineId timeline, TimePoint now) const {
   const auto readers = readers_.find(timeline);
   if (readers == readers_.end()) return {};
   uint64_t lsn = 0;
   for (const Reader& reader : readers->second) {
     if (!reader.progress.is_replica() || now > reader.report_time + kLivenessTimeout) continue;
     lsn = get_nonzero_minimum(lsn, reader.progress.applied_lsn());
-    if (includes_restart_lsn) lsn = get_nonzero_minimum(lsn, reader.progress.restart_lsn());
   }
   return Lsn(lsn);
 }
 
-Lsn ReaderTracker::get_restart_lsn(TimelineId timeline) const {
+Lsn ReaderTracker::get_restart_lsn(const Log& log, TimePoint now) const {
+  const bool awaits_reports = log.has_page_servers && now < start_time_ + kPageServerExpiry;
   Lsn lsn = consensus::kMaxLsn;
-  const auto readers = readers_.find(timeline);
-  if (readers == readers_.end()) return lsn;
+  const auto readers = readers_.find(log.timeline);
+  if (readers == readers_.end()) return awaits_reports ? Lsn() : lsn;
+  std::vector<const proto::ReaderProgress*> page_servers;
   for (const Reader& reader : readers->second) {
+    if (!reader.progress.is_replica()) page_servers.push_back(&reader.progress);
     const uint64_t reader_lsn =
         get_nonzero_minimum(reader.progress.applied_lsn(), reader.progress.restart_lsn());
     if (reader_lsn != 0) lsn = std::min(lsn, Lsn(reader_lsn));
   }
-  return lsn;
+  return awaits_reports && get_ingested_lsn(page_servers) == 0 ? Lsn() : lsn;
 }
 
 std::vector<TimelineId> ReaderTracker::expire_readers(TimePoint now) {

@@ -11,15 +11,17 @@ namespace baton::keeper {
 /// The positions that page servers and replicas have reported, in memory only.
 class ReaderTracker {
  public:
+  explicit ReaderTracker(TimePoint start_time) : start_time_(start_time) {}
+
   void record_progress(const proto::ReaderProgress& progress, TimePoint now);
 
   /// Returns the pressure without quota_usage.
   proto::LogPressure get_pressure(const Log& log, TimePoint now);
   /// Returns 0 without a live replica.
-  [[nodiscard]] Lsn get_oldest_replica_lsn(TimelineId timeline, TimePoint now,
-                                           bool includes_restart_lsn = true) const;
-  /// Returns the lowest position at which a reader would restart, or kMaxLsn.
-  [[nodiscard]] Lsn get_restart_lsn(TimelineId timeline) const;
+  [[nodiscard]] Lsn get_oldest_replica_lsn(TimelineId timeline, TimePoint now) const;
+  /// Returns the lowest position at which a reader would restart, or kMaxLsn. It is 0 while a shard has not
+  /// reported since the keeper's start, for as long as an earlier report would have counted.
+  [[nodiscard]] Lsn get_restart_lsn(const Log& log, TimePoint now) const;
 
   /// Forgets the readers that have been gone for long, and returns their timelines.
   std::vector<TimelineId> expire_readers(TimePoint now);
@@ -32,6 +34,7 @@ class ReaderTracker {
     TimePoint live_time;
   };
 
+  TimePoint start_time_;
   absl::btree_map<TimelineId, std::vector<Reader>> readers_;
 };
 

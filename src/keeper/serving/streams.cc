@@ -54,6 +54,7 @@ proto::LogState Streams::make_state(TimelineId timeline, bool has_history) const
     }
     if (const auto gap = log->index.find_gap({log->uploaded_lsn, log->flush_lsn}))
       state.set_gap_lsn(gap->start_lsn.value);
+    state.set_is_journal_full(store_.get_journal().is_full());
   }
   state.set_last_log_term(log->get_position().last_log_term.value);
   // WAL after an uncommitted gap may yet be discarded, and a reported position must not decrease in a term.

@@ -52,6 +52,9 @@ struct Log {
   bool is_awaiting_first_poll = false;
   /// From the catalog; 0 selects the default.
   uint64_t quota_bytes = 0;
+  /// From the catalog. Until the record is known, a log that an earlier process has stored is assumed to have
+  /// some.
+  bool has_page_servers = false;
   /// When the holder of the promised term becomes silent, unless it is heard.
   TimePoint silence_time;
   bool is_writer_silent = false;

@@ -78,6 +78,7 @@ class LogStore {
   [[nodiscard]] uint64_t get_state_segment_id() const { return state_segment_id_; }
 
   [[nodiscard]] Journal& get_journal() { return *journal_; }
+  [[nodiscard]] const Journal& get_journal() const { return *journal_; }
   [[nodiscard]] const WalCache& get_cache() const { return cache_; }
   [[nodiscard]] const JournalUsage& get_usage() const { return usage_; }
 

@@ -39,7 +39,7 @@ float SpaceManager::get_quota_usage(const Log& log) const {
       static_cast<double>(log.quota_bytes != 0 ? log.quota_bytes : options_.default_log_quota_bytes);
   const double share_bytes = kDiskShareFactor * static_cast<double>(journal.get_available_bytes());
   const double usage = backlog_bytes / std::max(1.0, std::min(quota_bytes, share_bytes));
-  const bool is_full = journal.get_segments().is_full() && !journal.has_space(0);
+  const bool is_full = journal.is_full() || share_bytes == 0;
   return static_cast<float>(std::clamp(usage, is_full ? 1.0 : 0.0, 2.0));
 }
 
@@ -68,13 +68,18 @@ void SpaceManager::trim_log(Log& log, bool has_pressure) {
   if (log.is_removed()) return;
   const Lsn uploaded_lsn = std::min(log.uploaded_lsn, log.readable_lsn);
   const uint64_t retained_bytes =
-      uploaded_lsn - std::min(uploaded_lsn, readers_.get_restart_lsn(log.timeline));
+      uploaded_lsn - std::min(uploaded_lsn, readers_.get_restart_lsn(log, environment_.get_time()));
   const uint64_t max_retained_bytes = has_pressure ? 0 : options_.reader_retention_bytes;
   log.trim_lsn =
       std::max(log.trim_lsn, Lsn(uploaded_lsn.value - std::min(retained_bytes, max_retained_bytes)));
-  // On a full disk, the reserved segment is spent only on progress that frees space.
-  if (store_.get_journal().has_space(0) || log.trim_lsn.value > log.saved_progress.trim_lsn()) {
+  const Journal& journal = store_.get_journal();
+  const bool has_trimmed = log.trim_lsn.value > log.saved_progress.trim_lsn();
+  if (journal.has_space(0) || (has_trimmed && !journal.is_full())) {
     store_.save_progress(log);
+  } else if (has_trimmed) {
+    // The reserved segment is spent on these positions only once they free a segment.
+    log.index.trim(log.trim_lsn);
+    unsaved_logs_.emplace(log.timeline, &log);
   }
 }
 
@@ -91,6 +96,7 @@ void SpaceManager::release_segments() {
       plan_relocations(segment_id);
       return relocate_next_range();
     }
+    for (const auto& [timeline, log] : std::exchange(unsaved_logs_, {})) store_.save_progress(*log);
     if (!rewrite_metadata(segment_id)) return;
     journal.release_segments_below(segment_id + 1);
     close_times_.pop_front();

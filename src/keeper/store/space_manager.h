@@ -49,6 +49,8 @@ class SpaceManager {
   WalReader& reader_;
   ReaderTracker& readers_;
   absl::btree_map<TimelineId, Log*> changed_logs_;
+  /// Logs whose index is trimmed beyond the position in the journal.
+  absl::btree_map<TimelineId, Log*> unsaved_logs_;
   TimePoint next_progress_time_;
   TimePoint next_expiry_time_;
   /// When each segment that is neither released nor current was first seen closed.

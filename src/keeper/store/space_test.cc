@@ -236,6 +236,99 @@ TEST_F(SpaceTest, FullDiskAllowsElectionsAndTrimmingAndResumesUnattended) {
   }
 }
 
+TEST_F(SpaceTest, RejectedWritersLeaveSpaceForTermStartsAndReads) {
+  change_options([](Options& options) { options.disk_quota_bytes = 16 * kMiB; });
+  cluster.object_store->has_outage = true;
+  create_log(TimelineId(100));
+  write_within_quota(elect_writer(TimelineId(100)), 1000);
+  // Each small frame takes a whole block, which its quota does not count.
+  while (get_quota_usage(writer_) < 1) ASSERT_TRUE(commit_frames(writer_, 1, 50));
+  cluster.has_control_plane_outage = true;
+  cluster.run_for(600s);
+  writer_.stop();
+  EXPECT_TRUE(commit_frames(elect_writer(), 50, 200));
+}
+
+TEST_F(SpaceTest, FullJournalResumesAfterMarkersAndElections) {
+  cluster.object_store->has_outage = true;
+  for (SimulatedHost& host : hosts) host.storage.capacity_bytes = 3 * kMiB;
+  ASSERT_FALSE(commit_frames(writer_, 1000, 20000));
+  writer_.stop();
+  cluster.has_control_plane_outage = true;
+  cluster.run_for(120s);
+  for (uint64_t term = 2; term < 200; ++term) {
+    for (size_t index = 0; index < 3; ++index)
+      ASSERT_OK(cluster.call(index, &Keeper::handle_vote, make_vote(term, term)));
+  }
+
+  cluster.has_control_plane_outage = false;
+  cluster.object_store->has_outage = false;
+  cluster.run_for(30s);
+  EXPECT_TRUE(commit_frames(elect_writer(), 300, 20000));
+}
+
+TEST_F(SpaceTest, KeeperWithSmallerDiskRejoinsAfterOutage) {
+  change_options([](Options& options) { options.max_blocking_lag_bytes = 8 * kKiB; });
+  cluster.object_store->has_outage = true;
+  hosts[2].storage.capacity_bytes = 3 * kMiB;
+  ASSERT_TRUE(commit_frames(writer_, 300, 20000));
+  // Each new term makes keeper 2 poll its peers, and offers it a skip.
+  SimulatedWriter* writer = &writer_;
+  for (int round = 0; round < 100; ++round) {
+    writer->stop();
+    writer = &elect_writer();
+    ASSERT_TRUE(commit_frames(*writer, 1, 20000));
+    cluster.run_for(300ms);
+  }
+
+  cluster.object_store->has_outage = false;
+  cluster.run_for(30s);
+  hosts[0].kill();
+  EXPECT_TRUE(commit_frames(*writer, 20, 20000));
+}
+
+TEST_F(SpaceTest, JournalDoesNotGrowIntoHeadroom) {
+  change_options([](Options& options) { options.disk_headroom_bytes = 100 * kMiB; });
+  for (SimulatedHost& host : hosts) host.storage.capacity_bytes = 64 * kMiB;
+  cluster.run_for(1s);
+  cluster.object_store->has_outage = true;
+  write_within_quota(writer_, 500);
+  EXPECT_GE(get_quota_usage(writer_), 1);
+  EXPECT_EQ(hosts[0].storage.segments.size(), kIdleSegmentCount);
+}
+
+TEST_F(SpaceTest, RestartedKeeperRetainsWalUntilEveryShardHasReported) {
+  cluster.catalog[kTimeline].add_shards();
+  change_options([](Options& options) { options.reader_retention_bytes = 8 * kMiB; });
+  const auto report_shard = [&](uint32_t index) {
+    proto::ReaderProgress progress;
+    progress.set_timeline(kTimeline.value);
+    progress.mutable_shard()->set_index(index);
+    progress.mutable_shard()->set_count(2);
+    progress.set_applied_lsn(writer_.get_proposer().get_commit_lsn().value);
+    hosts[0].get_keeper().handle_reader_progress(progress);
+    cluster.run_for(1s);
+  };
+  write_within_quota(writer_, 80);
+  cluster.run_for(30s);
+  ASSERT_EQ(get_uploaded_bytes(0), get_committed_bytes());
+  report_shard(0);
+  EXPECT_OK(read_wal(0, kStartLsn, true));
+  report_shard(1);
+  EXPECT_EQ(read_wal(0, kStartLsn, true).status().code(), StatusCode::kOutOfRange);
+}
+
+TEST_F(SpaceTest, KeeperIsUnhealthyWhileItsJournalIsBlocked) {
+  hosts[0].sync_latency = 20s;
+  ASSERT_TRUE(commit_frames(writer_, 1));
+  EXPECT_OK(hosts[0].get_keeper().check_health());
+  cluster.run_for(11s);
+  EXPECT_FALSE(hosts[0].get_keeper().check_health().ok());
+  hosts[0].sync_latency = 200us;
+  cluster.run_for(60s);
+  EXPECT_OK(hosts[0].get_keeper().check_health());
+}
+
 TEST_F(SpaceTest, TricklingLogUploadsLessThanOncePerMinuteAndPromptlyWhenSuspended) {
   for (int second = 0; second < 900; ++second) {
     ASSERT_TRUE(commit_frames(writer_, 1, 200));

@@ -13,8 +13,8 @@ from pathlib import Path
 import psutil
 import pytest
 
-from support.cluster import BATON
 from support.load import WriteLoad
+from support.node_options import run_node_with_option
 from support.processes import (
     find_processes,
     freeze_tree,
@@ -189,18 +189,6 @@ def test_keeper_left_in_a_higher_term_is_regained(cluster, load):
     term = cluster.wait_for_primary(above_term=tenant["term"] + 5, timeout=RECOVERY_LIMIT_SECONDS)["term"]
     cluster.kill_node("keeper-2")
     check_no_swap(cluster, load, term)
-
-
-@contextlib.contextmanager
-def run_node_with_option(cluster, role, node_id, option):
-    cluster.stop_node(node_id)
-    arguments = [BATON, "serve", role, f"--config=nodes/{node_id}.toml", option]
-    with open(cluster.directory / "logs" / f"{node_id}.log", "a") as log:
-        with subprocess.Popen(arguments, cwd=cluster.directory, stderr=log) as process:
-            try:
-                yield
-            finally:
-                process.terminate()
 
 
 def test_primary_that_reaches_no_page_server_moves_to_an_agent_that_does(cluster):

@@ -1,0 +1,13 @@
+# Restarted keepers trimmed WAL that page servers needed
+
+**Found by** independent testers (models), areas `known` and `storeleads`.
+
+**Symptom.** After a restart of the keepers, no primary started for as long as object storage was down.
+
+**Cause.** Keepers hold their readers' positions only in memory. Without any, they trimmed all uploaded WAL at the first commit.
+
+**Fix.** For an hour after its start, which is how long a report counts, a keeper keeps `reader_retention` of a log until every shard has reported.
+
+**Cost.** Up to `reader_retention` per log stays longer, except under disk pressure.
+
+**Test.** `SpaceTest.RestartedKeeperRetainsWalUntilEveryShardHasReported` in `keeper_test`. It failed without the fix.

@@ -1,0 +1,81 @@
+"""Keepers restart at other addresses, including each other's."""
+
+import contextlib
+import time
+
+import psycopg
+import pytest
+
+from support.node_options import run_node_with_option
+from support.processes import kill_tree
+from support.waiting import wait_until
+
+
+@pytest.fixture
+def start_keeper(cluster):
+    cluster.query("CREATE TABLE item AS SELECT 0 AS id")
+    with contextlib.ExitStack() as nodes:
+        yield lambda node_id, address: nodes.enter_context(
+            run_node_with_option(cluster, "keeper", node_id, f"--listen={address}")
+        )
+
+
+def get_unused_address(cluster, index):
+    return f"{cluster.host}:{cluster.base_port + 200 + index}"
+
+
+def wait_for_row_count(cluster):
+    def try_count_rows():
+        with contextlib.suppress(psycopg.OperationalError):
+            return cluster.query("WITH added AS (INSERT INTO item VALUES (-1)) SELECT count(*) FROM item WHERE id >= 0")
+
+    return wait_until(try_count_rows, "a write")[0][0]
+
+
+def test_keeper_at_the_address_of_another_does_not_answer_for_it(cluster, start_keeper):
+    third_address = cluster.get_node("keeper-3")["address"]
+    cluster.run("tenant", "flush", "main")
+    cluster.stop_node("keeper-2")
+    cluster.run("blob", "fault", "--outage")
+    cluster.query("INSERT INTO item SELECT generate_series(1, 30)")
+    cluster.kill_primary()
+    cluster.kill_node("keeper-3")
+    for node_id in ("keeper-1", "pageserver-1", "pageserver-2"):
+        cluster.kill_node(node_id, wipe=True)
+    cluster.run("blob", "fault", "--clear")
+    for node_id in ("keeper-1", "pageserver-1", "pageserver-2"):
+        cluster.start_node(node_id)
+
+    start_keeper("keeper-2", third_address)
+
+    # Only keeper-3 has the rows, so the empty keeper must not recover without it.
+    wait_until(lambda: cluster.get_node("keeper-2")["state"] != "down", "the start of keeper-2")
+    time.sleep(5)
+    assert cluster.get_node("keeper-1")["state"] == "recovering"
+    start_keeper("keeper-3", get_unused_address(cluster, 0))
+    assert wait_for_row_count(cluster) == 31
+
+
+def test_keepers_exchange_their_addresses(cluster, start_keeper):
+    addresses = [cluster.get_node(node_id)["address"] for node_id in ("keeper-2", "keeper-3")]
+    tenant = cluster.wait_for_primary()
+    cluster.stop_node("keeper-2")
+    cluster.stop_node("keeper-3")
+
+    start_keeper("keeper-2", addresses[1])
+    start_keeper("keeper-3", addresses[0])
+    kill_tree(tenant["primary"]["pid"])
+
+    cluster.wait_for_primary(above_term=tenant["term"])
+    assert wait_for_row_count(cluster) == 1
+
+
+def test_second_address_changes_while_the_first_update_lacks_a_quorum(cluster, start_keeper):
+    for node_id in ("keeper-1", "keeper-2", "keeper-3"):
+        cluster.stop_node(node_id)
+    start_keeper("keeper-1", get_unused_address(cluster, 0))
+    wait_until(lambda: "have not completed generation 2" in cluster.read_log("controller-1"), "the first update")
+
+    start_keeper("keeper-2", get_unused_address(cluster, 1))
+
+    assert wait_for_row_count(cluster) == 1
