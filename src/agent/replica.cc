@@ -17,6 +17,28 @@ constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 3s;
 /// Below every primary.
 constexpr double kStartPriority = -1;
+/// Exceeds the time for which a keeper tries object storage.
+constexpr Duration kWalCheckTimeout = 15s;
+
+/// A started replica would wait for this WAL, while the next attempt gets a later checkpoint.
+Task<Status> check_wal_readable(rpc::Client* client, catalog::TenantPtr tenant,
+                                std::vector<proto::LogState> states, Lsn lsn) {
+  proto::ReadWalRequest request;
+  request.set_timeline(tenant->timeline());
+  request.set_start_lsn(lsn.value);
+  request.set_max_bytes(1);
+  Status status;
+  for (const proto::LogState& state : states) {
+    if (lsn >= Lsn(state.uploaded_lsn())) co_return OkStatus();
+    for (const proto::NodeAddress& keeper : state.configuration().members()) {
+      if (keeper.id() != state.keeper_id()) continue;
+      status =
+          (co_await client->call<proto::ReadWalReply>(keeper.address(), request, kWalCheckTimeout)).status();
+      if (status.ok()) co_return status;
+    }
+  }
+  co_return add_context(status, fmt::format("cannot read the WAL of the checkpoint at {}", lsn));
+}
 
 }  // namespace
 
@@ -108,6 +130,9 @@ Task<Status> Replica::start_compute(FallbackSettings fallback_settings) {
   if (startup.message.start_lsn() < tenant_->start_lsn()) {
     co_return absl::FailedPreconditionError("the timeline has no checkpoint until its first primary starts");
   }
+  CO_RETURN_IF_ERROR(co_await check_wal_readable(context_.node.client.get(), tenant_, states,
+                                                 Lsn(startup.message.start_lsn())));
+  if (is_stopped_) co_return absl::CancelledError();
   compute_ = std::make_shared<Compute>(context_, tenant_, std::move(reservation), true, fallback_settings);
   start_options_version_ = tenant_->options_version();
   CO_RETURN_IF_ERROR(

@@ -174,7 +174,8 @@ TimePoint WalStream::report_progress(TimePoint now) {
   reported_progress_.set_reader_id(get_spec().compute_id());
   reported_progress_.set_is_replica(true);
   reported_progress_.set_applied_lsn(applied_lsn);
-  reported_progress_.set_restart_lsn(applied_lsn);
+  // A successor replays from a checkpoint, and must not need object storage for that.
+  reported_progress_.set_restart_lsn(std::min(applied_lsn, GetRedoRecPtr()));
   reported_progress_.set_replica_xmin(xmin);
   for (size_t index = 0; index < connections_.get_node_count(); ++index) {
     if (rpc::Channel* channel = connections_.find_writable_channel(index)) {
