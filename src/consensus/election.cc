@@ -1,6 +1,7 @@
 #include "consensus/election.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "consensus/term_history.h"
@@ -10,6 +11,12 @@ namespace {
 
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kRetransmissionTimeout = 500ms;
+/// How long a vote waits for further answers after a refusal, or for a quorum without a stalled donor.
+constexpr Duration kRemainingAnswerTimeout = 1s;
+
+LogPosition get_position(const proto::LogState& state) {
+  return {Term(state.last_log_term()), Lsn(state.flush_lsn())};
+}
 
 }  // namespace
 
@@ -24,6 +31,7 @@ Election::Election(ElectionParameters parameters)
 
 std::vector<Election::Request> Election::take_requests(TimePoint now) {
   std::vector<Request> requests;
+  if (!is_finished() && now >= decision_time_) count_answers(now);
   if (is_finished()) return requests;
   for (auto& [keeper_id, voter] : voters_) {
     if (has_granted(keeper_id) || now < voter.send_time) continue;
@@ -57,7 +65,7 @@ void Election::handle_reply(const Request& request, const proto::VoteReply& repl
   const bool is_eligible = view_.find_eligible_state(state.keeper_id()) != nullptr;
   voters_.at(state.keeper_id()).answer =
       !is_eligible ? Answer::kNone : (reply.is_granted() ? Answer::kGranted : Answer::kRefused);
-  count_answers();
+  count_answers(now);
 }
 
 void Election::handle_error(const Request& request, TimePoint now) {
@@ -67,8 +75,8 @@ void Election::handle_error(const Request& request, TimePoint now) {
 }
 
 TimePoint Election::get_next_deadline() const {
-  TimePoint deadline = TimePoint::max();
-  if (is_finished()) return deadline;
+  if (is_finished()) return TimePoint::max();
+  TimePoint deadline = decision_time_;
   for (const auto& [keeper_id, voter] : voters_) {
     if (!has_granted(keeper_id)) deadline = std::min(deadline, voter.send_time);
   }
@@ -78,14 +86,10 @@ TimePoint Election::get_next_deadline() const {
 proto::AttachRequest Election::make_attach_request(const std::string& agent_id) const {
   BATON_CHECK(phase_ == Phase::kWon);
   proto::AttachRequest attach;
-  const proto::LogState* donor = nullptr;
+  const proto::LogState* donor = &find_donor();
   for (const auto& [keeper_id, voter] : voters_) {
     if (!has_granted(keeper_id)) continue;
     const proto::LogState* state = view_.find_state(keeper_id);
-    if (donor == nullptr || std::pair(state->last_log_term(), state->flush_lsn()) >
-                                std::pair(donor->last_log_term(), donor->flush_lsn())) {
-      donor = state;
-    }
     // A term that fails to start must not make its successor forget the version.
     if (state->writer().credentials_version() > attach.writer().credentials_version())
       attach.mutable_writer()->set_credentials_version(state->writer().credentials_version());
@@ -124,24 +128,62 @@ void Election::start_round() {
   *request_.mutable_configuration() = get_configuration();
   request_.set_is_pre_vote(phase_ == Phase::kPreVote);
   voters_.clear();
+  decision_time_ = TimePoint::max();
   for (const proto::NodeAddress& keeper : list_keepers(get_configuration())) {
     if (is_voter(get_configuration(), keeper.id())) voters_[keeper.id()].keeper = keeper;
   }
 }
 
-void Election::count_answers() {
+void Election::count_answers(TimePoint now) {
+  const auto is_refused = [&](const std::string& keeper_id) {
+    return voters_.at(keeper_id).answer == Answer::kRefused;
+  };
   if (has_quorum(get_configuration(), [&](const std::string& keeper_id) { return has_granted(keeper_id); })) {
-    if (phase_ == Phase::kVote) {
-      phase_ = Phase::kWon;
-      return;
+    if (phase_ == Phase::kPreVote) {
+      phase_ = Phase::kVote;
+      return start_round();
     }
-    phase_ = Phase::kVote;
-    start_round();
-  } else if (!has_quorum(get_configuration(), [&](const std::string& keeper_id) {
-               return voters_.at(keeper_id).answer != Answer::kRefused;
-             })) {
+    if (try_omit_stalled_donors() || now >= decision_time_) phase_ = Phase::kWon;
+  } else if (!has_quorum(get_configuration(), std::not_fn(is_refused)) || now >= decision_time_) {
     phase_ = Phase::kLost;
+  } else if (phase_ == Phase::kPreVote ||
+             std::ranges::none_of(voters_, [&](const auto& voter) { return is_refused(voter.first); })) {
+    return;
   }
+  // The keeper that would decide a split vote may be down.
+  decision_time_ = std::min(decision_time_, now + kRemainingAnswerTimeout);
+}
+
+const proto::LogState& Election::find_donor() const {
+  const proto::LogState* donor = nullptr;
+  for (const auto& [keeper_id, voter] : voters_) {
+    if (!has_granted(keeper_id)) continue;
+    const proto::LogState* state = view_.find_state(keeper_id);
+    if (donor == nullptr || get_position(*state) > get_position(*donor)) donor = state;
+  }
+  return *donor;
+}
+
+bool Election::try_omit_stalled_donors() {
+  const proto::LogState& donor = find_donor();
+  const bool ends_in_empty_term =
+      !donor.history().empty() && donor.history().rbegin()->start_lsn() == donor.flush_lsn();
+  if (!ends_in_empty_term || donor.commit_lsn() >= donor.flush_lsn()) return true;
+  const auto is_donor = [&, position = get_position(donor)](const std::string& keeper_id) {
+    const proto::LogState* state = view_.find_state(keeper_id);
+    return voters_.at(keeper_id).answer != Answer::kNone && get_position(*state) == position;
+  };
+  if (!has_quorum(get_configuration(),
+                  [&](const std::string& id) { return has_granted(id) && !is_donor(id); })) {
+    return !has_quorum(get_configuration(), [&](const std::string& keeper_id) {
+      return !is_donor(keeper_id) && voters_.at(keeper_id).answer != Answer::kRefused;
+    });
+  }
+  // The votes of any quorum decide an election.
+  for (auto& [keeper_id, voter] : voters_) {
+    if (is_donor(keeper_id)) voter.answer = Answer::kOmitted;
+  }
+  return true;
 }
 
 }  // namespace baton::consensus

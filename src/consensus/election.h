@@ -58,7 +58,7 @@ class Election {
   [[nodiscard]] proto::AttachRequest make_attach_request(const std::string& agent_id) const;
 
  private:
-  enum class Answer { kNone, kGranted, kRefused };
+  enum class Answer { kNone, kGranted, kRefused, kOmitted };
   struct Voter {
     proto::NodeAddress keeper;
     Answer answer = Answer::kNone;
@@ -71,7 +71,12 @@ class Election {
   /// Loses the election if the next term is not below kFinalTerm.
   void select_term_above(Term term);
   void start_round();
-  void count_answers();
+  void count_answers(TimePoint now);
+  /// Requires a grant.
+  [[nodiscard]] const proto::LogState& find_donor() const;
+  /// Stops counting the votes of the keepers that alone have a tail which an earlier term failed to commit,
+  /// if the others form a quorum. Returns false if they still may.
+  bool try_omit_stalled_donors();
 
   int retained_term_count_;
   Phase phase_ = Phase::kPreVote;
@@ -79,6 +84,8 @@ class Election {
   /// Holds, for each voter that answered in this round, the state that came with its answer.
   QuorumView view_;
   absl::btree_map<std::string, Voter> voters_;
+  /// When the vote stops waiting for the keepers that have not answered.
+  TimePoint decision_time_ = TimePoint::max();
 };
 
 }  // namespace baton::consensus

@@ -126,6 +126,35 @@ TEST_F(ElectionTest, CollectsVotesForTheNextTermInANewerConfiguration) {
   EXPECT_EQ(election_.get_phase(), Election::Phase::kWon);
 }
 
+TEST_F(ElectionTest, LosesASplitVoteWithoutTheThirdKeeper) {
+  voters_.pass_pre_vote();
+  voters_.grant(make_state("a", 5));
+  voters_.refuse(make_state("b", 5));
+  EXPECT_FALSE(election_.take_requests(kStartTime + 900ms).empty());
+  EXPECT_LE(election_.get_next_deadline(), kStartTime + 1s);
+  EXPECT_TRUE(election_.take_requests(kStartTime + 1s).empty());
+  EXPECT_EQ(election_.get_phase(), Election::Phase::kLost);
+}
+
+TEST_F(ElectionTest, OmitsADonorWhoseTailAnEarlierTermFailedToCommit) {
+  voters_.pass_pre_vote();
+  voters_.grant(make_state("a", 5, 900, {{3, 100}, {4, 900}}));
+  voters_.grant(make_state("b", 5, 700, {{3, 100}}));
+  ASSERT_EQ(election_.get_phase(), Election::Phase::kVote);
+  voters_.grant(make_state("c", 5, 800, {{3, 100}}));
+  const proto::AttachRequest attach = election_.make_attach_request("agent-1");
+  ASSERT_EQ(attach.history_size(), 2);
+  EXPECT_EQ(attach.history(1).start_lsn(), 800);
+}
+
+TEST_F(ElectionTest, KeepsSuchADonorIfTheOthersFormNoQuorum) {
+  voters_.pass_pre_vote();
+  voters_.grant(make_state("a", 5, 900, {{3, 100}, {4, 900}}));
+  voters_.grant(make_state("b", 5, 700, {{3, 100}}));
+  EXPECT_TRUE(election_.take_requests(kStartTime + 1s).empty());
+  EXPECT_EQ(election_.make_attach_request("agent-1").history().rbegin()->start_lsn(), 900);
+}
+
 class TermSequenceTest : public ::testing::Test {
  protected:
   using Phase = TermSequence::Phase;
@@ -194,6 +223,23 @@ TEST_F(TermSequenceTest, WaitsForASlowCopyOnceTheDonorHasAttached) {
   EXPECT_EQ(advance(), Phase::kCommittingTail);
   attach_keeper(0, 900);
   EXPECT_EQ(advance(kStartTime + 3s), Phase::kCommittingTail);
+}
+
+TEST_F(TermSequenceTest, AbandonsTheTermOnceTheCopyFromAnAttachedDonorStalls) {
+  attach_keeper(0, 900);
+  attach_keeper(1, 700);
+  attach_keeper(2, 700);
+  const auto advance_with_acks = [&](Duration elapsed, uint64_t flush_lsn) {
+    for (const size_t index : {1, 2})
+      sequence_.get_proposer().handle_ack(index, make_ack(5, flush_lsn), kStartTime + elapsed);
+    sequence_.report_progress(kStartTime + elapsed);
+    return advance(kStartTime + elapsed);
+  };
+  for (int second = 0; second <= 5; ++second)
+    ASSERT_EQ(advance_with_acks(second * 1s, 700 + second), Phase::kCommittingTail);
+  EXPECT_EQ(advance_with_acks(6s, 705), Phase::kCommittingTail);
+  EXPECT_EQ(advance_with_acks(7s, 705), Phase::kAbandoned);
+  EXPECT_TRUE(absl::IsAborted(sequence_.get_error()));
 }
 
 TEST_F(TermSequenceTest, StopsReplicatingOnceReady) {

@@ -196,6 +196,20 @@ bool Proposer::is_tail_available() const {
   });
 }
 
+bool Proposer::has_quorum_without_tail(TimePoint since) const {
+  return has_quorum(attach_.configuration(), [&](const std::string& keeper_id) {
+    const Stream& stream = find_keeper(keeper_id).stream;
+    return stream.is_attached && stream.is_eligible && stream.receive_time >= since &&
+           stream.flush_lsn < term_start_lsn_;
+  });
+}
+
+uint64_t Proposer::sum_flush_lsns() const {
+  uint64_t sum = 0;
+  for (const Keeper& keeper : keepers_) sum += keeper.stream.flush_lsn.value;
+  return sum;
+}
+
 bool Proposer::is_flushed_on_all_keepers() const {
   return commit_lsn_ == end_lsn_ && std::all_of(keepers_.begin(), keepers_.end(), [&](const Keeper& keeper) {
            return !keeper.is_in_configuration || keeper.stream.flush_lsn == end_lsn_;

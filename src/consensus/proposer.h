@@ -104,6 +104,10 @@ class Proposer {
   [[nodiscard]] bool is_commit_lsn_sent_to_quorum() const;
   /// Whether an attached keeper has the log up to the term's start LSN, so that the others can copy it.
   [[nodiscard]] bool is_tail_available() const;
+  /// Returns whether keepers that lack the inherited tail, and have answered since `since`, form a quorum.
+  [[nodiscard]] bool has_quorum_without_tail(TimePoint since) const;
+  /// Returns the sum of the keepers' positions, which changes while any of them catches up.
+  [[nodiscard]] uint64_t sum_flush_lsns() const;
   /// Whether the whole log is committed and flushed on every keeper, so that none of it will be resent.
   [[nodiscard]] bool is_flushed_on_all_keepers() const;
   /// Combines the keepers' reports: the greatest ingested_lsn, any has_replica, the oldest replica_xmin, and

@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint32_t kMaxTimeoutDoublingCount = 5;
 constexpr uint32_t kMaxRetryDelayFactor = 8;
+constexpr uint32_t kMaxJitterDoublingCount = 3;
 constexpr uint32_t kMinRetryDelayMs = 50;
 
 bool is_silent(const proto::LogState& state) { return state.is_writer_silent(); }
@@ -74,7 +75,7 @@ void SwapPolicy::handle_start_success(Term term) {
   running_term_ = term;
   retry_jitter_ = {};
   failed_term_.reset();
-  failure_count_ = unelected_count_ = 0;
+  failure_count_ = unelected_count_ = lost_election_count_ = 0;
   if (request_ && request_->replaces_term < term) request_.reset();
 }
 
@@ -83,8 +84,11 @@ void SwapPolicy::handle_start_failure(std::optional<Term> elected_term, const St
   // The old primary still serves, so the requester decides whether another attempt is worthwhile.
   if (!elected_term && request_ && request_->drain.timeout > 0s) request_.reset();
   // The random part separates candidates that split the vote. Their next attempt waits for the keepers
-  // to report silence, which they all see at once, so it also applies from then.
-  retry_jitter_ = std::chrono::milliseconds(random_() % (2 * kMinRetryDelayMs));
+  // to report silence, which they all see at once, so it also applies from then. It grows until it exceeds
+  // the round trip.
+  const uint32_t doubling_count = std::min(lost_election_count_, kMaxJitterDoublingCount);
+  retry_jitter_ = std::chrono::milliseconds(random_() % (2 * kMinRetryDelayMs << doubling_count));
+  lost_election_count_ = !elected_term && absl::IsAborted(cause) ? lost_election_count_ + 1 : 0;
   retry_time_ = now + std::chrono::milliseconds(kMinRetryDelayMs) + retry_jitter_;
   if (elected_term)
     failed_term_ = {*elected_term, fmt::format("term {} failed to start: {}", *elected_term, cause)};
@@ -118,7 +122,7 @@ void SwapPolicy::observe_keepers(const QuorumView& view, TimePoint now) {
   if (request_ && (now >= request_->expiry || live_term > request_->replaces_term)) request_.reset();
   if (live_term && !request_ && !is_attempt_running_ && live_term != running_term_) {
     failed_term_.reset();
-    failure_count_ = unelected_count_ = 0;
+    failure_count_ = unelected_count_ = lost_election_count_ = 0;
     retry_time_ = TimePoint::min();
     retry_jitter_ = {};
   }

@@ -111,6 +111,7 @@ class SwapPolicy {
   /// Consecutive failed attempts that won a term, and those that did not.
   uint32_t failure_count_ = 0;
   uint32_t unelected_count_ = 0;
+  uint32_t lost_election_count_ = 0;
   TimePoint retry_time_ = TimePoint::min();
   Duration retry_jitter_{};
   TimePoint next_deadline_ = TimePoint::max();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 namespace baton::consensus {
 namespace {
@@ -9,6 +10,7 @@ namespace {
 constexpr Duration kElectionTimeout = 2s;
 constexpr Duration kSuspensionTimeout = 2s;
 constexpr Duration kMissingTailTimeout = 1s;
+constexpr Duration kStalledTailTimeout = 2s;
 /// Page servers ingest only what keepers know to be committed, and the start waits for them.
 constexpr ProposerOptions kProposerOptions{.commit_notification_delay = 0ms, .attach_retry_delay = 50ms};
 
@@ -117,13 +119,18 @@ void TermSequence::advance_replication() {
 }
 
 void TermSequence::check_tail(TimePoint now) {
-  // The donor may have failed or left the configuration. The tail was not committed then, so a new
-  // election among the remaining keepers can do without it.
-  const bool is_missing = phase_ == Phase::kCommittingTail && proposer_->is_attached_to_quorum() &&
-                          !proposer_->is_tail_available();
-  tail_deadline_ = is_missing ? std::min(tail_deadline_, now + kMissingTailTimeout) : TimePoint::max();
+  // The donor may have failed, left the configuration, frozen or lost its peers. If the other keepers form a
+  // quorum, the tail was not committed, so a new election among them can do without it.
+  const bool is_missing =
+      phase_ == Phase::kCommittingTail && proposer_->has_quorum_without_tail(now - kMissingTailTimeout);
+  const uint64_t flush_lsn_sum = proposer_->sum_flush_lsns();
+  if (std::exchange(flush_lsn_sum_, flush_lsn_sum) != flush_lsn_sum || !is_missing)
+    tail_deadline_ = TimePoint::max();
+  if (!is_missing) return;
+  tail_deadline_ = std::min(
+      tail_deadline_, now + (proposer_->is_tail_available() ? kStalledTailTimeout : kMissingTailTimeout));
   if (now < tail_deadline_) return;
-  abandon(make_error(StatusCode::kAborted, "no reachable keeper has the log up to start_lsn={}",
+  abandon(make_error(StatusCode::kAborted, "no reachable keeper provides the log up to start_lsn={}",
                      get_term_start_lsn()));
 }
 

@@ -95,8 +95,9 @@ class TermSequence {
   Duration start_timeout_;
   TimePoint deadline_;
   TimePoint election_time_;
-  /// Set while a quorum is attached but no attached keeper has the inherited tail.
+  /// Set while a quorum lacks the inherited tail and does not catch up.
   TimePoint tail_deadline_ = TimePoint::max();
+  uint64_t flush_lsn_sum_ = 0;
   Election election_;
   std::optional<Proposer> proposer_;
   proto::Writer suspended_writer_;
