@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "consensus/quorum.h"
 
@@ -14,6 +15,34 @@ constexpr uint32_t kMaxReadBytes = 4 * kMiB;
 constexpr Duration kReplyTimeout = 700ms;
 /// How long the rotation after empty reads skips the keeper that last timed out.
 constexpr Duration kUnresponsiveKeeperDelay = 30s;
+constexpr Duration kProbeTimeout = 3s;
+/// While object storage has not answered, the keepers are asked again at this interval.
+constexpr Duration kKeeperRetryDelay = 200ms;
+
+struct ArchiveRead {
+  explicit ArchiveRead(Executor executor) : finished(std::move(executor)) {}
+
+  AsyncCondition finished;
+  std::optional<StatusOr<std::string>> wal;
+  std::atomic<bool> is_abandoned = false;
+};
+
+Task<> read_archive(Executor blocking_executor, WalArchive archive, Lsn lsn,
+                    std::shared_ptr<ArchiveRead> read) {
+  read->wal = co_await run_blocking(std::move(blocking_executor), [&]() -> StatusOr<std::string> {
+    if (read->is_abandoned) return absl::CancelledError("a keeper has answered");
+    return archive.read_from(lsn);
+  });
+  read->finished.notify_all();
+}
+
+Task<> probe_keeper(rpc::Client* client, std::string address, TimelineId timeline,
+                    std::shared_ptr<bool> has_answered) {
+  proto::GetLogStateRequest request;
+  request.set_timeline(timeline.value);
+  if ((co_await client->call<proto::LogState>(std::move(address), request, kProbeTimeout)).ok())
+    *has_answered = true;
+}
 
 struct StateQuery {
   consensus::QuorumView view;
@@ -110,6 +139,36 @@ void LogReader::select_next_keeper() {
 }
 
 Task<StatusOr<LogReader::Chunk>> LogReader::read(Lsn lsn, Duration wait) {
+  std::shared_ptr<ArchiveRead> archive_read;
+  Status error;
+  do {
+    StatusOr<Chunk> chunk = co_await read_from_keepers(lsn, archive_read ? 0ms : wait);
+    error = chunk.status();
+    if (chunk.ok() || absl::IsAborted(error) || !archive_) {
+      if (archive_read) archive_read->is_abandoned = true;
+      // Beyond a fork, object storage can have WAL of either history.
+      if (absl::IsAborted(error)) co_return absl::UnavailableError(error.message());
+      co_return chunk;
+    }
+    if (!archive_read) {
+      archive_read = std::make_shared<ArchiveRead>(client_->get_executor());
+      spawn(client_->get_executor(), read_archive(blocking_executor_, *archive_, lsn, archive_read));
+    }
+  } while (!co_await archive_read->finished.wait_until(
+      [&] { return archive_read->wal.has_value(); },
+      absl::IsOutOfRange(error) ? TimePoint::max() : Clock::now() + kKeeperRetryDelay));
+
+  StatusOr<std::string>& wal = *archive_read->wal;
+  if (absl::IsNotFound(wal.status())) {
+    co_return make_error(absl::IsOutOfRange(error) ? StatusCode::kOutOfRange : StatusCode::kUnavailable,
+                         "{}; {}", error, wal.status());
+  }
+  CO_RETURN_IF_ERROR(wal.status());
+  commit_lsn_ = std::max(commit_lsn_, lsn + wal->size());
+  co_return Chunk{*std::move(wal), commit_lsn_};
+}
+
+Task<StatusOr<LogReader::Chunk>> LogReader::read_from_keepers(Lsn lsn, Duration wait) {
   proto::ReadWalRequest request;
   request.set_timeline(timeline_.value);
   request.set_start_lsn(lsn.value);
@@ -125,6 +184,7 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read(Lsn lsn, Duration wait) {
     auto response =
         co_await client_->call_with_payload<proto::ReadWalReply>(address, request, wait + reply_timeout_);
     if (response.ok()) {
+      has_probe_answer_.reset();
       reply_timeout_ = std::max<Duration>(kReplyTimeout, reply_timeout_ * 15 / 16);
       commit_lsn_ = std::max(commit_lsn_, Lsn(response->message.commit_lsn()));
       if (response->payload.empty()) {
@@ -136,27 +196,27 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read(Lsn lsn, Duration wait) {
       co_return Chunk{std::move(response->payload), commit_lsn_, response->message.background_rate_bytes()};
     }
     error = response.status();
-    // Beyond a fork, object storage can have WAL of either history.
-    if (absl::IsAborted(error)) co_return absl::UnavailableError(error.message());
+    if (absl::IsAborted(error)) co_return error;
     is_trimmed_everywhere &= absl::IsOutOfRange(error);
     if (absl::IsDeadlineExceeded(error)) {
       unresponsive_address_ = address;
       unresponsive_until_ = Clock::now() + kUnresponsiveKeeperDelay;
     }
   }
-  // On a slow network every keeper can exceed the timeout.
-  if (absl::IsDeadlineExceeded(error))
+  if (absl::IsDeadlineExceeded(error)) adapt_reply_timeout();
+  if (archive_ && absl::IsOutOfRange(error) && !is_trimmed_everywhere)
+    co_return absl::UnavailableError(error.message());
+  co_return error;
+}
+
+void LogReader::adapt_reply_timeout() {
+  // On a slow network every keeper can exceed the timeout, but answers a small request. After an outage, a
+  // long timeout would be spent on a keeper that has not returned.
+  if (has_probe_answer_ && *has_probe_answer_)
     reply_timeout_ = std::min<Duration>(2 * reply_timeout_ + kReplyTimeout, 20s);
-  if (!archive_) co_return error;
-  auto wal = co_await run_blocking(blocking_executor_,
-                                   [archive = *archive_, lsn] { return archive.read_from(lsn); });
-  if (absl::IsNotFound(wal.status())) {
-    co_return make_error(is_trimmed_everywhere ? StatusCode::kOutOfRange : StatusCode::kUnavailable, "{}; {}",
-                         error, wal.status());
-  }
-  CO_RETURN_IF_ERROR(wal.status());
-  commit_lsn_ = std::max(commit_lsn_, lsn + wal->size());
-  co_return Chunk{*std::move(wal), commit_lsn_};
+  has_probe_answer_ = std::make_shared<bool>(false);
+  for (const auto& keeper : keepers_)
+    spawn(client_->get_executor(), probe_keeper(client_, keeper.address(), timeline_, has_probe_answer_));
 }
 
 void LogReader::report_progress(const proto::ReaderProgress& progress) {

@@ -45,14 +45,19 @@ class LogReader {
 
   /// Waits up to `wait` for WAL at `lsn`. After an empty result or an error, the next read uses
   /// another keeper, because this one may be cut off from the writer. Returns OutOfRange if neither
-  /// any keeper nor object storage has the WAL, and Unavailable beyond a fork.
+  /// any keeper nor object storage has the WAL, and Unavailable beyond a fork. A keeper that returns while
+  /// object storage is being read ends the wait for it.
   Task<StatusOr<Chunk>> read(Lsn lsn, Duration wait);
 
   /// Sends `progress` to every keeper, without waiting.
   void report_progress(const proto::ReaderProgress& progress);
 
  private:
+  /// Asks each keeper once. Returns Aborted beyond a fork, and with an archive OutOfRange only if all have
+  /// trimmed `lsn`.
+  Task<StatusOr<Chunk>> read_from_keepers(Lsn lsn, Duration wait);
   void select_next_keeper();
+  void adapt_reply_timeout();
 
   rpc::Client* client_;
   std::optional<WalArchive> archive_;
@@ -64,6 +69,8 @@ class LogReader {
   std::string unresponsive_address_;
   TimePoint unresponsive_until_;
   Duration reply_timeout_;
+  /// Whether a keeper has answered the probe that followed the last round of timeouts.
+  std::shared_ptr<bool> has_probe_answer_;
   Lsn commit_lsn_;
   /// The end of the last WAL from a keeper, and the term that wrote it.
   Lsn end_lsn_;
