@@ -13,7 +13,7 @@ and lost its statistics, and a drain emptied its unlogged tables.
 | A WAL record that page servers put into the next start-up archive | Chosen. PostgreSQL reads its own files, and the log's order says whether the state is current |
 
 A primary that resumes commits a revocation before it runs a transaction. Without it, a later crash would bring back outdated
-unlogged rows instead of none. The next term's first checkpoint also clears the record, so a failed start acts like a crash.
+unlogged rows instead of none. The next primary does the same before its first client.
 
 Unlogged pages travel as page images and are downloaded at their first use. Logging gives them real LSNs, which GiST compares with
 its counter for unlogged pages, so the next term starts that counter above both. The copy happens while clients wait; copying in

@@ -1,6 +1,7 @@
 #include "agent/service.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <boost/asio/as_tuple.hpp>
 
@@ -25,7 +26,9 @@ constexpr Duration kMemoryCheckInterval = 500ms;
 constexpr Duration kDiskCheckInterval = 250ms;
 constexpr Duration kCatalogRefreshTimeout = 1s;
 constexpr Duration kPageserverCheckTimeout = 1500ms;
-constexpr Duration kHandoverTimeout = 10s;
+constexpr Duration kStartSettlingTimeout = 10s;
+constexpr Duration kReplicaRetirementTimeout = 10s;
+constexpr Duration kStopReportInterval = 1s;
 constexpr Duration kExitTimeout = 3s;
 /// Far above any term that elections reach, and far below an overflow.
 constexpr uint64_t kMaxTerm = uint64_t{1} << 48;
@@ -60,6 +63,8 @@ class AgentService : public node::Service {
   /// Returns null if this agent has no part in the tenant.
   [[nodiscard]] SupervisorPtr find_supervisor(uint64_t timeline) const;
   Task<> stop_tenant(SupervisorPtr supervisor, Status cause);
+  void record_unclean_stop(const Primary& primary, const Status& error);
+  void write_stop_report();
   Task<> refresh_catalog();
   [[nodiscard]] proto::ComputeList list_computes(TimelineId timeline) const;
   Task<> run_housekeeping();
@@ -74,6 +79,9 @@ class AgentService : public node::Service {
   /// Separate from the node's pool, so that waiting for etcd never delays a start.
   std::optional<asio::thread_pool> refresh_pool_;
   absl::flat_hash_map<TimelineId, SupervisorPtr> supervisors_;
+  /// After SIGTERM, the tenants whose primary may still be stopping.
+  absl::flat_hash_set<SupervisorPtr> stopping_tenants_;
+  proto::StopReport stop_report_;
   bool is_update_scheduled_ = false;
 };
 
@@ -123,9 +131,18 @@ Task<> AgentService::stop() {
   context_->is_stopping = true;
   const Status cause = make_error(StatusCode::kUnavailable, "{} is stopping", context_->node.get_id());
   for (const auto& [timeline, supervisor] : supervisors_) {
+    stopping_tenants_.insert(supervisor);
     spawn(context_->node.executor, stop_tenant(supervisor, cause));
   }
-  co_await poll_until([&] { return list_computes(TimelineId()).computes().empty(); }, kHandoverTimeout);
+  const TimePoint replica_deadline = Clock::now() + kReplicaRetirementTimeout;
+  do {
+    node::extend_stop_timeout();
+    write_stop_report();
+    co_await poll_until([&] { return stopping_tenants_.empty(); }, kStopReportInterval);
+  } while (!stopping_tenants_.empty());
+  write_stop_report();
+  co_await poll_until([&] { return list_computes(TimelineId()).computes().empty(); },
+                      replica_deadline - Clock::now());
   for (const auto& [timeline, supervisor] : supervisors_) supervisor->shut_down(cause);
 
   co_await poll_until(ProcessReaper::is_idle, kExitTimeout);
@@ -134,12 +151,32 @@ Task<> AgentService::stop() {
 }
 
 Task<> AgentService::stop_tenant(SupervisorPtr supervisor, Status cause) {
-  if (auto primary = supervisor->get_primary()) {
-    co_await hand_over_primary(&context_->node, std::move(primary), std::string(cause.message()),
-                               consensus::kForcedDrain);
+  co_await supervisor->settle_start(cause, Clock::now() + kStartSettlingTimeout);
+  if (const auto primary = supervisor->get_primary(); primary && primary->is_serving()) {
+    const Status status =
+        co_await stop_primary_cleanly(&context_->node, primary, std::string(cause.message()));
+    supervisor->end_primary(cause);
+    if (!status.ok()) record_unclean_stop(*primary, status);
   }
+  stopping_tenants_.erase(supervisor);
   co_await supervisor->retire_replicas();
   supervisor->shut_down(cause);
+}
+
+void AgentService::record_unclean_stop(const Primary& primary, const Status& error) {
+  const bool loses_rows = primary.get_clean_stop()->has_unlogged_relations();
+  const std::string message = fmt::format(
+      "tenant {} did not stop cleanly and restarts as after a crash{}: {}", primary.get_tenant()->name(),
+      loses_rows ? ", with empty unlogged tables" : "", error.message());
+  spdlog::warn("{}", message);
+  *(loses_rows ? stop_report_.add_errors() : stop_report_.add_warnings()) = message;
+}
+
+void AgentService::write_stop_report() {
+  stop_report_.set_is_complete(stopping_tenants_.empty());
+  const Status status = write_message_file(context_->node.data_directory / node::kStopReportFile,
+                                           stop_report_, Durability::kUnsynced);
+  if (!status.ok()) spdlog::warn("{}", status);
 }
 
 void AgentService::add_handlers(node::Node& node) {
@@ -295,7 +332,8 @@ AgentService::SupervisorPtr AgentService::find_supervisor(uint64_t timeline) con
 Task<StatusOr<proto::Empty>> AgentService::check_pageserver_access(TimelineId timeline) {
   catalog::TenantPtr tenant = context_->node.catalog->find_tenant(timeline);
   if (!tenant) co_return make_error(StatusCode::kNotFound, "timeline {} is not in the catalog", timeline);
-  CO_RETURN_IF_ERROR(co_await check_pageservers(&context_->node, std::move(tenant), kPageserverCheckTimeout));
+  CO_RETURN_IF_ERROR(co_await check_pageservers(&context_->node, std::move(tenant), kPageserverCheckTimeout,
+                                                /*requires_wal_access=*/true));
   co_return proto::Empty();
 }
 

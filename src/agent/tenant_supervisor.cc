@@ -72,6 +72,11 @@ void TenantSupervisor::shut_down(const Status& cause) {
   changed_.notify_all();
 }
 
+Task<> TenantSupervisor::settle_start(Status cause, TimePoint deadline) {
+  if (starting_ && !starting_->get_term()) std::exchange(starting_, nullptr)->abandon(cause);
+  co_await changed_.wait_until([this] { return !starting_; }, deadline);
+}
+
 Task<> TenantSupervisor::retire_replicas() {
   for (const auto& replica : std::vector(replicas_)) co_await Replica::retire(replica);
 }

@@ -21,6 +21,13 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   void update_tenant(catalog::TenantPtr tenant);
   /// Kills all computes and stops watching the log, for good.
   void shut_down(const Status& cause);
+  /// Abandons a start that has not won its election, and waits until `deadline` for one that has: that term
+  /// has taken over the state of the previous clean stop.
+  Task<> settle_start(Status cause, TimePoint deadline);
+  /// Kills the running primary, if there is one.
+  void end_primary(const Status& cause) {
+    if (running_) running_->abandon(cause);
+  }
   Task<> retire_replicas();
   void handle_view_change();
   static Task<> handle_degradation_report(std::shared_ptr<TenantSupervisor> self,

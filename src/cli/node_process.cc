@@ -10,6 +10,8 @@
 
 #include <csignal>
 
+#include "node/node.h"
+#include "protocol/agent.pb.h"
 #include "rpc/server.h"
 
 namespace baton::cli {
@@ -70,6 +72,7 @@ Status NodeProcess::start() const {
 }
 
 void NodeProcess::request_stop() const {
+  remove_tree(get_stop_report_path()).IgnoreError();
   if (const auto process = find_process()) {
     kill(process->pid, SIGTERM);
     kill(process->pid, SIGCONT);
@@ -77,12 +80,36 @@ void NodeProcess::request_stop() const {
 }
 
 Status NodeProcess::wait_until_stopped() const {
-  if (const auto process = find_process(kStopTimeout)) kill(process->pid, SIGKILL);
+  // An agent rewrites its report for as long as its primaries make progress.
+  std::error_code error;
+  for (auto report_time = std::filesystem::file_time_type::min();
+       const auto process = find_process(kStopTimeout);) {
+    const auto previous_time =
+        std::exchange(report_time, std::filesystem::last_write_time(get_stop_report_path(), error));
+    if (report_time != previous_time) continue;
+    kill(process->pid, SIGKILL);
+    break;
+  }
   if (const auto process = find_process(kStopTimeout)) {
     return make_error(StatusCode::kDeadlineExceeded, "{} (pid {}) does not exit after SIGKILL", node_.id,
                       process->pid);
   }
-  return remove_tree(get_pid_path());
+  RETURN_IF_ERROR(remove_tree(get_pid_path()));
+  return check_stop_report();
+}
+
+Status NodeProcess::check_stop_report() const {
+  proto::StopReport report;
+  if (!read_message_file(get_stop_report_path(), report).ok()) return OkStatus();
+  for (const std::string& warning : report.warnings()) fmt::print(stderr, "warning: {}\n", warning);
+  if (!report.is_complete()) report.add_errors("its primaries had not stopped cleanly");
+  if (report.errors().empty()) return OkStatus();
+  return make_error(StatusCode::kDataLoss, "{} has stopped, but {}", node_.id,
+                    fmt::join(report.errors(), "; "));
+}
+
+std::filesystem::path NodeProcess::get_stop_report_path() const {
+  return get_data_directory() / node::kStopReportFile;
 }
 
 Status NodeProcess::make_start_error(std::string_view cause) const {

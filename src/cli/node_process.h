@@ -32,7 +32,8 @@ class NodeProcess {
   /// Starts the process, which outlives this one.
   Status start() const;
 
-  /// Sends SIGTERM. `wait_until_stopped` sends SIGKILL if that is not enough.
+  /// Sends SIGTERM. `wait_until_stopped` sends SIGKILL if that is not enough, and returns an error if
+  /// an agent has lost unlogged rows.
   void request_stop() const;
   Status wait_until_stopped() const;
 
@@ -40,6 +41,8 @@ class NodeProcess {
   [[nodiscard]] Status make_start_error(std::string_view cause) const;
 
  private:
+  Status check_stop_report() const;
+  [[nodiscard]] std::filesystem::path get_stop_report_path() const;
   [[nodiscard]] std::filesystem::path get_pid_path() const {
     return directory_ / "run" / (node_.id + ".pid");
   }

@@ -131,7 +131,7 @@ Task<> load_catalog_from_peers(Node* node, std::vector<std::string> addresses) {
 Task<> stop_on_signal(std::shared_ptr<asio::signal_set> signals, Node* node, Service* service) {
   const int signal_number = co_await signals->async_wait(asio::use_awaitable);
   spdlog::info("stopping on signal {}", signal_number);
-  alarm(kStopTimeoutSeconds);
+  extend_stop_timeout();
   co_await service->stop();
   // The thread pool may be waiting for etcd.
   (co_await node->events->save_events(node->executor)).IgnoreError();
@@ -139,6 +139,8 @@ Task<> stop_on_signal(std::shared_ptr<asio::signal_set> signals, Node* node, Ser
 }
 
 }  // namespace
+
+void extend_stop_timeout() { alarm(kStopTimeoutSeconds); }
 
 std::vector<Executor> start_event_loops(const std::string& thread_name, size_t count) {
   std::vector<Executor> executors;

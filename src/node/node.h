@@ -71,9 +71,13 @@ class Service {
   [[nodiscard]] virtual Status check_health() const { return OkStatus(); }
   /// Adds the metrics that are computed for each scrape, such as those with a label per tenant.
   virtual void collect_metrics(metrics::Snapshot& /*snapshot*/) const {}
-  /// Runs on SIGTERM; the process exits when it returns, or after 15 s.
+  /// Runs on SIGTERM; the process exits when it returns, or 15 s after the signal or the last
+  /// extend_stop_timeout.
   virtual Task<> stop() { co_return; }
 };
+
+void extend_stop_timeout();
+inline constexpr std::string_view kStopReportFile = "stop-report";
 
 /// Reads the role's settings and has no side effect. Each role declares one as
 /// `baton::ROLE::make_service` in ROLE/service.h.

@@ -84,7 +84,7 @@ class StateHandlers {
     };
     const auto scope = request.is_minimal() ? wal::ArchiveScope::kMinimal : wal::ArchiveScope::kComplete;
     CO_ASSIGN_OR_RETURN(wal::Startup startup, co_await context_.startup_pool.run(key.timeline, [&] {
-      return wal::build_startup(*state, reader, scope);
+      return wal::build_startup(*state, reader, scope, request.keeps_clean_stop());
     }));
     rpc::Response<proto::StartupReply> response{.payload = std::move(startup.archive)};
     response.message.set_term_start_wal(std::move(startup.term_start_wal));
@@ -112,7 +112,7 @@ class StateHandlers {
     proto::TimelineStatus status;
     CO_RETURN_IF_ERROR(co_await run_on_timeline(key, Lsn(), [&](TimelinePtr timeline) -> Task<Status> {
       status = get_status(*timeline);
-      co_return OkStatus();
+      co_return request.requires_wal_access() ? timeline->gate.get_error() : OkStatus();
     }));
     co_return status;
   }

@@ -38,6 +38,8 @@ struct CleanStopHeader {
   uint32_t version = 1;
 };
 inline constexpr const char* kCleanStopFile = "baton_clean_stop";
+/// The name of a restore point after which the next shutdown checkpoint does not revoke kCleanStopFile.
+inline constexpr std::string_view kKeptCleanStopName = "baton_keep_clean_stop";
 
 /// Returns what follows the CleanStopHeader, or nullopt if `main_data` has none.
 inline std::optional<std::string_view> parse_clean_stop(std::string_view main_data) {

@@ -38,10 +38,12 @@ Task<> CleanStop::run_attempt(std::shared_ptr<CleanStop> self) {
   Attempt& attempt = *self->attempt_;
   const auto is_running = [&] { return self->compute_->get_end_cause().ok(); };
   attempt.result = co_await self->stop_compute(attempt.mode);
+  self->is_complete_ = attempt.result->ok();
   self->changed_.notify_all();
   while (attempt.result->ok() && is_running() && Clock::now() < attempt.lease_expiry)
     co_await sleep_for(kResumeRetryDelay);
   self->is_resuming_ = true;
+  if (is_running()) self->is_complete_ = false;
   while (is_running() && !(co_await self->resume_compute()).ok()) co_await sleep_for(kResumeRetryDelay);
   self->connection_.close();
   self->is_resuming_ = false;
@@ -52,6 +54,7 @@ Task<> CleanStop::run_attempt(std::shared_ptr<CleanStop> self) {
 Task<StatusOr<Lsn>> CleanStop::stop_compute(Mode mode) {
   CO_ASSIGN_OR_RETURN(const proto::ControlStatus measurement,
                       co_await connection_.run_control_command(proto::MEASURE_UNLOGGED_RELATIONS));
+  has_unlogged_relations_ = measurement.has_unlogged_relations();
   if (measurement.unlogged_bytes() > kMaxOptionalUnloggedBytes && (!mode || mode->is_optional)) {
     co_return make_error(StatusCode::kResourceExhausted, "the unlogged relations in use exceed {} MiB",
                          kMaxOptionalUnloggedBytes / kMiB);

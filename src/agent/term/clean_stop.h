@@ -21,6 +21,14 @@ class CleanStop : public std::enable_shared_from_this<CleanStop> {
   /// stop is in progress. FailedPrecondition means that `mode` does not permit a stop now.
   Task<StatusOr<std::optional<Lsn>>> request_stop(Mode mode);
 
+  /// Whether a stop has begun and has neither finished nor stalled.
+  [[nodiscard]] bool is_in_progress() const { return attempt_ && !attempt_->result; }
+  /// Whether the last stop is complete and the compute has not resumed. It stays true after the compute's
+  /// end.
+  [[nodiscard]] bool is_complete() const { return is_complete_; }
+  /// As of the last stop that began.
+  [[nodiscard]] bool has_unlogged_relations() const { return has_unlogged_relations_; }
+
  private:
   struct Attempt {
     Mode mode;
@@ -40,6 +48,8 @@ class CleanStop : public std::enable_shared_from_this<CleanStop> {
   std::shared_ptr<Attempt> attempt_;
   bool has_sent_stop_ = false;
   bool is_resuming_ = false;
+  bool is_complete_ = false;
+  bool has_unlogged_relations_ = false;
   AsyncCondition changed_;
 };
 

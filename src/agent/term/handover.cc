@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kLivenessTimeout = 500ms;
 constexpr Duration kHandoverTimeout = 10s;
+/// Exceeds the lease of a stop in another mode.
+constexpr Duration kBlockedStopTimeout = 5s;
 constexpr Duration kAccessCheckInterval = 2s;
 constexpr Duration kAccessCheckTimeout = 2s;
 
@@ -20,8 +22,12 @@ Task<bool> request_takeover(node::Node* node, std::shared_ptr<const Primary> pri
   request.set_reason(std::move(reason));
   request.set_drain_timeout_ms(to_milliseconds(drain.timeout));
   request.set_is_optional(drain.is_optional);
-  const auto writer =
-      co_await node->client->call<proto::Writer>(successor.address(), request, kHandoverTimeout);
+  StatusOr<proto::Writer> writer;
+  // The copy of unlogged relations can take any time. A repeated request joins the successor's start.
+  do {
+    writer = co_await node->client->call<proto::Writer>(successor.address(), request, kHandoverTimeout);
+  } while (absl::IsDeadlineExceeded(writer.status()) && primary->is_serving() &&
+           primary->get_clean_stop()->is_in_progress());
   if (!writer.ok()) {
     spdlog::debug("{}: {} did not take the primary over: {}", primary->get_tenant()->name(), successor.id(),
                   writer.status());
@@ -51,13 +57,30 @@ Task<> hand_over_primary(node::Node* node, std::shared_ptr<const Primary> primar
   }
 }
 
+Task<Status> stop_primary_cleanly(node::Node* node, std::shared_ptr<const Primary> primary,
+                                  std::string reason) {
+  co_await hand_over_primary(node, primary, std::move(reason), consensus::kForcedDrain);
+  const std::shared_ptr<CleanStop> clean_stop = primary->get_clean_stop();
+  for (TimePoint deadline = Clock::now() + kBlockedStopTimeout; primary->is_serving();) {
+    CO_ASSIGN_OR_RETURN(const std::optional<Lsn> stop_lsn,
+                        co_await clean_stop->request_stop(consensus::kForcedDrain));
+    if (stop_lsn) co_return OkStatus();
+    // An earlier stop that cannot resume blocks this one.
+    if (!clean_stop->is_in_progress() && Clock::now() >= deadline)
+      co_return absl::UnavailableError("the compute does not respond");
+    if (clean_stop->is_in_progress()) deadline = Clock::now() + kBlockedStopTimeout;
+  }
+  co_return clean_stop->is_complete() ? OkStatus() : absl::UnavailableError("its term ended first");
+}
+
 Task<> watch_pageserver_access(node::Node* node, std::shared_ptr<const Primary> primary) {
   while (true) {
     co_await sleep_for(kAccessCheckInterval);
     if (primary->get_end_cause()) co_return;
     if (!primary->get_term()) continue;
     const catalog::TenantPtr tenant = primary->get_tenant();
-    if ((co_await check_pageservers(node, tenant, kAccessCheckTimeout)).ok()) continue;
+    if ((co_await check_pageservers(node, tenant, kAccessCheckTimeout, /*requires_wal_access=*/true)).ok())
+      continue;
     proto::CheckPageserversRequest request;
     request.set_timeline(tenant->timeline());
     for (const proto::NodeAddress& successor : list_successors(*node, *tenant)) {
@@ -65,7 +88,8 @@ Task<> watch_pageserver_access(node::Node* node, std::shared_ptr<const Primary> 
                .ok())
         continue;
       // The page servers may have come back for everyone.
-      if ((co_await check_pageservers(node, tenant, kAccessCheckTimeout)).ok()) break;
+      if ((co_await check_pageservers(node, tenant, kAccessCheckTimeout, /*requires_wal_access=*/true)).ok())
+        break;
       if (co_await request_takeover(node, primary, successor, node->get_id() + " reaches no page server", {}))
         break;
     }

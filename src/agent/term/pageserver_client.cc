@@ -20,6 +20,7 @@ struct HedgedCall {
   std::optional<rpc::Response<Reply>> response;
   Status error = absl::DeadlineExceededError("timeout");
   size_t running_count = 0;
+  std::vector<proto::NodeAddress> retryable_servers;
 };
 
 Status check_reply(const proto::StartupReply&) { return OkStatus(); }
@@ -33,15 +34,7 @@ Task<> call_server(rpc::Client* client, proto::NodeAddress server, Request reque
                    std::shared_ptr<HedgedCall<Reply>> call) {
   auto response =
       co_await client->call_with_payload<Reply>(server.address(), request, deadline - Clock::now());
-  // A server that restarts gets the request again while another one, which may be frozen, has not answered.
-  while (is_retryable(response.status()) && call->running_count > 1 && !call->response &&
-         Clock::now() + kRetryDelay < deadline) {
-    --call->running_count;
-    co_await sleep_for(kRetryDelay);
-    if (call->running_count == 0 || call->response) co_return;
-    ++call->running_count;
-    response = co_await client->call_with_payload<Reply>(server.address(), request, deadline - Clock::now());
-  }
+  if (is_retryable(response.status())) call->retryable_servers.push_back(server);
   const Status status = response.ok() ? check_reply(response->message) : response.status();
   if (!status.ok()) {
     call->error = add_context(status, server.id());
@@ -62,15 +55,26 @@ Task<StatusOr<rpc::Response<Reply>>> call_any_server(node::Node* node, catalog::
   const proto::ShardRoute route = make_shard_routes(*node->catalog, *tenant)[shard_index];
   const auto call = std::make_shared<HedgedCall<Reply>>(node->executor);
   const auto is_settled = [&] { return call->response || call->running_count == 0; };
+  const auto start_call = [&](const proto::NodeAddress& server) {
+    ++call->running_count;
+    spawn(node->executor, call_server(node->client.get(), server, request, deadline, call));
+  };
+  // A server that has failed gets the request again while another one, which may be frozen, has not answered.
+  const auto wait_until_settled = [&](TimePoint limit) -> Task<> {
+    while (!co_await call->changed.wait_until(is_settled, std::min(limit, Clock::now() + kRetryDelay)) &&
+           Clock::now() < limit) {
+      if (Clock::now() + kRetryDelay < deadline)
+        std::ranges::for_each(std::exchange(call->retryable_servers, {}), start_call);
+    }
+  };
   for (int index = 0; index < route.pageservers_size(); ++index) {
     const bool is_assigned = index < tenant->shards(shard_index).pageservers_size();
     const Duration delay = is_assigned ? kAssignedHedgeDelay : kUnassignedHedgeDelay;
-    co_await call->changed.wait_until(is_settled, std::min(deadline, Clock::now() + delay));
+    co_await wait_until_settled(std::min(deadline, Clock::now() + delay));
     if (call->response || Clock::now() >= deadline) break;
-    ++call->running_count;
-    spawn(node->executor, call_server(node->client.get(), route.pageservers(index), request, deadline, call));
+    start_call(route.pageservers(index));
   }
-  co_await call->changed.wait_until(is_settled);
+  co_await wait_until_settled(TimePoint::max());
   if (call->response) co_return *std::move(call->response);
   co_return add_context(call->error, fmt::format("no page server serves shard {}", shard_index));
 }
@@ -99,12 +103,15 @@ std::vector<proto::ShardRoute> make_shard_routes(const catalog::CatalogCache& ca
   return routes;
 }
 
-Task<Status> check_pageservers(node::Node* node, catalog::TenantPtr tenant, Duration timeout) {
+Task<Status> check_pageservers(node::Node* node, catalog::TenantPtr tenant, Duration timeout,
+                               bool requires_wal_access) {
+  proto::GetTimelineStatusRequest request;
+  request.set_requires_wal_access(requires_wal_access);
   std::vector<Task<StatusOr<rpc::Response<proto::TimelineStatus>>>> calls;
   calls.reserve(tenant->shards_size());
   for (int index = 0; index < tenant->shards_size(); ++index) {
-    calls.push_back(call_any_server<proto::TimelineStatus>(
-        node, tenant, index, proto::GetTimelineStatusRequest(), Clock::now() + timeout));
+    calls.push_back(
+        call_any_server<proto::TimelineStatus>(node, tenant, index, request, Clock::now() + timeout));
   }
   for (const auto& response : co_await await_all(std::move(calls))) CO_RETURN_IF_ERROR(response.status());
   co_return OkStatus();
@@ -117,6 +124,7 @@ Task<StatusOr<rpc::Response<proto::StartupReply>>> fetch_startup_archive(node::N
   request.set_lsn(lsn.value);
   request.set_is_replica(is_replica);
   request.set_is_minimal(true);
+  request.set_keeps_clean_stop(true);
   const TimePoint deadline = Clock::now() + timeout;
   while (true) {
     auto response = co_await call_any_server<proto::StartupReply>(node, tenant, 0, request, deadline);

@@ -14,7 +14,9 @@ std::vector<proto::ShardRoute> make_shard_routes(const catalog::CatalogCache& ca
                                                  const proto::TenantRecord& tenant);
 
 /// Succeeds once some page server of every shard has the timeline attached and is ingesting.
-Task<Status> check_pageservers(node::Node* node, catalog::TenantPtr tenant, Duration timeout);
+/// With `requires_wal_access`, a server that cannot read the log does not count.
+Task<Status> check_pageservers(node::Node* node, catalog::TenantPtr tenant, Duration timeout,
+                               bool requires_wal_access = false);
 
 /// Returns the first start-up archive that a page server of shard 0 builds. A slow server is not waited
 /// for, and retryable errors are retried until `timeout`.

@@ -45,6 +45,7 @@ constexpr Duration kTerminationInterval = 50ms;
 
 struct StopState {
   std::atomic<bool> is_stopped;
+  std::atomic<bool> has_inherited_state;
   std::atomic<uint32_t> direct_client_count;
 };
 
@@ -56,9 +57,23 @@ void wait_while_stopped() {
   while (state->is_stopped) sleep_in_worker(10ms);
 }
 
-/// A process that starts after the barrier waits here at the end of its initialization.
+void commit_record(std::string payload) {
+  wal::CleanStopHeader header;
+  XLogBeginInsert();
+  XLogRegisterData(reinterpret_cast<char*>(&header), sizeof(header));
+  XLogRegisterData(payload.data(), payload.size());
+  XLogFlush(XLogInsert(RM_XLOG_ID, XLOG_NOOP));
+}
+
+/// A process that starts after the barrier waits here at the end of its initialization. The first ones of a
+/// term revoke the inherited state, which until then survives a failed start.
 void hold_commit(XactEvent event, void* /*argument*/) {
-  if (event == XACT_EVENT_PRE_COMMIT && IsInitProcessingMode() && can_modify_tenant()) wait_while_stopped();
+  if (event != XACT_EVENT_PRE_COMMIT || !IsInitProcessingMode() || !can_modify_tenant()) return;
+  wait_while_stopped();
+  if (!state->has_inherited_state) return;
+  // The barrier of a stop waits for this process, so the revocation cannot follow that stop's record.
+  commit_record("");
+  state->has_inherited_state = false;
 }
 
 bool absorb_stop_barrier() {
@@ -125,14 +140,6 @@ std::string archive_statistics() {
   return archive;
 }
 
-void commit_record(std::string payload) {
-  wal::CleanStopHeader header;
-  XLogBeginInsert();
-  XLogRegisterData(reinterpret_cast<char*>(&header), sizeof(header));
-  XLogRegisterData(payload.data(), payload.size());
-  XLogFlush(XLogInsert(RM_XLOG_ID, XLOG_NOOP));
-}
-
 /// Runs in the postmaster, after the start gate and before pg_stat_statements reads its file.
 void restore_state() {
   const StatusOr<std::string> payload = read_file(wal::kCleanStopFile);
@@ -143,6 +150,7 @@ void restore_state() {
   if (!status.ok())
     ereport(FATAL, errmsg("cannot restore the state of a clean stop: %s", status.ToString().c_str()));
   restore_unlogged_relations(saved);
+  state->has_inherited_state = true;
   session::set_inherited_listener_epoch(saved.listener_epoch());
 }
 

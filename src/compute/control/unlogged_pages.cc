@@ -60,11 +60,12 @@ void log_main_fork(RelFileLocator locator, BlockNumber block_count, BufferAccess
 
 }  // namespace
 
-uint64_t measure_unlogged_relations() {
+void measure_unlogged_relations(proto::ControlStatus& status) {
   uint64_t total_bytes = 0;
   for (const RelationFile& file : list_relation_files("_init"))
     total_bytes += find_main_fork_bytes(file).value_or(0);
-  return total_bytes;
+  status.set_unlogged_bytes(total_bytes);
+  status.set_has_unlogged_relations(total_bytes > 0 || !get_saved_block_counts().empty());
 }
 
 void save_unlogged_relations(proto::CleanStopState& state) {

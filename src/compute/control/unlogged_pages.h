@@ -1,13 +1,11 @@
 #pragma once
 
-#include <cstdint>
-
 #include "protocol/compute_control.pb.h"
 
 namespace baton::compute {
 
-/// Returns the size of the unlogged relations that this primary has used.
-uint64_t measure_unlogged_relations();
+/// Sets unlogged_bytes and has_unlogged_relations.
+void measure_unlogged_relations(proto::ControlStatus& status);
 
 /// Copies those relations to the page servers through the WAL. Lists them in `state`, together with the ones
 /// that an earlier clean stop saved and this primary has not used. Call it in a transaction of a control

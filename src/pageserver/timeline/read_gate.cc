@@ -70,6 +70,11 @@ void ReadGate::set_error(const Status& error) {
   if (!error.ok()) release_waiters(Lsn(UINT64_MAX));
 }
 
+Status ReadGate::get_error() const {
+  const std::lock_guard lock(mutex_);
+  return error_;
+}
+
 Lsn ReadGate::get_ingested_lsn() const {
   const std::lock_guard lock(mutex_);
   return snapshot_.ingested_lsn;

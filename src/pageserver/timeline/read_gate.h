@@ -39,6 +39,7 @@ class ReadGate {
   void publish_lsn(Lsn ingested_lsn);
   /// Fails the waiting reads, and those that would wait, until it is called with OK.
   void set_error(const Status& error);
+  [[nodiscard]] Status get_error() const;
 
   [[nodiscard]] bool has_waiters() const;
   /// Does not count as a read. Returns 0 while the shard is attaching.

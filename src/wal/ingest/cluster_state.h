@@ -70,6 +70,9 @@ struct TimelineState {
   UncommittedRelations uncommitted_relations;
   int64_t last_commit_time_us = 0;
   Lsn last_transaction_end_lsn;
+  /// The restore point kKeptCleanStopName has followed the last clean stop and checkpoint. A snapshot omits
+  /// this, because losing that state is safe.
+  bool keeps_clean_stop = false;
 };
 
 std::string encode_snapshot(const TimelineState& state, const LogPosition& position);

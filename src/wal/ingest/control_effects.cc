@@ -29,6 +29,10 @@ void RecordEffects::apply_xlog_record() {
       if (record_.main_data.starts_with(view_bytes(ReplicationFileHeader()))) return apply_replication_file();
       if (find_session_key(record_)) return;
       return apply_xid_reservation();
+    case XLOG_RESTORE_POINT:
+      state_.keeps_clean_stop =
+          record_.main_data.find(kKeptCleanStopName) == offsetof(xl_restore_point, rp_name);
+      return;
     case XLOG_NEXTOID:
       get_counters().nextOid = reader_.read_value<Oid>();
       return;
@@ -43,13 +47,16 @@ void RecordEffects::apply_xlog_record() {
 }
 
 void RecordEffects::apply_shutdown_checkpoint() {
-  get_counters() = reader_.read_value<CheckPoint>();
-  is_malformed_ = get_counters().redo != record_.start_lsn.value;
+  const auto checkpoint = reader_.read_value<CheckPoint>();
+  // A checkpointer of an earlier release could log one amid other WAL, just before its server crashed.
+  if (checkpoint.redo != record_.start_lsn.value) return;
+  get_counters() = checkpoint;
   state_.cluster.control.checkPoint = record_.start_lsn.value;
-  state_.cluster.files.erase(kCleanStopFile);
+  if (!std::exchange(state_.keeps_clean_stop, false)) state_.cluster.files.erase(kCleanStopFile);
   drop_temporary_slots();
   state_.pending_checkpoint.reset();
   state_.latest_checkpoint = state_.cluster;
+  state_.latest_checkpoint.files.erase(kCleanStopFile);
   // Only prepared transactions outlive a term.
   drop_uncommitted_relations();
 }
@@ -90,6 +97,7 @@ void RecordEffects::apply_parameter_change() {
 
 void RecordEffects::apply_clean_stop(std::string_view payload) {
   state_.cluster.files.erase(kCleanStopFile);
+  state_.keeps_clean_stop = false;
   if (!payload.empty() && payload.size() <= kMaxCleanStopBytes)
     state_.cluster.files[kCleanStopFile] = payload;
 }

@@ -179,8 +179,8 @@ class ArchiveBuilder {
 };
 
 StatusOr<Startup> build_primary_startup(const StartupState& state, const PageReader& read_pages,
-                                        ArchiveScope scope) {
-  ASSIGN_OR_RETURN(TermStart term_start, build_term_start(state, get_unix_time_us()));
+                                        ArchiveScope scope, bool keeps_clean_stop) {
+  ASSIGN_OR_RETURN(TermStart term_start, build_term_start(state, keeps_clean_stop, get_unix_time_us()));
   ControlFileData control = state.cluster.control;
   const SkippedXids skipped_xids{control.checkPointCopy.nextXid.value, term_start.checkpoint.nextXid.value};
   control.state = DB_SHUTDOWNED;
@@ -217,9 +217,10 @@ StatusOr<Startup> build_replica_startup(const ClusterState& cluster, const PageR
 
 }  // namespace
 
-StatusOr<Startup> build_startup(const StartupState& state, const PageReader& read_pages, ArchiveScope scope) {
+StatusOr<Startup> build_startup(const StartupState& state, const PageReader& read_pages, ArchiveScope scope,
+                                bool keeps_clean_stop) {
   return state.is_replica ? build_replica_startup(state.cluster, read_pages, scope)
-                          : build_primary_startup(state, read_pages, scope);
+                          : build_primary_startup(state, read_pages, scope, keeps_clean_stop);
 }
 
 }  // namespace baton::wal

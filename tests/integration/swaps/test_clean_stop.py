@@ -82,3 +82,14 @@ def test_resumed_primary_revokes_its_clean_stop(shared_cluster):
     assert cluster.query("TABLE cache", name=name) == []
     assert cluster.query("SELECT pg_stat_get_tuples_inserted('invoice'::regclass)", name=name) == [(0,)]
     assert cluster.query("SELECT nextval('invoice_id_seq') > 2", name=name) == [(True,)]
+
+
+def test_failed_start_keeps_unlogged_rows_until_a_client_has_connected(shared_cluster):
+    cluster, name = shared_cluster, "failed_start"
+    cluster.create_tenant(name)
+    cluster.query("CREATE UNLOGGED TABLE cache AS SELECT 1 AS id", name=name)
+    # This value passes the trial, but no postmaster can open enough files with it.
+    assert cluster.run("tenant", "set", name, "max_files_per_process=64", check=False).returncode != 0
+    assert cluster.query("TABLE cache", name=name) == [(1,)]
+    crash_primary(cluster, name)
+    assert cluster.query("TABLE cache", name=name) == []

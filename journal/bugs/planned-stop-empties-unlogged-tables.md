@@ -1,0 +1,17 @@
+# Stopping an agent emptied unlogged tables
+
+**Found by** an independent tester (a model), area `pages`.
+
+**Symptom.** `baton down` emptied every unlogged table and skipped sequence values. `node stop` of an agent did the same to a tenant with 1 GB of
+unlogged rows. Both reported success.
+
+**Cause.** Only a successor asked for a clean stop, so there was none when all agents stopped. With a successor, the agent killed its computes
+after 10 s, also in the middle of the copy; the process had a limit of 15 s, the CLI one of 20 s and systemd one of 30 s.
+
+**Fix.** Without a successor the agent stops the primary cleanly itself. It first lets a start that has won its election finish, because that term
+has taken over the saved state. All limits now count from the last progress, and systemd's is an hour. The agent writes a report
+into its data directory, from which `node stop` and `down` name each tenant that did not stop cleanly, and fail if it loses unlogged rows.
+
+**Cost.** `down` takes as long as the copies. Without a quorum of keepers, an agent's stop takes `hang_timeout` longer.
+
+**Test.** `tests/integration/swaps/test_agent_stop.py`. Its three tests failed without the fix.

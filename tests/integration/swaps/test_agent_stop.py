@@ -1,0 +1,53 @@
+"""A stopping agent keeps what a clean shutdown of PostgreSQL keeps, or says that it has not."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from support.processes import freeze_tree, resume_processes
+
+STATE_QUERY = "SELECT count(*), nextval('item_id') FROM item"
+
+
+def create_state(cluster):
+    cluster.query(
+        "CREATE UNLOGGED TABLE item AS SELECT generate_series(1, 1000) AS id;"
+        "CREATE SEQUENCE item_id; SELECT nextval('item_id')"
+    )
+
+
+def test_down_keeps_unlogged_rows_and_sequence_values(cluster):
+    create_state(cluster)
+
+    cluster.stop()
+    cluster.start()
+
+    assert cluster.query(STATE_QUERY) == [(1000, 2)]
+
+
+def test_stop_waits_for_a_slow_clean_stop(new_cluster):
+    new_cluster.start(node_options={"agent.hang_timeout": "60s", "keeper.silence_timeout": "60s"})
+    create_state(new_cluster)
+    # This exceeds what the connections to the keepers buffer.
+    new_cluster.query("CREATE UNLOGGED TABLE filler AS SELECT repeat('x', 1000) FROM generate_series(1, 60000)")
+    agent_id = new_cluster.get_tenant()["primary"]["agent"]
+    # The copy of the table cannot be committed while the keepers are frozen, which outlasts every fixed timeout.
+    keepers = [process for node in new_cluster.list_nodes("keeper") for process in freeze_tree(node["pid"])]
+    with ThreadPoolExecutor(1) as executor:
+        result = executor.submit(new_cluster.stop_node, agent_id)
+        time.sleep(22)
+        resume_processes(keepers)
+        result.result()
+
+    assert new_cluster.query(STATE_QUERY) == [(1000, 2)]
+
+
+def test_stop_reports_the_loss_of_unlogged_rows(cluster):
+    create_state(cluster)
+    agent_id = cluster.get_tenant()["primary"]["agent"]
+    for keeper_id in ("keeper-1", "keeper-2"):
+        cluster.stop_node(keeper_id)
+
+    result = cluster.run("node", "stop", agent_id, check=False)
+
+    assert result.returncode != 0
+    assert "tenant main did not stop cleanly" in result.stderr and "empty unlogged tables" in result.stderr
