@@ -45,11 +45,14 @@ Task<StatusOr<Destination>> ClientLogin::try_login(Request* request) {
 
   if (!identity.route.is_replica) CO_RETURN_IF_ERROR(co_await check_password_before_resume(request, tenant));
   RelayLoop* loop = balancer_.select_loop(timeline);
+  const bool is_dump = std::ranges::any_of(identity.packet.parameters, [](const auto& parameter) {
+    return parameter.first == "application_name" && parameter.second == "pg_dump";
+  });
   CO_ASSIGN_OR_RETURN(
       const Destination destination,
       co_await (identity.route.is_replica
                     ? connector_.try_replica(loop, tenant, request->start_time, request->deadline,
-                                             &request->min_replay_lsn)
+                                             &request->min_replay_lsn, is_dump)
                     : connector_.try_primary(loop, tenant, request->start_time, request->deadline)));
   CO_ASSIGN_OR_RETURN(const RoleLogin login,
                       co_await connector_.fetch_login(destination, identity.packet, request->deadline));

@@ -151,7 +151,7 @@ Task<Status> ComputeConnector::handle_failed_attempt(catalog::TenantPtr tenant, 
 
 Task<StatusOr<Destination>> ComputeConnector::try_replica(RelayLoop* loop, catalog::TenantPtr tenant,
                                                           TimePoint start_time, TimePoint deadline,
-                                                          std::optional<Lsn>* min_replay_lsn) {
+                                                          std::optional<Lsn>* min_replay_lsn, bool is_dump) {
   const TimelineId timeline(tenant->timeline());
   if (tenant->replica_agents().empty()) {
     co_return make_client_error(sqlstate::kCannotConnectNow,
@@ -169,7 +169,7 @@ Task<StatusOr<Destination>> ComputeConnector::try_replica(RelayLoop* loop, catal
   }
   // A replica cannot start from a log that no primary has written yet.
   if (primaries_.locate_primary(*tenant).is_stopped) primaries_.request_start(tenant);
-  CO_ASSIGN_OR_RETURN(const std::string address, co_await replicas_.select_replica(tenant));
+  CO_ASSIGN_OR_RETURN(const std::string address, co_await replicas_.select_replica(tenant, is_dump));
   const Duration timeout = get_attempt_timeout();
   const auto link =
       co_await links_.get_link(loop, tenant, {timeline, Term(), address}, {Clock::now() + timeout});

@@ -30,7 +30,8 @@ class ComputeConnector final : public ComputeFinder {
   Task<StatusOr<Destination>> try_primary(RelayLoop* loop, catalog::TenantPtr tenant, TimePoint start_time,
                                           TimePoint deadline);
   Task<StatusOr<Destination>> try_replica(RelayLoop* loop, catalog::TenantPtr tenant, TimePoint start_time,
-                                          TimePoint deadline, std::optional<Lsn>* min_replay_lsn);
+                                          TimePoint deadline, std::optional<Lsn>* min_replay_lsn,
+                                          bool is_dump = false);
   /// A primary's answer has passed the term check.
   Task<StatusOr<RoleLogin>> fetch_login(Destination destination, StartupPacket packet, TimePoint deadline);
 

@@ -11,7 +11,7 @@ constexpr Duration kExclusionTime = 5s;
 
 }  // namespace
 
-Task<StatusOr<std::string>> ReplicaLocator::select_replica(catalog::TenantPtr tenant) {
+Task<StatusOr<std::string>> ReplicaLocator::select_replica(catalog::TenantPtr tenant, bool is_dump) {
   auto& slot = states_[TimelineId(tenant->timeline())];
   if (slot == nullptr) slot = std::make_shared<TenantState>(node_.executor);
   const std::shared_ptr<TenantState> state = slot;
@@ -27,7 +27,10 @@ Task<StatusOr<std::string>> ReplicaLocator::select_replica(catalog::TenantPtr te
     co_return make_error(StatusCode::kUnavailable, "no replica is ready on {}",
                          fmt::join(tenant->replica_agents(), ", "));
   }
-  co_return candidates[state->selection_count++ % candidates.size()];
+  if (is_dump && std::ranges::count(candidates, state->dump_address) > 0) co_return state->dump_address;
+  const std::string& address = candidates[state->selection_count++ % candidates.size()];
+  if (is_dump) state->dump_address = address;
+  co_return address;
 }
 
 std::vector<std::string> ReplicaLocator::list_candidates(const proto::TenantRecord& tenant,

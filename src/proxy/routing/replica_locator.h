@@ -17,8 +17,9 @@ class ReplicaLocator {
  public:
   explicit ReplicaLocator(node::Node& node) : node_(node) {}
 
-  /// Returns the address of the next replica in rotation, or Unavailable after a short wait.
-  Task<StatusOr<std::string>> select_replica(catalog::TenantPtr tenant);
+  /// Returns the address of the next replica in rotation, or Unavailable after a short wait. Calls with
+  /// `is_dump` return the same replica while it is ready, because a dump's connections share a snapshot.
+  Task<StatusOr<std::string>> select_replica(catalog::TenantPtr tenant, bool is_dump);
   /// Excludes the replica for a few seconds, unless there is no other.
   void report_failure(TimelineId timeline, const std::string& address);
   void forget_timeline(TimelineId timeline) { states_.erase(timeline); }
@@ -37,6 +38,7 @@ class ReplicaLocator {
     /// By address: until when the replica is excluded.
     absl::flat_hash_map<std::string, TimePoint> exclusions;
     size_t selection_count = 0;
+    std::string dump_address;
   };
 
   static std::vector<std::string> list_candidates(const proto::TenantRecord& tenant, TenantState& state);
