@@ -220,3 +220,15 @@ def test_online_import_from_another_tenant(shared_cluster):
     assert execute_on(source_url, "TABLE pg_replication_slots") == []
     with pytest.raises(psycopg.OperationalError, match="too many connections"):
         shared_cluster.query("SELECT", name="origin")
+
+
+def test_import_of_indexed_subpartitions_does_not_deadlock(shared_cluster, create_source):
+    schema = "CREATE TABLE scan (depot int, id int) PARTITION BY LIST (depot);"
+    for depot in range(2):
+        schema += f"CREATE TABLE scan_{depot} PARTITION OF scan FOR VALUES IN ({depot}) PARTITION BY LIST (id);"
+        schema += f"CREATE TABLE scan_{depot}_all PARTITION OF scan_{depot} DEFAULT;"
+    source_url = create_source(schema + "INSERT INTO scan VALUES (1, 2);" + "CREATE INDEX ON scan (id);" * 60)
+    import_database(shared_cluster, source_url, "--jobs=8")
+
+    query = "SELECT count(*), (SELECT id FROM scan) FROM pg_index WHERE indisvalid AND indrelid = 'scan'::regclass"
+    assert execute_on(shared_cluster.get_url("depot"), query) == [(60, 2)]
