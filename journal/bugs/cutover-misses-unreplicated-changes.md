@@ -31,7 +31,8 @@ failed without the fix. `test_online_import_gives_the_rows_and_results_of_the_so
 
 ## What remains
 
-Other schema changes remain undetected, such as privileges or a table that is dropped and created again. The manual requires an
+Other schema changes remain undetected, such as privileges, a function's SQL-standard body, or
+a table that is dropped and created again. The manual requires an
 unchanged schema until the cutover. A complete comparison needs the deparsed definitions, which differ between versions, and a
 false difference would make a cutover impossible.
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The test of an online import with all kinds of partition, in one of its first runs.
+`test_online_import_from_another_tenant`, in one run on a loaded machine.
 
 ## Symptom
 
@@ -10,13 +10,17 @@ The test of an online import with all kinds of partition, in one of its first ru
 
 ## Cause
 
-Attaching the last index of a subpartitioned table also locks its parent. Parallel jobs that attach at different levels take these
-locks in different orders.
+Attaching the last index of a subpartitioned table also takes an exclusive lock on its parent table. By the deadlock's report, a
+parallel job had that table and waited for an index.
 
 ## Fix
 
 The import restores the tables and rows first. If any table is subpartitioned, it then restores the indexes and constraints with
 one job.
+
+## Failed attempts
+
+Three schemas with up to 60 indexes and foreign keys on a subpartitioned table did not reproduce the deadlock without the fix.
 
 ## Cost
 
@@ -25,5 +29,5 @@ was measured.
 
 ## Test
 
-`test_import_of_indexed_subpartitions_does_not_deadlock` in `tests/integration/tenants/test_import_results.py` failed with that
-error without the fix.
+The online imports of `tests/integration/tenants/test_import_results.py` have such a table. No test fails reliably without the
+fix.

@@ -15,12 +15,18 @@ Only a connection resumes a suspended tenant.
 
 ## Fix
 
-`tenant set wal_level=logical` connects to the tenant, as `tenant create` does.
+`tenant set wal_level=logical` connects to the tenant once, and prints a warning if it cannot.
+
+## Failed attempts
+
+The first version waited until it could log in. Another tester (a model) found that it then failed after 60 s if the superuser had
+changed its own password.
 
 ## Cost
 
-That command now needs a proxy, and starts a suspended tenant.
+That command starts a suspended tenant.
 
 ## Test
 
-`tests/integration/tenants/test_raised_wal_level.py` failed without the fix.
+The first test of `tests/integration/tenants/test_raised_wal_level.py` failed without the fix, and the second with its first
+version.

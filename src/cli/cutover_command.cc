@@ -26,10 +26,16 @@ constexpr const char* kSequenceQuery = R"(
   FROM pg_class WHERE relkind = 'S' AND relpersistence <> 't')";
 
 /// Runs on the tenant with the source's populated materialized views, whose refreshes a subscription omits.
-/// The restore has created them in the order of their dependencies.
+/// Each comes after those that it reads. Views can form a cycle.
 constexpr const char* kRefreshQuery = R"(
-  SELECT string_agg(format('REFRESH MATERIALIZED VIEW %s;', name), ' ' ORDER BY name::regclass::oid)
-  FROM unnest($1::text[]) AS name)";
+  WITH RECURSIVE input(view_id, id, depth) AS (
+    SELECT id, id::oid, 0 FROM unnest($1::regclass[]) AS id
+    UNION SELECT view_id, refobjid, depth + 1
+      FROM input JOIN pg_rewrite r ON ev_class = id AND ev_type = '1'
+        JOIN pg_depend ON (classid, objid, refclassid) = (r.tableoid, r.oid, 'pg_class'::regclass)
+      WHERE refobjid <> id AND depth < 1000)
+  SELECT string_agg(format('REFRESH MATERIALIZED VIEW %s;', view_id), ' ' ORDER BY depth, view_id)
+  FROM (SELECT view_id, max(depth) AS depth FROM input GROUP BY view_id) AS ordered)";
 
 /// Without its slot, the subscription is dropped in the same transaction, and without a connection.
 constexpr std::string_view kDropSubscription = R"(
@@ -70,8 +76,8 @@ Status refresh_materialized_views(const ImportStream& stream) {
       run_query(stream.source_url,
                 "SELECT ARRAY(SELECT oid::regclass FROM pg_class WHERE relkind = 'm' AND relispopulated)"));
   ASSIGN_OR_RETURN(const std::string statements, run_query(stream.tenant_url, kRefreshQuery, {names}));
-  return add_context(run_query(stream.tenant_url, statements).status(),
-                     "cannot refresh the materialized views");
+  ASSIGN_OR_RETURN(const std::string url, make_refresh_url(stream.tenant_url, stream.source_url));
+  return add_context(run_query(url, statements).status(), "cannot refresh the materialized views");
 }
 
 Status copy_final_state(const ImportStream& stream, const WriteBlock& block, TimePoint deadline) {

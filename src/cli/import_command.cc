@@ -128,19 +128,21 @@ Status check_extensions(const std::string& source_url, const std::string& tenant
   return make_error(StatusCode::kFailedPrecondition, "the agents lack these extensions: {}", missing_names);
 }
 
-Status restore_dump(const std::string& url, const std::filesystem::path& dump_directory,
-                    const std::string& jobs) {
-  const auto restore_sections = [&](std::vector<std::string> arguments) {
+Status restore_dump(const std::string& url, const std::string& source_url,
+                    const std::filesystem::path& dump_directory, const std::string& jobs) {
+  const auto restore_sections = [&](const std::string& target_url, std::vector<std::string> arguments) {
     arguments.insert(arguments.end(), {"--exit-on-error", "--enable-row-security", "--no-tablespaces",
                                        "--no-subscriptions", "--no-publications", dump_directory});
-    return run_with_progress("pg_restore", url, std::move(arguments));
+    return run_with_progress("pg_restore", target_url, std::move(arguments));
   };
-  RETURN_IF_ERROR(restore_sections({jobs, "--section=pre-data", "--section=data"}));
+  RETURN_IF_ERROR(restore_sections(url, {jobs, "--section=pre-data", "--section=data"}));
   // Jobs that attach indexes at different levels of one partitioned table can deadlock.
   ASSIGN_OR_RETURN(
       const std::string has_subpartitions,
       run_query(url, "SELECT EXISTS (SELECT FROM pg_class WHERE relkind = 'p' AND relispartition)"));
-  return restore_sections({has_subpartitions == "t" ? "--jobs=1" : jobs, "--section=post-data"});
+  // This section also fills the materialized views.
+  ASSIGN_OR_RETURN(const std::string refresh_url, make_refresh_url(url, source_url));
+  return restore_sections(refresh_url, {has_subpartitions == "t" ? "--jobs=1" : jobs, "--section=post-data"});
 }
 
 /// With --follow, it sets `stream` before it creates anything in the source.
@@ -173,7 +175,7 @@ Status copy_database(ClusterClient& cluster, const proto::TenantRecord& tenant, 
   }
   RETURN_IF_ERROR(run_with_progress("pg_dump", options.source_url, dump_arguments));
   snapshot.connection.reset();
-  RETURN_IF_ERROR(restore_dump(url, dump_directory, jobs));
+  RETURN_IF_ERROR(restore_dump(url, options.source_url, dump_directory, jobs));
   fmt::print(stderr, "analyzing\n");
   RETURN_IF_ERROR(run_query(url, "ANALYZE").status());
   for (const std::string& script : role_scripts.after_restore)

@@ -116,24 +116,26 @@ constexpr std::string_view kDefaultRoleScript = R"(
         FROM secured_family JOIN pg_inherits ON id IN (inhrelid, inhparent)),
     -- pg_depend omits the references to system objects.
     view_reference(view_id, kind, id) AS (
-      SELECT ev_class, (match)[1], (match)[2]::oid
+      SELECT ev_class, replace((match)[1], 'op', ''), (match)[2]::oid
       FROM pg_rewrite JOIN pg_class c ON ev_class = c.oid,
-        regexp_matches(ev_action, ':(relid|funcid) ([0-9]+)', 'g') AS match
-      WHERE relkind IN ('v', 'm') AND c.oid >= 16384),
+        regexp_matches(ev_action, ':(relid|funcid|opfuncid) ([0-9]+)', 'g') AS match
+      WHERE c.oid >= 16384),
     view_input(view_id, kind, id, is_stored) AS (
-      SELECT oid, 'relid' COLLATE "C", oid, false FROM pg_class WHERE relkind IN ('v', 'm') AND oid >= 16384
+      SELECT oid, 'relid' COLLATE "C", oid, false FROM pg_class WHERE oid IN (SELECT view_id FROM view_reference)
       UNION SELECT i.view_id, r.kind, r.id, is_stored OR relkind = 'm'
         FROM view_input i JOIN view_reference r ON (i.kind, i.id) = ('relid', r.view_id)
           JOIN pg_class c ON r.view_id = c.oid),
-    -- A view reads relations as its owner. A materialized view has also run functions as its owner.
+    -- A view or rule uses relations as its owner. A materialized view has also run functions as its owner.
     unsafe_relation(id) AS (
       SELECT id FROM secured_family JOIN pg_class ON id = oid WHERE NOT relrowsecurity
       UNION SELECT view_id FROM view_input JOIN pg_class v ON view_id = v.oid
-        WHERE NOT EXISTS (SELECT FROM pg_options_to_table(reloptions)
-                          WHERE CASE option_name WHEN 'security_invoker' THEN option_value::bool END)
+        WHERE (NOT EXISTS (SELECT FROM pg_options_to_table(reloptions)
+                           WHERE CASE option_name WHEN 'security_invoker' THEN option_value::bool END)
+               OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = view_id AND ev_type <> '1'))
           AND CASE kind
             WHEN 'funcid' THEN is_stored AND EXISTS (
-              SELECT FROM pg_proc WHERE oid = id AND (provolatile = 'v' OR provolatile = 's' AND oid >= 16384))
+              SELECT FROM pg_proc WHERE oid = id AND (provolatile = 'v' OR provolatile = 's' AND oid >= 16384)
+                AND (EXISTS (TABLE secured_family) OR NOT has_function_privilege('public', oid, 'EXECUTE')))
             ELSE id IN (TABLE secured_family) OR EXISTS (
               SELECT FROM pg_class c WHERE oid = id
                 AND (is_stored AND oid < 16384 OR NOT has_table_privilege('public', oid, 'SELECT'))

@@ -47,9 +47,12 @@ constexpr std::string_view kOtherObjects = R"(
                           left(md5(regexp_replace(prosrc COLLATE "C", '[^ -~]', '', 'g')), 8))
     FROM pg_proc WHERE (tableoid, oid) IN (TABLE dumped))";
 
-/// Fails with `message` and the descriptions that `query` returns at `url` but not at `other_url`.
-Status check_contained(std::string_view query, const std::string& url, const std::string& other_url,
+/// Fails with `message` and the descriptions that `quoted_query` returns at `url` but not at `other_url`.
+Status check_contained(std::string_view quoted_query, const std::string& url, const std::string& other_url,
                        std::string_view message) {
+  // Which names need quotes depends on the version's keywords.
+  const std::string query =
+      fmt::format(R"(SELECT replace(name, '"', '') FROM ({}) AS quoted(name))", quoted_query);
   ASSIGN_OR_RETURN(const std::string descriptions,
                    run_query(url, fmt::format("{} SELECT ARRAY({})::text[]", kDefinitions, query)));
   ASSIGN_OR_RETURN(const std::string missing_descriptions,

@@ -38,6 +38,12 @@ constexpr const char* kObstacleQuery = R"(
         SELECT FROM pg_opclass JOIN pg_am ON opcmethod = pg_am.oid
         WHERE opcdefault AND amname IN ('btree', 'hash') AND (opcintype = type_id OR opcintype IN (
           SELECT casttarget FROM pg_cast WHERE (castsource, castmethod, castcontext) = (type_id, 'b', 'i'))))
+    UNION ALL SELECT DISTINCT format('table %s needs a primary key, because different texts in it can be equal',
+                                     table_id::regclass)
+      FROM compared_type JOIN pg_type t ON type_id = t.oid
+      WHERE typname = 'citext' OR EXISTS (
+        SELECT FROM pg_attribute JOIN pg_collation c ON attcollation = c.oid
+        WHERE attrelid = typrelid AND NOT attisdropped AND to_jsonb(c) ->> 'collisdeterministic' = 'false')
     -- The hash of an enum value depends on its OID, so the copy has the rows in other partitions.
     UNION ALL SELECT format('table %s is partitioned by the hash of an enum', partrelid::regclass)
       FROM pg_partitioned_table WHERE partstrat = 'h' AND EXISTS (
@@ -78,6 +84,15 @@ Status subscribe(const ImportStream& stream, std::string_view options) {
 StatusOr<std::string> make_import_url(ClusterClient& cluster, const proto::TenantRecord& tenant) {
   ASSIGN_OR_RETURN(const std::string url, make_tenant_url(cluster, tenant, {.is_admin = true}));
   return url + "?options=--event_triggers%3Doff%20--statement_timeout%3D0%20--transaction_timeout%3D0";
+}
+
+StatusOr<std::string> make_refresh_url(const std::string& import_url, const std::string& source_url) {
+  ASSIGN_OR_RETURN(const std::string options, run_query(source_url, R"(
+    SELECT string_agg(regexp_replace(encode(convert_to(format(' --%s=%s', name, replace(setting, ' ', '')), 'UTF8'),
+                                            'hex'), '..', E'%\\&', 'g'), '')
+    FROM pg_settings WHERE name IN ('TimeZone', 'DateStyle', 'IntervalStyle', 'default_text_search_config')
+      AND EXISTS (SELECT FROM pg_class WHERE relkind = 'm' AND relispopulated))"));
+  return import_url + options;
 }
 
 Status check_followable(const std::string& source_url) {

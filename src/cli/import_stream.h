@@ -22,6 +22,9 @@ inline std::string make_import_slot_name(TimelineId timeline) {
 /// get the imported timeouts.
 StatusOr<std::string> make_import_url(ClusterClient& cluster, const proto::TenantRecord& tenant);
 
+/// Adds to the result of make_import_url the source's settings that a materialized view's rows can depend on.
+StatusOr<std::string> make_refresh_url(const std::string& import_url, const std::string& source_url);
+
 /// Fails, naming each obstacle, unless a subscription would get every change to the database's rows.
 Status check_followable(const std::string& source_url);
 

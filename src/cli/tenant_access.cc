@@ -17,7 +17,10 @@ constexpr int kInterruptionCheckIntervalMs = 100;
 constexpr Duration kCancelTimeout = 5s;
 constexpr const char* kSessionSettings =
     "SET search_path = pg_catalog; SET default_transaction_read_only = off; "
-    "SET default_transaction_isolation = 'read committed'";
+    "SET default_transaction_isolation = 'read committed'; "
+    // Results are passed on to databases with other encodings.
+    "SELECT set_config('client_encoding', 'UTF8', false) "
+    "WHERE getdatabaseencoding() NOT IN ('SQL_ASCII', 'MULE_INTERNAL')";
 
 /// Returns whether PQgetResult would not block. After an interruption it waits for the statement's end too,
 /// so that the caller's cleanup comes after it, but only for kCancelTimeout.

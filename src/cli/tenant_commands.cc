@@ -199,7 +199,12 @@ Status update_tenant(ClusterClient& cluster, const Arguments& arguments) {
   const bool raises_level = std::ranges::any_of(arguments.options.settings(), [](const auto& setting) {
     return absl::EqualsIgnoreCase(setting.first, "wal_level") && setting.second == "logical";
   });
-  if (raises_level) RETURN_IF_ERROR(add_context(wait_until_serving(cluster, tenant), "the change is stored"));
+  if (raises_level) {
+    const StatusOr<std::string> url = make_tenant_url(cluster, tenant, {.is_admin = true});
+    if (const Status status = url.ok() ? run_query(*url, "SELECT 1").status() : url.status(); !status.ok())
+      fmt::print(stderr, "baton: if the tenant is suspended, connect to it to start its subscriptions: {}\n",
+                 status);
+  }
   if (arguments.is_json) print_json(describe_record(tenant));
   return OkStatus();
 }

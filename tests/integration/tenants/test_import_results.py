@@ -75,6 +75,8 @@ SECURED_SCHEMA = """
     CREATE MATERIALIZED VIEW stored_salary AS TABLE salary;
     CREATE MATERIALIZED VIEW stored_sum AS SELECT sum_salaries();
     CREATE MATERIALIZED VIEW stored_depot AS SELECT abs(id), now() FROM depot;
+    CREATE TABLE request (id int);
+    CREATE RULE remove_salaries AS ON INSERT TO request DO ALSO DELETE FROM salary;
     CREATE ROLE backup BYPASSRLS;
     CREATE ROLE backup_operator IN ROLE backup;
     CREATE ROLE feed REPLICATION;
@@ -160,6 +162,9 @@ def test_online_import_names_what_it_could_not_follow(shared_cluster, create_sou
         ALTER TABLE route ENABLE ALWAYS TRIGGER log_change;
         ALTER TYPE address ADD ATTRIBUTE notes xml[];
         ALTER TABLE keyed_event DROP CONSTRAINT keyed_event_pkey;
+        CREATE EXTENSION citext;
+        CREATE TABLE guest (name citext);
+        ALTER TABLE guest REPLICA IDENTITY FULL;
         CREATE DOMAIN district AS region;
         CREATE TABLE zone (district district PRIMARY KEY) PARTITION BY HASH (district)"""
     )
@@ -171,6 +176,7 @@ def test_online_import_names_what_it_could_not_follow(shared_cluster, create_sou
         "trigger log_change on public.north_route_0",
         "public.scan needs a primary key, because the type xml",
         "public.keyed_event needs a primary key, because the type point",
+        "public.guest needs a primary key, because different texts",
         "public.zone is partitioned by the hash of an enum",
     ]:
         assert expected_text in result.stderr
@@ -222,13 +228,33 @@ def test_online_import_from_another_tenant(shared_cluster):
         shared_cluster.query("SELECT", name="origin")
 
 
-def test_import_of_indexed_subpartitions_does_not_deadlock(shared_cluster, create_source):
-    schema = "CREATE TABLE scan (depot int, id int) PARTITION BY LIST (depot);"
-    for depot in range(2):
-        schema += f"CREATE TABLE scan_{depot} PARTITION OF scan FOR VALUES IN ({depot}) PARTITION BY LIST (id);"
-        schema += f"CREATE TABLE scan_{depot}_all PARTITION OF scan_{depot} DEFAULT;"
-    source_url = create_source(schema + "INSERT INTO scan VALUES (1, 2);" + "CREATE INDEX ON scan (id);" * 60)
-    import_database(shared_cluster, source_url, "--jobs=8")
+def test_cutover_compares_names_across_versions_and_encodings(shared_cluster, create_source):
+    schema = r"""
+        CREATE TYPE color AS ENUM (U&'gr\00FCn');
+        CREATE TABLE "json_table" (id int PRIMARY KEY, "json" color);
+        CREATE MATERIALIZED VIEW "system_user" AS SELECT 1"""
+    source_url = create_source(schema, "ENCODING LATIN1 LOCALE_PROVIDER libc LOCALE 'C'")
+    import_database(shared_cluster, source_url, "--follow", "--ignore-locale")
 
-    query = "SELECT count(*), (SELECT id FROM scan) FROM pg_index WHERE indisvalid AND indrelid = 'scan'::regclass"
-    assert execute_on(shared_cluster.get_url("depot"), query) == [(60, 2)]
+    assert "has all data" in shared_cluster.run("tenant", "cutover", "depot", "--from", source_url).stderr
+
+
+def test_materialized_views_have_the_rows_of_the_source(shared_cluster, create_source):
+    source_url = create_source("ALTER DATABASE depot SET timezone = 'America/New_York'")
+    execute_on(
+        source_url,
+        """CREATE TABLE sale (id int PRIMARY KEY, sold_at timestamptz);
+           INSERT INTO sale VALUES (1, '2026-01-01 22:00');
+           CREATE FUNCTION get_rate() RETURNS int STABLE LANGUAGE sql AS 'SELECT 7';
+           CREATE MATERIALIZED VIEW sale_day AS SELECT sold_at::date, get_rate() FROM sale GROUP BY id;
+           CREATE VIEW day AS TABLE sale_day;
+           CREATE MATERIALIZED VIEW last_day AS SELECT max(sold_at) FROM day""",
+    )
+    import_database(shared_cluster, source_url, "--follow")
+    url = shared_cluster.get_url("depot")
+    assert read_all_relations(url) == read_all_relations(source_url)
+
+    execute_on(source_url, "INSERT INTO sale VALUES (2, '2026-02-01 22:00')")
+    execute_on(source_url, "REFRESH MATERIALIZED VIEW sale_day; REFRESH MATERIALIZED VIEW last_day")
+    shared_cluster.run("tenant", "cutover", "depot", "--from", source_url)
+    assert read_all_relations(url) == read_all_relations(source_url)

@@ -19,3 +19,9 @@ def test_subscription_of_a_suspended_tenant_resumes(cluster):
 
         cluster.run("tenant", "set", "depot", "wal_level=logical")
         wait_until(is_slot_active, "the subscription", timeout=30)
+
+
+def test_level_is_raised_although_the_superuser_has_changed_its_password(cluster):
+    cluster.query("ALTER ROLE postgres PASSWORD 'changed'", admin=True)
+    cluster.run("tenant", "set", "main", "wal_level=logical")
+    assert cluster.query("SHOW wal_level") == [("logical",)]
