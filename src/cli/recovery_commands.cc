@@ -93,7 +93,7 @@ void add_recovery_commands(CLI::App& app, CLI::App& tenant, CommandLine& command
                            "Rebuild the catalog in an etcd that lost its data",
                            [options](ClusterClient& cluster) { return restore_catalog(cluster, *options); })
       ->add_flag("--skip-unreachable", options->skips_unreachable_keepers,
-                 "Proceed without keepers that are lost");
+                 "Proceed without keepers that are lost, or a backup that cannot be read");
   CLI::App* recover = command_line.add_cluster_command(
       tenant, "recover", "Continue on a new timeline after the loss of a keeper majority",
       [options](ClusterClient& cluster) { return recover_tenant(cluster, *options); });

@@ -45,7 +45,7 @@ class Restoration {
                            stored.tenants_size());
     }
     add_nodes(stored);
-    CO_RETURN_IF_ERROR(co_await find_newest_copy());
+    CO_RETURN_IF_ERROR(co_await find_newest_copy(skips_unreachable_keepers));
     CO_RETURN_IF_ERROR(co_await query_keepers(skips_unreachable_keepers));
     for (TenantRecord& tenant : *copy_.mutable_tenants()) co_await correct_tenant(&tenant);
     co_await select_deletions();
@@ -62,8 +62,16 @@ class Restoration {
     for (const proto::NodeRecord& record : snapshot.nodes()) nodes_.try_emplace(record.node().id(), record);
   }
 
-  Task<Status> find_newest_copy() {
+  Task<Status> find_newest_copy(bool may_skip_backup) {
     const StatusOr<CatalogBackup> backup = co_await read_catalog_backup(&cluster_);
+    const bool is_backup_absent = cluster_.node.object_store && absl::IsNotFound(backup.status());
+    if (!backup.ok() && !is_backup_absent && !may_skip_backup) {
+      co_return make_error(
+          backup.status().code(),
+          "cannot read the catalog's backup ({}); repeat the command once it can be read, or pass "
+          "--skip-unreachable to give up the deleted and replaced histories, which only it lists",
+          backup.status().message());
+    }
     std::vector<std::string> addresses;
     const auto add_addresses = [&](const proto::CatalogSnapshot& snapshot) {
       for (const auto& record : snapshot.nodes()) addresses.push_back(record.node().address());

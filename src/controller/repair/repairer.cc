@@ -45,7 +45,20 @@ Task<> Repairer::run_rounds() {
   while (true) {
     co_await job_finished_.wait_until([this] { return std::exchange(has_finished_move_, false); },
                                       Clock::now() + kRoundInterval);
-    if (!election_.is_leader()) continue;
+    if (!election_.is_leader()) {
+      // The leader cannot tell that a live controller has restarted since it began these.
+      absl::erase_if(blocked_until_, [](const auto& job) { return job.second <= Clock::now(); });
+      for (const catalog::TenantPtr& tenant : cluster_.node.catalog->list_tenants()) {
+        for (const proto::TenantRecord* record : {tenant.get(), &tenant->pending_successor()}) {
+          if (record->state() != proto::TenantRecord::CREATING ||
+              record->controller_id() != cluster_.node.get_id() || !is_abandoned(cluster_, *record))
+            continue;
+          start_job("delete the unfinished timeline of tenant " + tenant->name(), JobClass::kCleanup,
+                    abandon_tenant(&cluster_, *record));
+        }
+      }
+      continue;
+    }
     const TimePoint start_time = Clock::now();
     absl::erase_if(blocked_until_, [&](const auto& job) { return job.second <= start_time; });
     std::vector<catalog::TenantPtr> tenants = cluster_.node.catalog->list_tenants();

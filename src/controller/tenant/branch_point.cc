@@ -5,6 +5,7 @@
 #include "controller/tenant/deletion_records.h"
 #include "controller/tenant/history_end.h"
 #include "log_client/log_reader.h"
+#include "wal/segment.h"
 
 namespace baton::controller {
 namespace {
@@ -22,6 +23,12 @@ struct Source {
   SurvivingWal end;
 
   [[nodiscard]] Lsn get_end_lsn() const { return end.committed_lsn + end.tail.size(); }
+
+  /// PostgreSQL's insert position includes the header of a WAL page that has no record yet.
+  [[nodiscard]] bool has_reached(Lsn lsn) const {
+    const Lsn page_lsn = wal::get_page_start(lsn);
+    return (lsn - page_lsn <= wal::get_page_header_size(lsn) ? page_lsn : lsn) <= get_end_lsn();
+  }
 };
 
 Task<StatusOr<SurvivingWal>> find_end(Cluster* cluster, TenantRecord tenant, Duration timeout) {
@@ -68,7 +75,7 @@ Task<StatusOr<Source>> select_without_parent(Cluster* cluster, TenantRecord chil
     const bool is_oldest = records.at(timeline).former_timelines().empty();
     if (lsn < Lsn(records.at(timeline).start_lsn()) && !is_oldest) continue;
     Source source = co_await make_source(cluster, records.at(timeline));
-    if (lsn <= source.get_end_lsn()) sources.push_back(std::move(source));
+    if (source.has_reached(lsn)) sources.push_back(std::move(source));
   }
   if (sources.size() == 1) co_return std::move(sources.front());
   co_return make_error(
@@ -99,8 +106,7 @@ Task<StatusOr<Source>> select_by_lsn(Cluster* cluster, TenantRecord tenant, Reco
   for (const uint64_t timeline : timelines) {
     if (!records.contains(timeline)) break;
     Source source = co_await make_source(cluster, records.at(timeline));
-    if (lsn <= source.get_end_lsn())
-      co_return co_await select_ancestor(cluster, std::move(source), records, lsn);
+    if (source.has_reached(lsn)) co_return co_await select_ancestor(cluster, std::move(source), records, lsn);
     error.Update(make_error(StatusCode::kInvalidArgument,
                             "LSN {} is beyond the commit position {} of tenant {:?}", lsn,
                             source.get_end_lsn(), tenant.name()));

@@ -143,6 +143,8 @@ def test_retained_histories_survive_the_loss_of_etcd(cluster, is_backup_current)
     cluster.kill_node("etcd-1", wipe=True)
     cluster.kill_node("controller-1")
     start_nodes(cluster, ["etcd-1", "controller-1"])
+    cluster.run("blob", "fault", "--outage")
+    assert "cannot read the catalog's backup" in cluster.run("catalog", "restore", check=False).stderr
     cluster.run("blob", "fault", "--clear")
 
     assert ("deleted or restored after the backup" in cluster.run("catalog", "restore").stdout) != is_backup_current

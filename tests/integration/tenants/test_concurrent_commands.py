@@ -1,12 +1,20 @@
 """Tenant commands whose controller is paused or killed between two writes while another controller continues."""
 
+import base64
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.control_plane import ControllerCrasher, list_etcd_keys, list_stored_timelines, select_controller
+from support.control_plane import (
+    ControllerCrasher,
+    call_etcd,
+    encode_base64,
+    list_etcd_keys,
+    list_stored_timelines,
+    select_controller,
+)
 from support.items import create_item_tenant, insert_item, list_items
 from support.processes import freeze_tree, kill_trees, resume_processes
 from support.rpc import call_node
@@ -173,3 +181,28 @@ def test_restore_interrupted_by_a_controller_crash_leaks_no_timeline(cluster):
     assert list_items(url) == [1]
     cluster.run("tenant", "delete", "depot", "--purge")
     wait_until(lambda: not list_stored_timelines(cluster), "the deletion of every object", timeout=30)
+
+
+def test_restarted_controller_that_does_not_lead_ends_its_interrupted_restore(cluster, crasher):
+    url = create_item_tenant(cluster, "depot")
+    early_time = insert_item(url, 1)
+    insert_item(url, 2)
+    cluster.stop_node("controller-1")
+    leader_key = {"key": encode_base64("/baton/v1/controller/leader")}
+    wait_until(
+        lambda: b"controller-2" in base64.b64decode(call_etcd(cluster, "kv/range", leader_key)["kvs"][0]["value"]),
+        "controller-2 to lead",
+    )
+    crasher.restart_controller(write_count=1)
+    select_controller(cluster, "controller-1")
+    # Frozen, the leader does not notice the restart.
+    processes = freeze_tree(cluster.get_node("controller-2")["pid"])
+    try:
+        assert cluster.run("tenant", "restore", "depot", "--at", early_time, check=False).returncode == 1
+        cluster.start_node("controller-1")
+    finally:
+        resume_processes(processes)
+    select_controller(cluster, "controller-2")
+    arguments = ["tenant", "restore", "depot", "--at", early_time]
+    wait_until(lambda: cluster.run(*arguments, check=False).returncode == 0, "a further restore", timeout=30)
+    assert list_items(url) == [1]

@@ -176,6 +176,22 @@ def test_lsn_selects_the_ancestry_before_an_undone_history(shared_cluster, comma
     assert list_items(shared_cluster.get_url(names[-1])) == [1, 2]
 
 
+def test_insert_position_in_a_page_header_selects_the_current_timeline(shared_cluster):
+    url = create_item_tenant(shared_cluster, "boundary")
+    admin_url = shared_cluster.get_url("boundary", admin=True)
+    time = insert_item(url, 1)
+    for _ in range(3):
+        insert_item(url, -1)
+        run_sql(admin_url, "SELECT pg_switch_wal()")
+    shared_cluster.run("tenant", "restore", "boundary", "--at", time)
+    insert_item(url, 2)
+    run_sql(admin_url, "SELECT pg_switch_wal()")
+    lsn = run_sql(url, "SELECT pg_current_wal_insert_lsn()::text")
+    wait_until(lambda: run_sql(url, f"SELECT pg_current_wal_flush_lsn() + 40 >= '{lsn}'"), "the flush of the switch")
+    shared_cluster.run("tenant", "branch", "boundary", "boundary_copy", "--at", lsn)
+    assert list_items(shared_cluster.get_url("boundary_copy")) == [1, 2]
+
+
 def test_undeletion_is_no_restore_to_undo(shared_cluster):
     url = create_item_tenant(shared_cluster, "undeleted")
     shared_cluster.run("tenant", "delete", "undeleted")
