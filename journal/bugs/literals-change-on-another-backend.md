@@ -1,19 +1,20 @@
-# Literals such as `'now'` changed their value on another backend
+# Literals such as `'now'` change their value on another backend (open)
 
-**Found by** a developer's review.
+**Found by** a developer's review. An independent tester (a model), in the area `reply fixes`, found the fault of the
+attempted fix.
 
-**Symptom.** In a prepared statement or a function, `'now'` got a new value on each backend, and `'01/02/2003'` a new meaning
-after `SET DateStyle`. A dedicated backend keeps both.
+**Symptom.** In a prepared statement or a function, `'now'` gets a new value on each backend, and `'01/02/2003'` a new
+meaning after `SET DateStyle`. A dedicated backend keeps both until its plan is invalidated.
 
-**Cause.** A backend that lacked the plan analyzed the statement again, under the current time and settings.
+**Cause.** A backend that lacks the plan analyzes the statement again, under the current time and settings.
 
-**Fix.** For a statement with such a literal, the session stores the time and eight settings of its first analysis, and every
-later analysis uses them (patch 80, `literal_environment.cc`). Storing the converted values would fail when a composite type
-changes, and pinning the session would not survive a swap.
+**Fix.** None. A failed attempt stored the time and eight settings of a statement's first analysis in the session, and used
+them for every later one. It also overrode the analyses that PostgreSQL itself repeats, so after a change of the search path
+and the time zone a statement stored 18:00 for 09:00, and `'now'` stayed fixed across new temporary tables. A backend without
+the plan cannot tell whether the session's own plan would have been invalidated. The attempt was undone: the present result
+is one that PostgreSQL gives after any invalidation, whereas the attempt's was not.
 
-**Cost.** About 60 bytes of state per such statement, in a new kind of entry. A compute of an earlier release disconnects a
-session that arrives with one. Unlike in PostgreSQL, DDL and `ANALYZE` do not renew the meaning; `DISCARD PLANS` does.
+**Cost.** None.
 
-**Test.** `test_literals_keep_their_meaning_on_other_backends_and_computes` and
-`test_now_keeps_the_time_of_its_first_analysis` in `tests/integration/sessions/test_differential.py`. Both failed without the
-fix.
+**Test.** `test_literal_keeps_its_meaning_on_another_backend` in `tests/integration/sessions/test_differential.py` is
+expected to fail. `test_literals_are_converted_again_when_postgresql_does_so` failed with the attempt.

@@ -25,8 +25,6 @@ enum class EntryKind : char {
   kLastSequence = 'v',
   kRandomState = 'r',
   kListenChannels = 'n',
-  /// The statement key follows.
-  kLiteralEnvironment = 'e',
 };
 
 /// The result is valid until the next call.

@@ -1,6 +1,5 @@
 #include <absl/container/flat_hash_set.h>
 
-#include "compute/session/literal_environment.h"
 #include "compute/session/named_statements.h"
 #include "compute/session/plan_cache.h"
 #include "compute/session/statement_definition.h"
@@ -46,13 +45,12 @@ std::string_view get_definition(const StoredStatement& statement) {
   return std::string_view(statement.entry).substr(sizeof(TimestampTz));
 }
 
-StoredStatement make_stored_statement(std::string_view name, std::string_view entry) {
+StoredStatement make_stored_statement(std::string_view entry) {
   EntryReader reader(entry);
   reader.read_value<TimestampTz>();
   attached_session->statement_bytes += entry.size();
   return {.number = ++attached_session->last_statement_number,
           .digest = compute_statement_digest(reader.get_remaining()),
-          .key = compute_statement_key(name),
           .entry = SharedString(entry)};
 }
 
@@ -69,11 +67,9 @@ void store_statement(const char* name, CachedPlanSource* source, bool is_from_sq
   append_statement_definition(entry, *source,
                               {is_from_sql, is_top_level_prepare ? had_standard_strings_at_request_start
                                                                  : standard_conforming_strings});
-  StoredStatement statement = make_stored_statement(truncate_name(name), entry);
+  StoredStatement statement = make_stored_statement(entry);
 
   save_counters();
-  erase_literal_environment(statement.key);
-  record_literal_environment(source, statement.key);
   add_cached_statement(statement, source);
   attached_session->statements.emplace(SharedString(truncate_name(name)), std::move(statement));
   changed_names.emplace(std::string(truncate_name(name)));
@@ -93,7 +89,6 @@ void* fetch_statement(const char* name) {
   if (counted_statement != &statement) {
     save_counters();
     counted_source = get_cached_statement(statement, get_definition(statement));
-    counted_source->statement_key = statement.key;
     // PostgreSQL computes the cost only when it builds the generic plan.
     if (counted_source->gplan != nullptr) statement.counters.generic_cost = counted_source->generic_cost;
     load_counters(statement.counters, counted_source);
@@ -128,7 +123,6 @@ void drop_statement(const char* name) {
                                              : std::pair(statements.begin(), statements.end());
   for (auto stored = first; stored != last; ++stored) {
     release_cached_statement(stored->second.digest);
-    erase_literal_environment(stored->second.key);
     attached_session->statement_bytes -= stored->second.entry.size();
     changed_names.emplace(stored->first.c_str());
   }
@@ -145,7 +139,7 @@ void install_named_statement_hooks() {
 }
 
 void restore_named_statement(std::string_view name, std::string_view entry) {
-  attached_session->statements.emplace(SharedString(name), make_stored_statement(name, entry));
+  attached_session->statements.emplace(SharedString(name), make_stored_statement(entry));
 }
 
 void attach_named_statements() { had_standard_strings_at_request_start = standard_conforming_strings; }

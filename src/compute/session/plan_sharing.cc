@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <vector>
 
-#include "compute/session/literal_environment.h"
 #include "compute/session/session_registry.h"
 #include "compute/session/setting_records.h"
 
@@ -128,7 +127,6 @@ void process_utility(PlannedStmt* statement, const char* text, bool is_tree_read
   (previous_utility_hook != nullptr ? previous_utility_hook : standard_ProcessUtility)(
       statement, text, is_tree_read_only, context, parameters, environment, destination, completion);
   if (!discards_plans || attached_session == nullptr) return;
-  clear_literal_environments();
   // PostgreSQL has discarded the plans of this backend. A new id gives up those in other backends.
   CacheOwnerId = attached_session->cache_owner_id = allocate_session_id();
 }

@@ -9,7 +9,6 @@
 #include "compute/session/backend_resources.h"
 #include "compute/session/libraries.h"
 #include "compute/session/listen_channels.h"
-#include "compute/session/literal_environment.h"
 #include "compute/session/named_statements.h"
 #include "compute/session/plan_sharing.h"
 #include "compute/session/sequence_values.h"
@@ -36,7 +35,6 @@ void prepare_backend() {
   set_system_user();
   install_setting_hooks();
   install_plan_hooks();
-  install_literal_hooks();
   install_named_statement_hooks();
   install_unnamed_statement_hook();
   install_sequence_hooks();
@@ -97,9 +95,6 @@ void restore_entry(const Entry& entry) {
       return restore_named_statement(key.get_remaining(), entry.value);
     case EntryKind::kUnnamedStatement:
       attached_session->unnamed_statement = entry.value;
-      return;
-    case EntryKind::kLiteralEnvironment:
-      attached_session->literal_environments.emplace(key.read_value<uint64_t>(), SharedString(entry.value));
       return;
     case EntryKind::kSequenceValue:
       return restore_sequence_value(key.read_value<Oid>(), value.read_value<int64_t>());
@@ -166,7 +161,6 @@ void report_changes(ChangeVisitor visit_change, ReportMode mode) {
   report_settings(visit_change, mode);
   report_named_statements(visit_change, mode);
   report_unnamed_statement(visit_change, mode);
-  report_literal_environments(visit_change, mode);
   report_sequence_values(visit_change, mode);
   report_random_state(visit_change, mode);
 }
@@ -177,7 +171,6 @@ void init_session_state() {
   init_shared_heap();
   init_session_registry();
   init_plan_sharing();
-  init_literal_environments();
   init_libraries();
   init_listen_channels();
 }
@@ -262,7 +255,7 @@ void collect_partial_state_changes(ChangeVisitor visit_change) {
     visit_change(key, value);
   };
   for (const auto report : {report_libraries, report_named_statements, report_unnamed_statement,
-                            report_literal_environments, report_sequence_values, report_random_state}) {
+                            report_sequence_values, report_random_state}) {
     report(visit_once, ReportMode::kPeek);
   }
 }
@@ -286,7 +279,6 @@ void detach_session() {
   hide_backend_activity();
   partial_entries.clear();
   detach_named_statements();
-  detach_literal_environments();
   detach_sequence_values();
   attached_session = nullptr;
   flush_statistics_within_budget();

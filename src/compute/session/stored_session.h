@@ -37,8 +37,6 @@ struct StoredStatement {
   /// Distinguishes it from the session's other statements, including deallocated ones.
   uint64_t number = 0;
   StatementDigest digest = {};
-  /// Of its literal environment.
-  uint64_t key = 0;
   PlanCounters counters;
   /// The prepare time, then the definition.
   SharedString entry;
@@ -101,8 +99,6 @@ struct StoredSession {
   SharedString unnamed_statement;
   /// Increases whenever the client replaces or closes the unnamed statement.
   uint64_t unnamed_statement_version = 0;
-  /// By statement key.
-  SharedMap<uint64_t, SharedString> literal_environments;
 
   SharedMap<Oid, StoredSequence> sequences;
   Oid last_sequence = InvalidOid;

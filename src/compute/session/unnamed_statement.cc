@@ -1,7 +1,6 @@
 #include "compute/session/unnamed_statement.h"
 
 #include "common/lost_transaction.h"
-#include "compute/session/literal_environment.h"
 #include "compute/session/statement_definition.h"
 
 extern "C" {
@@ -30,23 +29,13 @@ void restore_statement() {
             errmsg("terminating connection because its unnamed prepared statement was lost in a swap"));
   }
   CachedPlanSource* source = rebuild_statement(definition);
-  source->statement_key = compute_statement_key("");
   SaveCachedPlan(source);
   unnamed_stmt_psrc = source;
 }
 
-void store_statement() {
-  const uint64_t key = compute_statement_key("");
-  erase_literal_environment(key);
-  record_literal_environment(unnamed_stmt_psrc, key);
-}
-
 }  // namespace
 
-void install_unnamed_statement_hook() {
-  session_hooks.restore_unnamed_statement = restore_statement;
-  session_hooks.store_unnamed_statement = store_statement;
-}
+void install_unnamed_statement_hook() { session_hooks.restore_unnamed_statement = restore_statement; }
 
 void attach_unnamed_statement() {
   const bool is_current = !UnnamedStatementChanged && owner_session_id == attached_session->id &&
