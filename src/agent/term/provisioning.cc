@@ -26,16 +26,17 @@ StatusOr<std::string> make_password_statement(const SqlConnection& connection,
   return fmt::format("ALTER ROLE {} PASSWORD {};", role, connection.quote_literal(verifier));
 }
 
-/// A renamed role keeps its password. Only the template's roles have oids below 16384: kAdminRole has 10, and
-/// kAgentRole is a superuser without CREATEDB.
+/// Reaches a renamed role, unless another has taken its name. Only the template's roles have oids below
+/// 16384: kAdminRole has 10, and kAgentRole is a superuser without CREATEDB.
 StatusOr<std::string> make_renamed_roles_statement(const SqlConnection& connection,
                                                    const proto::TenantRecord& tenant) {
   ASSIGN_OR_RETURN(const std::string admin_verifier, connection.make_scram_verifier(tenant.admin_password()));
   ASSIGN_OR_RETURN(const std::string owner_verifier, connection.make_scram_verifier(tenant.owner_password()));
   return fmt::format(
-      "UPDATE pg_authid SET rolpassword = CASE oid WHEN 10 THEN {} ELSE {} END WHERE oid < 16384 AND "
-      "rolpassword IS NOT NULL AND rolname NOT IN ('{}', '{}') AND (oid = 10 OR rolcreatedb OR NOT "
-      "rolsuper);",
+      "UPDATE pg_authid AS renamed SET rolpassword = CASE oid WHEN 10 THEN {0} ELSE {1} END "
+      "WHERE oid < 16384 AND rolpassword IS NOT NULL AND (oid = 10 OR rolcreatedb OR NOT rolsuper) "
+      "AND rolname NOT IN ('{2}', '{3}') AND NOT EXISTS (SELECT FROM pg_authid "
+      "WHERE rolname = CASE renamed.oid WHEN 10 THEN '{2}' ELSE '{3}' END);",
       connection.quote_literal(admin_verifier), connection.quote_literal(owner_verifier), kAdminRole,
       kOwnerRole);
 }

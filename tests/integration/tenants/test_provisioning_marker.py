@@ -52,6 +52,19 @@ def test_rotation_replaces_the_password_of_a_renamed_role(shared_cluster):
     assert shared_cluster.query("SELECT current_user", name="renamed", user="courier") == [("courier",)]
 
 
+def test_rotation_leaves_a_renamed_role_whose_name_is_taken(shared_cluster):
+    shared_cluster.create_tenant("replaced")
+    shared_cluster.query(
+        "ALTER ROLE app RENAME TO schema_owner; ALTER ROLE schema_owner PASSWORD 'own'; CREATE ROLE app LOGIN",
+        name="replaced",
+        admin=True,
+    )
+
+    shared_cluster.run("tenant", "set", "replaced", "--rotate-passwords")
+    assert shared_cluster.query("SELECT current_user", name="replaced") == [("app",)]
+    assert shared_cluster.query("SELECT 1", name="replaced", user="schema_owner", password="own") == [(1,)]
+
+
 def test_next_term_writes_the_marker_that_an_earlier_release_omitted(shared_cluster):
     cluster = shared_cluster
     cluster.create_tenant("upgraded")
