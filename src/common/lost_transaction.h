@@ -10,6 +10,9 @@ namespace baton {
 /// Leaves the session in a failed transaction whose COMMIT raises an error. PostgreSQL would answer that
 /// COMMIT with the tag ROLLBACK, which most drivers report as success.
 inline constexpr std::string_view kLostTransactionQuery = "BEGIN; SET LOCAL baton.lost_transaction = on";
+/// The same for a transaction that the client has seen fail. As in PostgreSQL, its COMMIT is a rollback.
+inline constexpr std::string_view kFailedTransactionQuery =
+    "BEGIN; SET LOCAL baton.lost_transaction TO DEFAULT";
 inline constexpr std::string_view kLostTransactionParameter = "baton.lost_transaction";
 inline constexpr char kLostTransactionMessage[] =
     "the transaction was rolled back because its compute was replaced; it can be repeated";

@@ -42,10 +42,11 @@ void Backend::execute_query(std::string_view query) {
   std::string command;
   uint64_t id = 0;
   std::istringstream(std::string(query)) >> command >> id;
-  if (query == kLostTransactionQuery || (transaction_status_ == 'E' && command != "ROLLBACK")) {
+  const bool is_setup_query = query == kLostTransactionQuery || query == kFailedTransactionQuery;
+  if (is_setup_query || (transaction_status_ == 'E' && command != "ROLLBACK")) {
     transaction_status_ = command == "COMMIT" ? 'I' : 'E';
-    finish_request(proxy::encode_error("ERROR", query == kLostTransactionQuery ? "40001" : "25P02",
-                                       "the transaction has failed"));
+    finish_request(
+        proxy::encode_error("ERROR", is_setup_query ? "40001" : "25P02", "the transaction has failed"));
   } else if (command == "BEGIN" || command == "ROLLBACK") {
     transaction_status_ = command == "BEGIN" ? 'T' : 'I';
     finish_request(encode_tag(command));

@@ -7,6 +7,7 @@
 #include "common/bytes.h"
 #include "common/lost_transaction.h"
 #include "compute/log/reply_dependency.h"
+#include "compute/sql/lost_transaction.h"
 #include "wal/request_record.h"
 
 #include "compute/postgres_api.h"
@@ -141,6 +142,7 @@ int put_message(char type, const char* data, size_t size_bytes) {
   if (type == PqMsg_ReadyForQuery) ready_for_query_handler();
   if (type == PqMsg_ErrorResponse) {
     body = truncate_fatal_error(body);
+    record_sent_error();
     // After an error in any extended-protocol message, also a Flush, PostgreSQL skips input until a Sync.
     claimed_session->is_in_request.store(true, std::memory_order_relaxed);
   }

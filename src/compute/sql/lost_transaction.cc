@@ -17,6 +17,8 @@ namespace {
 ProcessUtility_hook_type previous_utility_hook = nullptr;
 /// Identifies the transaction, because a failed one has no id.
 TimestampTz lost_transaction_start_time = 0;
+/// The number of errors that must still be sent until the client knows that the transaction has failed.
+int unreported_error_count = 0;
 
 [[noreturn]] void raise_lost_transaction_error() {
   ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE), errmsg("%s", kLostTransactionMessage));
@@ -25,8 +27,10 @@ TimestampTz lost_transaction_start_time = 0;
 
 void check_statement(const Node* node) {
   if (IsA(node, VariableSetStmt)) {
-    const char* name = reinterpret_cast<const VariableSetStmt*>(node)->name;
-    if (name == nullptr || name != kLostTransactionParameter) return;
+    const auto* assignment = reinterpret_cast<const VariableSetStmt*>(node);
+    if (assignment->name == nullptr || assignment->name != kLostTransactionParameter) return;
+    // The proxy discards this statement's error.
+    unreported_error_count = assignment->kind == VAR_SET_DEFAULT ? 0 : 2;
     lost_transaction_start_time = GetCurrentTransactionStartTimestamp();
     raise_lost_transaction_error();
   }
@@ -35,15 +39,17 @@ void check_statement(const Node* node) {
     return;
   }
   const auto* statement = reinterpret_cast<const TransactionStmt*>(node);
-  if (statement->kind == TRANS_STMT_ROLLBACK && statement->chain) {
+  const bool is_commit = statement->kind == TRANS_STMT_COMMIT || statement->kind == TRANS_STMT_PREPARE;
+  if (is_commit && unreported_error_count > 0) {
+    // As after a serialization failure at commit, the session is then outside a transaction.
+    UserAbortTransactionBlock(/*chain=*/false);
+    raise_lost_transaction_error();
+  }
+  if (statement->chain) {
     ereport(FATAL, errcode(ERRCODE_ADMIN_SHUTDOWN),
             errmsg("terminating connection because the isolation level and access mode that AND CHAIN "
                    "continues were lost in a swap"));
   }
-  if (statement->kind != TRANS_STMT_COMMIT && statement->kind != TRANS_STMT_PREPARE) return;
-  // As after a serialization failure at commit, the session is then outside a transaction.
-  UserAbortTransactionBlock(/*chain=*/false);
-  raise_lost_transaction_error();
 }
 
 void process_utility(PlannedStmt* statement, const char* query, bool is_tree_read_only,
@@ -55,6 +61,10 @@ void process_utility(PlannedStmt* statement, const char* query, bool is_tree_rea
 }
 
 }  // namespace
+
+void record_sent_error() {
+  if (unreported_error_count > 0) --unreported_error_count;
+}
 
 void init_lost_transactions() { previous_utility_hook = std::exchange(ProcessUtility_hook, process_utility); }
 

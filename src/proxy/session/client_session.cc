@@ -116,7 +116,8 @@ void ClientSession::attach(uint64_t session_key, consensus::TermCheck* term_chec
   output_.send_open(request_number_, state_.get_entries());
 
   if (has_failed_transaction_request_) {
-    const std::string query = encode_message(frontend::kQuery, std::string(kLostTransactionQuery) + '\0');
+    const std::string text(view_.has_transaction_failed() ? kFailedTransactionQuery : kLostTransactionQuery);
+    const std::string query = encode_message(frontend::kQuery, text + '\0');
     input_base_offset_ -= query.size();
     send_data(query);
   }

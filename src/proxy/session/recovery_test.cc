@@ -295,7 +295,7 @@ TEST_F(RecoveryTest, PartlyAnsweredRequestIsDiscardedUntilItsSync) {
   EXPECT_FALSE(session_.needs_compute());
   send_request("S Q:commit");
   EXPECT_EQ(read_client(), "Z:E");
-  EXPECT_EQ(move_session(), kFailTransaction);
+  EXPECT_EQ(move_session(), "Q:" + std::string(kFailedTransactionQuery));
   answer_fail_transaction_query();
   EXPECT_EQ(read_compute(), "Q:commit");
 }

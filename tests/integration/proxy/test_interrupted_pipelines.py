@@ -124,3 +124,22 @@ def test_session_keeps_the_state_that_a_partial_reply_has_shown(shared_cluster, 
     ]
     assert client.execute(encode_execution("") + SYNC)[-1][:3] == ("E", "FATAL", "57P01")
     assert get_value(observer, "SELECT count(*) FROM item") == 1
+
+
+@pytest.mark.parametrize("boundary", [["COMMIT", "BEGIN"], ["COMMIT AND CHAIN"]], ids=["begin", "chain"])
+@pytest.mark.parametrize("fails_before_crash", [False, True])
+def test_commit_of_a_failed_transaction_does_not_skip_the_next_begin(
+    shared_cluster, observer, client, boundary, fails_before_crash
+):
+    client.execute(f"BEGIN; SELECT 1 / {int(not fails_before_crash)}")
+    crash_primary(shared_cluster)
+    insertion = ["INSERT INTO item VALUES ('rolled back')"]
+    requests = ([] if fails_before_crash else [insertion]) + [boundary, insertion, ["ROLLBACK"]]
+    client.socket.sendall(b"".join(b"".join(map(encode_statement, request)) + SYNC for request in requests))
+    if not fails_before_crash:
+        assert client.execute(b"")[0][:3] == ("E", "ERROR", "40001")
+    if "BEGIN" in boundary:
+        assert [client.execute(b"")[-1] for _ in range(3)] == [("Z", b"T"), ("Z", b"T"), ("Z", b"I")]
+    else:
+        assert client.execute(b"")[-1][:3] == ("E", "FATAL", "57P01")
+    assert get_value(observer, "SELECT count(*) FROM item") == 0
