@@ -69,6 +69,11 @@ void TermCheck::remove_primary(const Primary& primary) {
   if (remaining == primaries_.end() || remaining->first.first != timeline) watch_table_.unwatch(timeline);
 }
 
+void TermCheck::update_configuration(TimelineId timeline, const proto::Configuration& configuration) {
+  if (watch_table_.find_view(timeline) != nullptr && watch_table_.watch(timeline, configuration))
+    handle_view_change(timeline, nullptr);
+}
+
 void TermCheck::handle_commit_lsn(Primary& primary, Lsn lsn) {
   if (lsn <= primary.commit_lsn_) return;
   if (std::exchange(primary.commit_lsn_, lsn) < primary.requested_commit_lsn_)

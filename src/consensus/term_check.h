@@ -106,6 +106,9 @@ class TermCheck {
   Primary& add_primary(TimelineId timeline, Term term, const proto::Configuration& configuration,
                        std::string_view zone = {});
   void remove_primary(const Primary& primary);
+  /// Adopts a newer configuration of a watched log, which its keepers cannot report if all of them have
+  /// moved.
+  void update_configuration(TimelineId timeline, const proto::Configuration& configuration);
 
   /// Tickets are positive and never decrease.
   uint64_t request_ticket(Primary& primary) {

@@ -85,6 +85,11 @@ class ProxyService final : public node::Service {
       for (const uint64_t timeline : current->former_timelines())
         abandon_timeline(timeline, "the tenant was recovered onto a new timeline");
     }
+    if (previous != nullptr && current != nullptr &&
+        current->keepers().generation() != previous->keepers().generation()) {
+      for (const auto& loop : relay_loops_)
+        loop->update_keepers(TimelineId(current->timeline()), current->keepers());
+    }
     if (previous == nullptr || (current != nullptr && current->timeline() == previous->timeline())) return;
     asio::post(node_->executor,
                [this, previous] { connector_->forget_timeline(TimelineId(previous->timeline())); });

@@ -98,6 +98,12 @@ void RelayLoop::abandon_timeline(TimelineId timeline, std::string cause) {
   });
 }
 
+void RelayLoop::update_keepers(TimelineId timeline, proto::Configuration configuration) {
+  post([this, timeline, configuration = std::move(configuration)] {
+    keepers_.get_term_check().update_configuration(timeline, configuration);
+  });
+}
+
 void RelayLoop::set_drain_phase(DrainPhase phase, std::string cause) {
   post([=, this] {
     drain_phase_ = phase;

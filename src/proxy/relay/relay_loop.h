@@ -50,6 +50,7 @@ class RelayLoop {
   void transfer_sessions(LinkPtr source, LinkPtr target, size_t session_count);
   /// Ends the current and future sessions of a timeline that its tenant no longer has.
   void abandon_timeline(TimelineId timeline, std::string cause);
+  void update_keepers(TimelineId timeline, proto::Configuration configuration);
   void set_drain_phase(DrainPhase phase, std::string cause);
   /// Returns the recent fraction of time that the thread spent working.
   [[nodiscard]] double get_utilization() const { return utilization_; }

@@ -79,3 +79,21 @@ def test_second_address_changes_while_the_first_update_lacks_a_quorum(cluster, s
     start_keeper("keeper-2", get_unused_address(cluster, 1))
 
     assert wait_for_row_count(cluster) == 1
+
+
+def test_open_session_continues_after_all_keepers_have_moved(new_cluster):
+    cluster = new_cluster
+    # The primary stays, so only the catalog can tell the proxy's term check of the new addresses.
+    cluster.start(node_options={"keeper.silence_timeout": "60s", "agent.hang_timeout": "60s"})
+    keeper_ids = ("keeper-1", "keeper-2", "keeper-3")
+    with contextlib.ExitStack() as nodes, cluster.connect() as connection:
+        connection.execute("CREATE TABLE item (id int)")
+        for node_id in keeper_ids:
+            cluster.stop_node(node_id)
+        for index, node_id in enumerate(keeper_ids):
+            option = f"--listen={get_unused_address(cluster, index)}"
+            nodes.enter_context(run_node_with_option(cluster, "keeper", node_id, option))
+        for node_id in keeper_ids:
+            cluster.wait_until_up(node_id)
+
+        assert connection.execute("INSERT INTO item VALUES (1) RETURNING id").fetchall() == [(1,)]
