@@ -1,6 +1,7 @@
 #include "compute/storage/omitted_files.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -62,17 +63,21 @@ void init_omitted_files() {
 const proto::OmittedFiles& get_omitted_files() { return *omitted_files; }
 
 void download_file(const ForkId& fork, BlockRange blocks, const char* path, off_t offset_bytes,
-                   void (*adjust_page)(char* page)) {
+                   DownloadOptions options) {
   std::array<char, MAXPGPATH> temporary_path;
-  snprintf(temporary_path.data(), temporary_path.size(), "%s.download%d", path, MyProcPid);
-  unlink(temporary_path.data());
+  snprintf(temporary_path.data(), temporary_path.size(), "%s.download%d", path,
+           options.is_exclusive ? 0 : MyProcPid);
+  if (!options.is_exclusive) unlink(temporary_path.data());
+  struct stat attributes = {};
+  const off_t written_bytes =
+      stat(temporary_path.data(), &attributes) == 0 ? attributes.st_size - offset_bytes : 0;
   if (blocks.count == 0) write_bytes(temporary_path.data(), "", 0);
   auto* pages = static_cast<char*>(palloc(size_t{std::min(blocks.count, kBlocksPerRequest)} * BLCKSZ));
-  for (uint32_t offset = 0; offset < blocks.count; offset += kBlocksPerRequest) {
+  for (uint32_t offset = written_bytes / BLCKSZ; offset < blocks.count; offset += kBlocksPerRequest) {
     const BlockRange batch = {blocks.first + offset, std::min(blocks.count - offset, kBlocksPerRequest)};
     const size_t size_bytes = fetch_unmodified_pages(fork, batch).copy(pages, size_t{batch.count} * BLCKSZ);
-    for (size_t start = 0; adjust_page != nullptr && start < size_bytes; start += BLCKSZ)
-      adjust_page(pages + start);
+    for (size_t start = 0; options.adjust_page != nullptr && start < size_bytes; start += BLCKSZ)
+      options.adjust_page(pages + start);
     write_bytes(temporary_path.data(), {pages, size_bytes}, offset_bytes + off_t{offset} * BLCKSZ);
   }
   pfree(pages);

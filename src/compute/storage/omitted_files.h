@@ -14,10 +14,17 @@ void init_omitted_files();
 /// Empty after a complete archive.
 const proto::OmittedFiles& get_omitted_files();
 
+struct DownloadOptions {
+  /// Changes each page before it is written.
+  void (*adjust_page)(char* page) = nullptr;
+  /// The caller excludes concurrent downloads of the file, so this one continues where a canceled one
+  /// stopped.
+  bool is_exclusive = false;
+};
+
 /// Creates the file `path` atomically, with `blocks` of `fork` from `offset_bytes` on, unless another process
 /// creates it first. The blocks have not changed since the compute's start. May raise an error.
-/// `adjust_page`, if set, changes each page before it is written.
 void download_file(const ForkId& fork, BlockRange blocks, const char* path, off_t offset_bytes,
-                   void (*adjust_page)(char* page) = nullptr);
+                   DownloadOptions options = {});
 
 }  // namespace baton::compute

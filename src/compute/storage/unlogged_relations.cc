@@ -29,14 +29,16 @@ void reset_split_sequence_number(char* page) {
 }
 
 /// The first segment file comes last, so its existence shows that the fork is complete.
-void download_fork(const ForkId& source, uint32_t block_count, const ForkId& target) {
+void download_fork(const ForkId& source, uint32_t block_count, const ForkId& target,
+                   bool is_exclusive = false) {
   char* path = get_fork_path(target);
-  if (access(path, F_OK) != 0) {
-    for (uint32_t segment = block_count / RELSEG_SIZE + 1; segment-- > 0;) {
-      const uint32_t first_block = segment * RELSEG_SIZE;
-      download_file(source, {first_block, std::min<uint32_t>(block_count - first_block, RELSEG_SIZE)},
-                    segment == 0 ? path : psprintf("%s.%u", path, segment), 0, reset_split_sequence_number);
-    }
+  for (uint32_t segment = block_count / RELSEG_SIZE + 1; segment-- > 0 && access(path, F_OK) != 0;) {
+    const char* segment_path = segment == 0 ? path : psprintf("%s.%u", path, segment);
+    if (access(segment_path, F_OK) == 0) continue;
+    const uint32_t first_block = segment * RELSEG_SIZE;
+    download_file(source, {first_block, std::min<uint32_t>(block_count - first_block, RELSEG_SIZE)},
+                  segment_path, 0,
+                  {.adjust_page = reset_split_sequence_number, .is_exclusive = is_exclusive});
   }
   pfree(path);
 }
@@ -65,7 +67,7 @@ void materialize_unlogged_relation(const ForkId& fork) {
   LOCKTAG tag;
   SET_LOCKTAG_OBJECT(tag, fork.database, InvalidOid, fork.relation, 0);
   LockAcquire(&tag, ExclusiveLock, false, false);
-  download_fork(main_fork, saved->second, main_fork);
+  download_fork(main_fork, saved->second, main_fork, /*is_exclusive=*/true);
   LockRelease(&tag, ExclusiveLock, false);
 }
 
