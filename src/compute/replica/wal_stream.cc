@@ -84,6 +84,7 @@ void WalStream::handle_disconnect(size_t index) {
 
 Status WalStream::handle_frame(size_t index, const rpc::Frame& frame, TimePoint now) {
   if (frame.request_id != kReadRequestId) return OkStatus();
+  reply_time_ = now;
   if (std::exchange(requested_lsns_[index], std::nullopt) != end_lsn_) return OkStatus();
   proto::ReadWalReply reply;
   if (const Status status = frame.parse(reply); !status.ok()) {
@@ -130,6 +131,10 @@ void WalStream::apply_spec() {
 
 /// The reported position keeps page servers from expiring history, and the xmin keeps vacuum from pruning.
 void WalStream::exit_if_stalled(TimePoint now) {
+  // Without a keeper, this replica cannot tell how far it is behind.
+  if (now - reply_time_ > get_max_replay_lag() + kReplyTimeout)
+    stop_replica(
+        fmt::format("no keeper has answered within baton.max_replay_lag={}s", get_max_replay_lag() / 1s));
   if (get_replayed_lsn() >= lag_sample_lsn_) {
     lag_sample_lsn_ = commit_lsn_;
     lag_sample_time_ = now;

@@ -47,6 +47,7 @@ class WalStream final : KeeperListener {
   /// The greatest commit position that a keeper has reported.
   Lsn commit_lsn_;
   /// An earlier value of commit_lsn_ with its time. It is renewed once replay has reached it.
+  TimePoint reply_time_ = Clock::now();
   Lsn lag_sample_lsn_;
   TimePoint lag_sample_time_;
   /// Set during read.

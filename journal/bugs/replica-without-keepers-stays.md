@@ -1,0 +1,13 @@
+# A replica without keepers served old data without limit
+
+**Found by** an independent tester (a model), area `history`.
+
+**Symptom.** With `baton.max_replay_lag=5s`, a replica that was cut off from the keepers still served 25 s old data.
+
+**Cause.** The lag was measured against the commit position, which only a keeper's reply advances.
+
+**Fix.** A replica also ends when no keeper has answered for that long.
+
+**Cost.** An outage of all keepers that outlasts `baton.max_replay_lag` (at least a minute by default) now ends the replicas too, until a quorum returns.
+
+**Test.** `tests/integration/compute/test_replica_without_keepers.py`. It failed without the fix.
