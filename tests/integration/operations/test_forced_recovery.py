@@ -1,5 +1,6 @@
 """What `tenant recover` refuses, and which surviving WAL it keeps."""
 
+import base64
 import contextlib
 import json
 import re
@@ -7,10 +8,10 @@ import re
 import psycopg
 import pytest
 
-from support.control_plane import disconnect_from_etcd, make_s3_client
-from support.items import create_item_tenant, insert_item, list_items, run_sql
+from support.control_plane import call_etcd, disconnect_from_etcd, encode_base64, make_s3_client
+from support.items import insert_item, list_items, run_sql
 from support.processes import freeze_tree, resume_processes
-from support.rpc import call_node
+from support.rpc import call_node, compute_crc32c
 from support.storage import run_amcheck
 from support.waiting import wait_until
 
@@ -91,11 +92,24 @@ def find_tenant(cluster, name):
     )
 
 
-def read_shard_pageservers(cluster, name):
-    """Returns the owner and the followers of each shard."""
-    snapshot = call_node(cluster, "controller-1", "GetCatalogRequest", "", "CatalogSnapshot")
-    record = next(text for text in snapshot.split("\ntenants {") if f'\n  name: "{name}"' in text)
-    return [re.findall(r'pageservers: "(.*)"', shard) for shard in re.findall(r"shards {(.*?)}", record, re.DOTALL)]
+def separate_shards(cluster, name):
+    """Rewrites the record of a tenant with two shards so that they share no page server. Returns those of each."""
+    key = encode_base64(f"/baton/v1/catalog/tenants/{name}")
+    node_ids = [f"pageserver-{number}" for number in range(1, 5)]
+
+    def replace_record():
+        [entry] = call_etcd(cluster, "kv/range", {"key": key})["kvs"]
+        value = base64.b64decode(entry["value"])
+        remaining_ids = iter(node_ids)
+        # The stored form is a magic number, a version, the CRC-32C and the message.
+        message = re.sub(rb"pageserver-\d", lambda _: next(remaining_ids).encode(), value[12:])
+        value = value[:8] + compute_crc32c(message).to_bytes(4, "little") + message
+        comparison = {"key": key, "target": "MOD", "result": "EQUAL", "mod_revision": entry["mod_revision"]}
+        write = {"request_put": {"key": key, "value": base64.b64encode(value).decode()}}
+        return call_etcd(cluster, "kv/txn", {"compare": [comparison], "success": [write]}).get("succeeded")
+
+    wait_until(replace_record, "the new placement")
+    return [node_ids[:2], node_ids[2:]]
 
 
 def test_recovery_keeps_what_only_a_follower_has_ingested(new_cluster):
@@ -118,9 +132,11 @@ def test_recovery_keeps_what_every_shard_has_ingested(new_cluster):
     cluster.start(
         "--pageservers", "4", node_options={"controller.failover_timeout": "1h", "controller.balance": "false"}
     )
-    url = create_item_tenant(cluster, "depot", "--shards=2")
+    cluster.create_tenant("depot", "--shards=2", "--no-start", settings={"shared_buffers": "16MB"})
+    shards = separate_shards(cluster, "depot")
     tenant = find_tenant(cluster, "depot")
-    shards = read_shard_pageservers(cluster, "depot")
+    url = cluster.get_url("depot")
+    run_sql(url, "CREATE TABLE item (id int)")
     cluster.run("tenant", "flush", "depot")
     cluster.run("blob", "fault", "--outage")
     run_sql(url, "CREATE INDEX ON item (id); INSERT INTO item SELECT generate_series(1, 300000)")
@@ -131,7 +147,6 @@ def test_recovery_keeps_what_every_shard_has_ingested(new_cluster):
         [(lsn,)] = connection.execute("SELECT pg_current_wal_flush_lsn() - '0/0'")
         for node_id in shards[1]:
             wait_until_ingested(cluster, tenant, node_id, 1, lsn)
-        assert set(shards[0]).isdisjoint(shards[1])
         with contextlib.ExitStack() as stack:
             for node_id in shards[1]:
                 stack.callback(resume_processes, freeze_tree(cluster.get_node(node_id)["pid"]))
