@@ -135,6 +135,7 @@ Status restore_dump(const std::string& url, const std::string& source_url,
                                        "--no-subscriptions", "--no-publications", dump_directory});
     return run_with_progress("pg_restore", target_url, std::move(arguments));
   };
+  // In a single run, a job could create a partitioned table's trigger before another one has copied its rows.
   RETURN_IF_ERROR(restore_sections(url, {jobs, "--section=pre-data", "--section=data"}));
   // Jobs that attach indexes at different levels of one partitioned table can deadlock.
   ASSIGN_OR_RETURN(

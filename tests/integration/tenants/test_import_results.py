@@ -258,3 +258,20 @@ def test_materialized_views_have_the_rows_of_the_source(shared_cluster, create_s
     execute_on(source_url, "REFRESH MATERIALIZED VIEW sale_day; REFRESH MATERIALIZED VIEW last_day")
     shared_cluster.run("tenant", "cutover", "depot", "--from", source_url)
     assert read_all_relations(url) == read_all_relations(source_url)
+
+
+def test_trigger_of_a_partitioned_table_does_not_fire_for_the_copied_rows(shared_cluster, create_source):
+    """A dump does not make such a trigger depend on the partitions' rows, so a parallel job could create it first."""
+    schema = """
+        CREATE TABLE ledger (id int);
+        CREATE FUNCTION log_row() RETURNS trigger LANGUAGE plpgsql AS
+            $$ BEGIN INSERT INTO public.ledger VALUES (NEW.id); RETURN NULL; END $$;"""
+    for index in range(12):
+        schema += f"""
+            CREATE TABLE scan_{index} (id int) PARTITION BY LIST (id);
+            CREATE TABLE scan_{index}_all PARTITION OF scan_{index} DEFAULT;
+            INSERT INTO scan_{index} VALUES ({index});
+            CREATE TRIGGER log_row AFTER INSERT ON scan_{index} FOR EACH ROW EXECUTE FUNCTION log_row();"""
+    import_database(shared_cluster, create_source(schema), "--jobs=25")
+
+    assert execute_on(shared_cluster.get_url("depot"), "TABLE ledger") == []
