@@ -17,8 +17,7 @@ message, whatever that was. PostgreSQL ignores a cancel request that precedes th
 ## Fix
 
 Patch 85 tells the pooled backend each statement's tag. It applies a cancel request to no `BEGIN`, `START TRANSACTION`,
-`SAVEPOINT`, `RELEASE` or `ROLLBACK`. The gateway does not answer a queued request itself if it may be a `BEGIN` and further
-input follows.
+`SAVEPOINT`, `RELEASE` or `ROLLBACK`. The gateway does not answer a queued request itself if it may be a `BEGIN`.
 
 ## Cost
 

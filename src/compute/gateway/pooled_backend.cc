@@ -41,6 +41,8 @@ uint64_t command_offset = 0;
 /// Equals command_offset while that message can be canceled.
 std::atomic<uint64_t> cancelable_offset = UINT64_MAX;
 bool is_statement_cancelable = true;
+/// A statement can catch a cancel, which must not fail the next statement of its Query.
+std::atomic<bool> has_raised_cancel = false;
 
 IndexQueue& get_run_queue() { return shared_state.pools[own_backend->pool_index].run_queue; }
 
@@ -56,6 +58,7 @@ void handle_session_signal(int /*signal_number*/) {
   if (session->is_terminated) {
     die(SIGTERM);
   } else if (is_request_canceled(*session)) {
+    has_raised_cancel = true;
     StatementCancelHandler(SIGINT);
   }
 }
@@ -243,6 +246,7 @@ bool select_session() {
 
 bool prepare_command() {
   cancelable_offset.store(UINT64_MAX, std::memory_order_relaxed);
+  has_raised_cancel.store(false, std::memory_order_relaxed);
   const bool is_opening = select_session();
   command_offset = claimed_session->consumed_input_bytes;
   return is_opening;
@@ -254,7 +258,8 @@ void start_statement(int tag) {
   is_statement_cancelable = tag != CMDTAG_BEGIN && tag != CMDTAG_START_TRANSACTION &&
                             tag != CMDTAG_SAVEPOINT && tag != CMDTAG_RELEASE && tag != CMDTAG_ROLLBACK;
   cancelable_offset.store(is_statement_cancelable ? command_offset : UINT64_MAX, std::memory_order_relaxed);
-  if (is_request_canceled(*claimed_session)) StatementCancelHandler(SIGINT);
+  if (is_request_canceled(*claimed_session) && !has_raised_cancel.exchange(true))
+    StatementCancelHandler(SIGINT);
 }
 
 void start_command(int type) {

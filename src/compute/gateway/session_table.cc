@@ -274,10 +274,8 @@ void SessionTable::cancel_queued_request(Session& session) {
   slot.input.peek_bytes(input);
   const std::optional<size_t> request_bytes = find_cancelable_request_size(input);
   if (!request_bytes) return;
-  // The requests behind a canceled BEGIN would run in autocommit mode.
-  const bool has_later_input = slot.consumed_input_bytes + *request_bytes < slot.received_input_bytes;
-  if (has_later_input && may_request_start_transaction(std::string_view(input).substr(0, *request_bytes)))
-    return;
+  // The requests behind a canceled BEGIN, which may not have arrived yet, would run in autocommit mode.
+  if (may_request_start_transaction(std::string_view(input).substr(0, *request_bytes))) return;
 
   scheduler_.dequeue_session(session.index);
   session.phase = Phase::kIdle;

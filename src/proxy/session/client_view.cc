@@ -71,7 +71,8 @@ bool ClientView::record_message(char type, std::string_view body) {
       const bool is_end = tag == "COMMIT" || tag == "ROLLBACK" || tag == "PREPARE TRANSACTION" ||
                           (can_commit && (tag == "CALL" || tag == "DO" || tag == "DISCARD ALL"));
       reply_.has_begin |= is_begin;
-      if (is_begin || is_end) reply_.has_transaction_end = is_end;
+      reply_.has_commit |= is_end && tag != "ROLLBACK";
+      if (is_begin || is_end) reply_.has_transaction_end = is_end || reply_.has_commit;
       reply_.has_state_change |= tag == "COMMIT" || tag == "PREPARE" || tag == "CALL" || tag == "DO" ||
                                  tag.starts_with("DEALLOCATE") || tag.starts_with("DISCARD");
       reply_.is_copying_in = false;

@@ -27,7 +27,9 @@ class ClientView {
     bool has_error = false;
     bool has_parse_complete = false;
     bool has_begin = false;
-    /// It may have ended a transaction, and has not begun another one since.
+    /// It may have committed settings, which a partial reply does not report.
+    bool has_commit = false;
+    /// It has such a commit, or a rollback that no BEGIN follows.
     bool has_transaction_end = false;
     /// It completed a statement whose change of the session's state survives a rollback.
     bool has_state_change = false;

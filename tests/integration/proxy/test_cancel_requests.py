@@ -3,11 +3,12 @@
 import contextlib
 import select
 import signal
+import time
 
 import pytest
 
 from support.processes import find_processes, resume_processes, send_signal
-from support.protocol_client import FLUSH, SYNC, ProtocolClient, encode_statement
+from support.protocol_client import FLUSH, SYNC, ProtocolClient, encode_query, encode_statement
 from support.storage import get_value
 from support.waiting import wait_until
 
@@ -78,3 +79,29 @@ def test_cancel_of_idle_pipeline_spares_later_statements(observer, client, sourc
     observer.execute("SELECT pg_sleep(1)")
     assert list_sqlstates(client.execute(encode_statement("INSERT INTO item VALUES (2)") + SYNC)) == []
     assert get_value(observer, "SELECT count(*) FROM item") == 2
+
+
+def test_caught_cancel_does_not_fail_the_next_statement_of_its_query(observer, client):
+    block = "DO 'BEGIN PERFORM pg_sleep(600); EXCEPTION WHEN query_canceled THEN END'"
+    client.socket.sendall(encode_query(f"{block}; INSERT INTO item VALUES (1)"))
+    statement = "SELECT count(*) FROM pg_stat_activity WHERE pid = %s AND wait_event = 'PgSleep'"
+    wait_until(lambda: get_value(observer, statement, (client.pgconn.backend_pid,)), "the block to start")
+    client.pgconn.get_cancel().cancel()
+    assert list_sqlstates(client.execute(b"")) == []
+
+
+def test_cancel_spares_a_begin_that_waits_for_a_backend(shared_cluster):
+    shared_cluster.create_tenant("small", settings={"max_connections": "12", "shared_buffers": "32MB"})
+    with contextlib.ExitStack() as stack:
+        url = shared_cluster.get_url("small")
+        clients = [stack.enter_context(contextlib.closing(ProtocolClient(url))) for _ in range(16)]
+        for client in clients:
+            client.socket.sendall(encode_query("BEGIN"))
+        # Some requests get no backend until other sessions end. Those that have one are answered meanwhile.
+        time.sleep(1)
+        for client in clients:
+            client.pgconn.get_cancel().cancel()
+        time.sleep(0.5)
+        for client in clients:
+            client.socket.sendall(encode_query("ROLLBACK"))
+        assert [client.execute(b"")[-1] for client in clients] == [("Z", b"T")] * len(clients)

@@ -143,3 +143,14 @@ def test_commit_of_a_failed_transaction_does_not_skip_the_next_begin(
     else:
         assert client.execute(b"")[-1][:3] == ("E", "FATAL", "57P01")
     assert get_value(observer, "SELECT count(*) FROM item") == 0
+
+
+def test_session_does_not_continue_without_settings_that_its_request_has_committed(shared_cluster, client):
+    query = f"""SELECT repeat('x', 1000), CASE WHEN n = 200 THEN {make_sleep_in_this_term(shared_cluster)} END
+                FROM generate_series(1, 200) n"""
+    statements = ["BEGIN", "SET search_path = other", "COMMIT", "BEGIN", query]
+    client.socket.sendall(b"".join(map(encode_statement, statements)) + SYNC)
+    while client.read_message()[0] != "D":
+        pass
+    crash_primary(shared_cluster)
+    assert client.execute(b"")[-1][:3] == ("E", "FATAL", "57P01")

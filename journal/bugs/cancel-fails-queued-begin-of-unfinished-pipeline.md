@@ -1,0 +1,28 @@
+# A cancel request failed a `BEGIN` that waited for a backend
+
+## Found by
+
+An independent tester (a model), area `recovery and cancel fixes`.
+
+## Symptom
+
+All backends were busy. A client sent `BEGIN`, a cancel request, and then an `INSERT` and `ROLLBACK` without reading. The row
+was committed.
+
+## Cause
+
+The gateway spared a queued `BEGIN` only if further input had already arrived.
+
+## Fix
+
+It never answers a queued request that may start a transaction.
+
+## Cost
+
+A `BEGIN` that waits for a backend cannot be canceled. A named statement without parameters is canceled only once it has a
+backend. Both waits end after the proxy's wait limit.
+
+## Test
+
+`test_cancel_spares_a_begin_that_waits_for_a_backend` in `tests/integration/proxy/test_cancel_requests.py`, which failed
+without the fix.
