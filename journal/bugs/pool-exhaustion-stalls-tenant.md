@@ -9,8 +9,12 @@ backend starts per second.
 transactions, waited for the Parse. A refused start was repeated after 50 ms.
 
 **Fix.** While a pool is at the limit, requests that only parse, describe or close statements move to a second pool. Its
-backends may use the connections that PostgreSQL reserves for superusers, and serve one request at a time. A refused start is
+backends serve one request at a time, and one of them may use a connection that PostgreSQL reserves for superusers. A refused start is
 repeated after 5 s, or when a backend exits. Not fixed: a superuser's transactions can take the reserved connections too.
+
+**Failed attempt.** At first all of them could. An independent tester (a model), in the area recovery and cancel fixes, showed that requests
+which wait for a table lock then took every reserved connection, so no superuser could log in to end the lock's holder.
+`test_blocked_definitions_leave_a_connection_for_a_superuser` fails with that version.
 
 **Cost.** At the limit, the gateway reads the input of each queued request once. Not measured.
 

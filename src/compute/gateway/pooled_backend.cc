@@ -300,7 +300,7 @@ void become_pooled_backend(BackendSlot& backend) {
   redirect_output(finish_request);
 
   static const std::pair reserved_counts(SuperuserReservedConnections, ReservedConnections);
-  if (pool.is_for_definitions) SuperuserReservedConnections = ReservedConnections = 0;
+  if (backend.may_use_reserved_connection) SuperuserReservedConnections = ReservedConnections = 0;
 
   static ClientTransport transport;
   const auto finish_startup = [] {

@@ -292,6 +292,11 @@ bool Scheduler::start_backend(Pool& pool, TimePoint now) {
   }
   const uint32_t index = backend_allocator_.allocate_index();
   state_.backends[index].pool_index = pool.index;
+  // Definitions can wait for a lock, and a superuser must still be able to log in and end its holder.
+  state_.backends[index].may_use_reserved_connection =
+      pool.key.is_for_definitions && std::ranges::none_of(backend_indexes_, [&](uint32_t other_index) {
+        return state_.backends[other_index].may_use_reserved_connection;
+      });
   if (!host_.start_backend(index)) {
     backend_allocator_.free_index(index);
     next_start_time_ = now + kStartRetryDelay;

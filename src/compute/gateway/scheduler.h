@@ -17,7 +17,8 @@ struct PoolKey {
   uint32_t role_oid = 0;
   uint32_t database_oid = 0;
   /// While the pool without this flag is exhausted, this one serves its requests that only define statements.
-  /// Their clients may hold the open transactions. Its backends may use the reserved connections.
+  /// Their clients may hold the open transactions. One backend of all such pools may use a reserved
+  /// connection.
   bool is_for_definitions = false;
 
   auto operator<=>(const PoolKey&) const = default;

@@ -99,6 +99,7 @@ struct alignas(kCacheLineBytes) BackendSlot {
   /// Authenticates the connection that starts the backend, once.
   std::atomic<uint64_t> start_nonce;
   uint32_t pool_index;
+  bool may_use_reserved_connection;
   /// The backend sets these before kStarted.
   pid_t pid;
   int process_number;

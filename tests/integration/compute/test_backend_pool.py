@@ -96,6 +96,23 @@ def test_statement_is_prepared_while_transactions_hold_every_backend(shared_clus
         assert preparing.pgconn.exec_prepared(b"first", None).get_value(0, 0) == b"7"
 
 
+def test_blocked_definitions_leave_a_connection_for_a_superuser(shared_cluster):
+    shared_cluster.create_tenant("locked", settings={"max_connections": BACKEND_LIMIT})
+    with open_sessions(shared_cluster, BACKEND_LIMIT + 10, "locked") as (holder, *waiters):
+        holder.execute("CREATE TABLE item (id int)")
+        holder.execute("BEGIN; LOCK item")
+        for waiter in waiters:
+            waiter.pgconn.send_prepare(b"read", b"TABLE item")
+        wait_until(lambda: "remaining connection slots" in shared_cluster.read_tenant_log("locked"), "the limit")
+        time.sleep(1)  # The pool starts every backend that it may.
+
+        assert shared_cluster.query(
+            "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted", name="locked", admin=True
+        ) == [(True,)]
+        for connection in (holder, *waiters):
+            connection.close()
+
+
 def test_request_at_backend_limit_waits_then_gets_53300(shared_cluster, small_tenant):
     # The agent's own connections would lower the limit of another role.
     with open_sessions(shared_cluster, BACKEND_LIMIT + 3, small_tenant, admin=True) as sessions:
