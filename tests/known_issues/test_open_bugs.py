@@ -1,0 +1,194 @@
+"""The open bugs that have no script."""
+
+import contextlib
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psutil
+import psycopg
+import pytest
+
+from support.cluster import run_program
+from support.computes import crash_primary
+from support.known_issues import expect_bug, mark_open_bug
+from support.libpq_requests import read_error, send_query
+from support.monitoring import get_http_addresses, list_events
+from support.processes import kill_trees
+from support.rpc import derive_token
+from support.storage import freeze_pageservers, get_value
+from support.waiting import wait_until
+
+# What a page server at 5 MiB/s ingests within the 10 s of a recovery.
+MAX_BACKLOG_MIB = 50
+
+
+@mark_open_bug(is_timing_dependent=True)
+def test_keeper_detects_a_snapshot_from_its_last_marker_interval(new_cluster, tmp_path):
+    cluster = new_cluster
+    cluster.start(node_options={"keeper.marker_interval": "60s"})  # Widens the default window of 100 ms.
+    cluster.query("CREATE TABLE item (id int)")
+    cluster.run("blob", "fault", "--outage")
+    lost_keeper, restored_keeper, lagging_keeper = cluster.list_nodes("keeper")
+    process, data_directory = psutil.Process(restored_keeper["pid"]), restored_keeper["data_dir"]
+    paths = {entry.path for entry in process.memory_maps() + process.open_files()}
+    (marker_path,) = (path for path in paths if path.startswith("/dev/shm/baton-keeper-"))
+    with cluster.connect() as connection:
+        primary_pid = cluster.wait_for_primary()["primary"]["pid"]
+        for pageserver in cluster.list_nodes("pageserver"):
+            cluster.kill_node(pageserver["id"])
+        kill_trees([lagging_keeper["pid"]])
+        process.suspend()
+        run_program("cp", "--archive", "--sparse=always", data_directory, tmp_path / "snapshot")
+        process.resume()
+        connection.execute("INSERT INTO item VALUES (1)")
+        kill_trees([lost_keeper["pid"], restored_keeper["pid"], primary_pid])
+    # A block-level restore keeps the directory's identity, and a reboot empties shared memory.
+    run_program("rsync", "--archive", "--checksum", "--inplace", "--delete", f"{tmp_path}/snapshot/", data_directory)
+    Path(marker_path).unlink()
+    cluster.run("blob", "fault", "--clear")
+    for node_id in (restored_keeper["id"], lagging_keeper["id"], "pageserver-1", "pageserver-2"):
+        cluster.start_node(node_id)
+    with expect_bug(), contextlib.suppress(psycopg.OperationalError):
+        assert cluster.query("TABLE item") == [(1,)]
+
+
+@mark_open_bug()
+def test_listener_on_a_stopped_nodes_loopback_port_gets_no_token(cluster):
+    host, port = cluster.get_node("keeper-1")["address"].split(":")
+    cluster.stop_node("keeper-1")
+    first_messages = []
+    with socket.create_server((host, int(port))) as listener:
+        listener.settimeout(60)
+        for _ in range(30):
+            with listener.accept()[0] as connection:
+                connection.settimeout(60)
+                first_messages.append(connection.recv(4096))
+    with expect_bug():
+        assert derive_token(cluster).encode() not in b"".join(first_messages)
+
+
+@mark_open_bug()
+def test_superuser_cannot_read_the_metrics_of_a_local_cluster(cluster):
+    cluster.create_tenant("neighbor")
+    cluster.query("SELECT", name="neighbor")
+    url = f"http://{get_http_addresses(cluster)['proxy-1']}/metrics"
+    with cluster.connect(admin=True) as connection:
+        connection.execute("CREATE TABLE response (line text)")
+        connection.execute(f"COPY response FROM PROGRAM 'curl --silent --noproxy \"*\" {url} || true'")
+        with expect_bug():
+            assert get_value(connection, "SELECT count(*) FROM response WHERE line LIKE 'baton_%'") == 0
+
+
+@mark_open_bug()
+def test_tenant_with_damaged_wal_is_recovered_while_its_keepers_run(cluster):
+    cluster.query("CREATE TABLE item (note text)")
+    cluster.run("tenant", "flush", "main")
+    cluster.run("blob", "fault", "--outage")
+    for note in ("intact", "corrupted", "later"):
+        cluster.query("INSERT INTO item VALUES (%s)", (note,))
+    cluster.swap()  # The keepers store the commit position before a new primary starts.
+    keepers, pageservers = cluster.list_nodes("keeper"), cluster.list_nodes("pageserver")
+    kill_trees([keeper["pid"] for keeper in keepers] + [cluster.wait_for_primary()["primary"]["pid"]])
+    for pageserver in pageservers:
+        cluster.kill_node(pageserver["id"], wipe=True)
+    for path in (path for keeper in keepers for path in Path(keeper["data_dir"]).glob("*/*.segment")):
+        if b"corrupted" in (content := path.read_bytes()):
+            path.write_bytes(content.replace(b"corrupted", b"CORRUPTED"))
+    cluster.run("blob", "fault", "--clear")
+    for node in pageservers + keepers:
+        cluster.start_node(node["id"])
+    for keeper in keepers:
+        wait_until(lambda: cluster.get_node(keeper["id"])["state"] != "down", f"{keeper['id']} to run")
+    with expect_bug():
+        cluster.run("tenant", "recover", "main", "--accept-data-loss")
+        assert cluster.query("TABLE item") == [("intact",)]
+
+
+@mark_open_bug(is_timing_dependent=True)
+def test_sudden_stall_of_page_servers_leaves_a_bounded_backlog(cluster):
+    load = "DO $$ BEGIN LOOP PERFORM pg_logical_emit_message(true, 'p', repeat(md5('x'), 5000)); END LOOP; END $$"
+    with cluster.connect(admin=True) as writer, cluster.connect() as observer, ThreadPoolExecutor() as executor:
+
+        def get_position_mib():
+            return get_value(observer, "SELECT pg_current_wal_insert_lsn() - '0/0'") / 2**20
+
+        start_mib = get_position_mib()
+        executor.submit(writer.execute, load)
+        try:
+            wait_until(lambda: get_position_mib() > start_mib + 150, "the load to reach its full rate", timeout=300)
+            with freeze_pageservers(cluster):
+                start_mib = get_position_mib()
+                time.sleep(2)  # The duration of the fault.
+                backlog_mib = get_position_mib() - start_mib
+        finally:
+            writer.cancel()
+    with expect_bug():
+        assert backlog_mib < MAX_BACKLOG_MIB
+
+
+@mark_open_bug()
+def test_tenant_whose_starts_fail_is_unavailable(cluster):
+    cluster.create_tenant("new", "--no-start")
+    cluster.run("blob", "fault", "--outage")
+    with pytest.raises(psycopg.OperationalError):
+        cluster.connect("new")
+    with expect_bug():
+        wait_until(lambda: cluster.get_tenant("new")["health"] == "unavailable", "the verdict", timeout=10)
+
+
+@mark_open_bug()
+def test_recorded_outage_includes_the_time_before_a_controllers_restart(cluster):
+    cluster.stop_node("proxy-1")
+    start_time = time.monotonic()
+    time.sleep(15)  # The first part of the fault.
+    cluster.stop_node("controller-1")
+    cluster.start_node("controller-1")
+    time.sleep(5)
+    expected_seconds = time.monotonic() - start_time
+    cluster.start_node("proxy-1")
+
+    def sum_outage_seconds():
+        return sum(event["steps"][0]["seconds"] for event in list_events(cluster, "main") if event["kind"] == "outage")
+
+    with expect_bug():
+        wait_until(lambda: sum_outage_seconds() > expected_seconds - 4, "the outage's full duration", timeout=10)
+
+
+@mark_open_bug()
+def test_traffic_includes_replicas(cluster):
+    cluster.create_tenant("shop", "--replicas=1")
+    with cluster.connect("shop", replica=True) as replica:
+
+        def get_rate_under_load():
+            for _ in range(200):
+                replica.execute("SELECT 1")
+            return cluster.get_tenant("shop")["transactions_per_second"] or 0
+
+        with expect_bug():
+            wait_until(lambda: get_rate_under_load() > 20, "the replica's transactions", timeout=10)
+
+
+@mark_open_bug()
+def test_session_survives_the_chaining_of_a_lost_transaction(cluster):
+    with contextlib.closing(cluster.connect()) as connection:
+        connection.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT 1")
+        crash_primary(cluster)
+        with expect_bug():
+            connection.execute("ROLLBACK AND CHAIN")
+            assert get_value(connection, "SHOW transaction_isolation") == "serializable"
+
+
+@mark_open_bug(is_timing_dependent=True)
+def test_begin_that_waits_for_a_backend_can_be_canceled(cluster):
+    cluster.create_tenant("small", settings={"max_connections": 12})
+    with contextlib.ExitStack() as stack:
+        waiter, *holders = (stack.enter_context(contextlib.closing(cluster.connect("small"))) for _ in range(14))
+        for holder in holders:
+            send_query(holder, "BEGIN")
+        wait_until(lambda: "remaining connection slots" in cluster.read_tenant_log("small"), "the backend limit")
+        send_query(waiter, "BEGIN")
+        waiter.cancel()
+        with expect_bug():
+            assert read_error(waiter, timeout=5)[0] == "57014"
