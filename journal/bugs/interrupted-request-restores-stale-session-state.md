@@ -7,7 +7,7 @@ An independent tester (a model), area `review`.
 ## Symptom
 
 A crash interrupted a result. Afterwards a Bind of the unnamed statement executed the previous one, a `DELETE`; a closed
-statement existed again; and `currval()` went backward.
+statement existed again; and `currval()` went backward. A crash in a statement's first named execution disconnected the session.
 
 ## Cause
 

@@ -3,7 +3,7 @@
 **Found by** an independent tester (a model), in the area `deployment`.
 
 **Symptom.** A new proxy told clients that their tenant does not exist. Through a new controller, `node drain` and `tenant delete
---if-exists` exited with 0 and did nothing.
+--if-exists` exited with 0 and did nothing. A proxy that then adopted its peers' copy while it watched the empty etcd ignored later changes.
 
 **Cause.** Any successful read of etcd counted as a loaded catalog.
 
