@@ -1,6 +1,7 @@
 #include "agent/health/health_probe.h"
 
 #include "agent/term/pageserver_client.h"
+#include "consensus/quorum.h"
 #include "log_client/log_reader.h"
 
 namespace baton::agent {
@@ -19,6 +20,19 @@ constexpr std::string_view kTooManyConnectionsState = "53300";
 constexpr std::string_view kCannotConnectNowState = "57P03";
 
 bool is_stopped_state(char state) { return state == 'T' || state == 't'; }
+
+Task<bool> has_quorum_with_space(node::Node* node, catalog::TenantPtr tenant) {
+  proto::GetLogStateRequest request;
+  request.set_timeline(tenant->timeline());
+  std::vector<Task<StatusOr<proto::LogState>>> calls;
+  for (const proto::NodeAddress& keeper : consensus::list_keepers(tenant->keepers()))
+    calls.push_back(node->client->call<proto::LogState>(keeper.address(), request, kStorageCheckTimeout));
+  consensus::QuorumView view(tenant->keepers());
+  for (const auto& state : co_await await_all(std::move(calls))) {
+    if (state.ok()) view.update_state(*state);
+  }
+  co_return view.has_quorum([](const proto::LogState& state) { return !state.is_journal_full(); });
+}
 
 }  // namespace
 
@@ -127,13 +141,15 @@ Task<> HealthProbe::check_storage(node::Node* node, std::shared_ptr<Compute> com
   Lsn flush_lsn = stall->keeper_flush_lsn;
   bool is_journal_full = false;
   for (const proto::LogState& state : states.value_or(std::vector<proto::LogState>())) {
-    // A successor could not append the start of its term.
     is_journal_full |= state.is_journal_full();
     flush_lsn = std::max(flush_lsn, Lsn(state.flush_lsn()));
   }
   const Lsn previous_lsn = std::exchange(stall->keeper_flush_lsn, flush_lsn);
   const bool is_writing = !compute->is_replica() && previous_lsn != Lsn() && flush_lsn > previous_lsn;
-  if (is_writing || is_journal_full || !states.ok() ||
+  // A successor could not append the start of its term either.
+  const bool is_log_full =
+      is_journal_full && !compute->is_replica() && !co_await has_quorum_with_space(node, tenant);
+  if (is_writing || is_log_full || !states.ok() ||
       !(co_await check_pageservers(node, tenant, kStorageCheckTimeout)).ok()) {
     stall->unexplained_interval_count = 0;
   }
