@@ -18,7 +18,6 @@ extern "C" {
 #include "access/heapam_xlog.h"
 #include "access/xact.h"
 #include "catalog/pg_control.h"
-#include "libpq/auth.h"
 #include "libpq/libpq-be.h"
 #include "replication/message.h"
 #include "storage/proc.h"
@@ -77,6 +76,9 @@ uint64_t uncharged_bytes = 0;
 /// The last transaction that has inserted other WAL than a read does. Index builds and messages need no id.
 LocalTransactionId writing_transaction_id = InvalidLocalTransactionId;
 
+/// Includes the control session.
+bool is_agent_session() { return MyProcPort != nullptr && MyProcPort->user_name == kAgentRole; }
+
 bool is_vacuuming() { return (MyProc->statusFlags & PROC_IN_VACUUM) != 0; }
 
 /// Returns whether a read can insert such a record: by pruning, by evicting a page, or for Baton's own state.
@@ -89,7 +91,7 @@ bool is_reader_record(uint8 resource_manager, uint8 info) {
 
 /// Readers are neither throttled nor rejected, and nor is the copy of unlogged relations in a clean stop.
 bool is_writing() {
-  const bool has_written = writing_transaction_id == MyProc->vxid.lxid && !IsPrivilegedSession;
+  const bool has_written = writing_transaction_id == MyProc->vxid.lxid && !is_agent_session();
   return IsTransactionState() &&
          (has_written || TransactionIdIsValid(GetTopTransactionIdIfAny()) || is_vacuuming());
 }
@@ -195,7 +197,7 @@ void check_log_quota() {
   if (!state->is_quota_exhausted.load(std::memory_order_relaxed)) return;
   if ((MyXactFlags & XACT_FLAGS_IRREVERSIBLE) != 0) return;
   // The agent provisions roles during a swap, which must succeed so that reads continue.
-  if (MyProcPort != nullptr && MyProcPort->user_name == kAgentRole && !is_vacuuming()) return;
+  if (is_agent_session() && !is_vacuuming()) return;
   ereport(ERROR, errcode(ERRCODE_DISK_FULL), errmsg("cannot write: the tenant's log quota is exhausted"),
           errdetail("The keepers hold too much WAL that is not yet in object storage."),
           errhint("Reads continue. Writes resume when the WAL has been uploaded."));

@@ -1,9 +1,12 @@
 """A stopping agent keeps what a clean shutdown of PostgreSQL keeps, or says that it has not."""
 
+import os
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from support.processes import freeze_tree, resume_processes
+from support.storage import freeze_pageservers
 
 STATE_QUERY = "SELECT count(*), nextval('item_id') FROM item"
 
@@ -51,3 +54,25 @@ def test_stop_reports_the_loss_of_unlogged_rows(cluster):
 
     assert result.returncode != 0
     assert "tenant main did not stop cleanly" in result.stderr and "empty unlogged tables" in result.stderr
+
+
+def test_stop_of_an_unresponsive_compute_is_an_error(new_cluster):
+    new_cluster.start("--agents", 1)
+    create_state(new_cluster)
+    os.kill(new_cluster.get_tenant()["primary"]["pid"], signal.SIGSTOP)
+
+    assert new_cluster.run("node", "stop", "agent-1", check=False).returncode != 0
+
+
+def test_copy_of_unlogged_rows_is_not_throttled(new_cluster):
+    cluster = new_cluster
+    cluster.start("--agents", 1)
+    cluster.create_tenant("depot", settings={"baton.max_ingest_lag": "4MB"})
+    cluster.query("CREATE UNLOGGED TABLE item AS SELECT repeat('x', 1000) FROM generate_series(1, 60000)", name="depot")
+
+    # A throttled copy would fall to 128 kB/s, at which the stop counts as stalled.
+    with freeze_pageservers(cluster):
+        cluster.stop_node("agent-1")
+
+    cluster.start_node("agent-1")
+    assert cluster.query("SELECT count(*) FROM item", name="depot") == [(60000,)]
