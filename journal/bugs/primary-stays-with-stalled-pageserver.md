@@ -8,6 +8,9 @@
 
 **Fix.** The check that decides about a handover requires access to the log, for the current agent and for the successor.
 
+**What remains.** The fix is partial, and the bug is open. If the primary also crashes, its agent still starts the next one, whose start-up archive took 4.4 s
+in one run. The first write came after 14.6 to 15.4 s in seven of seven runs; the rest of that time is not diagnosed.
+
 **Cost.** None.
 
 **Test.** `test_primary_leaves_a_machine_whose_only_pageserver_cannot_read_the_log` in `tests/integration/swaps/test_pageserver_obstacles.py`. It failed without the fix.
