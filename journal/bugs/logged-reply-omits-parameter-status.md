@@ -19,6 +19,11 @@ next compute had reported the session's parameters.
 The proxy withholds a logged reply's ReadyForQuery until the next compute has opened the session, and inserts the changed
 parameters before it. If the session ends first, the reply is completed before the fatal error.
 
+## Failed attempts
+
+In the first version, sending the start of that reply restarted the wait limit. The history checker's scenario `degradation` showed a write that took
+13.1 s on a proxy that reached no successor. `test_logged_reply_without_a_reachable_successor_ends_at_the_wait_limit` fails with that version.
+
 ## Cost
 
 Such a reply waits for the session to be reopened; not measured.

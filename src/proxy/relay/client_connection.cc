@@ -72,7 +72,8 @@ void ClientConnection::write_output() {
   if (session_.is_established() && !std::exchange(is_cancel_key_registered_, true))
     registry_.set_location(session_.get_cancel_key(), {loop_, id_});
   if (const std::string_view output = session_.get_client_output(); !output.empty()) {
-    if (session_.is_established()) {
+    // The start of a logged reply is no progress: its end still waits for a compute.
+    if (session_.is_established() && !session_.has_withheld_output()) {
       stall_time_ = {};
       wait_start_time_.reset();
       stall_cause_.clear();

@@ -155,6 +155,8 @@ class ClientSession {
   [[nodiscard]] bool has_outstanding_request() const {
     return !is_established_ || requests_.get_unanswered_count() > 0 || has_withheld_output();
   }
+  /// Whether the end of a logged reply waits for the next compute.
+  [[nodiscard]] bool has_withheld_output() const { return withheld_output_offset_ != std::string::npos; }
   /// Whether the outstanding request has failed, and waits only for the client to complete it.
   [[nodiscard]] bool is_discarding_request() const { return is_discarding_request_; }
   /// Whether the session is outside a transaction, and nothing is in flight.
@@ -182,8 +184,6 @@ class ClientSession {
     std::optional<uint64_t> consumed_input_bytes;
     std::vector<StateChange> state_changes;
   };
-
-  [[nodiscard]] bool has_withheld_output() const { return withheld_output_offset_ != std::string::npos; }
 
   // client_session.cc
   /// Whether the client has sent a message that the compute has yet to answer.

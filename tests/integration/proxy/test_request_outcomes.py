@@ -2,12 +2,14 @@
 
 import os
 import signal
+import time
 
 import pytest
 from psycopg.conninfo import conninfo_to_dict
 
 from support.computes import crash_primary, pin_backend, wait_for_event
 from support.libpq_requests import read_error, read_result, send_query
+from support.namespaces import needs_namespaces, run_in_namespaces
 from support.processes import find_processes, kill_tree, send_signal
 from support.storage import get_value
 from support.waiting import wait_until
@@ -139,6 +141,23 @@ def test_logged_reply_reports_changed_parameters(shared_cluster):
         while result := read_result(connection):
             assert result.command_status
         assert connection.info.parameter_status("client_encoding") == expected_encoding
+
+
+@needs_namespaces
+def test_logged_reply_without_a_reachable_successor_ends_at_the_wait_limit():
+    with run_in_namespaces(proxy=1) as cluster:
+        cluster.create_tenant("main")
+        connection = cluster.connect()
+        connection.execute("CREATE TABLE item (id int)")
+        cluster.network.drop_packets("replies", [(cluster.list_node_ids("agent"), ["proxy-1"])])
+        start_time = time.monotonic()
+        send_query(connection, "INSERT INTO item VALUES (1)")
+        time.sleep(4)  # The part of the wait limit that passes before the outcome is known.
+        cluster.kill_primary()
+
+        assert read_result(connection).command_status == b"INSERT 0 1"
+        read_result(connection)
+        assert time.monotonic() - start_time < 12
 
 
 def test_lost_transaction_is_not_chained_with_default_isolation(shared_cluster):
