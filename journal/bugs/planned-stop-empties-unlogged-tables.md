@@ -11,7 +11,9 @@ after 10 s, also in the middle of the copy; the process had a limit of 15 s, the
 **Fix.** Without a successor the agent stops the primary cleanly itself. It first lets a start that has won its election finish, because that term
 has taken over the saved state. All limits now count from the last progress, and systemd's is an hour. The agent writes a report
 into its data directory, from which `node stop` and `down` name each tenant that did not stop cleanly, and fail if it loses unlogged rows.
-A compute that does not answer counts as having some, which a further tester (a model, area `swap fixes`) found missing.
+
+**Failed attempt.** A further independent tester (a model), in the area `swap fixes`, showed that the command succeeds if a frozen compute's unlogged rows are lost.
+Counting every compute that does not answer as having such rows made `down` fail on a frozen cluster that has none, so that was undone. This case is open.
 
 **Cost.** `down` takes as long as the copies. Without a quorum of keepers, an agent's stop takes `hang_timeout` longer.
 

@@ -52,8 +52,6 @@ Task<> CleanStop::run_attempt(std::shared_ptr<CleanStop> self) {
 }
 
 Task<StatusOr<Lsn>> CleanStop::stop_compute(Mode mode) {
-  // A compute that does not answer may have some.
-  has_unlogged_relations_ = true;
   CO_ASSIGN_OR_RETURN(const proto::ControlStatus measurement,
                       co_await connection_.run_control_command(proto::MEASURE_UNLOGGED_RELATIONS));
   has_unlogged_relations_ = measurement.has_unlogged_relations();

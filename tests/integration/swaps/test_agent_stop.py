@@ -1,7 +1,5 @@
 """A stopping agent keeps what a clean shutdown of PostgreSQL keeps, or says that it has not."""
 
-import os
-import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -54,14 +52,6 @@ def test_stop_reports_the_loss_of_unlogged_rows(cluster):
 
     assert result.returncode != 0
     assert "tenant main did not stop cleanly" in result.stderr and "empty unlogged tables" in result.stderr
-
-
-def test_stop_of_an_unresponsive_compute_is_an_error(new_cluster):
-    new_cluster.start("--agents", 1)
-    create_state(new_cluster)
-    os.kill(new_cluster.get_tenant()["primary"]["pid"], signal.SIGSTOP)
-
-    assert new_cluster.run("node", "stop", "agent-1", check=False).returncode != 0
 
 
 def test_copy_of_unlogged_rows_is_not_throttled(new_cluster):
