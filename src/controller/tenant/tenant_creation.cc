@@ -8,6 +8,7 @@
 #include "common/crypto.h"
 #include "consensus/quorum.h"
 #include "controller/placement/placement.h"
+#include "controller/recovery/catalog_backup.h"
 #include "controller/tenant/branch_point.h"
 #include "controller/tenant/current_passwords.h"
 #include "controller/tenant/deletion_records.h"
@@ -232,6 +233,11 @@ Task<StatusOr<TenantRecord>> create_tenant(Cluster* cluster, proto::CreateTenant
   cluster->planned_tenants[timeline] = creation.tenant;
   const absl::Cleanup forget_plan = [&] { cluster->planned_tenants.erase(timeline); };
   CO_RETURN_IF_ERROR(co_await validate_settings(cluster, creation.tenant));
+  // Only the backup tells a controller with an empty disk that an empty etcd has lost tenants.
+  if (cluster->node.catalog->get_header().tenant_revision() == 0) {
+    CO_RETURN_IF_ERROR(add_context((co_await back_up_catalog_now(cluster, {})).status(),
+                                   "cannot back up the catalog before its first tenant"));
+  }
 
   const StatusOr<TenantRecord> tenant = co_await run_creation(cluster, creation);
   if (tenant.ok()) {

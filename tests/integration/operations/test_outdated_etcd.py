@@ -6,13 +6,14 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.control_plane import list_etcd_keys
+from support.control_plane import call_etcd, encode_base64, list_etcd_keys, make_s3_client
 from support.items import list_items, run_sql
 from support.processes import freeze_tree, resume_processes
 from support.waiting import wait_until
 
 # Exceeds the repairer's intervals.
 REPAIR_SECONDS = 4
+LEADER_KEY = "/baton/v1/controller/leader"
 
 
 def replace_directory(cluster, node_id, copy=None):
@@ -72,3 +73,25 @@ def test_nodes_with_empty_disks_do_not_take_an_empty_etcd_for_the_catalog(cluste
     assert list_items(url) == [1]
     cluster.run("catalog", "restore")
     cluster.create_tenant("depot")
+
+
+def test_catalog_is_backed_up_before_its_first_tenant(new_cluster):
+    cluster = new_cluster
+    cluster.start("--controllers", 2)
+    cluster.stop()
+    for node_id in cluster.list_local_node_ids():
+        replace_directory(cluster, node_id)
+    # A leader that dies before the catalog exists postpones the periodic backup until its lease expires.
+    cluster.start_node("etcd-1")
+    cluster.start_node("controller-2")
+    wait_until(lambda: list_etcd_keys(cluster, "/baton/v1/catalog/nodes/controller-2"), "the registration")
+    for node_id in cluster.list_local_node_ids():
+        if node_id not in ("etcd-1", "blob-1", "controller-1", "controller-2"):
+            cluster.start_node(node_id)
+    cluster.stop_node("controller-2")
+    call_etcd(cluster, "kv/put", {"key": encode_base64(LEADER_KEY), "value": encode_base64("controller-2 1")})
+    cluster.start_node("blob-1")
+    cluster.start_node("controller-1")
+    cluster.create_tenant("depot", "--no-start")
+
+    assert make_s3_client(cluster).list_objects_v2(Bucket="baton", Prefix="catalog.backup")["KeyCount"] == 1
