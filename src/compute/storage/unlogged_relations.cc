@@ -63,9 +63,11 @@ void materialize_unlogged_relation(const ForkId& fork) {
   const auto saved = get_saved_block_counts().find({fork.tablespace, fork.database, fork.relation});
   if (saved == get_saved_block_counts().end())
     return download_fork(init_fork, get_fork_size(init_fork).block_count, main_fork);
-  // A saved fork can be large, so concurrent sessions wait for one download.
+  // A saved fork can be large, so concurrent sessions wait for one download. Only this lock type also
+  // excludes the processes of one parallel query. PostgreSQL's own extension locks have a field3 of 0.
   LOCKTAG tag;
-  SET_LOCKTAG_OBJECT(tag, fork.database, InvalidOid, fork.relation, 0);
+  SET_LOCKTAG_RELATION_EXTEND(tag, fork.database, fork.relation);
+  tag.locktag_field3 = 1;
   LockAcquire(&tag, ExclusiveLock, false, false);
   download_fork(main_fork, saved->second, main_fork, /*is_exclusive=*/true);
   LockRelease(&tag, ExclusiveLock, false);

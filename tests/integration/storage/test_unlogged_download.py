@@ -1,4 +1,4 @@
-"""The download of a saved unlogged table continues after a cancellation."""
+"""The download of a saved unlogged table continues after a cancellation, and runs in one process at a time."""
 
 import contextlib
 import os
@@ -35,3 +35,25 @@ def test_canceled_statements_complete_the_download_together(cluster):
         # The table has 196 MB, and each request reads 1 MB. The rest allows for catalog pages.
         assert get_storage_statistics(observer)["round_trips"] - initial_count < 400
     assert cluster.query("SELECT sum(id) FROM item") == [(200000 * 200001 // 2,)]
+
+
+def test_parallel_query_is_the_first_to_read_toast_values(cluster):
+    tables = [f"scan_{index}" for index in range(30)]
+    connection = cluster.connect()
+    for table in tables:
+        connection.execute(
+            f"""CREATE UNLOGGED TABLE {table} (padding text, payload text STORAGE EXTERNAL) WITH (parallel_workers = 4);
+                INSERT INTO {table}
+                SELECT repeat('x', 1000), repeat(md5(id::text), 100) FROM generate_series(1, 500) id"""
+        )
+    connection.execute(
+        "SET parallel_setup_cost = 0; SET min_parallel_table_scan_size = 0; SET max_parallel_workers_per_gather = 4"
+    )
+
+    def list_digests():
+        return [get_value(connection, f"SELECT sum(hashtext(payload)) FROM {table}") for table in tables]
+
+    expected_digests = list_digests()
+    for _ in range(2):
+        cluster.swap()
+        assert list_digests() == expected_digests
