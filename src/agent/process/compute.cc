@@ -109,6 +109,10 @@ Task<Status> Compute::install_archive(std::string archive, proto::AttachRequest 
   CO_RETURN_IF_ERROR(co_await run_blocking(context_.node.blocking_executor, [&]() -> Status {
     if (is_replica()) RETURN_IF_ERROR(create_directory());
     RETURN_IF_ERROR(wal::extract_archive(archive, directory_));
+    proto::OmittedFiles omitted_files;
+    const Status status = read_message_file(directory_ / wal::kOmittedFilesPath, omitted_files);
+    if (!absl::IsNotFound(status)) RETURN_IF_ERROR(status);
+    has_omitted_unlogged_relations_ = !omitted_files.unlogged_filter().empty();
     return context_.runtime.transfer_ownership(directory_);
   }));
   spec_.set_is_placeholder(false);
@@ -123,6 +127,15 @@ Task<Status> Compute::install_archive(std::string archive, proto::AttachRequest 
     *spec_.mutable_attach() = std::move(attach);
   }
   co_return OkStatus();
+}
+
+bool Compute::may_have_unlogged_relations() const {
+  if (has_omitted_unlogged_relations_) return true;
+  std::error_code error;
+  for (fs::recursive_directory_iterator file(directory_, error), end; file != end; file.increment(error)) {
+    if (file->path().native().ends_with("_init")) return true;
+  }
+  return static_cast<bool>(error);
 }
 
 PrimaryLimits Compute::find_exceeded_limits() const {

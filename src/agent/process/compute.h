@@ -67,6 +67,8 @@ class Compute : public std::enable_shared_from_this<Compute> {
   /// Overrides the tenant's wal_level.
   void set_keeps_logical_wal(bool keeps_logical_wal);
 
+  /// Searches the data directory, so it blocks but needs no answer from the compute.
+  [[nodiscard]] bool may_have_unlogged_relations() const;
   /// Whether a signal has stopped the postmaster or one of its children.
   [[nodiscard]] bool has_stopped_process() const;
   /// OK until the compute has ended.
@@ -120,6 +122,7 @@ class Compute : public std::enable_shared_from_this<Compute> {
   bool is_running_ = false;
   bool is_ready_ = false;
   bool has_started_with_logical_wal_ = false;
+  bool has_omitted_unlogged_relations_ = false;
   Status end_cause_;
 };
 
