@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/ids.h"
 #include "common/status.h"
 #include "common/units.h"
 #include "object_store/object_store.h"
@@ -107,6 +108,8 @@ class Environment {
   virtual LocalWitness& get_local_witness() = 0;
   virtual ControlPlane& get_control_plane() = 0;
   virtual std::shared_ptr<object_store::ObjectStore> get_object_store() = 0;
+  /// Fails unless the page servers use this keeper's bucket. Blocks, and may be called on any thread.
+  virtual Status check_bucket(TimelineId /*timeline*/) { return OkStatus(); }
 
   /// Runs `action` after the messages that have already been received.
   virtual void defer(std::function<void()> action) = 0;

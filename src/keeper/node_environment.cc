@@ -54,6 +54,25 @@ ConnectionId NodeEnvironment::register_connection(const rpc::ConnectionPtr& conn
 
 uint64_t NodeEnvironment::generate_random_id() { return baton::generate_random_id(); }
 
+Status NodeEnvironment::check_bucket(TimelineId timeline) {
+  if (is_bucket_verified_) return OkStatus();
+  // The shards of any timeline identify the bucket, and a log need not have shards of its own.
+  std::vector<TimelineId> timelines = {timeline};
+  if (const auto tenants = node_.catalog->list_tenants(); !tenants.empty())
+    timelines.emplace_back(tenants[generate_random_id() % tenants.size()]->timeline());
+  for (const TimelineId candidate : timelines) {
+    ASSIGN_OR_RETURN(const auto objects,
+                     node_.object_store->list(fmt::format("{}/shard-", candidate), {}, 1));
+    if (objects.empty()) continue;
+    is_bucket_verified_ = true;
+    return OkStatus();
+  }
+  return make_error(StatusCode::kFailedPrecondition,
+                    "the bucket has no shard of timeline {}: this keeper's object_store settings must name "
+                    "the page servers' bucket",
+                    timeline);
+}
+
 void NodeEnvironment::defer(std::function<void()> action) { asio::post(node_.executor, std::move(action)); }
 
 void NodeEnvironment::start_work(WorkKind kind, std::function<void()> work, std::function<void()> finish) {

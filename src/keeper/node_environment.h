@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <map>
 
 #include "keeper/journal/file_storage.h"
@@ -27,6 +28,7 @@ class NodeEnvironment : public Environment {
   LocalWitness& get_local_witness() override { return local_witness_; }
   ControlPlane& get_control_plane() override { return control_plane_; }
   std::shared_ptr<object_store::ObjectStore> get_object_store() override { return node_.object_store; }
+  Status check_bucket(TimelineId timeline) override;
   void defer(std::function<void()> action) override;
   void start_work(WorkKind kind, std::function<void()> work, std::function<void()> finish) override;
   void send_notification(ConnectionId connection, const google::protobuf::Message& message) override;
@@ -46,6 +48,7 @@ class NodeEnvironment : public Environment {
   absl::flat_hash_map<const rpc::Connection*, ConnectionId> connection_ids_;
   absl::flat_hash_map<ConnectionId, rpc::ConnectionPtr> connections_;
   ConnectionId last_connection_id_ = 0;
+  std::atomic<bool> is_bucket_verified_ = false;
 };
 
 }  // namespace baton::keeper

@@ -219,8 +219,13 @@ void Uploader::upload_buffer(Backlog& backlog, LsnRange range, std::string buffe
   auto content = std::make_shared<std::string>(std::move(buffer));
   environment_.run_in_background(
       WorkKind::kUpload,
-      [archive = log_client::WalArchive(environment_.get_object_store(), backlog.log->timeline), range,
-       content, rate_bytes] { return archive.upload_in_place(range.start_lsn, *content, rate_bytes); },
+      [&environment = environment_, timeline = backlog.log->timeline, range, content,
+       rate_bytes]() -> Status {
+        // All keepers discard what one of them has uploaded.
+        RETURN_IF_ERROR(environment.check_bucket(timeline));
+        return log_client::WalArchive(environment.get_object_store(), timeline)
+            .upload_in_place(range.start_lsn, *content, rate_bytes);
+      },
       [this, &backlog, range, content](const Status& status) {
         unused_buffers_.push_back(std::move(*content));
         buffer_expiry_time_ = environment_.get_time() + kBufferRetention;

@@ -1,0 +1,29 @@
+"""A keeper whose settings name another bucket does not make its peers discard WAL."""
+
+import subprocess
+
+from support.cluster import BATON
+from support.node_options import run_node_with_option
+
+
+def test_keeper_uploads_nothing_to_another_bucket(cluster, tmp_path):
+    rpc_address, http_address, s3_address = (f"{cluster.host}:{cluster.base_port + port}" for port in (200, 201, 202))
+    arguments = [BATON, "serve", "blob", "--config=nodes/blob-1.toml", "--id=blob-2", f"--data_dir={tmp_path}/store"]
+    arguments += [f"--listen={rpc_address}", f"--http_listen={http_address}", f"--s3_listen={s3_address}"]
+    tenant = cluster.get_tenant()
+    # The timeline selects the keeper that uploads first.
+    keeper_id = tenant["keepers"][-int(tenant["timeline"], 16) % 3]
+    with (
+        subprocess.Popen(arguments, cwd=cluster.directory) as other_store,
+        run_node_with_option(cluster, "keeper", keeper_id, f"--object_store.endpoint=http://{s3_address}"),
+    ):
+        try:
+            cluster.wait_until_up(keeper_id)
+            cluster.query("CREATE TABLE item AS SELECT generate_series(1, 100000) AS id")
+            cluster.run("tenant", "delete", "main")
+            cluster.run("tenant", "undelete", "main")
+
+            assert cluster.query("SELECT count(*) FROM item") == [(100000,)]
+            assert not list(tmp_path.glob("store/**/*wal*"))
+        finally:
+            other_store.kill()
