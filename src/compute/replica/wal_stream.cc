@@ -84,7 +84,6 @@ void WalStream::handle_disconnect(size_t index) {
 
 Status WalStream::handle_frame(size_t index, const rpc::Frame& frame, TimePoint now) {
   if (frame.request_id != kReadRequestId) return OkStatus();
-  reply_time_ = now;
   if (std::exchange(requested_lsns_[index], std::nullopt) != end_lsn_) return OkStatus();
   proto::ReadWalReply reply;
   if (const Status status = frame.parse(reply); !status.ok()) {
@@ -95,15 +94,28 @@ Status WalStream::handle_frame(size_t index, const rpc::Frame& frame, TimePoint 
     commit_lsn_ = std::max(commit_lsn_, Lsn(reply.commit_lsn()));
     is_error_logged_ = false;
     not_found_indexes_.clear();
+    confirming_keeper_ids_.clear();
+    reply_time_ = now;
     keeper_index_ = index;
     request_time_ = now;
     const bool is_keeper_behind =
         frame.payload.size() < kMaxReplyBytes / 8 && reply.commit_lsn() > end_lsn_.value + kMaxReplyBytes;
     if (is_keeper_behind) switch_keeper(now);
-  } else if (index == keeper_index_) {
-    switch_keeper(now + 1ms);
+  } else {
+    handle_empty_reply(index, now);
   }
   return OkStatus();
+}
+
+void WalStream::handle_empty_reply(size_t index, TimePoint now) {
+  if (index == keeper_index_) switch_keeper(now + 1ms);
+  // A minority can be cut off from the writer together with this replica.
+  const std::vector<proto::NodeAddress> keepers = consensus::list_keepers(get_spec().keepers());
+  if (index < keepers.size()) confirming_keeper_ids_.insert(keepers[index].id());
+  const auto has_confirmed = [this](const std::string& id) { return confirming_keeper_ids_.contains(id); };
+  if (!consensus::has_quorum(get_spec().keepers(), has_confirmed)) return;
+  confirming_keeper_ids_.clear();
+  reply_time_ = now;
 }
 
 void WalStream::handle_read_error(size_t index, const Status& error, TimePoint now) {
@@ -131,10 +143,10 @@ void WalStream::apply_spec() {
 
 /// The reported position keeps page servers from expiring history, and the xmin keeps vacuum from pruning.
 void WalStream::exit_if_stalled(TimePoint now) {
-  // Without a keeper, this replica cannot tell how far it is behind.
-  if (now - reply_time_ > get_max_replay_lag() + kReplyTimeout)
-    stop_replica(
-        fmt::format("no keeper has answered within baton.max_replay_lag={}s", get_max_replay_lag() / 1s));
+  // Without a quorum, this replica cannot tell how far it is behind.
+  if (now - reply_time_ > get_max_replay_lag() + kReplyTimeout * std::ssize(requested_lsns_))
+    stop_replica(fmt::format("no quorum of keepers has answered within baton.max_replay_lag={}s",
+                             get_max_replay_lag() / 1s));
   if (get_replayed_lsn() >= lag_sample_lsn_) {
     lag_sample_lsn_ = commit_lsn_;
     lag_sample_time_ = now;

@@ -30,6 +30,7 @@ class WalStream final : KeeperListener {
   Status handle_frame(size_t index, const rpc::Frame& frame, TimePoint now) override;
 
   void handle_read_error(size_t index, const Status& error, TimePoint now);
+  void handle_empty_reply(size_t index, TimePoint now);
   void apply_spec();
   void exit_if_stalled(TimePoint now);
   /// These two return when they next have work.
@@ -46,8 +47,11 @@ class WalStream final : KeeperListener {
   Lsn end_lsn_;
   /// The greatest commit position that a keeper has reported.
   Lsn commit_lsn_;
-  /// An earlier value of commit_lsn_ with its time. It is renewed once replay has reached it.
+  /// When WAL last arrived, or a quorum last confirmed that there is no more.
   TimePoint reply_time_ = Clock::now();
+  /// The keepers that have had no further WAL since reply_time_.
+  std::set<std::string> confirming_keeper_ids_;
+  /// An earlier value of commit_lsn_ with its time. It is renewed once replay has reached it.
   Lsn lag_sample_lsn_;
   TimePoint lag_sample_time_;
   /// Set during read.
