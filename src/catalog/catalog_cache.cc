@@ -18,6 +18,7 @@ using google::protobuf::util::MessageDifferencer;
 
 constexpr Duration kReconnectDelay = 100ms;
 constexpr Duration kWatchTimeout = 50ms;
+constexpr Duration kVerificationInterval = 3s;
 /// After saving the cache file, the next save waits this many times as long as that one took.
 constexpr int kSaveDelayFactor = 10;
 
@@ -55,12 +56,15 @@ struct CatalogCache::Implementation {
   std::mutex refresh_mutex;
   std::atomic<uint64_t> refresh_count = 0;
   Status refresh_status;
+  /// The latest revision at which the records are known to include every deletion.
+  int64_t verified_revision = 0;
 
   std::mutex background_mutex;
   std::condition_variable background_event;
   bool has_unsaved_changes = false;
   std::atomic<bool> is_stopping = false;
   std::thread watch_thread;
+  std::thread verification_thread;
   std::thread save_thread;
 
   void set_tenant(const std::string& name, const TenantPtr& current) {
@@ -163,7 +167,7 @@ struct CatalogCache::Implementation {
       return reject_older_catalog(snapshot);
     }
     lock.lock();
-    if (is_synchronized && snapshot.revision() <= revision) return OkStatus();
+    if (is_synchronized && snapshot.revision() < revision) return OkStatus();
     RETURN_IF_ERROR(check_catalog_id(snapshot.catalog_id()));
     if (snapshot.catalog_id() == 0 && snapshot.tenant_revision() != 0) {
       return absl::FailedPreconditionError(
@@ -171,8 +175,33 @@ struct CatalogCache::Implementation {
           "`baton catalog restore`");
     }
     replace_records(snapshot);
+    verified_revision = snapshot.revision();
     is_synchronized = true;
     return OkStatus();
+  }
+
+  /// Requires update_mutex.
+  [[nodiscard]] size_t count_known_keys() const {
+    return tenants_by_name.size() + nodes.size() + (catalog_id != 0 ? 1 : 0) + (tenant_revision != 0 ? 1 : 0);
+  }
+
+  /// Returns false if the watch may have omitted a deletion. etcd 3.4 does so without an error if it compacts
+  /// at exactly the revision that a lagging watch needs next. Requires refresh_mutex.
+  StatusOr<bool> verify_key_count() {
+    std::unique_lock lock(update_mutex);
+    const int64_t known_revision = revision;
+    const size_t expected_count = count_known_keys();
+    lock.unlock();
+    if (known_revision == verified_revision) return true;
+    const StatusOr<size_t> key_count = etcd->count_keys(kCatalogPrefix, known_revision);
+    if (absl::IsOutOfRange(key_count.status())) return false;
+    RETURN_IF_ERROR(key_count.status());
+    if (*key_count != expected_count) {
+      is_synchronized = false;
+      return false;
+    }
+    verified_revision = known_revision;
+    return true;
   }
 
   /// Returns whether the watch delivers the catalog's last change in time. It costs etcd one key, whereas
@@ -193,8 +222,7 @@ struct CatalogCache::Implementation {
     ASSIGN_OR_RETURN(const proto::CatalogSnapshot records, decode_catalog(range));
     const std::lock_guard lock(update_mutex);
     if (range.revision <= revision) return true;
-    size_t key_count = tenants_by_name.size() + nodes.size() + (catalog_id != 0 ? 1 : 0) +
-                       (tenant_revision != 0 || records.tenant_revision() != 0 ? 1 : 0);
+    size_t key_count = count_known_keys() + (tenant_revision == 0 && records.tenant_revision() != 0 ? 1 : 0);
     for (const auto& tenant : records.tenants()) key_count += tenants_by_name.contains(tenant.name()) ? 0 : 1;
     for (const auto& node : records.nodes()) key_count += nodes.contains(node.node().id()) ? 0 : 1;
     if (key_count != range.key_count || records.catalog_id() != 0) return false;
@@ -208,7 +236,8 @@ struct CatalogCache::Implementation {
     const std::lock_guard lock(refresh_mutex);
     if (refresh_count > earlier_refresh_count) return refresh_status;
     ++refresh_count;
-    const StatusOr<bool> is_current = is_synchronized ? load_modified_records() : false;
+    StatusOr<bool> is_current = is_synchronized ? load_modified_records() : false;
+    if (is_current.value_or(false)) is_current = verify_key_count();
     refresh_status = !is_current.ok() || *is_current ? is_current.status() : load_all_records();
     return refresh_status;
   }
@@ -269,6 +298,13 @@ struct CatalogCache::Implementation {
     } while (wait_for_delay(kReconnectDelay));
   }
 
+  /// follow_etcd reports the errors.
+  void verify_watch() {
+    while (wait_for_delay(kVerificationInterval)) {
+      if (is_synchronized) refresh().IgnoreError();
+    }
+  }
+
   void save_changes() {
     while (true) {
       {
@@ -312,6 +348,7 @@ CatalogCache::CatalogCache(std::shared_ptr<EtcdClient> etcd, std::filesystem::pa
     spdlog::warn("ignoring the cached catalog: {}", status);
   }
   cache.watch_thread = std::thread([&cache] { cache.follow_etcd(); });
+  cache.verification_thread = std::thread([&cache] { cache.verify_watch(); });
   cache.save_thread = std::thread([&cache] { cache.save_changes(); });
 }
 
@@ -322,6 +359,7 @@ CatalogCache::~CatalogCache() {
   }
   implementation_->background_event.notify_all();
   implementation_->watch_thread.join();
+  implementation_->verification_thread.join();
   implementation_->save_thread.join();
 }
 

@@ -1,6 +1,10 @@
 // Runs against real etcd members on a loopback address of their own.
 #include "catalog/catalog_cache.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/match.h>
+
+#include <atomic>
 #include <csignal>
 #include <thread>
 
@@ -132,6 +136,40 @@ TEST_F(CatalogCacheTest, WatchFromCompactedRevisionOmitsNoDeletion) {
       kCatalogPrefix, revision, [&](std::vector<WatchEvent> batch) { events = std::move(batch); },
       [&] { return !events.empty(); });
   EXPECT_TRUE(absl::IsOutOfRange(status) || std::ranges::any_of(events, &WatchEvent::is_deleted)) << status;
+}
+
+TEST_F(CatalogCacheTest, LaggingWatchOmitsNoDeletionAtCompactedRevision) {
+  start_members(1);
+  put_identity();
+  put_tenant("deleted", 1);
+  start_cache();
+  ASSERT_TRUE(wait_until([&] { return cache_->is_current(); }));
+  std::atomic<bool> is_blocked = true;
+  cache_->add_node_listener([&](const NodePtr&) { is_blocked.wait(true); });
+  {
+    const absl::Cleanup unblock_watch = [&] {
+      is_blocked = false;
+      is_blocked.notify_all();
+    };
+    // Once its buffers are full, etcd suspends the watch, and later resumes it from the next revision.
+    proto::NodeRecord record;
+    record.mutable_node()->set_id("keeper");
+    record.mutable_node()->set_zone(std::string(64 * kKiB, 'z'));
+    http::Client client;
+    const auto is_watch_suspended = [&] {
+      const auto response = client.send({.url = get_url(0) + "/metrics"});
+      return response.ok() && absl::StrContains(response->body, "\netcd_debugging_mvcc_slow_watcher_total 1");
+    };
+    ASSERT_TRUE(wait_until([&] { return !is_watch_suspended(); }));
+    for (int write_count = 0; write_count < 3000 && !is_watch_suspended(); ++write_count)
+      put_record(get_node_key("keeper"), record);
+    ASSERT_OK(etcd_->remove(get_tenant_key("deleted")));
+    ASSERT_OK(etcd_->compact(etcd_->get(kLastChangeKey).value()->revision));
+    put_tenant("later", 2);
+  }
+
+  EXPECT_TRUE(wait_until([&] { return cache_->find_tenant("later") && !cache_->find_tenant("deleted"); }));
+  cache_.reset();
 }
 
 TEST_F(CatalogCacheTest, ConflictAfterFailedAttemptHasUnknownOutcome) {

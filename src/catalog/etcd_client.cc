@@ -65,6 +65,10 @@ Json compare_revision(const std::string& key, int64_t revision) {
   return comparison;
 }
 
+bool is_compaction_error(const Status& status) {
+  return status.message().find("has been compacted") != absl::string_view::npos;
+}
+
 Status handle_watch_message(const Json& message, int64_t start_revision,
                             const std::function<void(std::vector<WatchEvent>)>& handle_events) {
   const Json& result = get_member(message, "result");
@@ -201,6 +205,15 @@ StatusOr<KeyRange> EtcdClient::get_prefix(const std::string& prefix, int64_t min
   return parse_range(reply);
 }
 
+StatusOr<size_t> EtcdClient::count_keys(const std::string& prefix, int64_t revision) {
+  Json request = select_prefix(prefix);
+  request.update({{"revision", revision}, {"count_only", true}});
+  const StatusOr<Json> reply = implementation_->call("kv/range", request);
+  if (is_compaction_error(reply.status())) return absl::OutOfRangeError(reply.status().message());
+  RETURN_IF_ERROR(reply.status());
+  return parse_range(*reply).key_count;
+}
+
 StatusOr<int64_t> EtcdClient::put(const std::string& key, const std::string& value,
                                   std::optional<int64_t> expected_revision,
                                   const std::optional<KeyValue>& guard) {
@@ -214,7 +227,7 @@ Status EtcdClient::remove(const std::string& key, std::optional<int64_t> expecte
 Status EtcdClient::compact(int64_t revision) {
   const Status status =
       implementation_->call("kv/compaction", {{"revision", revision}, {"physical", true}}).status();
-  return status.message().find("has been compacted") != absl::string_view::npos ? OkStatus() : status;
+  return is_compaction_error(status) ? OkStatus() : status;
 }
 
 StatusOr<bool> EtcdClient::is_full() {

@@ -46,6 +46,8 @@ class EtcdClient {
   StatusOr<std::optional<KeyValue>> get(const std::string& key);
   /// Returns the keys with `prefix` that were last modified at `min_revision` or later.
   StatusOr<KeyRange> get_prefix(const std::string& prefix, int64_t min_revision = 0);
+  /// Returns how many keys had `prefix` at `revision`, or OutOfRange if that revision is compacted.
+  StatusOr<size_t> count_keys(const std::string& prefix, int64_t revision);
 
   /// Returns the new revision. With `expected_revision` (0: the key does not exist), returns Aborted
   /// if the key's revision differs, unless the key already has the requested state; likewise if the revision
