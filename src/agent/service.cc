@@ -60,6 +60,7 @@ class AgentService : public node::Service {
   Task<StatusOr<proto::TermEnd>> get_term_end(proto::GetTermEndRequest request);
   Task<StatusOr<proto::Empty>> check_options_applied(proto::CheckOptionsAppliedRequest request);
   Task<StatusOr<proto::Empty>> check_pageserver_access(TimelineId timeline);
+  Task<StatusOr<proto::Empty>> flush_wal(proto::FlushWalRequest request);
   /// Returns null if this agent has no part in the tenant.
   [[nodiscard]] SupervisorPtr find_supervisor(uint64_t timeline) const;
   Task<> stop_tenant(SupervisorPtr supervisor, Status cause);
@@ -192,6 +193,7 @@ void AgentService::add_handlers(node::Node& node) {
       std::bind_front(&AgentService::get_term_end, this));
   node.router->add_async_handler<proto::CheckOptionsAppliedRequest>(
       std::bind_front(&AgentService::check_options_applied, this));
+  node.router->add_async_handler<proto::FlushWalRequest>(std::bind_front(&AgentService::flush_wal, this));
   node.router->add_async_handler<proto::ReadPasswordsRequest>(
       [this](const proto::ReadPasswordsRequest& request) {
         const SupervisorPtr supervisor = find_supervisor(request.timeline());
@@ -321,6 +323,17 @@ Task<StatusOr<proto::Empty>> AgentService::check_options_applied(proto::CheckOpt
   }
   if (const SupervisorPtr supervisor = find_supervisor(request.timeline()))
     CO_RETURN_IF_ERROR(supervisor->check_options_applied(request));
+  co_return proto::Empty();
+}
+
+Task<StatusOr<proto::Empty>> AgentService::flush_wal(proto::FlushWalRequest request) {
+  const SupervisorPtr supervisor = find_supervisor(request.timeline());
+  const auto primary = supervisor ? supervisor->get_primary() : nullptr;
+  if (!primary || !primary->is_serving()) co_return absl::UnavailableError("the agent runs no primary");
+  SqlConnection connection = primary->get_compute()->make_connection(/*database=*/"");
+  const Status status = (co_await connection.run_control_command(proto::FLUSH_WAL)).status();
+  // Unavailable makes the controller repeat the request, which then reaches the primary's successor.
+  if (!status.ok()) co_return absl::UnavailableError(status.message());
   co_return proto::Empty();
 }
 

@@ -1,5 +1,7 @@
 #include "controller/cluster.h"
 
+#include "log_client/log_reader.h"
+
 #include <algorithm>
 
 namespace baton::controller {
@@ -71,6 +73,16 @@ Task<StatusOr<proto::TenantRecord>> Cluster::modify_active_tenant(
                         return is_active ? modify(*current) : make_missing_tenant_error(tenant.name());
                       }));
   co_return *std::move(result);
+}
+
+Task<StatusOr<consensus::QuorumView>> Cluster::read_quorum_view(proto::TenantRecord tenant,
+                                                                Duration timeout) {
+  CO_ASSIGN_OR_RETURN(const auto states,
+                      co_await log_client::read_quorum_states(
+                          node.client.get(), TimelineId(tenant.timeline()), tenant.keepers(), timeout));
+  consensus::QuorumView view(tenant.keepers());
+  for (const proto::LogState& state : states) view.update_state(state);
+  co_return view;
 }
 
 NodeIds Cluster::list_live_pageservers(const proto::TenantRecord& tenant) const {

@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "consensus/quorum.h"
 #include "controller/placement/inventory.h"
 #include "controller/placement/node_monitor.h"
 #include "controller/tenant/parameter_validator.h"
@@ -54,6 +55,9 @@ class Cluster {
   /// Changes the ACTIVE record of `tenant`'s timeline, or returns NotFound.
   Task<StatusOr<proto::TenantRecord>> modify_active_tenant(
       proto::TenantRecord tenant, std::function<Status(proto::TenantRecord&)> modify);
+
+  /// Returns the states of a quorum of the keepers of `tenant`.
+  Task<StatusOr<consensus::QuorumView>> read_quorum_view(proto::TenantRecord tenant, Duration timeout);
 
   /// Calls a registered node. An error names that node.
   template <class Reply, class Request>

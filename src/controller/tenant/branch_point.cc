@@ -2,9 +2,11 @@
 
 #include <ranges>
 
+#include "consensus/swap_policy.h"
 #include "controller/tenant/deletion_records.h"
 #include "controller/tenant/history_end.h"
 #include "log_client/log_reader.h"
+#include "protocol/agent.pb.h"
 #include "wal/segment.h"
 
 namespace baton::controller {
@@ -44,6 +46,17 @@ Task<StatusOr<SurvivingWal>> find_end(Cluster* cluster, TenantRecord tenant, Dur
 Task<Source> make_source(Cluster* cluster, TenantRecord record) {
   const StatusOr<SurvivingWal> end = co_await find_end(cluster, record, kOptionalCommitTimeout);
   co_return Source{std::move(record), end.value_or(SurvivingWal{.committed_lsn = Lsn(UINT64_MAX)})};
+}
+
+/// Has a live primary of `tenant` commit the WAL of its open transactions.
+Task<Status> flush_primary_wal(Cluster* cluster, TenantRecord tenant) {
+  CO_ASSIGN_OR_RETURN(const auto view, co_await cluster->read_quorum_view(tenant, kOptionalCommitTimeout));
+  const proto::Writer* writer = consensus::find_ready_writer(view);
+  if (writer == nullptr) co_return OkStatus();
+  proto::FlushWalRequest request;
+  request.set_timeline(tenant.timeline());
+  co_return (co_await cluster->call_node<proto::Empty>(writer->agent_id(), request, kOptionalCommitTimeout))
+      .status();
 }
 
 Status make_gap_error(const TenantRecord& tenant, uint64_t timeline) {
@@ -106,6 +119,17 @@ Task<StatusOr<Source>> select_by_lsn(Cluster* cluster, TenantRecord tenant, Reco
   for (const uint64_t timeline : timelines) {
     if (!records.contains(timeline)) break;
     Source source = co_await make_source(cluster, records.at(timeline));
+    // A position that the primary has reported belongs to its timeline, although it may not be committed yet.
+    if (!source.has_reached(lsn) && !source.record.has_history_end()) {
+      const Status status = co_await retry_until(Clock::now() + kCommitTimeout,
+                                                 std::bind_front(flush_primary_wal, cluster, source.record));
+      CO_RETURN_IF_ERROR(add_context(
+          status,
+          fmt::format(
+              "LSN {} is beyond the commit position {} of tenant {:?}, whose primary may have reached it",
+              lsn, source.get_end_lsn(), tenant.name())));
+      source = co_await make_source(cluster, source.record);
+    }
     if (source.has_reached(lsn)) co_return co_await select_ancestor(cluster, std::move(source), records, lsn);
     error.Update(make_error(StatusCode::kInvalidArgument,
                             "LSN {} is beyond the commit position {} of tenant {:?}", lsn,

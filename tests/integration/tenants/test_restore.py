@@ -192,6 +192,21 @@ def test_insert_position_in_a_page_header_selects_the_current_timeline(shared_cl
     assert list_items(shared_cluster.get_url("boundary_copy")) == [1, 2]
 
 
+def test_uncommitted_insert_position_selects_the_current_timeline(shared_cluster):
+    url = create_item_tenant(shared_cluster, "unflushed")
+    time = insert_item(url, 1)
+    for _ in range(3):
+        insert_item(url, -1)
+        run_sql(shared_cluster.get_url("unflushed", admin=True), "SELECT pg_switch_wal()")
+    shared_cluster.run("tenant", "restore", "unflushed", "--at", time)
+    insert_item(url, 2)
+    with psycopg.connect(url) as open_transaction:
+        open_transaction.execute("INSERT INTO item VALUES (3)")
+        (lsn,) = open_transaction.execute("SELECT pg_current_wal_insert_lsn()::text").fetchone()
+        shared_cluster.run("tenant", "branch", "unflushed", "unflushed_copy", "--at", lsn)
+    assert list_items(shared_cluster.get_url("unflushed_copy")) == [1, 2]
+
+
 def test_undeletion_is_no_restore_to_undo(shared_cluster):
     url = create_item_tenant(shared_cluster, "undeleted")
     shared_cluster.run("tenant", "delete", "undeleted")
