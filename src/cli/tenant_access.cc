@@ -17,8 +17,10 @@ constexpr int kInterruptionCheckIntervalMs = 100;
 constexpr Duration kCancelTimeout = 5s;
 constexpr const char* kSessionSettings =
     "SET search_path = pg_catalog; SET default_transaction_read_only = off; "
-    "SET default_transaction_isolation = 'read committed'; "
-    // Results are passed on to databases with other encodings.
+    "SET default_transaction_isolation = 'read committed'";
+/// Results are passed on to databases with other encodings. This needs its own transaction, because a
+/// replica refuses a snapshot in one that began as SERIALIZABLE.
+constexpr const char* kEncodingQuery =
     "SELECT set_config('client_encoding', 'UTF8', false) "
     "WHERE getdatabaseencoding() NOT IN ('SQL_ASCII', 'MULE_INTERNAL')";
 
@@ -88,6 +90,7 @@ StatusOr<std::string> run_query(const std::string& url, const std::string& state
   const std::unique_ptr<PGconn, decltype(&PQfinish)> connection(
       PQconnectdbParams(keywords.data(), values.data(), 1), PQfinish);
   RETURN_IF_ERROR(run_statement(connection.get(), kSessionSettings).status());
+  RETURN_IF_ERROR(run_statement(connection.get(), kEncodingQuery).status());
   ASSIGN_OR_RETURN(const QueryResult result, run_statement(connection.get(), statement, parameters));
   return PQntuples(result.get()) > 0 ? PQgetvalue(result.get(), 0, 0) : "";
 }

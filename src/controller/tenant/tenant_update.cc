@@ -1,5 +1,6 @@
 #include "controller/tenant/tenant_update.h"
 
+#include "consensus/swap_policy.h"
 #include "controller/tenant/tenant_options.h"
 #include "protocol/agent.pb.h"
 
@@ -16,6 +17,20 @@ bool have_equal_settings(const TenantRecord& left, const TenantRecord& right) {
          catalog::Parameters(right.settings().begin(), right.settings().end());
 }
 
+/// Returns whether a change can be in effect without a reply of `agent_id`, which is down. New passwords need
+/// a primary that has applied them, because an agent with an outdated catalog could resume the tenant.
+Task<bool> is_idle_candidate(Cluster* cluster, TenantRecord tenant, std::string agent_id,
+                             bool checks_passwords) {
+  if (cluster->is_live(agent_id) || std::ranges::count(tenant.replica_agents(), agent_id) > 0)
+    co_return false;
+  const StatusOr<consensus::QuorumView> view = co_await cluster->read_quorum_view(tenant, kRequestTimeout);
+  if (!view.ok()) co_return false;
+  if (const proto::Writer* writer = consensus::find_ready_writer(*view))
+    co_return writer->agent_id() != agent_id;
+  const proto::Writer::Phase phase = consensus::find_latest_writer(*view)->phase();
+  co_return !checks_passwords && phase != proto::Writer::STARTING && phase != proto::Writer::READY;
+}
+
 Task<Status> wait_until_applied(Cluster* cluster, TenantRecord tenant, bool checks_settings,
                                 bool checks_passwords) {
   proto::CheckOptionsAppliedRequest request;
@@ -25,10 +40,15 @@ Task<Status> wait_until_applied(Cluster* cluster, TenantRecord tenant, bool chec
   if (checks_passwords) request.set_credentials_version(tenant.credentials_version());
   co_return co_await retry_until(Clock::now() + kEffectTimeout, [&]() -> Task<Status> {
     Status status;
+    NodeIds agent_ids;
+    for (const std::string& agent_id : list_agents(tenant)) {
+      if (!co_await is_idle_candidate(cluster, tenant, agent_id, checks_passwords))
+        agent_ids.push_back(agent_id);
+    }
     for (const auto& reply :
-         co_await cluster->call_live_nodes<proto::Empty>(list_agents(tenant), request, kRequestTimeout)) {
+         co_await cluster->call_live_nodes<proto::Empty>(agent_ids, request, kRequestTimeout)) {
       if (absl::IsInvalidArgument(reply.status())) co_return reply.status();
-      // Agents are upgraded after controllers.
+      // An agent of release 0.1.0 lacks the request.
       if (!absl::IsUnimplemented(reply.status())) status.Update(reply.status());
     }
     co_return status;
