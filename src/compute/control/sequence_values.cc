@@ -1,14 +1,14 @@
 #include "compute/control/sequence_values.h"
 
+#include <utility>
+
 #include "compute/control/relation_files.h"
-#include "compute/storage/spill_file.h"
+#include "compute/storage/sequence_page.h"
 
 #include "compute/postgres_api.h"
 
 extern "C" {
-#include "access/htup_details.h"
 #include "access/xloginsert.h"
-#include "commands/sequence.h"
 #include "storage/buf_internals.h"
 }
 
@@ -16,26 +16,24 @@ namespace baton::compute {
 namespace {
 
 /// Releases the pin on `buffer`.
-void log_if_sequence(Buffer buffer, RelFileLocator locator) {
+void log_if_sequence(Buffer buffer) {
   LockBuffer(buffer, BUFFER_LOCK_EXCLUSIVE);
   Page page = BufferGetPage(buffer);
-  if (!PageIsNew(page) && is_sequence_page(page) && !PageIsEmpty(page)) {
-    ItemId item = PageGetItemId(page, FirstOffsetNumber);
-    Item tuple = PageGetItem(page, item);
-    auto* sequence =
-        reinterpret_cast<Form_pg_sequence_data>(tuple + reinterpret_cast<HeapTupleHeader>(tuple)->t_hoff);
-    if (sequence->log_cnt > 0) {
-      START_CRIT_SECTION();
-      MarkBufferDirty(buffer);
-      sequence->log_cnt = 0;
-      xl_seq_rec record{locator};
-      XLogBeginInsert();
-      XLogRegisterBuffer(0, buffer, REGBUF_WILL_INIT);
-      XLogRegisterData(reinterpret_cast<char*>(&record), sizeof(record));
-      XLogRegisterData(tuple, ItemIdGetLength(item));
-      PageSetLSN(page, XLogInsert(RM_SEQ_ID, XLOG_SEQ_LOG));
-      END_CRIT_SECTION();
-    }
+  if (is_sequence_logged_ahead(page)) {
+    static std::string delta;
+    delta = encode_exact_value_delta(page);
+    START_CRIT_SECTION();
+    MarkBufferDirty(buffer);
+    reset_sequence_log_count(page);
+    XLogBeginInsert();
+    // An image would replace the value that replicas show.
+    XLogRegisterBuffer(0, buffer, REGBUF_NO_IMAGE);
+    XLogRegisterBufData(0, delta.data(), delta.size());
+    // Redo deliberately yields another page than this one.
+    const bool checks_consistency = std::exchange(wal_consistency_checking[RM_GENERIC_ID], false);
+    PageSetLSN(page, XLogInsert(RM_GENERIC_ID, 0));
+    wal_consistency_checking[RM_GENERIC_ID] = checks_consistency;
+    END_CRIT_SECTION();
   }
   UnlockReleaseBuffer(buffer);
 }
@@ -51,11 +49,11 @@ void log_exact_sequence_values() {
     const RelFileLocator locator = BufTagGetRelFileLocator(&tag);
     const Buffer buffer = BufferDescriptorGetBuffer(descriptor);
     if (!ReadRecentBuffer(locator, MAIN_FORKNUM, 0, buffer)) continue;
-    BufferIsPermanent(buffer) ? log_if_sequence(buffer, locator) : ReleaseBuffer(buffer);
+    BufferIsPermanent(buffer) ? log_if_sequence(buffer) : ReleaseBuffer(buffer);
   }
   for (const auto& [tablespace, database, relation] : list_relation_files(".spill")) {
     const RelFileLocator locator{tablespace, database, relation};
-    log_if_sequence(ReadBufferWithoutRelcache(locator, MAIN_FORKNUM, 0, RBM_NORMAL, nullptr, true), locator);
+    log_if_sequence(ReadBufferWithoutRelcache(locator, MAIN_FORKNUM, 0, RBM_NORMAL, nullptr, true));
   }
 }
 

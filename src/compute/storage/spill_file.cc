@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "common/bytes.h"
+#include "compute/storage/sequence_page.h"
 #include "compute/storage/shared_state.h"
 // clang-format off
 #include "compute/storage/postgres_storage_api.h"
@@ -20,8 +21,6 @@ extern "C" {
 namespace baton::compute {
 namespace {
 
-/// The content of a sequence page's special space.
-constexpr uint32_t kSequenceMagic = 0x1717;
 constexpr size_t kLockCount = 16;
 constexpr size_t kFileCounterCount = 16384;
 
@@ -103,11 +102,6 @@ bool remove_blocks(const SpillFile& file, const ForkId& fork, uint32_t first_blo
 void init_spill_files() {
   register_zeroed_memory("baton spill file counts", &file_counts, kFileCounterCount);
   register_locks("BatonSpill", &locks, kLockCount);
-}
-
-bool is_sequence_page(char* page) {
-  return PageGetSpecialSize(page) == MAXALIGN(sizeof(kSequenceMagic)) &&
-         load_value<uint32_t>(PageGetSpecialPointer(page)) == kSequenceMagic;
 }
 
 bool needs_spill(const ForkId& fork, const void* content) {

@@ -13,9 +13,6 @@ namespace baton::compute {
 /// Call it from _PG_init.
 void init_spill_files();
 
-/// `page` is initialized.
-bool is_sequence_page(char* page);
-
 /// Returns whether the WAL lacks the content of `page`.
 bool needs_spill(const ForkId& fork, const void* page);
 

@@ -12,6 +12,7 @@
 #include "compute/storage/partition_prefetch.h"
 #include "compute/storage/remote_calls.h"
 #include "compute/storage/replica_redo.h"
+#include "compute/storage/sequence_page.h"
 #include "compute/storage/shared_state.h"
 #include "compute/storage/spill_file.h"
 #include "compute/storage/unlogged_relations.h"
@@ -231,6 +232,8 @@ void read_blocks(SMgrRelation relation, ForkNumber fork_number, BlockNumber firs
   const ForkId fork = make_fork_id(relation, fork_number);
   prefetch_next_partitions(fork, first_block);
   read_pages(fork, {first_block, block_count}, buffers);
+  if (first_block == 0 && fork_number == MAIN_FORKNUM && !storage.is_replica)
+    restore_exact_sequence_value(static_cast<char*>(buffers[0]));
   // Page servers return zeros beyond the end, so no other page costs a request for the size.
   for (BlockNumber index = 0; index < block_count; ++index) {
     if (PageIsNew(static_cast<Page>(buffers[index]))) check_block_exists(fork, first_block + index);

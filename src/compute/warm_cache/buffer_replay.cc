@@ -1,5 +1,6 @@
 #include "compute/warm_cache/buffer_replay.h"
 
+#include "compute/storage/sequence_page.h"
 #include "wal/native/native_redo.h"
 
 #include "compute/postgres_api.h"
@@ -78,6 +79,7 @@ void BufferReplay::insert_page(const PageKey& key, std::string_view page) {
       BufTableInsert(&descriptor->tag, BufTableHashCode(&descriptor->tag), descriptor->buf_id);
   BATON_CHECK(previous_index < 0, "{} already has buffer {}", to_string(key), previous_index);
   page.copy(get_page(descriptor->buf_id).data(), kPageSize);
+  if (key.block == 0) restore_exact_sequence_value(get_page(descriptor->buf_id).data());
   relations_[get_fork_key(key)][key.block] = {descriptor->buf_id};
   ++page_count_;
 }
