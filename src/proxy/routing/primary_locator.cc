@@ -13,9 +13,6 @@ constexpr Duration kStartRetryDelay = 100ms;
 constexpr Duration kProbeTimeout = 500ms;
 /// Longer than the keepers' silence timeout, so that the agents handle crashes and freezes themselves.
 constexpr Duration kUnreachableTimeout = 4s;
-/// Between two swaps away from an agent that stays unreachable. It keeps proxies that reach different agents
-/// from swapping a tenant back and forth.
-constexpr Duration kMinSwapInterval = 30s;
 
 }  // namespace
 
@@ -87,7 +84,7 @@ void PrimaryLocator::request_start(const catalog::TenantPtr& tenant) {
 void PrimaryLocator::report_response(TimelineId timeline, std::string_view agent_id) {
   const auto state = get_state(timeline);
   state->last_response_time = Clock::now();
-  if (agent_id == state->unreachable_agent_id) state->unreachable_agent_id.clear();
+  state->swap_limiter.record_response(agent_id);
 }
 
 void PrimaryLocator::report_failure(const catalog::TenantPtr& tenant, const proto::Writer& writer,
@@ -101,12 +98,11 @@ void PrimaryLocator::report_failure(const catalog::TenantPtr& tenant, const prot
   }
   state->last_failure_time = now;
   if (now < std::max(state->first_failure_time, state->last_response_time) + kUnreachableTimeout ||
-      (now < state->next_swap_time && writer.agent_id() == state->unreachable_agent_id) ||
+      !state->swap_limiter.can_leave_agent(writer.agent_id(), now) ||
       std::exchange(state->is_request_running, true)) {
     return;
   }
-  state->next_swap_time = now + kMinSwapInterval;
-  state->unreachable_agent_id = writer.agent_id();
+  state->swap_limiter.record_swap(writer.agent_id(), now);
   proto::StartPrimaryRequest request;
   request.set_timeline(tenant->timeline());
   request.set_replaces_term(writer.term());

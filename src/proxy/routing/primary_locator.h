@@ -8,6 +8,7 @@
 #include "log_client/log_watcher.h"
 #include "node/node.h"
 #include "protocol/agent.pb.h"
+#include "proxy/routing/swap_limiter.h"
 
 namespace baton::proxy {
 
@@ -57,8 +58,7 @@ class PrimaryLocator {
     uint64_t failing_term = 0;
     TimePoint first_failure_time;
     TimePoint last_failure_time;
-    std::string unreachable_agent_id;
-    TimePoint next_swap_time;
+    SwapLimiter swap_limiter;
   };
 
   std::shared_ptr<TenantState> get_state(TimelineId timeline);
