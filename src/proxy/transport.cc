@@ -90,9 +90,25 @@ void enable_keepalive(int socket, int idle_seconds) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
 }
 
-Transport::Transport(FileDescriptor socket, int keepalive_idle_seconds) : socket_(std::move(socket)) {
+Transport::Transport(FileDescriptor socket, int keepalive_idle_seconds)
+    : socket_(std::move(socket)),
+      silence_timeout_(1s * (keepalive_idle_seconds + kKeepaliveProbeCount * (keepalive_idle_seconds / 2))) {
   set_option(socket_.get(), IPPROTO_TCP, TCP_NODELAY, 1);
   enable_keepalive(socket_.get(), keepalive_idle_seconds);
+}
+
+bool Transport::detect_vanished_peer(Duration elapsed) {
+  next_check_delay_ -= elapsed;
+  if (next_check_delay_ > Duration::zero()) return false;
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  const Duration silence = 1ms * std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv);
+  next_check_delay_ = silence_timeout_ - silence;
+  // A peer that does not read answers window probes, which can be 120 s apart. One of them may be lost.
+  if (silence < silence_timeout_ || (info.tcpi_retransmits == 0 && info.tcpi_probes < 2)) return false;
+  has_failed_ = has_socket_ended_ = has_input_ended_ = true;
+  return true;
 }
 
 void Transport::handle_events(uint32_t events) {

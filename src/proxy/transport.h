@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "common/file.h"
+#include "common/units.h"
 
 namespace baton::proxy {
 
@@ -50,6 +51,10 @@ class Transport {
   /// Whether a write failed or the connection was reset. Input that arrived earlier can still be read.
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   void shutdown_output();
+  /// Fails the transport once its peer has left output unacknowledged for as long as keepalive allows: TCP
+  /// sends no keepalive probe meanwhile, and retransmits for 15 minutes. Returns whether it has done so.
+  /// Usually makes no system call.
+  bool detect_vanished_peer(Duration elapsed);
 
   /// Starts a TLS connection, whose handshake advance_handshake then performs.
   void start_tls(const TlsContext& context, bool is_server = true);
@@ -73,6 +78,8 @@ class Transport {
 
   FileDescriptor socket_;
   std::unique_ptr<SSL, decltype(&SSL_free)> tls_{nullptr, SSL_free};
+  const Duration silence_timeout_;
+  Duration next_check_delay_{};
   bool is_readable_ = true;
   bool is_writable_ = true;
   /// The end of the stream raises no further event, so a short read proves nothing after this.

@@ -17,6 +17,10 @@ constexpr Duration kMinOutageTime = 500ms;
 /// Time on a healthy link is exempt from the wait limit, because the request may be running. A shorter time
 /// than this counts, since the request may as well have been queued or paused by a drain.
 constexpr Duration kMinExemptTime = 2s;
+/// A request that has had this long on one healthy link is running. Its outages do not add up if
+/// kMinRecoveryTime separates them.
+constexpr Duration kMinRunningTime = 3s;
+constexpr Duration kMinRecoveryTime = 1s;
 /// Lets the timeout of a single step, whose error names the cause, expire first.
 constexpr Duration kStallMargin = 300ms;
 /// Exceeds a tick, so that no further attempt follows a compute's refusal after the whole wait limit.
@@ -74,7 +78,7 @@ void ClientConnection::write_output() {
   if (const std::string_view output = session_.get_client_output(); !output.empty()) {
     // The start of a logged reply is no progress: its end still waits for a compute.
     if (session_.is_established() && !session_.has_withheld_output()) {
-      stall_time_ = {};
+      stall_time_ = healthy_time_ = {};
       wait_start_time_.reset();
       stall_cause_.clear();
     }
@@ -108,6 +112,7 @@ void ClientConnection::handle_tick(Duration elapsed) {
     if (is_abandoned_) schedule();
     return;
   }
+  if (transport_->detect_vanished_peer(elapsed)) schedule();
   interruption_time_ = session_.is_interrupted() ? interruption_time_ + elapsed : Duration::zero();
   limit_stall_time(elapsed);
 }
@@ -119,8 +124,12 @@ void ClientConnection::limit_stall_time(Duration elapsed) {
       link_ != nullptr ? std::max(link_->get_outage_time(), link_->get_unresponsive_time()) : Duration();
   if (!session_.is_opening() && session_.get_phase() == ClientSession::Phase::kAttached && link_ != nullptr &&
       outage_time < kMinOutageTime) {
+    healthy_time_ += elapsed;
+    recovery_time_ += elapsed;
+    if (healthy_time_ >= kMinRunningTime && recovery_time_ >= kMinRecoveryTime) stall_time_ = {};
     return;
   }
+  recovery_time_ = {};
   const Duration wait_time = Clock::now() - *wait_start_time_;
   // The start of an outage counts once it has been recognized.
   stall_time_ = std::max(stall_time_ + elapsed, std::min(outage_time, wait_time));
@@ -153,6 +162,7 @@ void ClientConnection::terminate(std::string_view cause) {
 }
 
 void ClientConnection::send_open(uint64_t next_request_number, const PortableState::Entries& state) {
+  healthy_time_ = {};
   proto::link::OpenSession request;
   const auto copy_entries = [](const auto& source, auto& target) {
     for (const auto& [key, value] : source) {

@@ -107,6 +107,10 @@ class ClientConnection final : public Poller::Listener, private ClientSession::O
   bool is_abandoned_ = false;
   Duration interruption_time_{};
   Duration stall_time_ = identity_.login_wait_time;
+  /// How long the outstanding request's current attachment has been healthy: in all, and since its last
+  /// outage.
+  Duration healthy_time_{};
+  Duration recovery_time_{};
   /// No earlier than the start of the wait for the outstanding request's next output.
   std::optional<TimePoint> wait_start_time_ = Clock::now() - identity_.login_wait_time;
   std::string stall_cause_;
