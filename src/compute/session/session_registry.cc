@@ -91,6 +91,25 @@ std::optional<SessionIdentity> find_identity(int pid) {
   return identity;
 }
 
+/// After a broken link, a session can return before this compute has ended its previous attachment.
+void end_previous_attachment(const IdentityEntry& entry) {
+  const auto find_previous_key = [&]() -> std::optional<uint64_t> {
+    const std::optional<SessionIdentity> owner = find_identity(entry.pid);
+    const bool is_previous = owner && owner->start_time == entry.start_time &&
+                             owner->session_key != attached_session->identity.session_key;
+    return is_previous ? std::optional(owner->session_key) : std::nullopt;
+  };
+  const std::optional<uint64_t> previous_key = find_previous_key();
+  if (!previous_key) return;
+  signal_sender(*previous_key, SIGTERM);
+  for (const TimePoint deadline = Clock::now() + kOpenTimeout;
+       Clock::now() < deadline && find_previous_key();) {
+    CHECK_FOR_INTERRUPTS();
+    WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, /*timeout=*/2, PG_WAIT_EXTENSION);
+    ResetLatch(MyLatch);
+  }
+}
+
 List* list_sessions(Oid database, Oid role) {
   wait_for_moved_sessions();
   List* pids = NIL;
@@ -249,6 +268,7 @@ void register_session(std::string_view moved_entry, const ClientTls& tls) {
                  moved_entry[0], kEntryFormatVersion));
     }
     entry = EntryReader(moved_entry).read_value<IdentityEntry>();
+    end_previous_attachment(entry);
   }
   SessionIdentity& identity = attached_session->identity;
   LWLockAcquire(&registry->lock, LW_EXCLUSIVE);
