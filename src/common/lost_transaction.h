@@ -10,7 +10,11 @@ namespace baton {
 /// Leaves the session in a failed transaction whose COMMIT raises an error. PostgreSQL would answer that
 /// COMMIT with the tag ROLLBACK, which most drivers report as success.
 inline constexpr std::string_view kLostTransactionQuery = "BEGIN; SET LOCAL baton.lost_transaction = on";
-/// The same for a transaction that the client has seen fail. As in PostgreSQL, its COMMIT is a rollback.
+/// The same after the client has had that error once. It may have ignored it, as drivers do when they close a
+/// cursor or roll back to a savepoint.
+inline constexpr std::string_view kReportedLossQuery = "BEGIN; SET LOCAL baton.lost_transaction = reported";
+/// The same for a transaction that had failed by itself. As in PostgreSQL, its COMMIT is a rollback, unless a
+/// rollback to a savepoint was meant to undo the failure.
 inline constexpr std::string_view kFailedTransactionQuery =
     "BEGIN; SET LOCAL baton.lost_transaction TO DEFAULT";
 inline constexpr std::string_view kLostTransactionParameter = "baton.lost_transaction";
@@ -25,6 +29,10 @@ inline constexpr std::string_view kOmittedDefinition = "?";
 /// is no entry. It then waits for a credit of 0 bytes, so that the proxy knows of the effect if the replica
 /// is lost.
 inline constexpr std::string_view kOutsideEffectKey = "!";
+
+/// The key of a StateUpdate that is no entry: pg_terminate_backend has signaled the session. Its fatal error
+/// alone looks like a part of the compute's shutdown, after which the proxy would continue the session.
+inline constexpr std::string_view kTerminationKey = "#";
 
 /// A swap usually follows this fatal error, and the proxy then continues the session on the successor.
 inline constexpr char kFullDiskMessage[] =

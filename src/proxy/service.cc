@@ -26,6 +26,7 @@ constexpr Duration kRefusalTimeout = 1s;
 constexpr Duration kDrainPollInterval = 10ms;
 constexpr Duration kDrainRequestPollInterval = 100ms;
 constexpr char kDrainingMessage[] = "this proxy is draining: connect to another one";
+constexpr char kStoppingMessage[] = "the proxy is shutting down";
 
 /// Accepts clients and sets their connections up on the main event loop, then hands them to relay loops.
 class ProxyService final : public node::Service {
@@ -67,11 +68,12 @@ class ProxyService final : public node::Service {
 
   [[nodiscard]] Status check_health() const override { return partition_monitor_->check_connectivity(); }
 
-  /// Clients that have several hosts in their URL move to another proxy between transactions.
+  /// Clients that have several hosts in their URL move to another proxy between transactions. The listeners
+  /// stay open for the cancel requests of the remaining sessions.
   Task<> stop() override {
     is_stopping_ = true;
-    for (const auto& listener : listeners_) listener->close();
     co_await drain_sessions(RelayLoop::DrainPhase::kIdleSessions, options_.drain_timeout);
+    for (const auto& listener : listeners_) listener->close();
     co_await drain_sessions(RelayLoop::DrainPhase::kAllSessions, kRefusalTimeout);
   }
 
@@ -152,8 +154,9 @@ class ProxyService final : public node::Service {
                                   "this proxy requires TLS: connect with sslmode=require");
     }
     // On this SQLSTATE, libpq tries the next host of its URL.
-    if (is_draining()) {
-      co_return make_client_error(sqlstate::kCannotConnectNow, kDrainingMessage);
+    if (is_stopping_ || is_draining()) {
+      co_return make_client_error(sqlstate::kCannotConnectNow,
+                                  is_stopping_ ? kStoppingMessage : kDrainingMessage);
     }
     if (registry_.get_session_count() + held_count_ >= options_.max_connections) {
       co_return make_limit_error("max_connections", options_.max_connections);
@@ -236,7 +239,7 @@ class ProxyService final : public node::Service {
   }
 
   Task<> drain_sessions(RelayLoop::DrainPhase phase, Duration timeout) {
-    for (const auto& loop : relay_loops_) loop->set_drain_phase(phase, "the proxy is shutting down");
+    for (const auto& loop : relay_loops_) loop->set_drain_phase(phase, kStoppingMessage);
     const TimePoint deadline = Clock::now() + timeout;
     while (registry_.get_session_count() > 0 && Clock::now() < deadline)
       co_await sleep_for(kDrainPollInterval);

@@ -42,7 +42,8 @@ void Backend::execute_query(std::string_view query) {
   std::string command;
   uint64_t id = 0;
   std::istringstream(std::string(query)) >> command >> id;
-  const bool is_setup_query = query == kLostTransactionQuery || query == kFailedTransactionQuery;
+  const bool is_setup_query =
+      query == kLostTransactionQuery || query == kReportedLossQuery || query == kFailedTransactionQuery;
   if (is_setup_query || (transaction_status_ == 'E' && command != "ROLLBACK")) {
     transaction_status_ = command == "COMMIT" ? 'I' : 'E';
     finish_request(

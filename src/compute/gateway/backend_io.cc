@@ -139,7 +139,10 @@ int put_message(char type, const char* data, size_t size_bytes) {
     if (type == PqMsg_ErrorResponse) report_backend_error(body);
     return 0;
   }
-  if (type == PqMsg_ReadyForQuery) ready_for_query_handler();
+  if (type == PqMsg_ReadyForQuery) {
+    record_sent_ready_for_query();
+    ready_for_query_handler();
+  }
   if (type == PqMsg_ErrorResponse) {
     body = truncate_fatal_error(body);
     record_sent_error();
@@ -281,6 +284,7 @@ ssize_t read_client_bytes(void* buffer, size_t size_bytes) {
   if (unread_message_bytes == 0 && wait_for_input(session, kMessageHeaderBytes)) {
     char header[kMessageHeaderBytes];
     session.input.peek_bytes(header);
+    check_received_message(header[0]);
     unread_message_bytes = std::max(kMessageHeaderBytes, size_t{1} + ntohl(load_value<uint32_t>(header + 1)));
   }
   const size_t read_bytes =

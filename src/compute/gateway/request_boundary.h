@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <string_view>
 
 namespace baton::compute::gateway {
@@ -10,13 +11,30 @@ namespace baton::compute::gateway {
 /// handle.
 std::optional<size_t> find_cancelable_request_size(std::string_view input);
 
+/// Returns whether `input` is the start of such a request, without its end.
+bool is_incomplete_cancelable_request(std::string_view input);
+
+/// Finds the end of a canceled request whose bytes arrive in pieces.
+class RequestSkipper {
+ public:
+  /// Returns how many of `bytes` belong to the request.
+  size_t skip_bytes(std::string_view bytes);
+  [[nodiscard]] bool is_finished() const { return is_last_message_ && remaining_body_bytes_ == 0; }
+
+ private:
+  std::string header_;
+  size_t remaining_body_bytes_ = 0;
+  bool is_first_message_ = true;
+  bool is_last_message_ = false;
+};
+
 /// Returns whether `input` starts with a complete request that only parses, describes or closes statements.
 bool starts_with_definition_request(std::string_view input);
 
-/// Returns whether the complete `request` starts with a Query or with a Parse of the unnamed statement.
+/// Returns whether `request` starts with a Query or with a Parse of the unnamed statement.
 bool drops_unnamed_statement(std::string_view request);
 
-/// Returns whether a message of the complete `request` may be a BEGIN or its Bind.
+/// Returns whether a message of `request`, which may be incomplete, may be a BEGIN or its Bind.
 bool may_request_start_transaction(std::string_view request);
 
 }  // namespace baton::compute::gateway

@@ -19,6 +19,21 @@ TEST(RequestBoundaryTest, ExcludesLaterRequestsOfPipeline) {
   EXPECT_EQ(find_cancelable_request_size(make_messages("PBDESBES")), 25);
 }
 
+TEST(RequestBoundaryTest, SkipperFindsEndOfRequestInPiecesOfAnySize) {
+  const std::string bind{'B', 0, 0, 0, 6, 'S', 'S'};
+  for (const std::string& request : {bind + make_messages("QES"), std::string{'Q', 0, 0, 0, 5, 'S'}}) {
+    const std::string input = request + make_messages("S");
+    for (size_t piece_bytes = 1; piece_bytes <= input.size(); ++piece_bytes) {
+      RequestSkipper skipper;
+      size_t skipped_bytes = 0;
+      for (size_t offset = 0; offset < input.size(); offset += piece_bytes)
+        skipped_bytes += skipper.skip_bytes(input.substr(offset, piece_bytes));
+      EXPECT_TRUE(skipper.is_finished());
+      EXPECT_EQ(skipped_bytes, request.size());
+    }
+  }
+}
+
 TEST(RequestBoundaryTest, DefinitionRequestExecutesNothing) {
   for (const char* types : {"PS", "CPDS", "PSBES"})
     EXPECT_TRUE(starts_with_definition_request(make_messages(types)));

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "common/bytes.h"
+#include "common/lost_transaction.h"
 #include "compute/gateway/request_boundary.h"
 #include "compute/session/listen_channels.h"
 #include "compute/session/login.h"
@@ -228,6 +229,7 @@ void SessionTable::return_credit(Session& session, size_t size_bytes) {
 }
 
 void SessionTable::schedule_session(Session& session) {
+  skip_canceled_request(session);
   if (!session.backlog.empty()) write_backlog(session);
   if (session.phase != Phase::kIdle) {
     if (session.backend_index) BackendTable::request_wakeup(*session.backend_index);
@@ -273,17 +275,15 @@ void SessionTable::cancel_queued_request(Session& session) {
   std::string input(slot.input.get_size(), '\0');
   slot.input.peek_bytes(input);
   const std::optional<size_t> request_bytes = find_cancelable_request_size(input);
-  if (!request_bytes) return;
+  if (!request_bytes && (session.backlog.empty() || !is_incomplete_cancelable_request(input))) return;
   // The requests behind a canceled BEGIN, which may not have arrived yet, would run in autocommit mode.
-  if (may_request_start_transaction(std::string_view(input).substr(0, *request_bytes))) return;
+  if (may_request_start_transaction(std::string_view(input).substr(0, request_bytes.value_or(input.size()))))
+    return;
 
   scheduler_.dequeue_session(session.index);
   session.phase = Phase::kIdle;
-  slot.input.read_bytes(std::span(input).first(*request_bytes));
-  slot.consumed_input_bytes += *request_bytes;
-  ++slot.request_number;
-  const std::string reply = make_error_response("ERROR", "57014", "canceling statement due to user request")
-                                .append(kIdleReadyForQuery);
+  session.canceled_request.emplace();
+  const std::string reply = make_error_response("ERROR", "57014", "canceling statement due to user request");
   slot.sent_bytes += reply.size();
   std::string& batch = session.origin.connection->get_batch();
   // Otherwise a later Bind would execute the statement from before this request.
@@ -293,9 +293,29 @@ void SessionTable::cancel_queued_request(Session& session) {
                                       link::append_state_update(batch, session.key, {key, value});
                                     });
   }
-  link::append_reply(
-      batch, session.key,
-      {.consumed_input_bytes = slot.consumed_input_bytes, .is_ready_for_query = true, .bytes = reply});
+  link::append_reply(batch, session.key, {.bytes = reply});
+}
+
+void SessionTable::skip_canceled_request(Session& session) {
+  SessionSlot& slot = shared_state.sessions[session.index];
+  while (session.canceled_request) {
+    if (!session.backlog.empty()) write_backlog(session);
+    std::string input(slot.input.get_size(), '\0');
+    if (input.empty()) return;
+    slot.input.peek_bytes(input);
+    const size_t skipped_bytes = session.canceled_request->skip_bytes(input);
+    slot.input.read_bytes(std::span(input).first(skipped_bytes));
+    slot.consumed_input_bytes += skipped_bytes;
+    if (!session.canceled_request->is_finished()) continue;
+    session.canceled_request.reset();
+    ++slot.request_number;
+    slot.sent_bytes += kIdleReadyForQuery.size();
+    if (session.origin.connection == nullptr) return;
+    link::append_reply(session.origin.connection->get_batch(), session.key,
+                       {.consumed_input_bytes = slot.consumed_input_bytes,
+                        .is_ready_for_query = true,
+                        .bytes = kIdleReadyForQuery});
+  }
 }
 
 void SessionTable::interrupt_backend(Session& session) {
@@ -310,6 +330,8 @@ void SessionTable::signal_session(uint64_t session_key, int signal_number) {
   SessionSlot& slot = shared_state.sessions[session.index];
   if (signal_number == SIGTERM) {
     slot.is_terminated = true;
+    link::append_state_update(session.origin.connection->get_batch(), session.key,
+                              {kTerminationKey, std::nullopt});
     // DROP DATABASE waits for the session's end, and keeps its pool from starting a backend meanwhile.
     if (session.phase == Phase::kQueued && scheduler_.withdraw_session(session.index)) {
       scheduler_.dequeue_session(session.index);

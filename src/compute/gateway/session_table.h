@@ -8,6 +8,7 @@
 
 #include "compute/gateway/backend_table.h"
 #include "compute/gateway/drain.h"
+#include "compute/gateway/request_boundary.h"
 #include "compute/gateway/scheduler.h"
 #include "link/connection.h"
 
@@ -82,6 +83,8 @@ class SessionTable final : Scheduler::Host {
     size_t backlog_offset = 0;
     /// Negative while the ring receives the body of the task, which the window does not cover.
     int64_t owed_credit_bytes = 0;
+    /// Set while the gateway discards the rest of a request that it has answered with an error.
+    std::optional<RequestSkipper> canceled_request;
   };
 
   bool start_backend(uint32_t backend_index) override { return backends_.start_backend(backend_index); }
@@ -108,6 +111,7 @@ class SessionTable final : Scheduler::Host {
   void cancel_request(Session& session, uint64_t request_number);
   /// Answers a canceled request that no backend has claimed. schedule_session() must follow.
   void cancel_queued_request(Session& session);
+  void skip_canceled_request(Session& session);
   void interrupt_backend(Session& session);
   /// Tells the proxy that the session has ended, after `error_response` if that is not empty.
   void report_session_end(Session& session, std::string_view error_response);

@@ -8,6 +8,7 @@
 
 extern "C" {
 #include "access/xact.h"
+#include "libpq/protocol.h"
 #include "tcop/utility.h"
 }
 
@@ -19,18 +20,38 @@ ProcessUtility_hook_type previous_utility_hook = nullptr;
 TimestampTz lost_transaction_start_time = 0;
 /// The number of errors that must still be sent until the client knows that the transaction has failed.
 int unreported_error_count = 0;
+/// The transaction could have committed on the lost compute, so its COMMIT must raise an error.
+bool is_commit_expected = false;
+/// The current request has had that error, although PostgreSQL would have continued after a failed
+/// transaction.
+bool is_skipping_after_commit = false;
 
 [[noreturn]] void raise_lost_transaction_error() {
   ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE), errmsg("%s", kLostTransactionMessage));
   pg_unreachable();
 }
 
-void check_statement(const Node* node) {
+/// A skipped BEGIN would leave later requests in autocommit mode.
+void refuse_skipped_statement() {
+  ereport(FATAL, errcode(ERRCODE_ADMIN_SHUTDOWN),
+          errmsg("terminating connection because statements follow the COMMIT of a transaction that a swap "
+                 "rolled back"));
+}
+
+bool is_last_statement(const PlannedStmt& statement, std::string_view query) {
+  return statement.stmt_len == 0 ||
+         query.find_first_not_of("; \t\r\n", statement.stmt_location + statement.stmt_len) ==
+             std::string_view::npos;
+}
+
+void check_statement(const PlannedStmt& planned_statement, const char* query) {
+  const Node* node = planned_statement.utilityStmt;
   if (IsA(node, VariableSetStmt)) {
     const auto* assignment = reinterpret_cast<const VariableSetStmt*>(node);
     if (assignment->name == nullptr || assignment->name != kLostTransactionParameter) return;
+    is_commit_expected = assignment->kind != VAR_SET_DEFAULT;
     // The proxy discards this statement's error.
-    unreported_error_count = assignment->kind == VAR_SET_DEFAULT ? 0 : 2;
+    unreported_error_count = is_commit_expected && query != kReportedLossQuery ? 2 : 0;
     lost_transaction_start_time = GetCurrentTransactionStartTimestamp();
     raise_lost_transaction_error();
   }
@@ -39,23 +60,29 @@ void check_statement(const Node* node) {
     return;
   }
   const auto* statement = reinterpret_cast<const TransactionStmt*>(node);
-  const bool is_commit = statement->kind == TRANS_STMT_COMMIT || statement->kind == TRANS_STMT_PREPARE;
-  if (is_commit && unreported_error_count > 0) {
-    // As after a serialization failure at commit, the session is then outside a transaction.
-    UserAbortTransactionBlock(/*chain=*/false);
+  if (statement->kind == TRANS_STMT_ROLLBACK_TO) {
+    is_commit_expected = true;
     raise_lost_transaction_error();
   }
-  if (statement->chain) {
+  const bool is_commit = statement->kind == TRANS_STMT_COMMIT || statement->kind == TRANS_STMT_PREPARE;
+  const bool is_reported = unreported_error_count == 0;
+  if (statement->chain && (is_reported || !is_commit)) {
     ereport(FATAL, errcode(ERRCODE_ADMIN_SHUTDOWN),
             errmsg("terminating connection because the isolation level and access mode that AND CHAIN "
                    "continues were lost in a swap"));
   }
+  if (!is_commit || !is_commit_expected) return;
+  if (is_reported && !is_last_statement(planned_statement, query)) refuse_skipped_statement();
+  is_skipping_after_commit = is_reported;
+  // As after a serialization failure at commit, the session is then outside a transaction.
+  UserAbortTransactionBlock(/*chain=*/false);
+  raise_lost_transaction_error();
 }
 
 void process_utility(PlannedStmt* statement, const char* query, bool is_tree_read_only,
                      ProcessUtilityContext context, ParamListInfo parameters, QueryEnvironment* environment,
                      DestReceiver* destination, QueryCompletion* completion) {
-  check_statement(statement->utilityStmt);
+  check_statement(*statement, query);
   (previous_utility_hook != nullptr ? previous_utility_hook : standard_ProcessUtility)(
       statement, query, is_tree_read_only, context, parameters, environment, destination, completion);
 }
@@ -64,6 +91,12 @@ void process_utility(PlannedStmt* statement, const char* query, bool is_tree_rea
 
 void record_sent_error() {
   if (unreported_error_count > 0) --unreported_error_count;
+}
+
+void record_sent_ready_for_query() { is_skipping_after_commit = false; }
+
+void check_received_message(char type) {
+  if (is_skipping_after_commit && (type == PqMsg_Execute || type == PqMsg_Query)) refuse_skipped_statement();
 }
 
 void init_lost_transactions() { previous_utility_hook = std::exchange(ProcessUtility_hook, process_utility); }

@@ -164,8 +164,9 @@ void RelayLoop::serve_connections() {
 
 void RelayLoop::finish_turn(ClientConnection& connection) {
   ClientSession& session = connection.get_session();
+  session.set_draining(drain_phase_ == DrainPhase::kIdleSessions || drain_phase_ == DrainPhase::kAllSessions);
   if (drain_phase_ == DrainPhase::kAllSessions ||
-      (drain_phase_ == DrainPhase::kIdleSessions && session.is_idle())) {
+      (drain_phase_ == DrainPhase::kIdleSessions && session.is_drained())) {
     session.terminate(drain_cause_);
   }
   connection.write_output();

@@ -85,7 +85,9 @@ void ClientSession::consume_client_output(size_t size_bytes) {
 }
 
 void ClientSession::return_credit() {
-  const size_t buffered_bytes = get_client_output().size() + held_bytes_.size() - held_start_;
+  // The start of an incomplete message does not count, because only further bytes can release it.
+  const size_t buffered_bytes =
+      get_client_output().size() + held_bytes_.size() - held_start_ - released_bytes_;
   if (phase_ != Phase::kAttached || uncredited_reply_bytes_ < buffered_bytes + parameters_.window_bytes / 8)
     return;
   output_.send_credit(std::exchange(uncredited_reply_bytes_, buffered_bytes) - buffered_bytes);
@@ -99,6 +101,8 @@ void ClientSession::attach(uint64_t session_key, consensus::TermCheck* term_chec
                            consensus::TermCheck::Primary* primary) {
   BATON_CHECK(can_attach());
   phase_ = Phase::kAttached;
+  // The driver does not take a refusal that arrives together with the end of its link.
+  refusal_.reset();
   session_key_ = session_key;
   term_check_ = term_check;
   primary_ = primary;
@@ -116,7 +120,8 @@ void ClientSession::attach(uint64_t session_key, consensus::TermCheck* term_chec
   output_.send_open(request_number_, state_.get_entries());
 
   if (has_failed_transaction_request_) {
-    const std::string text(view_.has_transaction_failed() ? kFailedTransactionQuery : kLostTransactionQuery);
+    std::string text(view_.has_transaction_failed() ? kFailedTransactionQuery : kLostTransactionQuery);
+    if (has_reported_loss_ && view_.has_transaction_failed()) text = kReportedLossQuery;
     const std::string query = encode_message(frontend::kQuery, text + '\0');
     input_base_offset_ -= query.size();
     send_data(query);
@@ -138,10 +143,38 @@ uint64_t ClientSession::get_send_limit_offset() const {
   return next_request != nullptr ? next_request->start_offset : UINT64_MAX;
 }
 
+void ClientSession::set_draining(bool is_draining) {
+  if (drain_offset_.has_value() == is_draining) return;
+  drain_offset_ = is_draining ? std::optional(requests_.get_scanned_offset()) : std::nullopt;
+  send_requests();
+}
+
+bool ClientSession::is_drained() const {
+  const RequestQueue::Request* request = requests_.find_current_request();
+  const bool is_held_back =
+      request != nullptr && !request->was_sent && drain_offset_ && request->start_offset >= *drain_offset_;
+  return is_idle() || (is_held_back && is_established_ && !view_.is_in_transaction() &&
+                       !has_withheld_output() && !has_held_replies() && !is_discarding_request_);
+}
+
+uint64_t ClientSession::get_drain_limit_offset() const {
+  if (!drain_offset_) return UINT64_MAX;
+  // After an error, or in a COPY, PostgreSQL may need a later request's Sync to end the current one.
+  const ClientView::PartialReply& reply = view_.get_partial_reply();
+  const bool needs_more_input = reply.has_error || reply.copy_in_count > 0;
+  for (size_t index = 0; const RequestQueue::Request* request = requests_.find_unanswered_request(index);
+       ++index) {
+    if (request->was_sent || request->start_offset < *drain_offset_) continue;
+    if (!(index == 0 ? view_.is_in_transaction() : needs_more_input)) return request->start_offset;
+  }
+  return UINT64_MAX;
+}
+
 void ClientSession::send_requests() {
   if (phase_ != Phase::kAttached || is_closed_by_compute_ || is_interrupted_) return;
   const uint64_t sent_offset = requests_.get_sent_offset();
-  const uint64_t allowed_bytes = std::max(get_send_limit_offset(), sent_offset) - sent_offset;
+  const uint64_t allowed_bytes =
+      std::max(std::min(get_send_limit_offset(), get_drain_limit_offset()), sent_offset) - sent_offset;
   const std::string_view bytes =
       requests_.get_unsent_bytes().substr(0, std::min(send_credit_bytes_, allowed_bytes));
   if (!bytes.empty()) {

@@ -74,8 +74,10 @@ class ClientSession {
     size_t window_bytes = 0;
   };
 
-  /// Messages up to this size are forwarded only when complete, so that an error can follow them.
+  /// Of a longer message, only the type is examined.
   static constexpr size_t kMaxWholeMessageBytes = 32 * kKiB;
+  /// Messages up to this size are forwarded only when complete, so that an error can follow them.
+  static constexpr size_t kMaxHeldMessageBytes = 2 * kMiB;
   /// A request that crashes every compute must not be repeated forever.
   static constexpr int kMaxRepetitionCount = 2;
   /// The same for a request that ends its link or term without a reported crash.
@@ -93,6 +95,10 @@ class ClientSession {
   /// Ends the session without an error, for a client that can no longer receive one.
   void close();
   void handle_cancel_request();
+  /// During a drain, the requests that arrive from now on are sent only to finish an open transaction.
+  void set_draining(bool is_draining);
+  /// Whether the session can end without interrupting a request or a transaction.
+  [[nodiscard]] bool is_drained() const;
   [[nodiscard]] std::string_view get_client_output() const {
     return std::string_view(client_output_).substr(0, withheld_output_offset_).substr(client_output_start_);
   }
@@ -167,7 +173,7 @@ class ClientSession {
   /// Whether the compute is known to have nothing to do for the session, so that the driver may call
   /// handle_handover and attach it through another link.
   [[nodiscard]] bool can_change_link() const {
-    return phase_ == Phase::kAttached && is_idle() && !is_interrupted_ &&
+    return phase_ == Phase::kAttached && is_idle() && !is_interrupted_ && !is_interruption_confirmed_ &&
            portability_ == Portability::kPortable && answered_offset_ == requests_.get_sent_offset();
   }
   [[nodiscard]] Portability get_portability() const { return portability_; }
@@ -190,6 +196,8 @@ class ClientSession {
   [[nodiscard]] bool is_reply_expected() const;
   [[nodiscard]] bool is_restoring_transaction() const;
   [[nodiscard]] uint64_t get_send_limit_offset() const;
+  /// Returns the offset of the first request that a drain holds back.
+  [[nodiscard]] uint64_t get_drain_limit_offset() const;
   void send_requests();
   void send_data(std::string_view bytes);
   void return_credit();
@@ -227,6 +235,7 @@ class ClientSession {
   bool forward_logged_reply(const RequestOutcome& record);
   void detach();
   void continue_without_effects();
+  void abandon_repetition();
   bool pass_request_to_successor();
   void fail_current_request();
   /// Returns why an error in place of the current request's remaining reply could mislead the client.
@@ -253,6 +262,8 @@ class ClientSession {
   uint64_t request_number_ = 1;
   /// The client has the replies to its input below this offset.
   uint64_t answered_offset_ = 0;
+  /// In a drain, the requests that start from this offset on are held back.
+  std::optional<uint64_t> drain_offset_;
   uint32_t process_id_ = 0;
   /// How often the current request has lost its compute, and how many of those computes crashed.
   struct InterruptionCounts {
@@ -264,6 +275,8 @@ class ClientSession {
   bool is_cancel_sent_ = false;
   /// The open transaction was rolled back, and the client has not yet been told.
   bool has_unreported_rollback_ = false;
+  /// The open transaction has failed only because of a swap, and the client has been told.
+  bool has_reported_loss_ = false;
   /// The current request has failed, and the rest of it is still to arrive.
   bool is_discarding_request_ = false;
   std::optional<std::string> refusal_;
@@ -298,6 +311,9 @@ class ClientSession {
   bool has_outside_effect_ = false;
   bool is_closed_by_compute_ = false;
   bool is_interrupted_ = false;
+  /// Implies is_interrupted_, until release_replies returns.
+  bool has_repetition_failed_ = false;
+  /// The session does not continue on another compute.
   bool is_interruption_confirmed_ = false;
   /// The compute's fatal error that caused is_interrupted_, if any.
   std::string interruption_error_;

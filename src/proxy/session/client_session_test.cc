@@ -148,15 +148,50 @@ TEST_F(ClientSessionTest, ErrorCanFollowIncompleteSmallMessage) {
   EXPECT_EQ(read_client(), "F:08007");
 }
 
+TEST_F(ClientSessionTest, DrainEndsPipelineBetweenTransactions) {
+  send_request("Q:begin");
+  session_.set_draining(true);
+  send_request("Q:write Q:commit Q:next");
+  for (const auto& [request, reply] :
+       {std::pair("Q:begin", "C:BEGIN Z:T"), std::pair("Q:write", "C:INSERT Z:T"),
+        std::pair("Q:commit", "C:COMMIT Z:I")}) {
+    EXPECT_FALSE(session_.is_drained());
+    EXPECT_EQ(read_compute(), request);
+    EXPECT_EQ(deliver_reply(reply), reply);
+  }
+  EXPECT_EQ(read_compute(), "");
+  ASSERT_TRUE(session_.is_drained());
+  session_.terminate("drain");
+  EXPECT_EQ(read_client(), "F:57P01");
+}
+
+TEST_F(ClientSessionTest, CanceledDrainSendsHeldRequests) {
+  session_.set_draining(true);
+  send_request("Q:next");
+  session_.set_draining(false);
+  EXPECT_EQ(read_compute(), "Q:next");
+}
+
 TEST_F(ClientSessionTest, NoErrorIsInsertedIntoLargeMessage) {
   send_request("Q:read");
   const std::string piece =
-      encode_message('D', std::string(ClientSession::kMaxWholeMessageBytes, 'x')).substr(0, 7);
+      encode_message('D', std::string(ClientSession::kMaxHeldMessageBytes, 'x')).substr(0, 7);
   session_.handle_reply({.bytes = piece});
   confirm_tickets();
   crash_compute();
   EXPECT_EQ(session_.get_client_output(), piece);
   EXPECT_EQ(session_.get_phase(), Phase::kClosed);
+}
+
+TEST_F(ClientSessionTest, IncompleteRowBeyondTheWindowIsHeldAndCredited) {
+  send_request("Q:read");
+  deliver_reply("T D");
+  const std::string piece = encode_message('D', std::string(2 * kWindowBytes, 'x')).substr(0, kWindowBytes);
+  session_.handle_reply({.bytes = piece});
+  confirm_tickets();
+  EXPECT_GE(returned_credit_bytes_, kWindowBytes);
+  crash_compute();
+  EXPECT_EQ(read_client(), "E:40001 Z:I");
 }
 
 }  // namespace

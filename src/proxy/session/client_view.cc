@@ -22,6 +22,9 @@ ClientView::Match ClientView::add_message(std::string_view message) {
     matched_request_count_ += type == backend::kReadyForQuery ? 1 : 0;
     return Match::kRepeated;
   }
+  if (type == backend::kCommandComplete || type == backend::kEmptyQueryResponse) has_open_portal_ = false;
+  if (type != backend::kNoData) finish_messages();
+  has_open_portal_ |= type == backend::kBindComplete;
   const bool is_result = record_message(type, message.substr(kMessageHeaderBytes));
   if (type == backend::kReadyForQuery && !is_in_transaction()) {
     forbid_repetition();

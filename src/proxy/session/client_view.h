@@ -2,6 +2,7 @@
 
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "common/units.h"
 #include "proxy/pg_protocol.h"
@@ -54,7 +55,16 @@ class ClientView {
   [[nodiscard]] size_t get_repeating_request_count() const {
     return shown_request_count_ - matched_request_count_;
   }
+  /// Whether the replies that a repetition must match end with a ReadyForQuery.
+  [[nodiscard]] bool has_shown_only_whole_replies() const {
+    return shown_request_count_ > 0 && reply_.completion_count == 0 && !reply_.is_inside_result;
+  }
   void forbid_repetition();
+  /// Call it after the messages that the client receives together. A Bind takes its portal's snapshot, so it
+  /// is a result unless its statement has completed without one.
+  void finish_messages() {
+    if (std::exchange(has_open_portal_, false)) forbid_repetition();
+  }
   /// Treats the rest of the current request as a new one, inside a transaction.
   void restart_request_in_transaction();
 
@@ -71,6 +81,7 @@ class ClientView {
 
   char transaction_status_ = transaction_status::kIdle;
   bool is_repeatable_ = true;
+  bool has_open_portal_ = false;
   PartialReply reply_;
   /// The transaction's messages while it is repeatable.
   std::string shown_replies_;

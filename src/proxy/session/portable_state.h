@@ -20,6 +20,9 @@ class PortableState {
   /// A change stays pending while its transaction can be repeated, because a repetition makes it again.
   void add_change(StateChange change) { pending_changes_.push_back(std::move(change)); }
   void discard_pending_changes() { pending_changes_.clear(); }
+  /// Keeps the changes of the attempt that the client has seen, in case their repetition fails.
+  void save_pending_changes() { saved_changes_ = std::exchange(pending_changes_, {}); }
+  void restore_pending_changes() { pending_changes_ = std::exchange(saved_changes_, {}); }
   void apply_pending_changes() {
     for (auto& [key, value] : pending_changes_) {
       if (value) {
@@ -36,6 +39,7 @@ class PortableState {
  private:
   Entries entries_;
   std::vector<StateChange> pending_changes_;
+  std::vector<StateChange> saved_changes_;
 };
 
 }  // namespace baton::proxy

@@ -43,7 +43,7 @@ void ClientSession::handle_handover() {
   // A backend that was terminated before the handover may have committed without a reply, so the session
   // stays attached until handle_compute_loss.
   if (phase_ != Phase::kAttached || is_interrupted_ || is_closed_by_compute_) {
-    is_interruption_confirmed_ = phase_ == Phase::kAttached && !expects_swap();
+    is_interruption_confirmed_ |= phase_ == Phase::kAttached && !expects_swap();
     return;
   }
   phase_ = Phase::kHandedOver;
@@ -170,7 +170,7 @@ void ClientSession::detach() {
   phase_ = Phase::kDetached;
   term_check_ = nullptr;
   primary_ = nullptr;
-  can_write_ = has_outside_effect_ = is_closed_by_compute_ = is_interrupted_ = false;
+  can_write_ = has_outside_effect_ = is_closed_by_compute_ = is_interrupted_ = has_repetition_failed_ = false;
   setup_step_ = SetupStep::kDone;
   held_chunks_.clear();
   next_state_changes_.clear();
@@ -187,7 +187,7 @@ void ClientSession::continue_without_effects() {
                              interruption_counts_.total > kMaxInterruptionCount;
   const bool can_repeat = requests_.can_rewind() && !is_over_limit;
   if (can_repeat && view_.is_repeatable()) {
-    state_.discard_pending_changes();
+    view_.is_repeating() ? state_.discard_pending_changes() : state_.save_pending_changes();
     view_.start_repetition();
     return requests_.rewind();
   }
@@ -203,6 +203,17 @@ void ClientSession::continue_without_effects() {
   has_unreported_rollback_ = view_.is_in_transaction();
   if (!requests_.can_rewind()) return terminate(kLostInputCause);
   requests_.rewind();
+}
+
+/// Only requests that the client has replies to were sent, so the transaction is lost like any other.
+void ClientSession::abandon_repetition() {
+  output_.send_close();
+  detach();
+  view_.forbid_repetition();
+  state_.restore_pending_changes();
+  state_.apply_pending_changes();
+  requests_.remove_requests_below(answered_offset_);
+  has_unreported_rollback_ = true;
 }
 
 /// Inside a transaction and between two messages, the unanswered messages form a request of their own.
@@ -243,6 +254,11 @@ std::optional<std::string_view> ClientSession::find_failure_hazard() const {
   if ((ends_with_query && request.extended_message_count > reply.completion_count) ||
       (request.has_ignored_sync && reply.copy_in_count == 0)) {
     return kAmbiguousEndCause;
+  }
+  // PostgreSQL never fails a Close, and drivers lose track of their replies if it does.
+  if (has_unreported_rollback_ && request.extended_message_count > reply.completion_count &&
+      request.extended_message_count - request.trailing_close_count <= reply.completion_count) {
+    return "the compute was replaced during a request of which only a Close message remains";
   }
   // Later requests must not run outside the transaction of a BEGIN, which a Query can have at any position.
   const uint32_t started_count = reply.completion_count + (reply.has_statement_output ? 1 : 0);

@@ -236,6 +236,39 @@ TEST_F(RecoveryTest, FirstStatementIsRepeatedWithStartOfItsTransactionThroughTwo
   EXPECT_EQ(deliver_reply("C:UPDATE Z:T"), "C:UPDATE Z:T");
 }
 
+TEST_F(RecoveryTest, FailedRepetitionLosesOnlyTheTransaction) {
+  session_.handle_state_change({"statement", "begin"});
+  run_request("P:begin B E S", "1 2 C:BEGIN Z:T");
+  run_request("Q:snapshot", "C:SET Z:T");
+  send_request("Q:read");
+  crash_compute();
+  move_session();
+  EXPECT_EQ(deliver_reply("1 2 C:BEGIN Z:T"), "");
+  EXPECT_EQ(deliver_reply("E:22023 Z:E"), "");
+  EXPECT_TRUE(has_close_message_);
+  EXPECT_EQ(move_session(), kFailTransaction);
+  EXPECT_TRUE(opened_state_.contains("statement"));
+  answer_fail_transaction_query();
+  EXPECT_EQ(read_compute(), "Q:read");
+  EXPECT_EQ(deliver_reply("E:25P02 Z:E"), "E:40001 Z:E");
+}
+
+TEST_F(RecoveryTest, BoundPortalIsNotRepeatedWithAnotherSnapshot) {
+  run_request("Q:begin", "C:BEGIN Z:T");
+  run_request("P B S", "1 2 Z:T");
+  crash_compute();
+  send_request("E S");
+  EXPECT_EQ(move_session(), kFailTransaction);
+}
+
+TEST_F(RecoveryTest, FlushedBindIsNotRepeatedWithAnotherSnapshot) {
+  run_request("Q:begin", "C:BEGIN Z:T");
+  run_request("P B H", "1 2");
+  crash_compute();
+  send_request("E S");
+  EXPECT_EQ(move_session(), kFailTransaction);
+}
+
 TEST_F(RecoveryTest, DifferentDescriptionFromSuccessorEndsSession) {
   run_request("P D H", "1 T:integer");
   crash_compute();
@@ -295,7 +328,7 @@ TEST_F(RecoveryTest, PartlyAnsweredRequestIsDiscardedUntilItsSync) {
   EXPECT_FALSE(session_.needs_compute());
   send_request("S Q:commit");
   EXPECT_EQ(read_client(), "Z:E");
-  EXPECT_EQ(move_session(), "Q:" + std::string(kFailedTransactionQuery));
+  EXPECT_EQ(move_session(), "Q:" + std::string(kReportedLossQuery));
   answer_fail_transaction_query();
   EXPECT_EQ(read_compute(), "Q:commit");
 }
@@ -307,6 +340,13 @@ TEST_F(RecoveryTest, IdlePipelineGetsItsErrorWithItsSync) {
   EXPECT_EQ(read_client(), "");
   send_request("S");
   EXPECT_EQ(read_client(), "E:40001 Z:I");
+}
+
+TEST_F(RecoveryTest, CloseOfLostPortalGetsNoOrdinaryError) {
+  run_request("B E H", "2 D s");
+  crash_compute();
+  send_request("C");
+  EXPECT_EQ(read_client(), "F:57P01");
 }
 
 TEST_F(RecoveryTest, IdlePipelineInTransactionContinuesOnTheSuccessor) {
@@ -364,8 +404,9 @@ TEST_F(RecoveryTest, StatementIsNotSentIfTheRepeatedBeginFails) {
   send_request("Q:write");
   crash_compute();
   EXPECT_EQ(move_session(), "Q:begin");
-  EXPECT_EQ(deliver_reply("E:57014 Z:I"), "F:57P01");
+  EXPECT_EQ(deliver_reply("E:57014 Z:I"), "");
   EXPECT_EQ(read_compute(), "");
+  EXPECT_EQ(move_session(), kFailTransaction);
 }
 
 TEST_F(RecoveryTest, NextRequestWaitsForTheRepeatedStartOfAPipeline) {
@@ -504,6 +545,30 @@ TEST_F(RecoveryTest, ReplicaSessionRepeatsReadWhoseFlushedResultWasHeld) {
   session_.handle_compute_loss();
   EXPECT_EQ(move_session(), "B E H S");
   EXPECT_EQ(deliver_reply("2 D C:SELECT Z:I"), "2 D C:SELECT Z:I");
+}
+
+TEST_F(RecoveryTest, TerminatedSessionDoesNotContinueAfterCrash) {
+  send_request("Q:write");
+  session_.handle_state_change({std::string(kTerminationKey), std::nullopt});
+  crash_compute();
+  EXPECT_EQ(read_client(), "F:57P01");
+}
+
+TEST_F(RecoveryTest, TerminatedSessionDoesNotContinueAfterHandover) {
+  session_.handle_state_change({std::string(kTerminationKey), std::nullopt});
+  EXPECT_FALSE(session_.can_change_link());
+  session_.handle_handover();
+  EXPECT_EQ(read_client(), "F:57P01");
+}
+
+TEST_F(RecoveryTest, UncollectedRefusalDoesNotAffectNextAttachment) {
+  crash_compute();
+  send_request("Q:write");
+  attach();
+  EXPECT_EQ(deliver_reply("F:57P03"), "");
+  EXPECT_EQ(move_session(), "Q:write");
+  ASSERT_EQ(session_.get_phase(), Phase::kAttached);
+  EXPECT_EQ(deliver_reply("C Z:I"), "C Z:I");
 }
 
 TEST_F(RecoveryTest, ReplicaSessionNeedsNoOutcomeAndOutlastsRefusal) {

@@ -22,6 +22,10 @@ std::string_view find_last_message(std::string_view bytes, uint64_t offset) {
 
 void ClientSession::handle_state_change(StateChange change) {
   if (phase_ != Phase::kAttached) return;
+  if (change.first == kTerminationKey) {
+    is_interruption_confirmed_ = true;
+    return;
+  }
   if (change.first != kOutsideEffectKey) return next_state_changes_.push_back(std::move(change));
   has_outside_effect_ = true;
   output_.send_credit(0);
@@ -53,7 +57,8 @@ void ClientSession::release_replies() {
   if (phase_ != Phase::kAttached && phase_ != Phase::kHandedOver) return;
   const bool was_restoring_transaction = is_restoring_transaction();
   while (has_held_replies() && can_release_first_chunk()) release_first_chunk();
-  if (was_restoring_transaction) send_requests();
+  if (has_repetition_failed_) abandon_repetition();
+  if (was_restoring_transaction || drain_offset_) send_requests();
   if (phase_ != Phase::kClosed && !has_held_replies()) {
     is_interrupted_ |= is_closed_by_compute_;
     // A compute that refuses to open the session executes none of its requests.
@@ -138,16 +143,17 @@ size_t ClientSession::forward_messages(std::string_view bytes) {
     const size_t message_bytes = size_t{1} + load_uint32(&rest[1]);
     if (message_bytes < kMessageHeaderBytes) {
       terminate(fmt::format("the compute sent a message with the invalid length {}", message_bytes - 1));
+    } else if (message_bytes <= kMaxHeldMessageBytes && rest.size() < message_bytes) {
+      break;
     } else if (message_bytes > kMaxWholeMessageBytes) {
       if (setup_step_ != SetupStep::kDone || accept_match(view_.add_large_message(rest[0])))
         remaining_message_bytes_ = message_bytes;
-    } else if (rest.size() >= message_bytes) {
+    } else {
       forward_message(rest.substr(0, message_bytes));
       rest.remove_prefix(message_bytes);
-    } else {
-      break;
     }
   }
+  view_.finish_messages();
   return bytes.size() - rest.size();
 }
 
@@ -164,11 +170,14 @@ void ClientSession::forward_message(std::string_view message) {
         send_fatal_error(message);
         return close();
       }
+      has_reported_loss_ |= setup_step_ == SetupStep::kDone &&
+                            find_error_field(body, error_field::kMessage) == kLostTransactionMessage;
       if (has_unreported_rollback_ && setup_step_ == SetupStep::kDone) return send_lost_transaction_error();
       break;
     case backend::kCommandComplete:
       // In a failed transaction, only its rollback completes.
       has_unreported_rollback_ &= setup_step_ != SetupStep::kDone;
+      has_reported_loss_ &= setup_step_ != SetupStep::kDone;
       break;
     case backend::kReadyForQuery:
       // A transaction does not fail without an error.
@@ -185,10 +194,15 @@ void ClientSession::forward_message(std::string_view message) {
 }
 
 bool ClientSession::accept_match(ClientView::Match match) {
-  if (match == ClientView::Match::kDifferent)
+  if (match != ClientView::Match::kDifferent) return match == ClientView::Match::kNew;
+  if (phase_ == Phase::kAttached && view_.has_shown_only_whole_replies() && requests_.can_rewind() &&
+      !is_interruption_confirmed_) {
+    is_interrupted_ = has_repetition_failed_ = true;
+  } else {
     terminate(
         "the compute was replaced, and its successor answered the start of the transaction differently");
-  return match == ClientView::Match::kNew;
+  }
+  return false;
 }
 
 void ClientSession::forward_parameter_status(std::string_view message) {
@@ -255,6 +269,7 @@ void ClientSession::detect_interruption(std::string_view message) {
 
 void ClientSession::send_lost_transaction_error() {
   has_unreported_rollback_ = false;
+  has_reported_loss_ |= !view_.has_transaction_failed();
   const std::string error = encode_error("ERROR", sqlstate::kSerializationFailure, kLostTransactionMessage);
   view_.add_message(error);
   client_output_ += error;

@@ -57,7 +57,10 @@ void RequestQueue::add_message(char type, uint64_t start_offset, std::string_vie
     requests_.push_back({.start_offset = start_offset});
   Request& request = requests_.back();
   request.end_offset = scan_offset_;
-  if (is_extended_message(type)) ++request.extended_message_count;
+  if (is_extended_message(type)) {
+    ++request.extended_message_count;
+    request.trailing_close_count = type == frontend::kClose ? request.trailing_close_count + 1 : 0;
+  }
   track_statement(request, type, body_prefix);
   const bool is_simple_statement = type == frontend::kQuery || type == frontend::kFunctionCall;
   if (is_simple_statement || type == frontend::kSync) request.terminator = type;
@@ -135,6 +138,11 @@ void RequestQueue::remove_answered_requests() {
   for (; answered_count_ > 0; --answered_count_) requests_.pop_front();
   trim_buffer();
   if (requests_.empty() && buffer_.empty() && buffer_.capacity() > kIdleBufferBytes) buffer_.shrink_to_fit();
+}
+
+void RequestQueue::remove_requests_below(uint64_t offset) {
+  while (!requests_.empty() && requests_.front().end_offset <= offset) requests_.pop_front();
+  rewind();
 }
 
 void RequestQueue::rewind() {

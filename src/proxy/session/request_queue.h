@@ -27,6 +27,8 @@ class RequestQueue {
     uint32_t extended_message_count = 0;
     /// Once this many messages are complete, no BEGIN that leads a statement remains.
     uint32_t begin_message_count = 0;
+    /// The number of Close messages that end the extended-protocol messages.
+    uint32_t trailing_close_count = 0;
     uint32_t copy_end_count = 0;
     /// The type of the last message; 0 while the request is incomplete.
     char terminator = 0;
@@ -47,6 +49,8 @@ class RequestQueue {
   [[nodiscard]] std::string_view get_unsent_bytes() const;
   /// `start_lsn` applies to the requests whose first byte is among the `size_bytes`.
   void mark_sent(size_t size_bytes, Lsn start_lsn);
+  /// Returns the offset at or beyond which every later request starts.
+  [[nodiscard]] uint64_t get_scanned_offset() const { return scan_offset_; }
   [[nodiscard]] uint64_t get_sent_offset() const { return sent_offset_; }
 
   /// Returns the oldest unanswered request, or null.
@@ -67,6 +71,8 @@ class RequestQueue {
   /// requests stay in the queue until remove_answered_requests.
   void mark_answered(uint64_t consumed_offset);
   void remove_answered_requests();
+  /// Removes the requests that end at or below `offset`, and rewinds the others. Requires can_rewind.
+  void remove_requests_below(uint64_t offset);
 
   /// Whether every request in the queue is retained.
   [[nodiscard]] bool can_rewind() const {

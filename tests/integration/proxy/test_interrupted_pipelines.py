@@ -6,6 +6,7 @@ import threading
 
 import psycopg
 import pytest
+from psycopg.pq import TransactionStatus
 
 from support.computes import crash_primary, wait_for_event
 from support.libpq_requests import read_error, send_query
@@ -70,7 +71,8 @@ def test_statement_does_not_autocommit_after_its_repeated_begin_fails(shared_clu
     send_query(connection, f"INSERT INTO item SELECT 'first' FROM {make_sleep_in_this_term(shared_cluster)}")
     wait_for_event(observer, connection, "PgSleep")
     crash_primary(shared_cluster)
-    assert read_error(connection)[0] == "57P01"
+    assert read_error(connection)[0] == "40001" and connection.pgconn.get_result() is None
+    assert connection.info.transaction_status == TransactionStatus.INERROR
     assert get_value(observer, "SELECT count(*) FROM item") == 0
 
 
@@ -138,7 +140,7 @@ def test_commit_of_a_failed_transaction_does_not_skip_the_next_begin(
     client.socket.sendall(b"".join(b"".join(map(encode_statement, request)) + SYNC for request in requests))
     if not fails_before_crash:
         assert client.execute(b"")[0][:3] == ("E", "ERROR", "40001")
-    if "BEGIN" in boundary:
+    if "BEGIN" in boundary and fails_before_crash:
         assert [client.execute(b"")[-1] for _ in range(3)] == [("Z", b"T"), ("Z", b"T"), ("Z", b"I")]
     else:
         assert client.execute(b"")[-1][:3] == ("E", "FATAL", "57P01")

@@ -82,7 +82,7 @@ def test_each_kind_of_session_gets_its_documented_result(item_cluster, fault):
 
     for statement, error_type in [
         ("INSERT INTO item VALUES ('lost')", psycopg.errors.SerializationFailure),
-        ("ROLLBACK TO start", psycopg.errors.InvalidSavepointSpecification),
+        ("ROLLBACK TO start", psycopg.errors.SerializationFailure),
         ("INSERT INTO item VALUES ('lost')", psycopg.errors.InFailedSqlTransaction),
     ]:
         with pytest.raises(error_type):

@@ -1,0 +1,27 @@
+# A cursor got a second snapshot after a crash
+
+## Found by
+
+An independent tester (a model), area `drivers and partitions`.
+
+## Symptom
+
+asyncpg opened a cursor as a transaction's first statement, and another session deleted the rows. After a crash the cursor
+returned none.
+
+## Cause
+
+The proxy repeated an answered Bind, although that takes the portal's snapshot.
+
+## Fix
+
+A BindComplete rules out a repetition, unless the completion of a statement such as `BEGIN` follows it at once.
+
+## Cost
+
+A driver that waits between Bind and Execute gets `40001` if a crash falls there.
+
+## Test
+
+`test_bound_cursor_gets_no_second_snapshot` in `tests/integration/proxy/test_interrupted_sessions.py`, which failed without the
+fix.
