@@ -13,7 +13,8 @@ has taken over the saved state. All limits now count from the last progress, and
 into its data directory, from which `node stop` and `down` name each tenant that did not stop cleanly, and fail if it loses unlogged rows.
 
 **Failed attempt.** A further independent tester (a model), in the area `swap fixes`, showed that the command succeeds if a frozen compute's unlogged rows are lost.
-Counting every compute that does not answer as having such rows made `down` fail on a frozen cluster that has none, so that was undone. This case is open.
+Counting every compute that does not answer as having such rows made `down` fail on a frozen cluster that has none, so that was undone.
+The agent now looks for initialization forks in the start-up archive and in the data directory. `test_stop_of_an_unresponsive_compute_is_an_error` covers both, and failed without this.
 
 **Cost.** `down` takes as long as the copies. Without a quorum of keepers, an agent's stop takes `hang_timeout` longer.
 

@@ -64,7 +64,7 @@ class AgentService : public node::Service {
   /// Returns null if this agent has no part in the tenant.
   [[nodiscard]] SupervisorPtr find_supervisor(uint64_t timeline) const;
   Task<> stop_tenant(SupervisorPtr supervisor, Status cause);
-  void record_unclean_stop(const Primary& primary, const Status& error);
+  Task<> record_unclean_stop(std::shared_ptr<const Primary> primary, Status error);
   void write_stop_report();
   Task<> refresh_catalog();
   [[nodiscard]] proto::ComputeList list_computes(TimelineId timeline) const;
@@ -157,17 +157,19 @@ Task<> AgentService::stop_tenant(SupervisorPtr supervisor, Status cause) {
     const Status status =
         co_await stop_primary_cleanly(&context_->node, primary, std::string(cause.message()));
     supervisor->end_primary(cause);
-    if (!status.ok()) record_unclean_stop(*primary, status);
+    if (!status.ok()) co_await record_unclean_stop(primary, status);
   }
   stopping_tenants_.erase(supervisor);
   co_await supervisor->retire_replicas();
   supervisor->shut_down(cause);
 }
 
-void AgentService::record_unclean_stop(const Primary& primary, const Status& error) {
-  const bool loses_rows = primary.get_clean_stop()->has_unlogged_relations();
+Task<> AgentService::record_unclean_stop(std::shared_ptr<const Primary> primary, Status error) {
+  const bool loses_rows = co_await run_blocking(context_->node.blocking_executor, [&] {
+    return primary->get_compute()->may_have_unlogged_relations();
+  });
   const std::string message = fmt::format(
-      "tenant {} did not stop cleanly and restarts as after a crash{}: {}", primary.get_tenant()->name(),
+      "tenant {} did not stop cleanly and restarts as after a crash{}: {}", primary->get_tenant()->name(),
       loses_rows ? ", with empty unlogged tables" : "", error.message());
   spdlog::warn("{}", message);
   *(loses_rows ? stop_report_.add_errors() : stop_report_.add_warnings()) = message;

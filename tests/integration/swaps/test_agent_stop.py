@@ -1,7 +1,11 @@
 """A stopping agent keeps what a clean shutdown of PostgreSQL keeps, or says that it has not."""
 
+import os
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 from support.processes import freeze_tree, resume_processes
 from support.storage import freeze_pageservers
@@ -52,6 +56,19 @@ def test_stop_reports_the_loss_of_unlogged_rows(cluster):
 
     assert result.returncode != 0
     assert "tenant main did not stop cleanly" in result.stderr and "empty unlogged tables" in result.stderr
+
+
+@pytest.mark.parametrize("is_table_of_earlier_term", [False, True])
+def test_stop_of_an_unresponsive_compute_is_an_error(new_cluster, is_table_of_earlier_term):
+    new_cluster.start("--agents", 1)
+    create_state(new_cluster)
+    if is_table_of_earlier_term:
+        new_cluster.swap()
+    os.kill(new_cluster.get_tenant()["primary"]["pid"], signal.SIGSTOP)
+
+    result = new_cluster.run("node", "stop", "agent-1", check=False)
+
+    assert result.returncode != 0 and "empty unlogged tables" in result.stderr
 
 
 def test_copy_of_unlogged_rows_is_not_throttled(new_cluster):
