@@ -16,7 +16,7 @@ needs_namespaces = pytest.mark.skipif(bool(find_missing_privilege()), reason="ne
 
 
 @contextlib.contextmanager
-def run_in_namespaces(**node_counts):
+def run_in_namespaces(node_options=None, **node_counts):
     """Yields a running Deployment. Meanwhile this process is in the namespace that routes between the nodes."""
     with contextlib.ExitStack() as stack:
         original_namespace = stack.enter_context(open("/proc/thread-self/ns/net"))
@@ -25,5 +25,5 @@ def run_in_namespaces(**node_counts):
         cluster = Deployment(directory / "cluster", NamespaceNetwork(), {**DEFAULT_NODE_COUNTS, **node_counts})
         stack.enter_context(keep_logs(cluster))
         stack.callback(cluster.stop)
-        cluster.start({f"{role}.http_listen": "0.0.0.0:9020" for role in HTTP_ROLES})
+        cluster.start({f"{role}.http_listen": "0.0.0.0:9020" for role in HTTP_ROLES} | (node_options or {}))
         yield cluster

@@ -3,6 +3,7 @@
 import contextlib
 import select
 import signal
+import threading
 import time
 
 import pytest
@@ -105,3 +106,29 @@ def test_cancel_spares_a_begin_that_waits_for_a_backend(shared_cluster):
         for client in clients:
             client.socket.sendall(encode_query("ROLLBACK"))
         assert [client.execute(b"")[-1] for client in clients] == [("Z", b"T")] * len(clients)
+
+
+@pytest.mark.parametrize("size_bytes", [100_000, 10_000_000])
+def test_large_request_that_waits_for_a_backend_is_canceled(shared_cluster, size_bytes):
+    name = f"full_{size_bytes}"
+    shared_cluster.create_tenant(name, settings={"max_connections": "12", "shared_buffers": "32MB"})
+    with contextlib.ExitStack() as stack:
+        url = shared_cluster.get_url(name)
+        client, *holders = (stack.enter_context(contextlib.closing(ProtocolClient(url))) for _ in range(16))
+        for holder in holders:
+            holder.socket.sendall(encode_query("BEGIN"))
+        wait_until(lambda: "remaining connection slots" in shared_cluster.read_tenant_log(name), "the backend limit")
+        request = encode_statement("SELECT length($1::text), pg_sleep(600)", "x" * size_bytes) + SYNC
+        sender = threading.Thread(target=client.socket.sendall, args=[request])
+        sender.start()
+        # A cancel request can overtake the statement on its way to the proxy.
+        while not select.select([client.socket], [], [], 0.1)[0]:
+            client.pgconn.get_cancel().cancel()
+        sender.join()
+
+        reply = client.execute(b"")
+
+        assert list_sqlstates(reply) == ["57014"] and reply[-1] == ("Z", b"I")
+        for holder in holders:
+            holder.close()
+        assert client.query("SELECT 7") == [("7",)]

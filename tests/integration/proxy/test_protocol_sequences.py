@@ -1,4 +1,4 @@
-"""Generated message sequences get truthful replies, at whichever message a swap interrupts them.
+"""Generated message sequences get truthful replies, at whichever message a fault interrupts them.
 
 BATON_SEQUENCE_SEED_COUNT sets the number of sequences.
 """
@@ -15,6 +15,8 @@ import psycopg
 import pytest
 
 from support.computes import crash_primary
+from support.links import break_links
+from support.namespaces import needs_namespaces, run_in_namespaces
 from support.plain_postgres import run_plain_postgres
 from support.protocol_client import FLUSH, SYNC, ProtocolClient, encode_query, encode_statement
 from support.wire import encode_message
@@ -23,6 +25,11 @@ SEED_COUNT = int(os.environ.get("BATON_SEQUENCE_SEED_COUNT", 3))
 ROWS_PER_TRANSACTION = 2
 CREATE_TABLE = "DROP TABLE IF EXISTS item; CREATE TABLE item (session int, transaction int)"
 CREATE_WAIT_FUNCTION = "CREATE OR REPLACE FUNCTION wait_for_swap() RETURNS void LANGUAGE sql AS 'SELECT pg_sleep({})'"
+CREATE_POLLING_WAIT_FUNCTION = """
+    DROP SEQUENCE IF EXISTS wait_end; CREATE SEQUENCE wait_end;
+    CREATE OR REPLACE FUNCTION wait_for_swap() RETURNS void LANGUAGE plpgsql
+    AS 'BEGIN WHILE NOT (SELECT is_called FROM wait_end) LOOP PERFORM pg_sleep(0.05); END LOOP; END'"""
+END_WAITS = "SELECT nextval('wait_end')"
 
 
 def split_messages(data):
@@ -85,7 +92,7 @@ def check_error_is_solicited(client, sent_messages):
     assert is_fatal or len(re.findall(b"[PBDE]", last_request)) > len(re.findall(b"[12TnC]", last_reply)), last_reply
 
 
-def check_session(client, sequence, expected_replies, count_rows):
+def check_session(client, sequence, expected_replies, count_rows, sqlstates):
     """Checks each transaction's replies against those of plain PostgreSQL and against its rows."""
     for transaction, messages in enumerate(sequence):
         replies = read_replies(client, messages)
@@ -99,7 +106,7 @@ def check_session(client, sequence, expected_replies, count_rows):
             assert {count_rows(later) for later in range(transaction, len(sequence))} <= allowed_counts
             return
         if errors:
-            assert set(errors) <= {("ERROR", "40001"), ("ERROR", "25P02")}, replies
+            assert set(errors) <= {("ERROR", sqlstate) for sqlstate in (*sqlstates, "25P02")}, replies
             shown_count = [reply[0] for reply in replies].index("E")
             assert replies[:shown_count] == expected_replies[transaction][:shown_count]
         else:
@@ -117,27 +124,29 @@ def plain_url():
         yield url
 
 
-@pytest.mark.parametrize(
-    "seed, fault",
-    [(seed, "crash") for seed in range(SEED_COUNT)] + [(seed, "swap") for seed in range(0, SEED_COUNT, 3)],
-)
-def test_replies_are_truthful_after_a_swap_at_each_message(shared_cluster, plain_url, seed, fault):
-    cluster, sequence = shared_cluster, make_sequence(seed, 0)
+@pytest.fixture
+def expected_replies(plain_url, seed):
+    sequence = make_sequence(seed, 0)
     with contextlib.closing(ProtocolClient(plain_url)) as client:
         client.socket.sendall(b"".join(sum(sequence, [])))
-        expected_replies = [read_replies(client, messages) for messages in sequence]
-    delay = f"(baton.get_term() = {cluster.wait_for_primary()['term']})::int * 600"
-    cluster.query(f"{CREATE_TABLE}; {CREATE_WAIT_FUNCTION.format(delay)}")
+        return [read_replies(client, messages) for messages in sequence]
 
+
+def check_interrupted_sequences(cluster, expected_replies, seed, inject_fault, setup=None, sqlstates=("40001",)):
+    """Runs one session for each message of the sequence, and calls inject_fault(clients) once it has sent that far."""
+    sequence = make_sequence(seed, 0)
     with contextlib.ExitStack() as stack:
-        # Each session has sent as many messages as its index before the swap.
+        # Each session has sent as many messages as its index before the fault.
         sequences = [make_sequence(seed, session) for session in range(sum(map(len, sequence)))]
-        clients = [stack.enter_context(contextlib.closing(ProtocolClient(cluster.get_url()))) for _ in sequences]
+        url = cluster.get_url()
+        clients = [stack.enter_context(contextlib.closing(ProtocolClient(url))) for _ in sequences]
+        for client in clients if setup else []:
+            client.query(setup)
         for session, client in enumerate(clients):
             client.socket.sendall(b"".join(sum(sequences[session], [])[:session]))
         # The checks hold with any timing. This lets most sessions reach their last message.
         time.sleep(0.5)
-        crash_primary(cluster) if fault == "crash" else cluster.swap()
+        inject_fault(clients)
         observer = stack.enter_context(cluster.connect())
         for session, client in enumerate(clients):
             with contextlib.suppress(ConnectionError):
@@ -150,4 +159,65 @@ def test_replies_are_truthful_after_a_swap_at_each_message(shared_cluster, plain
                 statement = "SELECT count(*) FROM item WHERE session = %s AND transaction = %s"
                 return observer.execute(statement, (session, transaction)).fetchone()[0]
 
-            check_session(client, sequences[session], expected_replies, count_rows)
+            check_session(client, sequences[session], expected_replies, count_rows, sqlstates)
+
+
+def create_wait_for_next_term(cluster):
+    delay = f"(baton.get_term() = {cluster.wait_for_primary()['term']})::int * 600"
+    cluster.query(f"{CREATE_TABLE}; {CREATE_WAIT_FUNCTION.format(delay)}")
+
+
+@pytest.mark.parametrize(
+    "seed, fault",
+    [(seed, "crash") for seed in range(SEED_COUNT)] + [(seed, "swap") for seed in range(0, SEED_COUNT, 3)],
+)
+def test_replies_are_truthful_after_a_swap_at_each_message(shared_cluster, expected_replies, seed, fault):
+    cluster = shared_cluster
+    create_wait_for_next_term(cluster)
+    check_interrupted_sequences(
+        cluster, expected_replies, seed, lambda _: crash_primary(cluster) if fault == "crash" else cluster.swap()
+    )
+
+
+@pytest.mark.parametrize("seed", range(0, SEED_COUNT, 3))
+def test_replies_are_truthful_with_temporary_tables(shared_cluster, expected_replies, seed):
+    create_wait_for_next_term(shared_cluster)
+    setup = "CREATE TEMPORARY TABLE staging (id int)"
+    check_interrupted_sequences(shared_cluster, expected_replies, seed, lambda _: crash_primary(shared_cluster), setup)
+
+
+@pytest.mark.parametrize("seed", range(0, SEED_COUNT, 3))
+def test_replies_are_truthful_after_a_timeout_and_a_crash(shared_cluster, expected_replies, seed):
+    cluster = shared_cluster
+    wait_function = CREATE_WAIT_FUNCTION.replace("pg_sleep({})", "pg_advisory_xact_lock_shared(1)")
+    cluster.query(f"{CREATE_TABLE}; {wait_function}")
+    with contextlib.closing(cluster.connect()) as blocker:
+        blocker.execute("BEGIN; SELECT pg_advisory_xact_lock(1)")
+        setup = "SET lock_timeout = '300ms'"
+        check_interrupted_sequences(
+            cluster, expected_replies, seed, lambda _: crash_primary(cluster), setup, ["40001", "55P03"]
+        )
+
+
+@pytest.mark.parametrize("seed", range(0, SEED_COUNT, 3))
+def test_replies_are_truthful_after_a_cancel_at_each_message(shared_cluster, expected_replies, seed):
+    def cancel_requests(clients):
+        for client in clients:
+            client.pgconn.get_cancel().cancel()
+        shared_cluster.query(END_WAITS)
+
+    shared_cluster.query(f"{CREATE_TABLE}; {CREATE_POLLING_WAIT_FUNCTION}")
+    check_interrupted_sequences(shared_cluster, expected_replies, seed, cancel_requests, sqlstates=["57014"])
+
+
+@needs_namespaces
+@pytest.mark.parametrize("seed", range(0, SEED_COUNT, 3))
+def test_replies_are_truthful_after_a_broken_link_at_each_message(expected_replies, seed):
+    def interrupt_links(_):
+        break_links(cluster)
+        cluster.query(END_WAITS)
+
+    with run_in_namespaces({"proxy.require_tls": "false"}, proxy=1) as cluster:
+        cluster.create_tenant("main")
+        cluster.query(f"{CREATE_TABLE}; {CREATE_POLLING_WAIT_FUNCTION}")
+        check_interrupted_sequences(cluster, expected_replies, seed, interrupt_links)
