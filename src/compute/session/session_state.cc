@@ -28,6 +28,8 @@ constexpr size_t kMaxReportedStateBytes = size_t{64} << 20;
 
 /// What the proxy has been told since the last collect_state_changes(), and the stored session has not.
 std::map<std::string, std::optional<std::string>, std::less<>> partial_entries;
+/// False while the backend still has the settings of its previous session.
+bool are_settings_attached = false;
 
 StoredSession* get_stored_session(SessionHandle session) { return reinterpret_cast<StoredSession*>(session); }
 
@@ -74,6 +76,7 @@ void report_random_state(ChangeVisitor visit_change, ReportMode mode) {
 void install_stored_state() {
   attach_libraries();
   attach_settings();
+  are_settings_attached = true;
   attach_named_statements();
   attach_random_state();
   PooledSessionSSL = attached_session->tls.ssl_version[0] != '\0' ? &attached_session->tls : nullptr;
@@ -138,6 +141,8 @@ void revert_partial_entry(std::string_view key, ChangeVisitor visit_change) {
   const auto kind = reader.read_value<EntryKind>();
   if (kind == EntryKind::kUnnamedStatement) {
     report_stored_unnamed_statement(visit_change);
+  } else if (kind == EntryKind::kSettings) {
+    visit_change(key, std::string_view(session.settings));
   } else if (kind == EntryKind::kSequenceValue) {
     const auto sequence = session.sequences.find(reader.read_value<Oid>());
     if (sequence == session.sequences.end()) return visit_change(key, std::nullopt);
@@ -258,11 +263,18 @@ void collect_partial_state_changes(ChangeVisitor visit_change) {
                             report_sequence_values, report_random_state}) {
     report(visit_once, ReportMode::kPeek);
   }
+  if (!are_settings_attached) return;
+  report_committed_settings([&](std::string_view key, std::optional<std::string_view> value) {
+    if (value != attached_session->settings || partial_entries.contains(key)) visit_once(key, value);
+  });
 }
 
 bool peek_state_changes(ChangeVisitor visit_change) {
   if (attached_session == nullptr) return true;
   if (get_pin() > Pin::kMovable || HasPendingListen() || has_backend_resources_after_commit()) return false;
+  // The changes follow this entry and override it.
+  if (const std::string_view key = make_key(EntryKind::kSettings); partial_entries.contains(key))
+    revert_partial_entry(key, visit_change);
   report_changes(visit_change, ReportMode::kPeek);
   return true;
 }
@@ -278,6 +290,7 @@ void detach_session() {
   if (attached_session == nullptr) return;
   hide_backend_activity();
   partial_entries.clear();
+  are_settings_attached = false;
   detach_named_statements();
   detach_sequence_values();
   attached_session = nullptr;

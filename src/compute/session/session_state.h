@@ -96,8 +96,9 @@ int get_session_pid();
 /// and currval() are not transactional. Only state that would survive a rollback is reported.
 void collect_state_changes(ChangeVisitor visit_change);
 
-/// Reports the statements, sequence values and random state that a part of a reply may show, because the
-/// session can continue after that part. It saves nothing, so it may be called in the middle of a statement.
+/// Reports the committed settings, statements, sequence values and random state that a part of a reply may
+/// show, because the session can continue after that part. It saves nothing, so it may be called in the
+/// middle of a statement.
 void collect_partial_state_changes(ChangeVisitor visit_change);
 
 /// Passes to `visit_change` what collect_state_changes() would report if the current transaction

@@ -53,10 +53,15 @@ const std::vector<config_generic*>& list_session_settings() {
   return settings;
 }
 
-std::string_view capture_entry(ReportMode mode) {
+std::string_view encode_entry(ReportMode mode) {
   static std::string entry;
   entry.clear();
   for (config_generic* setting : list_session_settings()) append_setting_record(entry, setting, mode);
+  return entry;
+}
+
+std::string_view capture_entry(ReportMode mode) {
+  const std::string_view entry = encode_entry(mode);
   if (!IsTransactionOrTransactionBlock()) {
     installed_entry = entry;
     changed_names.clear();
@@ -147,6 +152,10 @@ void report_settings(ChangeVisitor visit_change, ReportMode mode) {
   if (entry == attached_session->settings) return;
   if (mode == ReportMode::kCollect) attached_session->settings = entry;
   visit_change(make_key(EntryKind::kSettings), entry);
+}
+
+void report_committed_settings(ChangeVisitor visit_change) {
+  if (has_changes) visit_change(make_key(EntryKind::kSettings), encode_entry(ReportMode::kCollect));
 }
 
 }  // namespace baton::compute::session

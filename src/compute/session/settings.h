@@ -24,5 +24,8 @@ void mark_settings_changed();
 bool has_pinning_setting();
 
 void report_settings(ChangeVisitor visit_change, ReportMode mode);
+/// Reports the settings that a rollback would leave, without saving them. A procedure commits in the middle
+/// of its statement.
+void report_committed_settings(ChangeVisitor visit_change);
 
 }  // namespace baton::compute::session
