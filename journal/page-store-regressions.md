@@ -24,5 +24,5 @@ Each row is a failure from Neon's issue tracker that this design could have too.
 | Failed flushes leave files | `FailedSealsLeaveNoFiles` |
 | A bulk load outruns ingest | `test_bulk_load_that_outruns_ingest_slows_down_and_fails_no_read` |
 | A request that awaits WAL delays others | `WaitingReadDoesNotDelayOthers` |
-| Start-up needs 10,000 auxiliary files | Baton refuses logical replication, which creates them. The nearest case is the 4,000 initialization forks of `test_swap_restores_a_thousand_indexed_unlogged_tables` |
+| Start-up needs 10,000 auxiliary files | `test_slot_continues_with_ten_thousand_rewrite_mappings` |
 | A split interrupts a flush | `test_split_releases_a_waiting_flush` |

@@ -29,16 +29,16 @@ def copy_inputs(suite, directory):
     run_program("chmod", "-R", "a+rwX", directory)
 
 
-def write_schedule(schedule, output):
+def write_schedule(schedule, output, excluded_tests):
     lines = []
     for line in schedule.splitlines():
-        if line.startswith("test:") and (tests := [test for test in line.split()[1:] if test not in EXCLUDED_TESTS]):
+        if line.startswith("test:") and (tests := [test for test in line.split()[1:] if test not in excluded_tests]):
             lines.append(f"test: {' '.join(tests)}\n")
     output.write_text("".join(lines))
     return sum(len(line.split()) - 1 for line in lines)
 
 
-def run_suite(cluster, name, directory, suite, program, schedule, ignore_plans=False):
+def run_suite(cluster, name, directory, suite, program, schedule, ignore_plans=False, excluded_tests=EXCLUDED_TESTS):
     """Returns the differences of each failed test."""
     parameters = conninfo_to_dict(cluster.get_url(name, admin=True))
     environment = {
@@ -52,7 +52,7 @@ def run_suite(cluster, name, directory, suite, program, schedule, ignore_plans=F
         "PGSSLMODE": "disable",
     }
     copy_inputs(suite, directory)
-    test_count = write_schedule(schedule, directory / "schedule")
+    test_count = write_schedule(schedule, directory / "schedule", excluded_tests)
     result = run_program(
         POSTGRES_BIN_DIRECTORY / program,
         *(f"--{option}={directory}" for option in ("inputdir", "outputdir", "dlpath")),

@@ -6,7 +6,7 @@ import psycopg
 import pytest
 
 from support.cluster import run_program
-from support.postgres_suites import format_failures, get_conninfo, run_isolation_suite, run_regression_suite
+from support.postgres_suites import format_failures, get_conninfo, run_isolation_suite, run_regression_suite, run_suite
 from support.storage import (
     MINIMAL_CACHE_SETTINGS,
     check_verified_pages,
@@ -33,6 +33,20 @@ def check_dump(conninfo, expected):
 
 def test_regression_suite(suite_cluster, suite_directory):
     failures = run_regression_suite(suite_cluster, "main", suite_directory)
+    assert not failures, format_failures(failures)
+
+
+def test_subscription_regression_test(suite_cluster, suite_directory):
+    suite_cluster.create_tenant("logical", settings={"wal_level": "logical"})
+    failures = run_suite(
+        suite_cluster,
+        "logical",
+        suite_directory,
+        "src/test/regress",
+        "pg_regress",
+        "test: subscription",
+        excluded_tests=(),
+    )
     assert not failures, format_failures(failures)
 
 
