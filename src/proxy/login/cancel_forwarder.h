@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/node.h"
+#include "protocol/proxy.pb.h"
 #include "proxy/relay/session_registry.h"
 
 namespace baton::proxy {
@@ -17,7 +18,8 @@ class CancelForwarder {
   Task<> cancel_query(uint64_t cancel_key);
 
  private:
-  Task<StatusOr<proto::Empty>> cancel_local_query(uint64_t cancel_key);
+  Task<Status> forward_request(std::string address, uint64_t cancel_key);
+  Task<StatusOr<proto::CancelQueryReply>> handle_request(proto::CancelQueryRequest request);
 
   node::Node& node_;
   const SessionRegistry& registry_;

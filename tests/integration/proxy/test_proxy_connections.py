@@ -10,7 +10,7 @@ from psycopg.conninfo import make_conninfo
 from support import wire
 from support.cluster import run_program
 from support.libpq_requests import has_result, read_error, read_result, send_query
-from support.processes import freeze_tree
+from support.processes import freeze_tree, resume_processes
 from support.waiting import wait_until
 
 MIB = 1024 * 1024
@@ -115,6 +115,21 @@ def test_cancel_request_works_through_another_proxy(new_cluster):
         send_cancel_request(cluster, 2, backend_pid, secret_key)
         assert wire.read_message(client)[0] == b"T"
         assert wire.read_refusal(client)[0] == "57014"
+
+
+def test_forwarded_cancel_request_has_no_effect_after_its_timeout(new_cluster):
+    cluster = new_cluster
+    cluster.start("--proxies", 2)
+    with wire.connect_to_proxy(cluster) as client:
+        backend_pid, secret_key = wire.log_in(client, cluster.get_url())
+        # This opens the connection between the proxies.
+        send_cancel_request(cluster, 2, backend_pid, secret_key)
+        client.sendall(wire.encode_message(b"Q", b"SELECT pg_sleep(6.5)\0"))
+        processes = freeze_tree(cluster.get_node("proxy-1")["pid"])
+        send_cancel_request(cluster, 2, backend_pid, secret_key)
+        resume_processes(processes)
+
+        assert [wire.read_message(client)[0] for _ in range(2)] == [b"T", b"D"]
 
 
 def test_limits_refuse_quickly_and_recover(new_cluster):
