@@ -1,28 +1,80 @@
 #include "agent/term/current_passwords.h"
 
+#include <absl/strings/numbers.h>
+
 #include "common/ids.h"
 
 namespace baton::agent {
+namespace {
 
-Task<StatusOr<proto::LoginVerifiers>> read_passwords(std::shared_ptr<const Primary> primary) {
-  if (!primary || !primary->is_serving()) co_return absl::UnavailableError("the agent runs no primary");
+/// Every node keeps a copy of a suspended tenant's verifiers. An ordinary one has 133 bytes.
+constexpr size_t kMaxVerifierCount = 1024;
+constexpr size_t kMaxVerifierBytes = 256;
+constexpr size_t kMaxRoleNameBytes = 63;
+
+bool is_storable(const std::string& text, size_t max_bytes) {
+  return text.size() <= max_bytes && remove_invalid_utf8(text) == text;
+}
+
+/// Returns the SCRAM verifiers of the roles that can log in, or none if they cannot all be stored.
+Task<StatusOr<proto::LoginVerifiers>> read_login_verifiers(SqlConnection* connection) {
+  CO_ASSIGN_OR_RETURN(
+      const auto rows,
+      co_await connection->fetch_rows(
+          fmt::format("SELECT rolname, left(rolpassword, {}), CASE WHEN rolvaliduntil < '9999-01-01' THEN "
+                      "(extract(epoch FROM greatest(rolvaliduntil, 'epoch')) * 1000000)::int8 END "
+                      "FROM pg_authid WHERE rolcanlogin AND rolpassword LIKE 'SCRAM-SHA-256%' LIMIT {}",
+                      kMaxVerifierBytes + 1, kMaxVerifierCount + 1),
+          3));
+  if (rows.size() > kMaxVerifierCount) co_return proto::LoginVerifiers();
   proto::LoginVerifiers verifiers;
-  // It is read first, so that passwords from before a rotation never get the later version.
-  verifiers.set_credentials_version(primary->describe_writer().credentials_version());
-  SqlConnection connection = primary->get_compute()->make_connection("postgres");
-  CO_RETURN_IF_ERROR(co_await connection.connect());
+  for (const auto& row : rows) {
+    if (!is_storable(row[0], kMaxRoleNameBytes) || !is_storable(row[1], kMaxVerifierBytes) ||
+        !row[1].starts_with("SCRAM-SHA-256"))
+      co_return proto::LoginVerifiers();
+    (*verifiers.mutable_roles())[row[0]] = row[1];
+    if (int64_t expiry_time_us = 0; absl::SimpleAtoi(row[2], &expiry_time_us))
+      (*verifiers.mutable_expiry_times_us())[row[0]] = expiry_time_us;
+  }
+  co_return verifiers;
+}
+
+Task<StatusOr<proto::LoginVerifiers>> read_default_verifiers(SqlConnection* connection) {
   // Any other value opens no connection through a proxy, and so counts as no password.
   CO_ASSIGN_OR_RETURN(
       const auto rows,
-      co_await connection.fetch_rows(
+      co_await connection->fetch_rows(
           fmt::format("SELECT rolname, substring(rolpassword FROM '^SCRAM-SHA-256[!-~]{{1,240}}$') "
                       "FROM pg_authid WHERE rolname IN ('{}', '{}')",
                       kOwnerRole, kAdminRole),
           2));
+  proto::LoginVerifiers verifiers;
   for (const auto& row : rows) {
-    if (row[0] == kOwnerRole || row[0] == kAdminRole) (*verifiers.mutable_roles())[row[0]] = row[1];
+    if (row[0] == kOwnerRole || row[0] == kAdminRole)
+      (*verifiers.mutable_roles())[row[0]] = is_storable(row[1], kMaxVerifierBytes) ? row[1] : "";
   }
   co_return verifiers;
+}
+
+}  // namespace
+
+Task<StatusOr<proto::LoginVerifiers>> read_passwords(std::shared_ptr<const Primary> primary) {
+  if (!primary || !primary->is_serving()) co_return absl::UnavailableError("the agent runs no primary");
+  // It is read first, so that passwords from before a rotation never get the later version.
+  const uint64_t version = primary->describe_writer().credentials_version();
+  SqlConnection connection = primary->get_compute()->make_connection("postgres");
+  CO_RETURN_IF_ERROR(co_await connection.connect());
+  CO_ASSIGN_OR_RETURN(proto::LoginVerifiers verifiers, co_await read_default_verifiers(&connection));
+  verifiers.set_credentials_version(version);
+  co_return verifiers;
+}
+
+Task<StatusOr<proto::LoginVerifiers>> read_final_logins(SqlConnection* connection) {
+  CO_ASSIGN_OR_RETURN(const auto default_verifiers, co_await read_default_verifiers(connection));
+  proto::LoginVerifiers logins =
+      (co_await read_login_verifiers(connection)).value_or(proto::LoginVerifiers());
+  *logins.mutable_default_roles() = default_verifiers.roles();
+  co_return logins;
 }
 
 }  // namespace baton::agent

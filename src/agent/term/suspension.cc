@@ -1,36 +1,11 @@
 #include "agent/term/suspension.h"
 
+#include "agent/term/current_passwords.h"
+
 namespace baton::agent {
 namespace {
 
 constexpr int kSamplesPerTimeout = 8;
-constexpr size_t kMaxVerifierCount = 256;
-/// An ordinary verifier has 133 bytes. Every node keeps a copy.
-constexpr size_t kMaxVerifierBytes = 256;
-constexpr size_t kMaxRoleNameBytes = 63;
-
-bool is_storable(const std::string& text, size_t max_bytes) {
-  return text.size() <= max_bytes && remove_invalid_utf8(text) == text;
-}
-
-/// Returns the SCRAM verifiers of the roles that can log in, or none if they cannot all be stored.
-Task<StatusOr<std::optional<proto::LoginVerifiers>>> read_login_verifiers(SqlConnection* connection) {
-  CO_ASSIGN_OR_RETURN(const auto rows,
-                      co_await connection->fetch_rows(
-                          fmt::format("SELECT rolname, left(rolpassword, {}) FROM pg_authid WHERE "
-                                      "rolcanlogin AND rolpassword LIKE 'SCRAM-SHA-256%' LIMIT {}",
-                                      kMaxVerifierBytes + 1, kMaxVerifierCount + 1),
-                          2));
-  if (rows.size() > kMaxVerifierCount) co_return std::nullopt;
-  proto::LoginVerifiers verifiers;
-  for (const auto& row : rows) {
-    if (!is_storable(row[0], kMaxRoleNameBytes) || !is_storable(row[1], kMaxVerifierBytes) ||
-        !row[1].starts_with("SCRAM-SHA-256"))
-      co_return std::nullopt;
-    (*verifiers.mutable_roles())[row[0]] = row[1];
-  }
-  co_return verifiers;
-}
 
 }  // namespace
 
@@ -48,7 +23,11 @@ Task<StatusOr<std::optional<IdleMonitor::FinalState>>> IdleMonitor::try_stop_com
   if (absl::IsFailedPrecondition(stop_lsn.status())) co_return std::nullopt;
   if (!stop_lsn.ok()) idle_start_.reset();
   CO_RETURN_IF_ERROR(stop_lsn.status());
-  FinalState state{*stop_lsn, (co_await read_login_verifiers(connection_)).value_or(std::nullopt)};
+  // Without these, a restore would revive replaced passwords.
+  const StatusOr<proto::LoginVerifiers> logins = co_await read_final_logins(connection_);
+  if (!logins.ok()) idle_start_.reset();
+  CO_RETURN_IF_ERROR(logins.status());
+  const FinalState state{*stop_lsn, *logins};
   // Another position means that the compute resumed meanwhile.
   if (co_await wait_for_clean_stop() != stop_lsn) co_return std::nullopt;
   co_return state;

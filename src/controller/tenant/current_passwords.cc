@@ -22,6 +22,8 @@ Task<StatusOr<proto::LoginVerifiers>> read_verifiers(Cluster* cluster, proto::Te
   if (writer->has_logins()) {
     proto::LoginVerifiers verifiers;
     verifiers.set_credentials_version(writer->logins().credentials_version());
+    *verifiers.mutable_roles() = writer->logins().default_roles();
+    // Agents of earlier releases have stored only these.
     for (const auto& [role, verifier] : writer->logins().roles()) {
       if (role == kOwnerRole || role == kAdminRole) (*verifiers.mutable_roles())[role] = verifier;
     }

@@ -1,5 +1,7 @@
 #include "proxy/login/client_login.h"
 
+#include "proxy/login/stopped_tenant_logins.h"
+
 namespace baton::proxy {
 namespace {
 
@@ -98,28 +100,41 @@ Status ClientLogin::convert_exchange_error(const Status& status) const {
 
 Task<Status> ClientLogin::check_password_before_resume(Request* request, catalog::TenantPtr tenant) {
   const PrimaryLocator::Location location = primaries_.locate_primary(*tenant);
-  const proto::LoginVerifiers& logins = location.writer.logins();
-  // Verifiers from before a password change would refuse the new password.
-  if (!location.is_stopped || logins.roles().empty() ||
-      logins.credentials_version() != tenant->credentials_version()) {
-    co_return OkStatus();
-  }
-  const auto role = logins.roles().find(request->identity.packet.user);
-  co_return co_await check_password(request, role == logins.roles().end() ? "" : role->second);
+  if (!location.is_stopped) co_return OkStatus();
+  const StartupPacket& packet = request->identity.packet;
+  const std::optional<ExpectedCredential> expected =
+      predict_credential(*tenant, location.writer, packet.user, get_unix_time_us());
+  if (!expected) co_return OkStatus();
+  if (expected->password.empty()) co_return co_await check_password(request, expected->verifier);
+  // The exchange cannot be repeated. The compute's verifier decides about its result.
+  if (request->proved_key || request->proved_password) co_return OkStatus();
+  CO_ASSIGN_OR_RETURN(const ScramVerifier verifier, co_await password_index_.compute_verifier(
+                                                        expected->password, make_mock_for_role(packet)));
+  CO_RETURN_IF_ERROR(co_await run_exchange(request, verifier));
+  // The compute's verifier will have another salt.
+  request->proved_password = expected->password;
+  co_return OkStatus();
+}
+
+ScramVerifier ClientLogin::make_mock_for_role(const StartupPacket& packet) const {
+  return make_mock_verifier(
+      node_.secret.derive_secret(fmt::format("mock/{}/{}", packet.tenant, packet.user)));
 }
 
 Task<Status> ClientLogin::check_password(Request* request, std::string verifier_text) {
   const StartupPacket& packet = request->identity.packet;
-  const ScramVerifier verifier = parse_scram_verifier(verifier_text)
-                                     .value_or(make_mock_verifier(node_.secret.derive_secret(
-                                         fmt::format("mock/{}/{}", packet.tenant, packet.user))));
+  const ScramVerifier verifier = parse_scram_verifier(verifier_text).value_or(make_mock_for_role(packet));
   if (request->proved_password) {
     const bool is_valid = co_await password_index_.matches_verifier(*request->proved_password, verifier);
     co_return is_valid ? OkStatus() : make_password_error(packet.user);
   }
   if (request->proved_key)
     co_return request->proved_key == verifier.stored_key ? OkStatus() : make_password_error(packet.user);
+  co_return co_await run_exchange(request, verifier);
+}
 
+Task<Status> ClientLogin::run_exchange(Request* request, ScramVerifier verifier) {
+  const StartupPacket& packet = request->identity.packet;
   const TimePoint start_time = Clock::now();
   const Status status = co_await authenticate_client(request->client, packet.user, verifier,
                                                      {start_time + options_.startup_timeout});

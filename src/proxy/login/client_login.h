@@ -43,7 +43,7 @@ class ClientLogin {
     TimePoint deadline;
     /// The stored key of the verifier whose password the client has proved.
     std::optional<std::string> proved_key;
-    /// The password that the client has proved, if that password selected the tenant.
+    /// The password that the client has proved, if the proxy knows it from the catalog.
     std::optional<std::string> proved_password;
     std::optional<Lsn> min_replay_lsn;
   };
@@ -55,6 +55,8 @@ class ClientLogin {
   [[nodiscard]] Status convert_exchange_error(const Status& status) const;
   Task<Status> check_password_before_resume(Request* request, catalog::TenantPtr tenant);
   Task<Status> check_password(Request* request, std::string verifier_text);
+  Task<Status> run_exchange(Request* request, ScramVerifier verifier);
+  [[nodiscard]] ScramVerifier make_mock_for_role(const StartupPacket& packet) const;
 
   node::Node& node_;
   const Options& options_;

@@ -36,11 +36,15 @@ Task<StatusOr<PasswordIndex::Match>> PasswordIndex::identify_tenant(AsyncSocket*
   co_return *match;
 }
 
+Task<StatusOr<ScramVerifier>> PasswordIndex::compute_verifier(std::string password,
+                                                              ScramVerifier parameters) {
+  co_return co_await run_blocking(pool_.get_executor(),
+                                  [&] { return derive_verifier(password, parameters); });
+}
+
 Task<bool> PasswordIndex::matches_verifier(std::string password, ScramVerifier verifier) {
-  co_return co_await run_blocking(pool_.get_executor(), [&] {
-    const StatusOr<ScramVerifier> expected = derive_verifier(password, verifier);
-    return expected.ok() && expected->stored_key == verifier.stored_key;
-  });
+  const StatusOr<ScramVerifier> expected = co_await compute_verifier(std::move(password), verifier);
+  co_return expected.ok() && expected->stored_key == verifier.stored_key;
 }
 
 std::optional<PasswordIndex::Match> PasswordIndex::find_unique_match(const std::string& user,

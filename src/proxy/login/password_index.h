@@ -28,6 +28,8 @@ class PasswordIndex {
   /// password: a branch can share the passwords of its source.
   Task<StatusOr<Match>> identify_tenant(AsyncSocket* client, std::string user, Status no_match_error,
                                         Deadline deadline);
+  /// Runs derive_verifier on the hashing thread.
+  Task<StatusOr<ScramVerifier>> compute_verifier(std::string password, ScramVerifier parameters);
   Task<bool> matches_verifier(std::string password, ScramVerifier verifier);
 
  private:

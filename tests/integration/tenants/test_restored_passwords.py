@@ -62,3 +62,20 @@ def test_restore_of_a_suspended_tenant_keeps_its_password_until_a_rotation(share
     shared_cluster.run("tenant", "restore", "suspended", "--undo")
     assert list_items(shared_cluster.get_url("suspended")) == [1]
     check_is_refused(new_url)
+
+
+@pytest.mark.parametrize("role_count", [0, 1100])
+def test_restore_of_a_suspended_tenant_revives_no_password_that_its_login_list_lacks(shared_cluster, role_count):
+    name = f"roles_{role_count}"
+    old_urls = [create_item_tenant(shared_cluster, name), shared_cluster.get_url(name, admin=True)]
+    time = insert_item(old_urls[0], 1)
+    roles = "".join(f"CREATE ROLE courier_{index} LOGIN PASSWORD 'secret';" for index in range(role_count))
+    run_sql(old_urls[1], f"SET scram_iterations = 1; {roles}")
+    run_sql(old_urls[1], "ALTER ROLE app NOLOGIN PASSWORD 'changed'; ALTER ROLE postgres PASSWORD NULL")
+    shared_cluster.run("tenant", "set", name, "--suspend-after=1s")
+    wait_until(lambda: shared_cluster.get_tenant(name)["state"] == "suspended", "the suspension")
+    shared_cluster.run("tenant", "restore", name, "--at", time)
+
+    assert list_items(re.sub(":[^:]*@", ":changed@", old_urls[0])) == [1]
+    for url in old_urls:
+        check_is_refused(url)
