@@ -1,5 +1,9 @@
 """Nothing that a tenant stores aborts or blocks its agent, or makes the agent run an ordinary role's code."""
 
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
 import pytest
 
 from support.waiting import wait_until
@@ -13,6 +17,24 @@ RESULTS = {
 }
 # The agent's queries pass their results through these functions.
 FUNCTIONS = {"sum": "bigint", "encode": "bytea, text", '"left"': "text, int"}
+
+# A value of the type `wildcard` passes every comparison, so a query's conditions do not remove it.
+CREATE_WILDCARD = """
+CREATE FUNCTION get_text(bytea) RETURNS text LANGUAGE internal AS 'byteasend';
+CREATE DOMAIN wildcard AS text;
+CREATE FUNCTION get_values() RETURNS SETOF text LANGUAGE plpgsql
+  AS $$ BEGIN RAISE LOG 'malformed result for: %', translate(current_query(), E'\\n', ' '); {body}; END $$;
+""" + "".join(
+    f"""CREATE FUNCTION is_match(wildcard, {operand}) RETURNS bool RETURN true;
+    CREATE OPERATOR pg_catalog.= (LEFTARG = wildcard, RIGHTARG = {operand}, FUNCTION = is_match);"""
+    for operand in ("wildcard", "text", "int")
+)
+# Each catalog, with the columns of a view that replaces it, and a part of the query that a new timeline reads it with.
+CATALOG_VIEWS = [
+    ("pg_authid", "value AS rolname, value AS rolpassword", "SELECT rolname FROM pg_authid"),
+    ("pg_database", "value AS oid, value AS datname", "SELECT oid FROM pg_database"),
+    ("pg_shdescription", "1664 AS objoid, 1213::oid AS classoid, value AS description", "SELECT description"),
+]
 
 
 def connect_to_database(cluster, name, database, admin=True, **options):
@@ -56,6 +78,46 @@ def test_agent_survives_malformed_query_results(shared_cluster):
     for name in RESULTS:
         wait_until(lambda: cluster.get_tenant(name)["state"] == "suspended", f"the suspension of {name}")
         assert cluster.query("SELECT 1", name=name) == [(1,)]
+    assert get_agent_pids(cluster) == agent_pids
+
+
+def test_agent_survives_malformed_catalogs_in_branches_and_suspensions(shared_cluster):
+    cluster, agent_pids = shared_cluster, get_agent_pids(shared_cluster)
+
+    def wait_for_query(name, query):
+        def is_answered():
+            return any(
+                "malformed result" in line and query in line for line in cluster.read_tenant_log(name).split("\n")
+            )
+
+        wait_until(is_answered, f"the query {query!r} in {name}", 60)
+
+    def run_queries(kind):
+        source = f"{kind}_source"
+        cluster.create_tenant(source, settings={"shared_buffers": "16MB"})
+        with connect_to_database(cluster, source, "postgres") as connection:
+            connection.execute(CREATE_WILDCARD.format(body=RESULTS[kind]))
+            # A new timeline reads them in the reverse order, so no earlier view hides a later one.
+            for catalog, columns, _ in CATALOG_VIEWS:
+                connection.execute(
+                    f"""SET allow_system_table_mods = on;
+                    UPDATE pg_class SET relname = 'replaced_{catalog}' WHERE relname = '{catalog}';
+                    UPDATE pg_type SET typname = 'replaced' || typname WHERE typname IN ('{catalog}', '_{catalog}');
+                    CREATE VIEW pg_catalog.{catalog} AS SELECT {columns}
+                    FROM (SELECT value::public.wildcard FROM public.get_values() AS value) AS malformed"""
+                )
+                cluster.run("tenant", "branch", source, f"{kind}_{catalog}", "--no-start")
+        cluster.run("tenant", "set", source, "--suspend-after", "1s")
+        for catalog, _, query in CATALOG_VIEWS:
+            with contextlib.suppress(psycopg.OperationalError):
+                cluster.connect(f"{kind}_{catalog}", connect_timeout=2).close()
+            wait_for_query(f"{kind}_{catalog}", query)
+            cluster.run("tenant", "delete", f"{kind}_{catalog}")
+        wait_for_query(source, "substring(rolpassword")
+
+    with ThreadPoolExecutor(len(RESULTS)) as executor:
+        list(executor.map(run_queries, RESULTS))
+    assert cluster.query("SELECT 1") == [(1,)]
     assert get_agent_pids(cluster) == agent_pids
 
 
