@@ -120,7 +120,7 @@ const Parameters& get_default_parameters() {
       {"max_prepared_transactions", "100"},
       {"max_worker_processes", "13"},
       {"shared_buffers", "1GB"},
-      // The agent's two sessions also count toward max_connections.
+      // For logins, superusers and requests that only prepare statements.
       {"superuser_reserved_connections", "2"},
       // A backend whose proxy's machine has vanished releases its locks after 10 s instead of 2 h.
       {"tcp_keepalives_count", "5"},
@@ -149,7 +149,7 @@ Status check_parameter(std::string_view name, std::string_view value) {
   if (lower_name == "max_connections" &&
       std::strtod(std::string(value).c_str(), nullptr) < kMinConnectionCount)
     return make_refusal(
-        name, fmt::format("the minimum is {}, which leaves one backend to clients", kMinConnectionCount));
+        name, fmt::format("the minimum is {}", kMinConnectionCount));
   for (const Refusal& refusal : kRefusals) {
     if (matches_pattern(lower_name, refusal.pattern)) return make_refusal(name, refusal.reason);
   }

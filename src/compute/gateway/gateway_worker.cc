@@ -21,13 +21,9 @@ namespace baton::compute::gateway {
 namespace {
 
 constexpr int kDefaultMaxSessionCount = 10'000;
+constexpr int kAgentConnectionCount = 2;
 
 int max_session_count = kDefaultMaxSessionCount;
-
-/// The reserved connections remain for the agent.
-size_t get_max_backend_count() {
-  return std::max(MaxConnections - SuperuserReservedConnections - ReservedConnections, 1);
-}
 
 size_t get_core_count() {
   cpu_set_t cpus;
@@ -58,7 +54,7 @@ extern "C" PGDLLEXPORT void baton_run_gateway(Datum /*argument*/) {
     limit.rlim_cur = limit.rlim_max;
     setrlimit(RLIMIT_NOFILE, &limit);
   }
-  Gateway gateway({.core_count = get_core_count(), .max_backend_count = get_max_backend_count()});
+  Gateway gateway({.core_count = get_core_count(), .max_backend_count = static_cast<size_t>(MaxConnections)});
   while (!ShutdownRequestPending) gateway.run_iteration();
 }
 
@@ -66,7 +62,8 @@ void init_gateway() {
   DefineCustomIntVariable("baton.max_sessions", "The maximum number of client connections.",
                           "max_connections limits the backends that they share.", &max_session_count,
                           kDefaultMaxSessionCount, 1, 100'000, PGC_POSTMASTER, 0, nullptr, nullptr, nullptr);
-  init_shared_state(max_session_count, get_max_backend_count());
+  ExtraConnections = kAgentConnectionCount;
+  init_shared_state(max_session_count, MaxConnections);
   if (const Status status = open_mailbox(); !status.ok()) {
     ereport(FATAL, errmsg("%s", std::string(status.message()).c_str()));
   }

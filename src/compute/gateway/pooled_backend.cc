@@ -181,8 +181,18 @@ void claim_session() {
   transaction_count = 0;
 }
 
+/// The session's input is unread, so the gateway queues it again.
+[[noreturn]] void retire_backend() {
+  release_session(Pin::kNone);
+  publish_events(Urgency::kImmediate);
+  proc_exit(0);
+}
+
 void start_task() {
   if (claimed_session->is_terminated) return release_session(Pin::kNone);
+  if (claimed_session->task != SessionTask::kReadLogin &&
+      session::is_backend_outdated(claimed_session->handle))
+    retire_backend();
   switch (claimed_session->task) {
     case SessionTask::kServe:
       return session::attach_session(claimed_session->handle);

@@ -21,15 +21,17 @@ namespace {
 
 constexpr Duration kSchemaCheckTimeout = 200ms;
 
-bool has_temporary_schema = false;
-/// Only a transaction with an id can have dropped a temporary object.
+bool has_temporary_objects = false;
+/// Whether release_empty_temporary_schema() has kept the schema.
+bool is_temporary_schema_kept = false;
+/// Only a transaction with an id can have created or dropped a temporary object.
 bool may_temporary_schema_be_empty = false;
 bool has_advisory_locks = false;
 
 void handle_transaction_event(XactEvent event, void* /*argument*/) {
   if (event != XACT_EVENT_COMMIT || !OidIsValid(MyProc->tempNamespaceId)) return;
-  may_temporary_schema_be_empty |=
-      !std::exchange(has_temporary_schema, true) || TransactionIdIsValid(GetTopTransactionIdIfAny());
+  if (is_temporary_schema_kept && !TransactionIdIsValid(GetTopTransactionIdIfAny())) return;
+  has_temporary_objects = may_temporary_schema_be_empty = true;
 }
 
 bool is_schema_empty(Oid schema) {
@@ -101,16 +103,20 @@ void release_empty_temporary_schema() {
     bool is_empty = false;
     // After a failure the session stays pinned, and its next request repeats the check.
     may_temporary_schema_be_empty = !try_check_schema_empty(MyProc->tempNamespaceId, &is_empty);
-    if (is_empty) ForgetTempNamespace();
-    has_temporary_schema = !is_empty;
+    // The schema's name contains the backend's number.
+    if (is_empty && !TempNamespaceObserved) ForgetTempNamespace();
+    has_temporary_objects = !is_empty;
+    is_temporary_schema_kept = OidIsValid(MyProc->tempNamespaceId);
     SessionHadTempNamespace = attached_session->had_temporary_schema = true;
   }
   // The next session may set another temp_buffers.
-  if (!has_temporary_schema) FreeLocalBuffers();
+  if (!is_temporary_schema_kept) FreeLocalBuffers();
 }
 
+bool has_kept_temporary_schema() { return is_temporary_schema_kept; }
+
 bool has_backend_resources() {
-  return has_temporary_schema || check_advisory_locks() || HasHeldPortals() || has_temporary_slot() ||
+  return has_temporary_objects || check_advisory_locks() || HasHeldPortals() || has_temporary_slot() ||
          replorigin_session_origin != InvalidRepOriginId;
 }
 

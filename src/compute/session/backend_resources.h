@@ -7,8 +7,10 @@ namespace baton::compute::session {
 
 void install_resource_hooks();
 
-/// Gives up the temporary schema if it has become empty. Call it outside a transaction.
+/// Gives up the temporary schema if it has become empty, unless the session has asked for its name. Call it
+/// outside a transaction.
 void release_empty_temporary_schema();
+bool has_kept_temporary_schema();
 
 /// Counts only resources that would survive a rollback.
 bool has_backend_resources();

@@ -106,6 +106,7 @@ void collect_listen_channels(ChangeVisitor visit_change) {
   }
   if (entry == reported_entry) return;
   reported_entry = entry;
+  attached_session->channel_bytes = entry.size();
   visit_change(make_key(EntryKind::kListenChannels),
                entry.empty() ? std::nullopt : std::optional<std::string_view>(entry));
 }

@@ -1,5 +1,6 @@
 #include <absl/container/flat_hash_set.h>
 
+#include "compute/session/converted_literals.h"
 #include "compute/session/named_statements.h"
 #include "compute/session/plan_cache.h"
 #include "compute/session/statement_definition.h"
@@ -8,16 +9,21 @@ extern "C" {
 #include "commands/prepare.h"
 #include "parser/parser.h"
 #include "tcop/tcopprot.h"
+#include "utils/reanalysis_hook.h"
 }
 
 namespace baton::compute::session {
 namespace {
 
 absl::flat_hash_set<std::string> changed_names;
+/// The statements with a new literal record. Commit records and partial replies omit them: with an outdated
+/// record, the next compute converts the literals again.
+absl::flat_hash_set<std::string> reanalyzed_names;
 
 /// The statement whose counters PostgreSQL currently updates in `counted_source`. Each session has
 /// its own, so that no other session's parameters decide between its custom and generic plans.
 StoredStatement* counted_statement = nullptr;
+const char* counted_name = nullptr;
 CachedPlanSource* counted_source = nullptr;
 
 /// A Query message is parsed as a whole, before a SET in it takes effect.
@@ -42,16 +48,54 @@ void load_counters(const PlanCounters& counters, CachedPlanSource* source) {
 std::string_view truncate_name(const char* name) { return {name, strnlen(name, NAMEDATALEN - 1)}; }
 
 std::string_view get_definition(const StoredStatement& statement) {
-  return std::string_view(statement.entry).substr(sizeof(TimestampTz));
+  return std::string_view(statement.entry)
+      .substr(0, statement.literal_record_offset)
+      .substr(sizeof(TimestampTz));
+}
+
+std::string_view get_literal_record(const StoredStatement& statement) {
+  return std::string_view(statement.entry).substr(statement.literal_record_offset);
+}
+
+uint64_t hash_literal_record(std::string_view record) {
+  return record.empty() ? 0 : absl::HashOf(record) | 1;
 }
 
 StoredStatement make_stored_statement(std::string_view entry) {
   EntryReader reader(entry);
   reader.read_value<TimestampTz>();
+  const std::string_view definition = reader.read_bytes(get_definition_size(reader.get_remaining()));
   attached_session->statement_bytes += entry.size();
   return {.number = ++attached_session->last_statement_number,
-          .digest = compute_statement_digest(reader.get_remaining()),
-          .entry = SharedString(entry)};
+          .digest = compute_statement_digest(definition),
+          .entry = SharedString(entry),
+          .literal_record_offset = sizeof(TimestampTz) + definition.size(),
+          .literal_record_hash = hash_literal_record(reader.get_remaining())};
+}
+
+void set_literal_record(std::string_view name, StoredStatement& statement, std::string_view record) {
+  if (record == get_literal_record(statement)) return;
+  const size_t previous_bytes = statement.entry.size();
+  statement.entry.replace(statement.literal_record_offset, SharedString::npos, record);
+  attached_session->statement_bytes += statement.entry.size() - previous_bytes;
+  statement.literal_record_hash = hash_literal_record(record);
+  reanalyzed_names.emplace(std::string(name));
+}
+
+List* reanalyze_statement(CachedPlanSource* source, RawStmt* tree, QueryEnvironment* environment,
+                          bool was_owned) {
+  const auto is_counted = [&] { return counted_statement != nullptr && counted_source == source; };
+  // The session's own plan becomes invalid exactly when that of a dedicated backend would.
+  if (is_counted() && !was_owned && counted_statement->literal_record_hash != 0) {
+    const std::string_view record = get_literal_record(*counted_statement);
+    if (const auto queries = analyze_with_literal_record(*source, record, environment)) return *queries;
+  }
+  List* queries = pg_analyze_and_rewrite_fixedparams(tree, source->query_string, source->param_types,
+                                                     source->num_params, environment);
+  if (!is_counted()) return queries;
+  set_literal_record(counted_name, *counted_statement, make_literal_record(source->raw_parse_tree, queries));
+  update_cached_literals(*counted_statement, source);
+  return queries;
 }
 
 void store_statement(const char* name, CachedPlanSource* source, bool is_from_sql) {
@@ -67,6 +111,7 @@ void store_statement(const char* name, CachedPlanSource* source, bool is_from_sq
   append_statement_definition(entry, *source,
                               {is_from_sql, is_top_level_prepare ? had_standard_strings_at_request_start
                                                                  : standard_conforming_strings});
+  entry.append(make_literal_record(source->raw_parse_tree, source->query_list));
   StoredStatement statement = make_stored_statement(entry);
 
   save_counters();
@@ -93,6 +138,7 @@ void* fetch_statement(const char* name) {
     if (counted_source->gplan != nullptr) statement.counters.generic_cost = counted_source->generic_cost;
     load_counters(statement.counters, counted_source);
     counted_statement = &statement;
+    counted_name = stored->first.c_str();
   }
   return make_prepared_statement(stored->first, counted_source);
 }
@@ -136,6 +182,11 @@ void install_named_statement_hooks() {
   session_hooks.fetch_statement = fetch_statement;
   session_hooks.list_statements = list_statements;
   session_hooks.drop_statement = drop_statement;
+  reanalysis_hook = reanalyze_statement;
+}
+
+void discard_literal_records() {
+  for (auto& [name, statement] : attached_session->statements) set_literal_record(name, statement, {});
 }
 
 void restore_named_statement(std::string_view name, std::string_view entry) {
@@ -145,6 +196,8 @@ void restore_named_statement(std::string_view name, std::string_view entry) {
 void attach_named_statements() { had_standard_strings_at_request_start = standard_conforming_strings; }
 
 void report_named_statements(ChangeVisitor visit_change, ReportMode mode) {
+  if (mode == ReportMode::kCollect && !reanalyzed_names.empty())
+    changed_names.merge(std::exchange(reanalyzed_names, {}));
   for (const std::string_view name : changed_names) {
     const auto stored = attached_session->statements.find(name);
     std::optional<std::string_view> entry;
@@ -161,6 +214,7 @@ void report_named_statements(ChangeVisitor visit_change, ReportMode mode) {
 void detach_named_statements() {
   counted_statement = nullptr;
   if (!changed_names.empty()) changed_names = {};
+  if (!reanalyzed_names.empty()) reanalyzed_names = {};
 }
 
 }  // namespace baton::compute::session

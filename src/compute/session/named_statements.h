@@ -9,6 +9,8 @@ namespace baton::compute::session {
 
 void install_named_statement_hooks();
 void restore_named_statement(std::string_view name, std::string_view entry);
+/// Makes the next analysis of each statement convert its literals again.
+void discard_literal_records();
 /// Call it when the attached session's settings are installed.
 void attach_named_statements();
 void report_named_statements(ChangeVisitor visit_change, ReportMode mode);

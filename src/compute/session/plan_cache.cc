@@ -25,6 +25,8 @@ struct CachedStatement {
   uint64_t sole_session_id;
   /// The StoredStatement::number of the last use.
   uint64_t statement_number;
+  /// The StoredStatement::literal_record_hash of the last use.
+  uint64_t literal_record_hash;
 };
 
 absl::flat_hash_map<StatementDigest, CachedStatement> cached_statements;
@@ -34,8 +36,9 @@ uint64_t use_count = 0;
 
 CachedPlanSource* insert_statement(const StoredStatement& statement, CachedPlanSource* source) {
   SaveCachedPlan(source);
-  cached_statements.insert_or_assign(statement.digest,
-                                     CachedStatement{source, ++use_count, PooledSessionId, statement.number});
+  cached_statements.insert_or_assign(
+      statement.digest,
+      CachedStatement{source, ++use_count, PooledSessionId, statement.number, statement.literal_record_hash});
   return source;
 }
 
@@ -71,7 +74,16 @@ CachedPlanSource* get_cached_statement(const StoredStatement& statement, std::st
   // A dedicated backend plans each statement separately, so the plan of an equal one must be adopted too.
   if (std::exchange(cached.statement_number, statement.number) != statement.number)
     cached.source->stamp.owner_id = 0;
+  if (std::exchange(cached.literal_record_hash, statement.literal_record_hash) !=
+      statement.literal_record_hash)
+    cached.source->stamp.owner_id = cached.source->stamp.environment_hash = 0;
   return cached.source;
+}
+
+void update_cached_literals(const StoredStatement& statement, const CachedPlanSource* source) {
+  const auto cached = cached_statements.find(statement.digest);
+  if (cached != cached_statements.end() && cached->second.source == source)
+    cached->second.literal_record_hash = statement.literal_record_hash;
 }
 
 void release_cached_statement(const StatementDigest& digest) {

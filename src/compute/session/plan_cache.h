@@ -14,6 +14,9 @@ void add_cached_statement(const StoredStatement& statement, CachedPlanSource* so
 /// Reads `definition` only if the statement is not cached. Can raise an error.
 CachedPlanSource* get_cached_statement(const StoredStatement& statement, std::string_view definition);
 
+/// Call it when an analysis of `source` has replaced the literal record of `statement`.
+void update_cached_literals(const StoredStatement& statement, const CachedPlanSource* source);
+
 /// Drops the plan unless another session has used it.
 void release_cached_statement(const StatementDigest& digest);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "compute/session/named_statements.h"
 #include "compute/session/session_registry.h"
 #include "compute/session/setting_records.h"
 
@@ -42,6 +43,9 @@ uint64_t settings_hash = 0;
 
 /// The relations whose cache entries only the last session may use. InvalidOid stands for all domains.
 std::vector<Oid> private_relations;
+bool has_private_partition_key = false;
+/// A private relation has changed, so it may have partitions that private_relations lacks.
+bool may_lack_partitions = false;
 ProcessUtility_hook_type previous_utility_hook = nullptr;
 
 bool affects_plans(const config_generic* setting) {
@@ -105,6 +109,7 @@ void add_private_entry(Oid relation) {
   private_relations.push_back(relation);
   if (!OidIsValid(relation) || get_rel_relkind(relation) != RELKIND_PARTITIONED_TABLE) return;
   // The constraint of each partition has a copy of the key.
+  has_private_partition_key = true;
   const List* family = find_all_inheritors(relation, NoLock, nullptr);
   for (int index = 1; index < list_length(family); ++index)
     private_relations.push_back(list_nth_oid(family, index));
@@ -117,6 +122,23 @@ void reset_operator_caches(Datum /*argument*/, Oid /*relation*/) {
   CallSyscacheCallbacks(CASTSOURCETARGET, /*hashvalue=*/0);
 }
 
+void detect_new_partitions(Datum /*argument*/, Oid relation) {
+  may_lack_partitions |= has_private_partition_key &&
+                         (!OidIsValid(relation) || std::ranges::count(private_relations, relation) != 0);
+}
+
+void drop_private_entries() {
+  has_private_partition_key = false;
+  if (std::exchange(may_lack_partitions, false)) RelationCacheInvalidate(/*debug_discard=*/false);
+  for (; !private_relations.empty(); private_relations.pop_back()) {
+    if (OidIsValid(private_relations.back())) {
+      RelationCacheInvalidateEntry(private_relations.back());
+    } else {
+      CallSyscacheCallbacks(CONSTROID, /*hashvalue=*/0);
+    }
+  }
+}
+
 void process_utility(PlannedStmt* statement, const char* text, bool is_tree_read_only,
                      ProcessUtilityContext context, ParamListInfo parameters, QueryEnvironment* environment,
                      DestReceiver* destination, QueryCompletion* completion) {
@@ -127,8 +149,8 @@ void process_utility(PlannedStmt* statement, const char* text, bool is_tree_read
   (previous_utility_hook != nullptr ? previous_utility_hook : standard_ProcessUtility)(
       statement, text, is_tree_read_only, context, parameters, environment, destination, completion);
   if (!discards_plans || attached_session == nullptr) return;
-  // PostgreSQL has discarded the plans of this backend. A new id gives up those in other backends.
-  CacheOwnerId = attached_session->cache_owner_id = allocate_session_id();
+  // PostgreSQL has discarded the plans of this backend, and attach_caches() gives up those of other backends.
+  discard_literal_records();
 }
 
 }  // namespace
@@ -139,18 +161,15 @@ void install_plan_hooks() {
   session_hooks.hash_environment = hash_environment;
   session_hooks.add_private_entry = add_private_entry;
   CacheRegisterRelcacheCallback(reset_operator_caches, 0);
+  CacheRegisterRelcacheCallback(detect_new_partitions, 0);
 }
 
 void attach_caches() {
-  const uint64_t owner_id = attached_session->cache_owner_id;
-  if (std::exchange(CacheOwnerId, owner_id) == owner_id) return;
-  for (; !private_relations.empty(); private_relations.pop_back()) {
-    if (OidIsValid(private_relations.back())) {
-      RelationCacheInvalidateEntry(private_relations.back());
-    } else {
-      CallSyscacheCallbacks(CONSTROID, /*hashvalue=*/0);
-    }
-  }
+  StoredSession& session = *attached_session;
+  // Its entries here may be older than those that it has used on another backend since.
+  if (std::exchange(session.last_backend_pid, MyProcPid) != MyProcPid)
+    session.cache_owner_id = allocate_session_id();
+  if (std::exchange(CacheOwnerId, session.cache_owner_id) != session.cache_owner_id) drop_private_entries();
 }
 
 void watch_plan_setting(config_generic* setting) {

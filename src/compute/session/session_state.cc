@@ -10,6 +10,7 @@
 #include "compute/session/libraries.h"
 #include "compute/session/listen_channels.h"
 #include "compute/session/named_statements.h"
+#include "compute/session/outdated_definitions.h"
 #include "compute/session/plan_sharing.h"
 #include "compute/session/sequence_values.h"
 #include "compute/session/session_registry.h"
@@ -25,6 +26,8 @@ namespace {
 
 /// Limits what a session takes of its proxy's memory, and of one frame of their link.
 constexpr size_t kMaxReportedStateBytes = size_t{64} << 20;
+/// Includes the overhead of an entry in the proxy.
+constexpr size_t kSequenceEntryBytes = 64;
 
 /// What the proxy has been told since the last collect_state_changes(), and the stored session has not.
 std::map<std::string, std::optional<std::string>, std::less<>> partial_entries;
@@ -37,6 +40,7 @@ void prepare_backend() {
   set_system_user();
   install_setting_hooks();
   install_plan_hooks();
+  install_definition_hooks();
   install_named_statement_hooks();
   install_unnamed_statement_hook();
   install_sequence_hooks();
@@ -54,6 +58,8 @@ void begin_attachment(SessionHandle session) {
     __builtin_prefetch(line);
   PooledSessionId = attached_session->id;
   SessionHadTempNamespace = attached_session->had_temporary_schema;
+  TempNamespaceObserved = false;
+  UnnamedPortalCount = attached_session->unnamed_portal_count;
   attach_caches();
   attach_unnamed_statement();
 }
@@ -156,7 +162,9 @@ void revert_partial_entry(std::string_view key, ChangeVisitor visit_change) {
 
 bool is_state_within_limit() {
   StoredSession& session = *attached_session;
-  session.has_unreported_state |= session.statement_bytes + session.settings.size() > kMaxReportedStateBytes;
+  const size_t state_bytes = session.statement_bytes + session.settings.size() + session.channel_bytes +
+                             session.sequences.size() * kSequenceEntryBytes;
+  session.has_unreported_state |= state_bytes > kMaxReportedStateBytes;
   return !session.has_unreported_state;
 }
 
@@ -214,6 +222,10 @@ void drop_unnamed_statement(SessionHandle session, ChangeVisitor visit_change) {
   visit_change(make_key(EntryKind::kUnnamedStatement), std::nullopt);
 }
 
+bool is_backend_outdated(SessionHandle session) {
+  return has_outdated_definitions(get_stored_session(session)->id);
+}
+
 void open_session(SessionHandle session, std::span<const Entry> startup_parameters,
                   std::span<const Entry> moved_entries, const ClientTls& tls) {
   begin_attachment(session);
@@ -246,9 +258,9 @@ void collect_state_changes(ChangeVisitor visit_change) {
     if (is_state_within_limit()) visit_change(key, value);
   };
   report_changes(visit_within_limit, ReportMode::kCollect);
+  collect_listen_channels(visit_within_limit);
   for (const auto& [key, value] : partial_entries) revert_partial_entry(key, visit_change);
   partial_entries.clear();
-  collect_listen_channels(visit_change);
 }
 
 void collect_partial_state_changes(ChangeVisitor visit_change) {
@@ -283,12 +295,14 @@ Pin get_pin() {
   if (has_backend_resources() || (attached_session != nullptr && attached_session->has_unreported_state))
     return Pin::kImmovable;
   if (GetListenChannels() != NIL) return std::max(get_library_pin(), Pin::kMovableAtHandover);
-  return std::max(get_library_pin(), has_pinning_setting() ? Pin::kMovable : Pin::kNone);
+  const bool is_pinned = has_pinning_setting() || has_kept_temporary_schema();
+  return std::max(get_library_pin(), is_pinned ? Pin::kMovable : Pin::kNone);
 }
 
 void detach_session() {
   if (attached_session == nullptr) return;
   hide_backend_activity();
+  attached_session->unnamed_portal_count = UnnamedPortalCount;
   partial_entries.clear();
   are_settings_attached = false;
   detach_named_statements();

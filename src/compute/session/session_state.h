@@ -74,6 +74,10 @@ void expect_moved_sessions();
 /// Erases the unnamed statement of `session`, which no backend has attached. The gateway may call it.
 void drop_unnamed_statement(SessionHandle session, ChangeVisitor visit_change);
 
+/// Returns whether this backend must exit instead of attaching `session`, because it may have cached a
+/// function, a cast or an operator that has changed. Can raise an error.
+bool is_backend_outdated(SessionHandle session);
+
 /// Initializes and attaches `session`, outside a transaction and after the login checks.
 /// `startup_parameters` are those of the client's start-up packet, including `options`.
 ///

@@ -125,6 +125,18 @@ StatementOrigin get_statement_origin(std::string_view definition) {
   return EntryReader(definition).read_value<DefinitionHeader>().origin;
 }
 
+size_t get_definition_size(std::string_view bytes) {
+  EntryReader reader(bytes);
+  const auto header = reader.read_value<DefinitionHeader>();
+  reader.read_text();
+  reader.read_bytes(header.parameter_count * sizeof(Oid));
+  for (int index = 0; index < header.column_count; ++index) {
+    reader.read_value<ResultColumn>();
+    reader.read_text();
+  }
+  return bytes.size() - reader.get_remaining().size();
+}
+
 CachedPlanSource* rebuild_statement(std::string_view definition) {
   EntryReader reader(definition);
   const auto header = reader.read_value<DefinitionHeader>();
@@ -156,6 +168,7 @@ CachedPlanSource* rebuild_statement(std::string_view definition) {
   source->cursor_options = CURSOR_OPT_PARALLEL_OK;
   source->fixed_result = true;
   source->is_complete = true;
+  source->stamp.owner_id = 0;
   MemoryContextSwitchTo(caller_context);
   return source;
 }

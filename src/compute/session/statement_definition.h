@@ -21,6 +21,9 @@ void append_statement_definition(std::string& output, const CachedPlanSource& so
 
 StatementOrigin get_statement_origin(std::string_view definition);
 
+/// Returns the size of the definition with which `bytes` begin.
+size_t get_definition_size(std::string_view bytes);
+
 /// Returns an unsaved plan source in the state that an invalidation leaves, so PostgreSQL analyzes it at
 /// its first use and refuses a changed result type. Reads no catalog, and works in a failed transaction.
 CachedPlanSource* rebuild_statement(std::string_view definition);

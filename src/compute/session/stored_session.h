@@ -38,8 +38,11 @@ struct StoredStatement {
   uint64_t number = 0;
   StatementDigest digest = {};
   PlanCounters counters;
-  /// The prepare time, then the definition.
+  /// The prepare time, the definition, then the literal record, which earlier releases ignore.
   SharedString entry;
+  size_t literal_record_offset = 0;
+  /// 0 for an empty record.
+  uint64_t literal_record_hash = 0;
 };
 
 struct StoredSequence {
@@ -81,8 +84,10 @@ struct SessionIdentity {
 struct StoredSession {
   /// Unique on this compute, and never 0.
   uint64_t id = 0;
-  /// Its CacheOwnerId, which DISCARD PLANS replaces.
+  /// Its CacheOwnerId, which a change of backends replaces.
   uint64_t cache_owner_id = id;
+  int last_backend_pid = 0;
+  unsigned unnamed_portal_count = 0;
   /// Of the server's defaults for the settings that the client was last told in ParameterStatus messages.
   uint64_t reported_defaults_hash = 0;
   bool had_temporary_schema = false;
@@ -102,6 +107,8 @@ struct StoredSession {
 
   SharedMap<Oid, StoredSequence> sequences;
   Oid last_sequence = InvalidOid;
+  /// The size of the entry of its LISTEN channels.
+  size_t channel_bytes = 0;
 
   SessionIdentity identity;
   IdleActivity activity;

@@ -34,6 +34,7 @@ namespace {
 /// The transaction whose snapshot is older than its call of baton.wait_for_lsn.
 LocalTransactionId waited_transaction_id = InvalidLocalTransactionId;
 ExecutorStart_hook_type previous_executor_hook = nullptr;
+ProcessUtility_hook_type previous_utility_hook = nullptr;
 
 [[noreturn]] void raise_old_snapshot() {
   ereport(ERROR, errcode(ERRCODE_ACTIVE_SQL_TRANSACTION),
@@ -66,16 +67,32 @@ void end_transaction_after_statement(FunctionCallInfo fcinfo) {
 }
 
 /// The transaction continues if a row limit has suspended the statement that waited.
-void start_executor(QueryDesc* query, int flags) {
+void refuse_old_snapshot() {
   if (waited_transaction_id != InvalidLocalTransactionId &&
       std::exchange(waited_transaction_id, InvalidLocalTransactionId) == MyProc->vxid.lxid)
     raise_old_snapshot();
+}
+
+void start_executor(QueryDesc* query, int flags) {
+  refuse_old_snapshot();
   (previous_executor_hook != nullptr ? previous_executor_hook : standard_ExecutorStart)(query, flags);
+}
+
+/// COPY reads a table without the executor.
+void process_utility(PlannedStmt* statement, const char* text, bool is_tree_read_only,
+                     ProcessUtilityContext context, ParamListInfo parameters, QueryEnvironment* environment,
+                     DestReceiver* destination, QueryCompletion* completion) {
+  if (PlannedStmtRequiresSnapshot(statement)) refuse_old_snapshot();
+  (previous_utility_hook != nullptr ? previous_utility_hook : standard_ProcessUtility)(
+      statement, text, is_tree_read_only, context, parameters, environment, destination, completion);
 }
 
 }  // namespace
 
-void init_positions() { previous_executor_hook = std::exchange(ExecutorStart_hook, start_executor); }
+void init_positions() {
+  previous_executor_hook = std::exchange(ExecutorStart_hook, start_executor);
+  previous_utility_hook = std::exchange(ProcessUtility_hook, process_utility);
+}
 
 extern "C" Datum baton_get_term(PG_FUNCTION_ARGS [[maybe_unused]]) {
   require_compute();

@@ -47,8 +47,7 @@ def wait_for_event_count(connection, wait_event, expected_count):
 
 @pytest.fixture(scope="module")
 def small_tenant(shared_cluster):
-    # Two connections are reserved for the agent.
-    shared_cluster.create_tenant("small", settings={"max_connections": BACKEND_LIMIT + 2, "baton.max_sessions": 30})
+    shared_cluster.create_tenant("small", settings={"max_connections": BACKEND_LIMIT, "baton.max_sessions": 30})
     return "small"
 
 
@@ -80,6 +79,16 @@ def test_lock_holder_and_short_requests_pass_blocked_sessions(shared_cluster):
             finally:
                 holder.execute("COMMIT")
         assert [future.result().rowcount for future in futures] == [1] * waiter_count
+
+
+def test_ordinary_role_gets_every_connection_that_is_not_reserved(shared_cluster):
+    shared_cluster.create_tenant("full", settings={"max_connections": BACKEND_LIMIT})
+    query = "SELECT count(*) > 0 FROM pg_stat_activity WHERE usename = 'baton_agent'"
+    wait_until(lambda: shared_cluster.query(query, name="full", admin=True) == [(True,)], "the agent's connection")
+    with open_sessions(shared_cluster, BACKEND_LIMIT - 2, "full") as holders:
+        for holder in holders:
+            holder.execute("BEGIN")
+        assert shared_cluster.query("SHOW max_connections", name="full", admin=True) == [(str(BACKEND_LIMIT),)]
 
 
 def test_statement_is_prepared_while_transactions_hold_every_backend(shared_cluster):
@@ -114,7 +123,7 @@ def test_blocked_definitions_leave_a_connection_for_a_superuser(shared_cluster):
 
 
 def test_request_at_backend_limit_waits_then_gets_53300(shared_cluster, small_tenant):
-    # The agent's own connections would lower the limit of another role.
+    # Only a superuser can use the reserved connections.
     with open_sessions(shared_cluster, BACKEND_LIMIT + 3, small_tenant, admin=True) as sessions:
         refused, canceled, delayed, *holders = sessions
         canceled.pgconn.prepare(b"", b"SELECT 1")

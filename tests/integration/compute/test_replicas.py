@@ -139,6 +139,7 @@ def test_no_statement_after_the_wait_uses_an_older_snapshot(tenant):
     for request in (
         encode_pipeline(read, f"SELECT {call}", read),
         encode_pipeline(f"SELECT {call}", read, first_row_limit=1),
+        encode_pipeline(f"SELECT {call}", "COPY counter TO STDOUT", first_row_limit=1),
         f"DO $$BEGIN PERFORM {call}; PERFORM FROM counter; END$$",
     ):
         assert [message[2] for message in replica.execute(request) if message[0] == "E"] == ["25001"], request

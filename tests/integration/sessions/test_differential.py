@@ -3,6 +3,7 @@
 import collections
 import os
 import random
+import zlib
 
 import psycopg
 import pytest
@@ -112,13 +113,77 @@ def test_shared_plans_keep_no_literal_of_another_session(connect, statement):
     assert len({session.query(encode_execution("s") + SYNC)[0] for session in sessions * 3}) == 3
 
 
-@pytest.mark.xfail(strict=True, reason="a backend that lacks the plan converts the literal again")
-def test_literal_keeps_its_meaning_on_another_backend(connect, shared_cluster):
+LITERALS = (
+    "extract(epoch FROM '01/02/2003'::timestamptz), '02/13/2003'::date - '2003-01-01', '-1 2:00'::interval < '-1 day',"
+    " extract(epoch FROM ('{01/02/2003 04:05}'::timestamptz[])[1]), upper('[01/02/2003,03/02/2003)'::daterange)"
+    " - '2003-01-01', extract(timezone FROM '10:00'::timetz), extract(epoch FROM interval '-1:30' minute to second)"
+)
+CHANGE_LITERAL_SETTINGS = "SET TimeZone = Japan; SET DateStyle = 'SQL, DMY'; SET IntervalStyle = sql_standard"
+
+
+def test_literals_keep_their_meaning_on_other_backends_and_computes(connect, shared_cluster):
+    session, other = connect(), connect()
+    for client in (session, other):
+        client.query("SET TimeZone = UTC")
+        client.query(encode_parse("s", f"SELECT {LITERALS}, $1 > 0") + SYNC)
+    expected = other.query("EXECUTE s(1)")
+    session.query(CHANGE_LITERAL_SETTINGS)
+
+    for move in (lambda: move_to_another_backend(connect, session), lambda: crash_primary(shared_cluster)):
+        move()
+        assert session.query("EXECUTE s(1)") == other.query("EXECUTE s(1)") == expected
+    assert "out of range" in session.get_error("DISCARD PLANS; EXECUTE s(1)")
+
+
+def test_now_keeps_the_time_of_its_analysis(connect, shared_cluster):
+    session = connect().pooled
+    session.query("PREPARE s AS SELECT 'now'::timestamptz")
+    for _ in range(2):
+        expected = session.query("EXECUTE s")
+        shared_cluster.swap()
+        assert session.query("EXECUTE s") == expected
+        assert session.query("DISCARD PLANS; EXECUTE s") != expected
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "",
+        "SET search_path = first, public",
+        "DISCARD PLANS",
+        "ALTER TABLE {0} ADD weight int",
+        "CREATE INDEX ON {0} (id)",
+        "GRANT SELECT ON {0} TO PUBLIC",
+        "ANALYZE {0}",
+        "ALTER FUNCTION check_{0} COST 5",
+    ],
+)
+def test_literal_is_converted_again_after_a_change_on_another_backend(connect, change):
+    table = f"dated_{zlib.crc32(change.encode())}"
     session = connect()
-    session.query("PREPARE s AS SELECT extract(epoch FROM '01/02/2003'::timestamptz)")
-    session.query("SET DateStyle = DMY")
-    crash_primary(shared_cluster)
-    session.query("EXECUTE s")
+    session.query(
+        f"""CREATE TABLE {table} WITH (autovacuum_enabled = off) AS SELECT 1 AS id;
+        CREATE FUNCTION check_{table}(int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN true; END'"""
+    )
+    session.query(f"PREPARE s AS SELECT extract(day FROM '01/02/2003'::date) FROM {table} WHERE check_{table}(id)")
+    session.query(f"SET DateStyle = DMY; {change.format(table)}")
+
+    for _ in range(2):
+        move_to_another_backend(connect, session)
+        assert session.query("EXECUTE s") == [("1" if change else "2",)]
+        session.query("SET DateStyle = MDY")
+
+
+@pytest.mark.xfail(strict=True, reason="a backend that lacks the compiled function converts the literal again")
+def test_literal_of_a_function_keeps_its_meaning_on_another_backend(connect):
+    session = connect()
+    session.query(
+        """CREATE FUNCTION get_day() RETURNS int LANGUAGE plpgsql
+        AS $$ BEGIN RETURN extract(day FROM '01/02/2003'::date); END $$"""
+    )
+    session.query("SELECT get_day(); SET DateStyle = DMY")
+    move_to_another_backend(connect, session)
+    session.query("SELECT get_day()")
 
 
 def test_literals_are_converted_again_when_postgresql_does_so(connect):

@@ -2,6 +2,8 @@
 
 import contextlib
 
+import pytest
+
 from support.protocol_client import SYNC, ProtocolClient, encode_execution, encode_message, encode_parse
 
 
@@ -44,5 +46,22 @@ def test_session_whose_state_exceeds_the_limit_is_pinned(shared_cluster):
         prepare_statements(client, 65)
         assert client.query("EXECUTE s64") == [("64",)]
         shared_cluster.kill_primary()
+        assert other.query("SELECT 1") == [("1",)]
+        assert client.execute("SELECT 1")[0][:2] == ("E", "FATAL")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    ["LISTEN channel_{index:050}", "CREATE SEQUENCE number_{index}; SELECT nextval('number_{index}')"],
+    ids=["channels", "sequences"],
+)
+def test_channels_and_sequence_values_count_toward_the_limit(shared_cluster, statement):
+    with connect(shared_cluster) as client, connect(shared_cluster) as other:
+        prepare_statements(client, 63)
+        # This leaves about 5 kB below the limit.
+        client.query(encode_parse("last", f"SELECT 1 -- {'x' * (2**20 - 10_000)}") + SYNC)
+        client.query(";".join(statement.format(index=index) for index in range(200)))
+        # A planned swap would move a listener.
+        shared_cluster.swap() if "LISTEN" in statement else shared_cluster.kill_primary()
         assert other.query("SELECT 1") == [("1",)]
         assert client.execute("SELECT 1")[0][:2] == ("E", "FATAL")

@@ -48,6 +48,12 @@ CREATE FUNCTION round_total(amount numeric) RETURNS numeric LANGUAGE plpgsql
 CREATE FUNCTION get_recipient() RETURNS text LANGUAGE plpgsql
   AS $$ DECLARE item invoice%ROWTYPE; BEGIN SELECT * INTO item FROM invoice; RETURN item.recipient; END $$;
 
+CREATE FUNCTION is_customer(name text, suffix int) RETURNS bool IMMUTABLE LANGUAGE plpgsql
+  AS $$ BEGIN RETURN name = current_setting('app.customer'); END $$;
+CREATE OPERATOR === (LEFTARG = text, RIGHTARG = int, FUNCTION = is_customer);
+CREATE FUNCTION get_name_length(state) RETURNS int IMMUTABLE LANGUAGE plpgsql
+  AS $$ BEGIN RETURN length(current_setting('app.customer')); END $$;
+CREATE CAST (state AS int) WITH FUNCTION get_name_length;
 CREATE DOMAIN own_name AS text CHECK (VALUE = get_customer());
 CREATE DOMAIN small AS int CHECK (is_small(VALUE));
 CREATE TABLE parcel AS SELECT unnest('{alice,bob}'::text[]) AS customer;
@@ -79,6 +85,8 @@ SETTING_QUERIES = {
     "TABLE parcel": "app.customer",
     "SELECT 'alice'::own_name": "app.customer",
     "SELECT '{alice}'::own_name[]::text": "app.customer",
+    "SELECT 'alice' === ANY ('{1}'::int[])": "app.customer",
+    "SELECT '{open}'::state[]::int[]": "app.customer",
     "SELECT read_record()": "app.customer",
     "SELECT remove_digits('d1d2')": "standard_conforming_strings",
 }
@@ -220,6 +228,89 @@ def test_later_session_checks_a_partition_with_the_replaced_key_function(servers
     for _ in range(4):
         with servers.connect() as session:
             session.query("INSERT INTO account_0 VALUES (50)")
+
+
+@pytest.mark.parametrize("change", ["replacement", "setting"])
+def test_later_session_checks_a_later_partition_with_its_own_key(servers, change):
+    table = f"ledger_{change}"
+    define_key = f"CREATE OR REPLACE FUNCTION get_{table}_offset() RETURNS int IMMUTABLE LANGUAGE sql AS $$ {{}} $$"
+    with servers.connect() as session:
+        session.query(define_key.format("SELECT length(current_setting('app.customer'))"))
+        session.query(f"CREATE TABLE {table} (id int) PARTITION BY LIST ((id + get_{table}_offset()))")
+        session.query(f"CREATE TABLE {table}_9 PARTITION OF {table} FOR VALUES IN (9)")
+        session.query(f"BEGIN; INSERT INTO {table}_9 VALUES (4); ROLLBACK")
+    if change == "replacement":
+        servers.change_schema("SET search_path = yen;" + define_key.format("SELECT 3"))
+    for _ in range(4):
+        with servers.connect({"app.customer": "bob"} if change == "setting" else {}) as session:
+            session.query(f"BEGIN; INSERT INTO {table}_9 VALUES (6); ROLLBACK")
+            assert "partition constraint" in session.get_error(f"INSERT INTO {table}_9 VALUES (4)")
+
+
+@pytest.mark.parametrize("is_replica", [False, True])
+@pytest.mark.parametrize("attribute", ["INVOKER", "DEFINER"])
+def test_later_session_calls_the_replaced_function_of_a_range_type(servers, is_replica, attribute):
+    name = f"{attribute}_{is_replica}"
+    define_distance = f"CREATE OR REPLACE FUNCTION get_{name}(float8, float8) RETURNS float8 IMMUTABLE"
+    servers.change_schema(
+        f"""{define_distance} SECURITY {attribute} LANGUAGE sql AS 'SELECT $1 - $2';
+        CREATE TYPE {name}_span AS RANGE (subtype = float8, subtype_diff = get_{name});
+        CREATE TABLE {name} AS SELECT {name}_span(day, day + 1) AS period FROM generate_series(1, 1000) AS day;
+        GRANT SELECT ON {name} TO PUBLIC;
+        ANALYZE {name}"""
+    )
+    query = f"SELECT count(*) FROM {name} WHERE period && '[5.5,70.5)'::{name}_span"
+    with servers.connect(is_replica=is_replica) as session:
+        assert session.query(query) == [("66",)]
+    servers.change_schema(f"{define_distance} LANGUAGE plpgsql AS 'BEGIN RETURN $1 - $2; END'")
+    for _ in range(4):
+        with servers.connect(is_replica=is_replica) as session:
+            assert session.query(query) == [("66",)]
+
+
+def test_later_session_checks_a_foreign_key_with_the_replaced_cast(servers):
+    servers.change_schema(
+        """CREATE TYPE size AS ENUM ('small');
+        CREATE FUNCTION get_first_id(size) RETURNS int IMMUTABLE LANGUAGE sql RETURN 1;
+        CREATE FUNCTION get_second_id(size) RETURNS int IMMUTABLE LANGUAGE sql RETURN 1;
+        CREATE CAST (size AS int) WITH FUNCTION get_first_id AS IMPLICIT;
+        CREATE TABLE box (id int PRIMARY KEY);
+        CREATE TABLE shipment (box_id size REFERENCES box, weight int);
+        INSERT INTO box VALUES (1);
+        INSERT INTO shipment VALUES ('small', 1);
+        GRANT ALL ON shipment TO PUBLIC"""
+    )
+    statement = "UPDATE shipment SET weight = 2"
+    with servers.connect() as session:
+        session.query(statement)
+    servers.change_schema(
+        """DROP CAST (size AS int);
+        CREATE CAST (size AS int) WITH FUNCTION get_second_id AS IMPLICIT;
+        DROP FUNCTION get_first_id"""
+    )
+    for _ in range(4):
+        with servers.connect() as session:
+            session.query(statement)
+
+
+def test_session_does_not_return_to_an_older_compilation(servers):
+    query = "SELECT round_total(12.345)"
+    change, reversal = CHANGE_QUERIES[query]
+    with servers.connect() as session, servers.connect() as first_blocker, servers.connect() as second_blocker:
+        assert session.query(query) == [("12",)]
+        servers.change_schema(change)
+        try:
+            totals = []
+            for _ in range(3):
+                first_blocker.query("BEGIN")
+                totals += session.pooled.query(query)
+                second_blocker.query("BEGIN")
+                first_blocker.query("COMMIT")
+                totals += session.pooled.query(query)
+                second_blocker.query("COMMIT")
+        finally:
+            servers.change_schema(reversal)
+    assert totals == sorted(totals) and totals[-1] == ("12.35",)
 
 
 def test_function_of_the_type_cache_survives_a_failed_recompilation(servers):

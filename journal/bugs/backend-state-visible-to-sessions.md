@@ -1,0 +1,15 @@
+# Cursor names, `pgrowlocks` and the temporary schema showed the pooled backend
+
+**Found by** an independent tester (a model), in the area `clientleads`. The fix of the temporary schema is from d5b524a.
+
+**Symptom.** A new connection's first unnamed cursor was not `<unnamed portal 1>`. `pgrowlocks` reported the operating system's
+process id. The name of an empty temporary schema changed between transactions.
+
+**Cause.** The counter of cursors, the process id and the schema's number belong to the backend.
+
+**Fix.** The session stores the counter, and `pgrowlocks` reports the session's id. A session that has asked for its temporary
+schema keeps it, and so its backend (patch 82).
+
+**Cost.** Such a session counts toward `max_connections` until it ends. A swap restarts the counter and replaces the schema.
+
+**Test.** `tests/integration/sessions/test_session_identifiers.py`. Its first three tests failed without the fix.

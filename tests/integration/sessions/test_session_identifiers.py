@@ -1,0 +1,55 @@
+"""Names and ids that PostgreSQL derives from the backend are those of the session."""
+
+import contextlib
+
+import pytest
+
+from support.computes import crash_primary
+from support.protocol_client import ProtocolClient
+
+
+@pytest.fixture
+def connect(shared_cluster):
+    url = shared_cluster.get_url(admin=True)
+    with contextlib.ExitStack() as clients:
+        yield lambda: clients.enter_context(contextlib.closing(ProtocolClient(url)))
+
+
+def test_unnamed_cursors_are_numbered_per_session(connect):
+    sessions = [connect() for _ in range(3)]
+    sessions[0].query(
+        """CREATE FUNCTION open_cursor() RETURNS refcursor LANGUAGE plpgsql
+        AS 'DECLARE items refcursor; BEGIN OPEN items FOR SELECT 1; RETURN items; END'"""
+    )
+    for number in (1, 2, 3):
+        for session in sessions:
+            assert session.query("SELECT open_cursor()") == [(f"<unnamed portal {number}>",)]
+        connect().query("BEGIN")
+
+
+def test_pgrowlocks_reports_the_process_id_of_the_session(connect):
+    locker, observer = connect(), connect()
+    observer.query("CREATE EXTENSION pgrowlocks; CREATE TABLE item AS SELECT 1 AS id")
+    locker.query("BEGIN; SELECT FROM item FOR UPDATE")
+
+    assert observer.query("SELECT pids[1] FROM pgrowlocks('item')") == [(str(locker.pgconn.backend_pid),)]
+
+
+@pytest.mark.parametrize("query", ["SELECT pg_my_temp_schema()", "SELECT current_schemas(true)"])
+def test_empty_temporary_schema_keeps_the_name_that_the_session_has_seen(connect, query):
+    session = connect()
+    expected = session.query(f"CREATE TEMP TABLE scratch () ON COMMIT DROP; {query}")
+    for _ in range(3):
+        connect().query("BEGIN")
+        assert session.query(query) == expected
+
+
+def test_session_that_has_seen_its_temporary_schema_moves_only_without_objects(shared_cluster, connect):
+    empty, occupied = connect(), connect()
+    for session in (empty, occupied):
+        session.query("CREATE TEMP TABLE scratch () ON COMMIT DROP; SELECT pg_my_temp_schema()")
+    occupied.query("CREATE TEMP TABLE scratch ()")
+    crash_primary(shared_cluster)
+
+    assert empty.query("SELECT 1") == [("1",)]
+    assert occupied.execute(b"")[0][:3] == ("E", "FATAL", "57P01")
