@@ -6,7 +6,7 @@ An independent tester (a model), who reviewed the fixes to imports and cutovers.
 
 ## Symptom
 
-In a `citext` table without a key, the source deleted `ann` and the tenant deleted `Ann`.
+In a table without a key, the source deleted `1.00` and the tenant deleted `1.0`. Intervals and `citext` values were confused too.
 
 ## Cause
 
@@ -14,17 +14,15 @@ With `REPLICA IDENTITY FULL`, PostgreSQL's apply worker takes the first row that
 
 ## Fix
 
-The import refuses such a table if it has `citext` or a nondeterministic collation.
+It takes a row whose values have the same binary image, and a merely equal one only if there is none (patch 91). That holds for
+every subscription. An earlier fix refused `citext` and nondeterministic collations, which could not cover numbers; that refusal
+is removed.
 
 ## Cost
 
-Such a table needs a key, or an offline import.
+A second scan if a table has only merely equal rows. Not measured.
 
 ## Test
 
-`test_online_import_names_what_it_could_not_follow` in `tests/integration/tenants/test_import_results.py` failed without the fix.
-
-## What remains
-
-Rows that differ only in the form of an equal number or interval, such as `1.0` and `1.00`, can still be confused. Refusing those
-types would exclude most tables. A patch that makes the apply worker prefer an identical row would fix it, and has not been tried.
+`test_online_import_changes_the_identical_row_among_equal_ones` in `tests/integration/tenants/test_import_results.py` covers five
+types, with and without an index. Without the fix it stopped at the refusal of `citext`; the tester's script showed the wrong row.
