@@ -29,13 +29,17 @@ The write pause includes the refresh of every populated materialized view.
 failed without the fix. `test_online_import_gives_the_rows_and_results_of_the_source` in
 `tests/integration/tenants/test_import_results.py` compares materialized views.
 
+## Writers that the block does not stop
+
+A superuser that asks for `READ WRITE`, or an extension's background worker, can still write to the source. The cutover now waits for
+the source's commits a second time, after it has copied the sequences, and fails if the tenant has applied another change. That adds
+one such wait to the write pause. `test_cutover_fails_while_a_superuser_writes_to_the_source` failed without it.
+
 ## What remains
 
-Other schema changes remain undetected, such as privileges, a function's SQL-standard body, or
-a table that is dropped and created again. The manual requires an
-unchanged schema until the cutover. A complete comparison needs the deparsed definitions, which differ between versions, and a
-false difference would make a cutover impossible.
+Such a writer is not noticed if it writes only after the cutover. The promise is to close the source to ordinary roles. No setting
+binds a superuser except `ALLOW_CONNECTIONS false`, which it can undo from another database, and which would also prevent reading
+the source to check the copy.
 
-A superuser that asks for `READ WRITE`, or an extension's background worker, can still write to the source. The promise is to
-close it to ordinary roles. No setting binds a superuser except `ALLOW_CONNECTIONS false`, which it can undo from another
-database, and which would also prevent reading the source to check the copy.
+Beyond [the compared definitions](cutover-misses-changed-definitions.md), schema changes remain undetected, such as privileges, or a
+table that is dropped and created again. The manual requires an unchanged schema until the cutover.

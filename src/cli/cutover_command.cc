@@ -26,16 +26,38 @@ constexpr const char* kSequenceQuery = R"(
   FROM pg_class WHERE relkind = 'S' AND relpersistence <> 't')";
 
 /// Runs on the tenant with the source's populated materialized views, whose refreshes a subscription omits.
-/// Each comes after those that it reads. Views can form a cycle.
-constexpr const char* kRefreshQuery = R"(
-  WITH RECURSIVE input(view_id, id, depth) AS (
-    SELECT id, id::oid, 0 FROM unnest($1::regclass[]) AS id
-    UNION SELECT view_id, refobjid, depth + 1
-      FROM input JOIN pg_rewrite r ON ev_class = id AND ev_type = '1'
-        JOIN pg_depend ON (classid, objid, refclassid) = (r.tableoid, r.oid, 'pg_class'::regclass)
-      WHERE refobjid <> id AND depth < 1000)
-  SELECT string_agg(format('REFRESH MATERIALIZED VIEW %s;', view_id), ' ' ORDER BY depth, view_id)
-  FROM (SELECT view_id, max(depth) AS depth FROM input GROUP BY view_id) AS ordered)";
+/// Returns them as an array literal in which each follows its recorded dependencies. Views can form a cycle.
+constexpr const char* kRefreshOrderQuery = R"(
+  WITH RECURSIVE input(view_id, catalog, id, depth) AS (
+    SELECT id, 'pg_class'::regclass::oid, id::oid, 0 FROM unnest($1::regclass[]) AS id
+    UNION SELECT view_id, refclassid, refobjid, depth + 1 FROM input, LATERAL (
+        SELECT tableoid, oid FROM pg_rewrite WHERE catalog = 'pg_class'::regclass AND ev_class = id AND ev_type = '1'
+        UNION ALL SELECT catalog, id WHERE catalog IN ('pg_proc'::regclass, 'pg_operator'::regclass)
+      ) AS body(body_catalog, body_id) JOIN pg_depend ON (classid, objid) = (body_catalog, body_id)
+      WHERE (refclassid, refobjid) <> (catalog, id) AND depth < 1000)
+  SELECT quote_literal(ARRAY(SELECT view_id FROM input GROUP BY view_id ORDER BY max(depth), view_id)))";
+
+/// A function whose body is a string has no recorded dependencies. All views are therefore emptied first, so
+/// that a refresh which reads an outdated one fails and can be repeated later.
+constexpr std::string_view kRefreshBlock = R"(
+  DECLARE pending_ids regclass[] = current_setting('baton_import.views'); view_id regclass; failure_count int = 0;
+  BEGIN
+    FOREACH view_id IN ARRAY pending_ids LOOP
+      EXECUTE format('REFRESH MATERIALIZED VIEW %s WITH NO DATA', view_id);
+    END LOOP;
+    WHILE cardinality(pending_ids) > 0 LOOP
+      view_id = pending_ids[1];
+      pending_ids = pending_ids[2:];
+      BEGIN
+        EXECUTE format('REFRESH MATERIALIZED VIEW %s', view_id);
+        failure_count = 0;
+      EXCEPTION WHEN object_not_in_prerequisite_state THEN
+        failure_count = failure_count + 1;
+        pending_ids = pending_ids || view_id;
+        IF failure_count >= cardinality(pending_ids) THEN RAISE; END IF;
+      END;
+    END LOOP;
+  END)";
 
 /// Without its slot, the subscription is dropped in the same transaction, and without a connection.
 constexpr std::string_view kDropSubscription = R"(
@@ -55,19 +77,24 @@ Status check_no_subscriptions(const std::string& source_url) {
                     "these subscriptions would still write to the source, so disable them: {}", names);
 }
 
-StatusOr<ImportStream> find_stream(ClusterClient& cluster, const std::string& name) {
-  ASSIGN_OR_RETURN(const auto tenant, cluster.find_tenant(name));
-  ImportStream stream;
-  ASSIGN_OR_RETURN(stream.tenant_url, make_import_url(cluster, tenant));
-  ASSIGN_OR_RETURN(stream.slot_name,
-                   run_query(stream.tenant_url, "SELECT subslotname FROM pg_subscription WHERE subname = $1",
-                             {kImportSubscription}));
-  if (stream.slot_name != make_import_slot_name(TimelineId(tenant.timeline()))) {
+/// The record is removed last, so that a repeated cutover can finish this.
+Status clean_up_source(const ImportStream& stream, const WriteBlock& block) {
+  RETURN_IF_ERROR(add_context(
+      stream.drop_slot(), fmt::format("cannot drop the source's slot and publication {}", stream.slot_name)));
+  return block.remove_record();
+}
+
+/// For a tenant without the subscription. Succeeds only if a cutover was killed after it had dropped that.
+Status finish_killed_cutover(const ImportStream& stream, const CutoverOptions& options) {
+  const WriteBlock block(stream.source_url);
+  if (!stream.check_source().ok() || !block.is_committed().value_or(false)) {
     return make_error(
         StatusCode::kFailedPrecondition,
-        "tenant {} follows no source: it is not from \"tenant import --follow\", or is cut over", name);
+        "tenant {} follows no source: it is not from \"tenant import --follow\", or is cut over",
+        options.name);
   }
-  return stream;
+  fmt::print(stderr, "tenant {} has all data: point the clients at it\n", options.name);
+  return options.is_check_only ? OkStatus() : clean_up_source(stream, block);
 }
 
 Status refresh_materialized_views(const ImportStream& stream) {
@@ -75,20 +102,37 @@ Status refresh_materialized_views(const ImportStream& stream) {
       const std::string names,
       run_query(stream.source_url,
                 "SELECT ARRAY(SELECT oid::regclass FROM pg_class WHERE relkind = 'm' AND relispopulated)"));
-  ASSIGN_OR_RETURN(const std::string statements, run_query(stream.tenant_url, kRefreshQuery, {names}));
+  ASSIGN_OR_RETURN(const std::string views, run_query(stream.tenant_url, kRefreshOrderQuery, {names}));
   ASSIGN_OR_RETURN(const std::string url, make_refresh_url(stream.tenant_url, stream.source_url));
+  const std::string statements = fmt::format("SET baton_import.views = {}; DO $${}$$", views, kRefreshBlock);
   return add_context(run_query(url, statements).status(), "cannot refresh the materialized views");
 }
 
-Status copy_final_state(const ImportStream& stream, const WriteBlock& block, TimePoint deadline) {
+/// Fails if the source has changed a row since the tenant applied the commit at `expected_lsn`.
+Status check_no_later_commits(const ImportStream& stream, const std::string& expected_lsn,
+                              TimePoint deadline) {
+  RETURN_IF_ERROR(stream.wait_for_commits(deadline));
+  ASSIGN_OR_RETURN(const std::string applied_lsn, stream.read_applied_lsn());
+  if (applied_lsn == expected_lsn) return OkStatus();
+  return make_error(
+      StatusCode::kFailedPrecondition,
+      "the source still commits changes, most recently at LSN {}: stop the superuser session or "
+      "background worker that writes to it, unless another cutover has reopened it",
+      applied_lsn);
+}
+
+Status copy_final_state(const ImportStream& stream, const WriteBlock& block, Duration timeout) {
+  const TimePoint deadline = Clock::now() + timeout;
   RETURN_IF_ERROR(block.begin(deadline));
   RETURN_IF_ERROR(check_no_subscriptions(stream.source_url));
   RETURN_IF_ERROR(stream.wait_for_commits(deadline));
+  ASSIGN_OR_RETURN(const std::string applied_lsn, stream.read_applied_lsn());
   RETURN_IF_ERROR(check_schema(stream));
   RETURN_IF_ERROR(refresh_materialized_views(stream));
   ASSIGN_OR_RETURN(const std::string query, run_query(stream.source_url, kSequenceQuery));
   ASSIGN_OR_RETURN(const std::string statement, run_query(stream.source_url, query));
-  return add_context(run_query(stream.tenant_url, statement).status(), "cannot copy the sequences");
+  RETURN_IF_ERROR(add_context(run_query(stream.tenant_url, statement).status(), "cannot copy the sequences"));
+  return check_no_later_commits(stream, applied_lsn, Clock::now() + timeout);
 }
 
 /// Repeats the statement, because a swap of the tenant can interrupt it.
@@ -102,8 +146,14 @@ Status drop_subscription(const ImportStream& stream, TimePoint deadline) {
 
 Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
   ASSIGN_OR_RETURN(const Duration timeout, parse_duration(options.timeout));
-  ASSIGN_OR_RETURN(ImportStream stream, find_stream(cluster, options.name));
-  stream.source_url = options.source_url;
+  ASSIGN_OR_RETURN(const auto tenant, cluster.find_tenant(options.name));
+  ASSIGN_OR_RETURN(const std::string tenant_url, make_import_url(cluster, tenant));
+  const ImportStream stream = {options.source_url, tenant_url,
+                               make_import_slot_name(TimelineId(tenant.timeline()))};
+  ASSIGN_OR_RETURN(const std::string subscribed_slot_name,
+                   run_query(tenant_url, "SELECT subslotname FROM pg_subscription WHERE subname = $1",
+                             {kImportSubscription}));
+  if (subscribed_slot_name != stream.slot_name) return finish_killed_cutover(stream, options);
   RETURN_IF_ERROR(stream.check_source());
   RETURN_IF_ERROR(check_schema(stream));
   if (!options.is_check_only) RETURN_IF_ERROR(check_no_subscriptions(stream.source_url));
@@ -118,7 +168,7 @@ Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
              undo_statements);
   const SignalGuard signal_guard;
   const TimePoint start_time = Clock::now();
-  Status status = run_interruptibly([&] { return copy_final_state(stream, block, start_time + timeout); });
+  Status status = run_interruptibly([&] { return copy_final_state(stream, block, timeout); });
   if (status.ok()) status = block.commit();
   if (!status.ok()) {
     const Status undo_status = block.undo();
@@ -130,12 +180,10 @@ Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
   RETURN_IF_ERROR(add_context(drop_subscription(stream, Clock::now() + timeout),
                               "the source is still blocked; repeat the cutover"));
   const Duration pause = Clock::now() - start_time;
-  status = block.remove_record();
-  status.Update(stream.drop_slot());
+  status = clean_up_source(stream, block);
   fmt::print(stderr, "tenant {} has all data, {} ms after writes stopped: point the clients at it\n",
              options.name, to_milliseconds(pause));
-  return add_context(status,
-                     fmt::format("cannot drop the source's slot and publication {}", stream.slot_name));
+  return status;
 }
 
 }  // namespace

@@ -128,7 +128,27 @@ Status check_extensions(const std::string& source_url, const std::string& tenant
   return make_error(StatusCode::kFailedPrecondition, "the agents lack these extensions: {}", missing_names);
 }
 
-Status restore_dump(const std::string& url, const std::string& source_url,
+/// A dump and a subscription pass money values as text, whose format and scale depend on lc_monetary.
+Status check_money_format(const std::string& source_url, const std::string& tenant_url) {
+  ASSIGN_OR_RETURN(const std::string user, run_query(source_url, R"(
+    SELECT pg_describe_object(catalog, id, number) FROM (
+      SELECT 'pg_class'::regclass, attrelid, attnum::int, atttypid FROM pg_attribute WHERE NOT attisdropped
+      UNION ALL SELECT tableoid, oid, 0, typbasetype FROM pg_type
+      UNION ALL SELECT 'pg_type'::regclass, rngtypid, 0, rngsubtype FROM pg_range) AS used(catalog, id, number, type_id)
+    WHERE id >= 16384 AND type_id IN ('money'::regtype, 'money[]'::regtype) LIMIT 1)"));
+  if (user.empty()) return OkStatus();
+  const std::string sample_query = "SELECT concat_ws(' and ', 1234567.891::money, (-1)::money)";
+  ASSIGN_OR_RETURN(const std::string source_sample, run_query(source_url, sample_query));
+  ASSIGN_OR_RETURN(const std::string tenant_sample, run_query(tenant_url, sample_query));
+  if (source_sample == tenant_sample) return OkStatus();
+  ASSIGN_OR_RETURN(const std::string locale, run_query(source_url, "SHOW lc_monetary"));
+  return make_error(StatusCode::kFailedPrecondition,
+                    "{} has the type money, which the source writes as {} and the tenant as {}: install the "
+                    "source's locale on the agents' machines, and pass --set lc_monetary={}",
+                    user, source_sample, tenant_sample, locale);
+}
+
+Status restore_dump(const std::string& url, const std::string& refresh_url,
                     const std::filesystem::path& dump_directory, const std::string& jobs) {
   const auto restore_sections = [&](const std::string& target_url, std::vector<std::string> arguments) {
     arguments.insert(arguments.end(), {"--exit-on-error", "--enable-row-security", "--no-tablespaces",
@@ -142,7 +162,6 @@ Status restore_dump(const std::string& url, const std::string& source_url,
       const std::string has_subpartitions,
       run_query(url, "SELECT EXISTS (SELECT FROM pg_class WHERE relkind = 'p' AND relispartition)"));
   // This section also fills the materialized views.
-  ASSIGN_OR_RETURN(const std::string refresh_url, make_refresh_url(url, source_url));
   return restore_sections(refresh_url, {has_subpartitions == "t" ? "--jobs=1" : jobs, "--section=post-data"});
 }
 
@@ -154,6 +173,8 @@ Status copy_database(ClusterClient& cluster, const proto::TenantRecord& tenant, 
   // Even if this command is killed, no application gets a partial copy. No other role has a password.
   RETURN_IF_ERROR(run_query(url, fmt::format("ALTER ROLE {} NOLOGIN", kOwnerRole)).status());
   RETURN_IF_ERROR(check_extensions(options.source_url, url));
+  RETURN_IF_ERROR(check_money_format(options.source_url, url));
+  ASSIGN_OR_RETURN(const std::string refresh_url, make_refresh_url(url, options.source_url));
   ASSIGN_OR_RETURN(const std::string locale_clauses, run_query(options.source_url, kLocaleQuery));
   ASSIGN_OR_RETURN(const RoleScripts role_scripts, read_role_scripts(options.source_url, tenant.name()));
   if (!locale_clauses.empty() && !options.ignores_locale)
@@ -176,12 +197,16 @@ Status copy_database(ClusterClient& cluster, const proto::TenantRecord& tenant, 
   }
   RETURN_IF_ERROR(run_with_progress("pg_dump", options.source_url, dump_arguments));
   snapshot.connection.reset();
-  RETURN_IF_ERROR(restore_dump(url, options.source_url, dump_directory, jobs));
+  RETURN_IF_ERROR(restore_dump(url, refresh_url, dump_directory, jobs));
   fmt::print(stderr, "analyzing\n");
   RETURN_IF_ERROR(run_query(url, "ANALYZE").status());
   for (const std::string& script : role_scripts.after_restore)
     RETURN_IF_ERROR(add_context(run_query(url, script).status(), "cannot copy privileges and settings"));
-  if (stream) RETURN_IF_ERROR(stream->create_subscription());
+  if (stream) {
+    // The copied settings apply to the subscription too.
+    RETURN_IF_ERROR(check_money_format(options.source_url, url));
+    RETURN_IF_ERROR(stream->create_subscription());
+  }
   return run_query(url, fmt::format("ALTER ROLE {} LOGIN", kOwnerRole)).status();
 }
 
@@ -197,6 +222,9 @@ Status create_copy(ClusterClient& cluster, const proto::CreateTenantRequest& cre
   proto::DeleteTenantRequest deletion;
   deletion.set_name(tenant.name());
   deletion.set_expected_timeline(tenant.timeline());
+  // A retained copy would hide an earlier deleted tenant of this name from `tenant undelete`. A controller of
+  // an earlier release would purge that tenant too.
+  deletion.set_purges_history(cluster.check_controllers_are_upgraded("purge an incomplete tenant").ok());
   const Status deletion_status =
       cluster.call_role<proto::Empty>("controller", deletion, kControllerTimeout).status();
   const bool is_deleted = deletion_status.ok() || absl::IsNotFound(deletion_status);

@@ -35,6 +35,12 @@ constexpr std::string_view kOtherObjects = R"(
     WHERE indisvalid
   UNION ALL SELECT format('constraint %I on %s', conname, id) FROM pg_constraint JOIN relation ON conrelid = id
     WHERE contype = 'c' OR contype = 'f' AND conislocal
+  UNION ALL SELECT format('constraint %I on domain %s', conname, contypid::regtype) FROM pg_constraint
+    WHERE contype = 'c' AND ('pg_type'::regclass, contypid) IN (TABLE dumped)
+  UNION ALL SELECT format('NOT NULL on domain %s', oid::regtype) FROM pg_type
+    WHERE typnotnull AND (tableoid, oid) IN (TABLE dumped)
+  UNION ALL SELECT format('NOT NULL on %s.%I', id, attname) FROM pg_attribute JOIN relation ON attrelid = id
+    WHERE relkind IN ('r', 'p') AND attnum > 0 AND attnotnull
   UNION ALL SELECT format('trigger %I on %s', tgname, id) FROM pg_trigger JOIN relation ON tgrelid = id
     WHERE NOT tgisinternal
   UNION ALL SELECT format('policy %I on %s', polname, id) FROM pg_policy JOIN relation ON polrelid = id
@@ -46,6 +52,52 @@ constexpr std::string_view kOtherObjects = R"(
   UNION ALL SELECT format('function %s with body digest %s', oid::regprocedure,
                           left(md5(regexp_replace(prosrc COLLATE "C", '[^ -~]', '', 'g')), 8))
     FROM pg_proc WHERE (tableoid, oid) IN (TABLE dumped))";
+
+/// Defines `definition`, whose texts depend on the version. Each is a query, or the statement that creates
+/// the function `function_id`.
+constexpr std::string_view kDeparsedDefinitions = R"(,
+  expression(name, text, input) AS (
+    SELECT format('constraint %I on %s', conname, id), pg_get_expr(conbin, id), id::text
+      FROM pg_constraint JOIN relation ON conrelid = id WHERE contype = 'c'
+    UNION ALL SELECT format('constraint %I on domain %s', conname, t.oid::regtype), pg_get_expr(conbin, 0),
+                     format('(SELECT NULL::%s AS value) AS domain', format_type(typbasetype, typtypmod))
+      FROM pg_constraint JOIN pg_type t ON contypid = t.oid
+      WHERE contype = 'c' AND (t.tableoid, t.oid) IN (TABLE dumped)
+    UNION ALL SELECT format('default of %s.%I', id, attname), pg_get_expr(adbin, id), id::text
+      FROM pg_attrdef JOIN relation ON adrelid = id JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+    UNION ALL SELECT format('policy %I on %s', polname, id),
+                     format('%s IS DISTINCT FROM %s', '(' || coalesce(pg_get_expr(polqual, id), 'NULL') || ')',
+                            '(' || coalesce(pg_get_expr(polwithcheck, id), 'NULL') || ')'), id::text
+      FROM pg_policy JOIN relation ON polrelid = id),
+  definition(name, text, function_id) AS (
+    SELECT replace(name, '"', ''), text, function_id FROM (
+      SELECT name, format('SELECT %s AS result FROM %s', text, input), NULL::oid FROM expression
+      UNION ALL SELECT format('view %s', id), pg_get_viewdef(id), NULL FROM relation WHERE relkind IN ('v', 'm')
+      UNION ALL SELECT format('function %s', oid::regprocedure), pg_get_functiondef(oid), oid FROM pg_proc
+        WHERE (tableoid, oid) IN (TABLE dumped) AND oid NOT IN (SELECT aggfnoid FROM pg_aggregate)
+    ) AS quoted(name, text, function_id)))";
+
+/// These affect how constants are deparsed and parsed.
+constexpr std::string_view kDeparseSettings =
+    "SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = UTC; SET extra_float_digits = 3; "
+    "SET bytea_output = hex; SET standard_conforming_strings = on; SET check_function_bodies = off;";
+
+/// Returns a text of `definition` as the tenant deparses it, or NULL if it is invalid there. It changes
+/// nothing.
+constexpr std::string_view kReparseFunction = R"(
+  CREATE FUNCTION pg_temp.reparse_definition(definition text, function_id oid) RETURNS text LANGUAGE plpgsql AS $$
+  DECLARE result text;
+  BEGIN
+    IF function_id IS NULL THEN
+      EXECUTE 'CREATE TEMPORARY VIEW reparsed_view AS ' || definition;
+      result = pg_get_viewdef(to_regclass('pg_temp.reparsed_view'));
+    ELSE
+      EXECUTE definition;
+      result = pg_get_functiondef(function_id);
+    END IF;
+    RAISE 'roll back the subtransaction';
+  EXCEPTION WHEN raise_exception OR syntax_error_or_access_rule_violation OR data_exception THEN RETURN result;
+  END $$;)";
 
 /// Fails with `message` and the descriptions that `quoted_query` returns at `url` but not at `other_url`.
 Status check_contained(std::string_view quoted_query, const std::string& url, const std::string& other_url,
@@ -63,6 +115,31 @@ Status check_contained(std::string_view quoted_query, const std::string& url, co
                              {descriptions}));
   if (missing_descriptions.empty()) return OkStatus();
   return make_error(StatusCode::kFailedPrecondition, "{}: {}", message, missing_descriptions);
+}
+
+/// Texts that differ are compared again after the tenant has parsed the source's, as it did during the
+/// import.
+Status check_definitions(const ImportStream& stream) {
+  ASSIGN_OR_RETURN(
+      const std::string source_literal,
+      run_query(stream.source_url,
+                fmt::format("{} {} {} SELECT quote_literal(coalesce(json_object_agg(name, text), "
+                            "'{{}}')::text) FROM definition",
+                            kDeparseSettings, kDefinitions, kDeparsedDefinitions)));
+  // The transaction ends with the connection, and is rolled back.
+  ASSIGN_OR_RETURN(const std::string names,
+                   run_query(stream.tenant_url, fmt::format(R"(
+    BEGIN; {} {} {} {}, tenant AS MATERIALIZED (TABLE definition)
+    SELECT string_agg(key, ', ' ORDER BY key) FROM json_each_text({}) LEFT JOIN tenant ON key = name
+    WHERE CASE WHEN name IS NULL THEN true WHEN value = text THEN false ELSE
+      (pg_temp.reparse_definition(value, function_id) = text OR function_id IS NULL AND
+       pg_temp.reparse_definition(pg_temp.reparse_definition(value, NULL), NULL)
+         = pg_temp.reparse_definition(text, NULL)) IS NOT TRUE END)",
+                                                            kDeparseSettings, kReparseFunction, kDefinitions,
+                                                            kDeparsedDefinitions, source_literal)));
+  if (names.empty()) return OkStatus();
+  return make_error(StatusCode::kFailedPrecondition, "the tenant lacks the source's definition of: {}",
+                    names);
 }
 
 /// A subscription ignores the changes to a table that was created after it.
@@ -93,8 +170,9 @@ Status check_schema(const ImportStream& stream) {
       check_contained(kColumns, source_url, tenant_url, "the tenant lacks these columns of the source"));
   RETURN_IF_ERROR(check_subscribed_tables(stream));
   RETURN_IF_ERROR(check_contained(kPartitions, tenant_url, source_url, "the source no longer has"));
-  return check_contained(fmt::format("{} UNION ALL {}", kPartitions, kOtherObjects), source_url, tenant_url,
-                         "the tenant lacks these objects of the source");
+  RETURN_IF_ERROR(check_contained(fmt::format("{} UNION ALL {}", kPartitions, kOtherObjects), source_url,
+                                  tenant_url, "the tenant lacks these objects of the source"));
+  return check_definitions(stream);
 }
 
 }  // namespace baton::cli

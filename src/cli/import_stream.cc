@@ -14,13 +14,17 @@ constexpr Duration kSlotReleaseTimeout = 10s;
 /// A publication makes UPDATE and DELETE fail on a table without a replica identity.
 constexpr const char* kObstacleQuery = R"(
   WITH RECURSIVE user_table AS (SELECT * FROM pg_class WHERE relkind = 'r' AND oid >= 16384),
-  -- Without a key, the subscription finds a row by comparing all its columns.
-  compared_type(table_id, type_id) AS (
-    SELECT t.oid, reltype FROM user_table t WHERE relpersistence = 'p' AND relreplident = 'f'
+  inspected_type(table_id, is_hashed, type_id) AS (
+    -- Without a key, the subscription finds a row by comparing all its columns.
+    SELECT t.oid, false, reltype FROM user_table t WHERE relpersistence = 'p' AND relreplident = 'f'
       AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = t.oid AND indisprimary AND indimmediate)
-    UNION SELECT table_id, part FROM compared_type JOIN pg_type ON type_id = pg_type.oid, LATERAL (
+    UNION SELECT partrelid, true, atttypid FROM pg_partitioned_table
+      JOIN pg_attribute ON attrelid = partrelid AND attnum = ANY (partattrs) WHERE partstrat = 'h'
+    UNION SELECT table_id, is_hashed, part FROM inspected_type JOIN pg_type ON type_id = pg_type.oid, LATERAL (
       SELECT typbasetype WHERE typtype = 'd'
       UNION ALL SELECT typelem WHERE typtype = 'b' AND typcategory = 'A'
+      UNION ALL SELECT rngsubtype FROM pg_range r
+        WHERE is_hashed AND type_id IN (rngtypid, (to_jsonb(r) ->> 'rngmultitypid')::oid)
       UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped
     ) AS parts(part))
   SELECT string_agg(obstacle, '; ') FROM (
@@ -33,21 +37,23 @@ constexpr const char* kObstacleQuery = R"(
           AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END)
     UNION ALL SELECT format('table %s needs a primary key, because the type %s has no equality',
                             table_id::regclass, type_id::regtype)
-      FROM compared_type JOIN pg_type ON type_id = pg_type.oid
-      WHERE typtype = 'b' AND typcategory <> 'A' AND NOT EXISTS (
+      FROM inspected_type JOIN pg_type ON type_id = pg_type.oid
+      WHERE NOT is_hashed AND typtype = 'b' AND typcategory <> 'A' AND NOT EXISTS (
         SELECT FROM pg_opclass JOIN pg_am ON opcmethod = pg_am.oid
         WHERE opcdefault AND amname IN ('btree', 'hash') AND (opcintype = type_id OR opcintype IN (
           SELECT casttarget FROM pg_cast WHERE (castsource, castmethod, castcontext) = (type_id, 'b', 'i'))))
-    UNION ALL SELECT DISTINCT format('table %s needs a primary key, because different texts in it can be equal',
-                                     table_id::regclass)
-      FROM compared_type JOIN pg_type t ON type_id = t.oid
-      WHERE typname = 'citext' OR EXISTS (
-        SELECT FROM pg_attribute JOIN pg_collation c ON attcollation = c.oid
-        WHERE attrelid = typrelid AND NOT attisdropped AND to_jsonb(c) ->> 'collisdeterministic' = 'false')
+    UNION ALL SELECT format('the key of table %s has the generated column %I, which a publication omits',
+                            t.oid::regclass, attname)
+      FROM user_table t JOIN pg_index ON indrelid = t.oid
+        JOIN pg_attribute a ON attrelid = t.oid AND attnum = ANY (indkey[:cardinality(indclass) - 1])
+      WHERE to_jsonb(a) ->> 'attgenerated' <> '' AND indimmediate
+        AND CASE relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END
     -- The hash of an enum value depends on its OID, so the copy has the rows in other partitions.
     UNION ALL SELECT format('table %s is partitioned by the hash of an enum', partrelid::regclass)
       FROM pg_partitioned_table WHERE partstrat = 'h' AND EXISTS (
-        SELECT FROM pg_opclass WHERE oid = ANY (partclass) AND opcintype = 'anyenum'::regtype)
+        SELECT FROM pg_opclass WHERE oid = ANY (partclass) AND opcintype = 'anyenum'::regtype
+        UNION ALL SELECT FROM inspected_type JOIN pg_type ON type_id = pg_type.oid
+        WHERE table_id = partrelid AND typtype = 'e')
     UNION ALL SELECT format('trigger %I on %s would also fire in the tenant: give it the mode ENABLE or DISABLE '
                             'until the cutover', tgname, tgrelid::regclass)
       FROM pg_trigger JOIN user_table t ON tgrelid = t.oid
@@ -71,6 +77,28 @@ Status run_without_triggers(const std::string& url, const std::string& statement
   return run_query(url, "SET session_replication_role = replica; " + statement).status();
 }
 
+/// Returns the source's TimeZone, or a name with the same offsets if the tenant lacks that one, such as
+/// localtime.
+StatusOr<std::string> find_equivalent_time_zone(const std::string& tenant_url,
+                                                const std::string& source_url) {
+  ASSIGN_OR_RETURN(std::string name, run_query(source_url, "SHOW TimeZone"));
+  Status status = run_query(tenant_url, "SELECT set_config('TimeZone', $1, true)", {name}).status();
+  if (status.ok()) return name;
+  if (!absl::IsInvalidArgument(status)) return status;
+  ASSIGN_OR_RETURN(const std::string tenant_names,
+                   run_query(tenant_url, "SELECT array_agg(name) FROM pg_timezone_names"));
+  ASSIGN_OR_RETURN(std::string equivalent_name, run_query(source_url, R"(
+    SELECT name FROM pg_timezone_names WHERE name = ANY ($1::text[]) AND name ~ '/' AND NOT EXISTS (
+      SELECT FROM generate_series(timestamptz '2040-01-01', '1900-01-01', '-5 days') AS instant
+      WHERE instant AT TIME ZONE name <> instant::timestamp) LIMIT 1)",
+                                                          {tenant_names}));
+  if (!equivalent_name.empty()) return equivalent_name;
+  return make_error(StatusCode::kFailedPrecondition,
+                    "the materialized views need the source's TimeZone={}, which the tenant lacks: add "
+                    "options=--TimeZone%3DNAME to the URL of --from",
+                    name);
+}
+
 Status subscribe(const ImportStream& stream, std::string_view options) {
   return run_formatted(stream.tenant_url,
                        fmt::format("CREATE SUBSCRIPTION {} CONNECTION %L PUBLICATION {} "
@@ -87,11 +115,17 @@ StatusOr<std::string> make_import_url(ClusterClient& cluster, const proto::Tenan
 }
 
 StatusOr<std::string> make_refresh_url(const std::string& import_url, const std::string& source_url) {
+  ASSIGN_OR_RETURN(
+      const std::string has_views,
+      run_query(source_url, "SELECT EXISTS (SELECT FROM pg_class WHERE relkind = 'm' AND relispopulated)"));
+  if (has_views != "t") return import_url;
+  ASSIGN_OR_RETURN(const std::string time_zone, find_equivalent_time_zone(import_url, source_url));
   ASSIGN_OR_RETURN(const std::string options, run_query(source_url, R"(
-    SELECT string_agg(regexp_replace(encode(convert_to(format(' --%s=%s', name, replace(setting, ' ', '')), 'UTF8'),
+    SELECT string_agg(regexp_replace(encode(convert_to(format(' --%s=%s', name, replace(value, ' ', '')), 'UTF8'),
                                             'hex'), '..', E'%\\&', 'g'), '')
-    FROM pg_settings WHERE name IN ('TimeZone', 'DateStyle', 'IntervalStyle', 'default_text_search_config')
-      AND EXISTS (SELECT FROM pg_class WHERE relkind = 'm' AND relispopulated))"));
+    FROM pg_settings, LATERAL (SELECT CASE name WHEN 'TimeZone' THEN $1 ELSE setting END) AS chosen(value)
+    WHERE name IN ('TimeZone', 'DateStyle', 'IntervalStyle', 'default_text_search_config'))",
+                                                        {time_zone}));
   return import_url + options;
 }
 
@@ -157,6 +191,13 @@ Status ImportStream::wait_for_commits(TimePoint deadline) const {
     fmt::print(stderr, "lag: {} of WAL\n", lag);
     report_time = Clock::now() + 1s;
   }
+}
+
+StatusOr<std::string> ImportStream::read_applied_lsn() const {
+  return run_query(tenant_url,
+                   "SELECT pg_replication_origin_progress('pg_' || s.oid, false) FROM pg_subscription s JOIN "
+                   "pg_database d ON subdbid = d.oid WHERE subname = $1 AND datname = current_database()",
+                   {kImportSubscription});
 }
 
 Status ImportStream::wait_until_current(TimePoint deadline) const {

@@ -50,6 +50,8 @@ struct ImportStream {
   [[nodiscard]] Status check_source() const;
   /// Waits until the tenant has every transaction that committed before the call, and prints the lag.
   [[nodiscard]] Status wait_for_commits(TimePoint deadline) const;
+  /// Returns the source's LSN of the last transaction that changed rows of the tenant.
+  [[nodiscard]] StatusOr<std::string> read_applied_lsn() const;
   /// Repeats wait_for_commits until it returns quickly.
   [[nodiscard]] Status wait_until_current(TimePoint deadline) const;
   /// Drops the slot and the publication, if they exist. Nothing may reconnect to the slot.

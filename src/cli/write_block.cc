@@ -83,6 +83,12 @@ Status WriteBlock::begin(TimePoint deadline) const {
 
 Status WriteBlock::commit() const { return run_with_state(kCommit); }
 
+StatusOr<bool> WriteBlock::is_committed() const {
+  ASSIGN_OR_RETURN(const std::string owner,
+                   run_query(source_url_, fmt::format("SELECT owner FROM ({}) AS state", kStateQuery)));
+  return owner == "committed";
+}
+
 Status WriteBlock::undo() const { return run_with_state(kUndo); }
 
 Status WriteBlock::remove_record() const { return run_with_state(kRemoveRecord); }

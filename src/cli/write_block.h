@@ -21,6 +21,7 @@ class WriteBlock {
   [[nodiscard]] Status begin(TimePoint deadline) const;
   /// Fails unless the block has lasted since `begin`. Afterwards no cutover undoes it.
   [[nodiscard]] Status commit() const;
+  [[nodiscard]] StatusOr<bool> is_committed() const;
   /// Restores the original settings. Fails if the block is committed, or another cutover has taken it over.
   [[nodiscard]] Status undo() const;
   /// Removes the parameter of a committed block.

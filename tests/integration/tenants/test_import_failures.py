@@ -120,6 +120,31 @@ def test_failed_import_spares_a_later_tenant_of_its_name(shared_cluster, source_
     assert execute_on(source_url, LIST_IMPORT_OBJECTS) == []
 
 
+def test_failed_import_does_not_hide_a_deleted_tenant_of_its_name(shared_cluster, source_url):
+    shared_cluster.create_tenant("depot")
+    shared_cluster.query("CREATE TABLE invoice AS SELECT 1 AS id", name="depot")
+    shared_cluster.run("tenant", "delete", "depot")
+    unprivileged_url = make_conninfo(source_url, user="courier")
+    result = shared_cluster.run("tenant", "import", "depot", "--from", unprivileged_url, check=False)
+    assert "nothing was imported" in result.stderr
+
+    shared_cluster.run("tenant", "undelete", "depot")
+    assert shared_cluster.query("TABLE invoice", name="depot") == [(1,)]
+
+
+def test_cutover_fails_while_a_superuser_writes_to_the_source(shared_cluster, source_url):
+    shared_cluster.run(*make_arguments("import", source_url))
+    expected_settings = execute_on(source_url, READ_SETTINGS)
+    with hold_command(shared_cluster, "cutover", source_url, r"FROM public\.parcel_id_seq") as (process, relay):
+        execute_on(source_url, "BEGIN READ WRITE; INSERT INTO parcel DEFAULT VALUES; COMMIT")
+        relay.release()
+        assert "the source still commits changes" in wait_for_failure(process)
+
+    assert execute_on(source_url, READ_SETTINGS) == expected_settings
+    assert run_cutover(shared_cluster, source_url).returncode == 0
+    assert shared_cluster.query("SELECT count(*), nextval('parcel_id_seq') FROM parcel", name="depot") == [(2, 3)]
+
+
 @pytest.mark.parametrize(
     "parameters, expected_text",
     [({"dbname": "postgres"}, "but --from names postgres"), ({"user": "courier"}, "superuser")],
@@ -159,6 +184,17 @@ def test_failed_cutover_restores_the_settings_from_before_a_killed_one(shared_cl
 
     assert "prepared transactions" in run_cutover(shared_cluster, source_url).stderr
     assert execute_on(source_url, READ_SETTINGS) == expected_settings
+
+
+def test_repeated_cutover_drops_the_slot_that_a_killed_one_has_left(shared_cluster, source_url):
+    shared_cluster.run(*make_arguments("import", source_url))
+    with hold_command(shared_cluster, "cutover", source_url, r"pg_terminate_backend\(active_pid") as (process, _):
+        process.kill()
+    shared_cluster.query("INSERT INTO parcel DEFAULT VALUES", name="depot")
+
+    assert "has all data" in run_cutover(shared_cluster, source_url).stderr
+    assert execute_on(source_url, LIST_IMPORT_OBJECTS) == []
+    assert shared_cluster.query("SELECT nextval('parcel_id_seq')", name="depot") == [(3,)]
 
 
 def test_cutover_fails_if_another_one_has_reopened_the_source(shared_cluster, source_url):

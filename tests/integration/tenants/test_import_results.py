@@ -1,12 +1,14 @@
 """An import gives the source's rows, query results and privileges, or is refused before it copies anything."""
 
 import contextlib
+import os
+import tempfile
 
 import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
 
-from support.cluster import run_program
+from support.cluster import CLIENT_ENVIRONMENT, run_program
 from support.pgbench_tables import execute_on
 from support.plain_postgres import run_plain_postgres
 
@@ -162,9 +164,9 @@ def test_online_import_names_what_it_could_not_follow(shared_cluster, create_sou
         ALTER TABLE route ENABLE ALWAYS TRIGGER log_change;
         ALTER TYPE address ADD ATTRIBUTE notes xml[];
         ALTER TABLE keyed_event DROP CONSTRAINT keyed_event_pkey;
-        CREATE EXTENSION citext;
-        CREATE TABLE guest (name citext);
-        ALTER TABLE guest REPLICA IDENTITY FULL;
+        CREATE TYPE region_range AS RANGE (subtype = region);
+        CREATE TABLE tour (regions region_range[] PRIMARY KEY) PARTITION BY HASH (regions);
+        CREATE TABLE shelf (id int, aisle int GENERATED ALWAYS AS (id / 9) STORED, PRIMARY KEY (id, aisle));
         CREATE DOMAIN district AS region;
         CREATE TABLE zone (district district PRIMARY KEY) PARTITION BY HASH (district)"""
     )
@@ -176,10 +178,153 @@ def test_online_import_names_what_it_could_not_follow(shared_cluster, create_sou
         "trigger log_change on public.north_route_0",
         "public.scan needs a primary key, because the type xml",
         "public.keyed_event needs a primary key, because the type point",
-        "public.guest needs a primary key, because different texts",
+        "public.tour is partitioned by the hash of an enum",
+        "public.shelf has the generated column aisle",
         "public.zone is partitioned by the hash of an enum",
     ]:
         assert expected_text in result.stderr
+
+
+def test_online_import_changes_the_identical_row_among_equal_ones(shared_cluster, create_source):
+    value_pairs = {
+        "numeric": ("1.0", "1.00"),
+        "interval": ("1 day", "24 hours"),
+        "float8": ("0", "-0"),
+        "jsonb": ("[1.0]", "[1.00]"),
+        "citext": ("Ann" * 9000, "ann" * 9000),
+    }
+    schema, changes = "CREATE EXTENSION citext;", ""
+    for type_name, (first, second) in value_pairs.items():
+        for table in (f"plain_{type_name}", f"indexed_{type_name}"):
+            schema += f"""
+                CREATE TABLE {table} (id int, value {type_name});
+                ALTER TABLE {table} REPLICA IDENTITY FULL;
+                INSERT INTO {table} VALUES (1, '{first}'), (1, '{second}'), (2, '{first}'), (2, '{second}');"""
+            changes += f"""
+                DELETE FROM {table} WHERE ctid = '(0,2)';
+                UPDATE {table} SET id = 3 WHERE ctid = '(0,4)';"""
+        schema += f"CREATE INDEX ON indexed_{type_name} (id);"
+    source_url = create_source(schema)
+    import_database(shared_cluster, source_url, "--follow")
+    execute_on(source_url, changes)
+    shared_cluster.run("tenant", "cutover", "depot", "--from", source_url)
+
+    assert read_all_relations(shared_cluster.get_url("depot")) == read_all_relations(source_url)
+
+
+def test_online_import_applies_changes_with_any_index_and_parser_settings(shared_cluster, create_source):
+    source_url = create_source(
+        """ALTER DATABASE depot SET array_nulls = off;
+           ALTER DATABASE depot SET xmloption = document;
+           CREATE TABLE label (id int PRIMARY KEY, tags text[], note xml);
+           CREATE TABLE scan (id int, half int GENERATED ALWAYS AS (id / 2) STORED);
+           CREATE TABLE route (id int, courier_id int);
+           CREATE INDEX ON scan (id, half);
+           CREATE INDEX ON route USING hash (courier_id)"""
+        + "".join(f"; ALTER TABLE {table} REPLICA IDENTITY FULL" for table in ("scan", "route"))
+    )
+    import_database(shared_cluster, source_url, "--follow")
+    execute_on(source_url, "INSERT INTO label VALUES (1, ARRAY['a', NULL], xmlparse(CONTENT 'text'))")
+    for table in ("scan", "route"):
+        execute_on(source_url, f"INSERT INTO {table} VALUES (1), (2); DELETE FROM {table} WHERE id = 1")
+        execute_on(source_url, f"UPDATE {table} SET id = 4")
+    shared_cluster.run("tenant", "cutover", "depot", "--from", source_url)
+
+    assert read_all_relations(shared_cluster.get_url("depot")) == read_all_relations(source_url)
+
+
+def test_cutover_compares_definitions_across_versions(shared_cluster, create_source):
+    """The deparsed texts of this schema depend on the version and the settings, or change when they are parsed."""
+    source_url = create_source(
+        r"""
+        ALTER DATABASE depot SET DateStyle = 'SQL, DMY';
+        ALTER DATABASE depot SET TimeZone = 'Asia/Tokyo';
+        CREATE DOMAIN code AS varchar(8) CHECK (VALUE IN ('a', 'b\'));
+        CREATE TABLE parcel (
+            id int PRIMARY KEY CONSTRAINT low_id CHECK (id < 9), "json" varchar CHECK ("json" IN ('a', 'b')),
+            sent_at timestamptz DEFAULT '2026-01-02 03:04', label text DEFAULT substring('é$$' FOR 1), weight int,
+            is_known bool GENERATED ALWAYS AS ("json" IN ('a', 'b')) STORED);
+        CREATE POLICY own_rows ON parcel
+            USING (EXISTS (SELECT FROM parcel p WHERE p.id = parcel.id AND "json" IN ('a', 'b')));
+        CREATE VIEW known_parcel (parcel_id) AS
+            SELECT id, 'x' AS mark, NULL FROM parcel WHERE "json" IN ('a', 'b') GROUP BY id UNION SELECT 1, 'y', NULL;
+        CREATE RECURSIVE VIEW counter (n) AS VALUES (1) UNION ALL SELECT n + 1 FROM counter WHERE n < 3;
+        CREATE MATERIALIZED VIEW last_parcel AS SELECT max(id), current_date > '2020-01-02' AS is_late FROM parcel;
+        CREATE FUNCTION get_rate() RETURNS int RETURN (SELECT 19 FROM parcel WHERE "json" IN ('a', 'b'));
+        CREATE PROCEDURE add_parcel(new_id int DEFAULT 1) BEGIN ATOMIC INSERT INTO parcel VALUES (new_id); END;
+        CREATE AGGREGATE total(int) (sfunc = int4pl, stype = int)"""
+    )
+    import_database(shared_cluster, source_url, "--follow")
+    cutover = ("tenant", "cutover", "depot", "--from", source_url)
+    shared_cluster.run(*cutover, "--check")
+    changes = [
+        {
+            "ALTER DOMAIN code ADD CONSTRAINT short CHECK (length(VALUE) < 3)": "short on domain public.code",
+            "ALTER DOMAIN code SET NOT NULL": "NOT NULL on domain public.code",
+            "ALTER TABLE parcel ALTER weight SET NOT NULL": "NOT NULL on public.parcel.weight",
+        },
+        {
+            "CREATE OR REPLACE FUNCTION get_rate() RETURNS int RETURN (SELECT 7 + id FROM parcel)": "public.get_rate()",
+            "ALTER PROCEDURE add_parcel SECURITY DEFINER": "function public.add_parcel(",
+            "CREATE OR REPLACE VIEW counter (n) AS SELECT id FROM parcel": "view public.counter",
+            "ALTER TABLE parcel DROP CONSTRAINT low_id, ADD CONSTRAINT low_id CHECK (id < 99)": "constraint low_id",
+            "ALTER DOMAIN code DROP CONSTRAINT short; ALTER DOMAIN code ADD CONSTRAINT short CHECK (true)": "short on",
+            "ALTER TABLE parcel ALTER weight SET DEFAULT 1": "default of public.parcel.weight",
+            "ALTER POLICY own_rows ON parcel WITH CHECK (id > 0)": "policy own_rows",
+        },
+    ]
+    for expected_texts in changes:
+        execute_on(source_url, ";".join(expected_texts))
+        result = shared_cluster.run(*cutover, check=False)
+        assert result.returncode == 1
+        assert [text for text in expected_texts.values() if text not in result.stderr] == [], result.stderr
+        shared_cluster.query(";".join(expected_texts), name="depot", admin=True)
+
+    assert "has all data" in shared_cluster.run(*cutover).stderr
+
+
+def test_cutover_refreshes_a_view_after_those_that_its_functions_read(shared_cluster, create_source):
+    source_url = create_source(
+        """CREATE TABLE parcel (id int PRIMARY KEY);
+           CREATE VIEW parcel_view AS TABLE parcel;
+           CREATE MATERIALIZED VIEW a_total AS SELECT count(*) FROM parcel_view;
+           CREATE FUNCTION get_total() RETURNS bigint RETURN (TABLE a_total);
+           CREATE FUNCTION get_total_of_string() RETURNS bigint LANGUAGE sql AS 'TABLE public.a_total';
+           CREATE MATERIALIZED VIEW report AS SELECT get_total();
+           CREATE MATERIALIZED VIEW string_report AS SELECT get_total_of_string()"""
+    )
+    import_database(shared_cluster, source_url, "--follow", "--jobs=1")
+    execute_on(source_url, "INSERT INTO parcel VALUES (1)")
+    for name in ("a_total", "report", "string_report"):
+        execute_on(source_url, f"REFRESH MATERIALIZED VIEW {name}")
+    shared_cluster.run("tenant", "cutover", "depot", "--from", source_url)
+
+    assert read_all_relations(shared_cluster.get_url("depot", admin=True)) == read_all_relations(source_url)
+
+
+def test_import_refuses_money_in_another_format(shared_cluster, monkeypatch):
+    with tempfile.TemporaryDirectory(prefix="baton-locales-") as directory:
+        os.chmod(directory, 0o755)
+        run_program("localedef", "--inputfile=es_AR", "--charmap=UTF-8", f"{directory}/es_AR.UTF-8")
+        with monkeypatch.context() as environment:
+            environment.setitem(CLIENT_ENVIRONMENT, "LOCPATH", f"{directory}:/usr/lib/locale")
+            with run_plain_postgres("postgres", lc_monetary="es_AR.UTF-8") as source_url:
+                execute_on(source_url, "CREATE TABLE invoice AS SELECT 12.5::money AS amount")
+                result = import_database(shared_cluster, source_url, check=False)
+                assert result.returncode == 1 and "--set lc_monetary=es_AR.UTF-8" in result.stderr
+                import_database(shared_cluster, make_conninfo(source_url, options="--lc_monetary=C"))
+
+    assert shared_cluster.query("SELECT amount::numeric::text FROM invoice", name="depot") == [("12.50",)]
+    shared_cluster.run("tenant", "delete", "depot", "--purge")
+
+
+@pytest.mark.parametrize("server_url", [15], indirect=True)
+def test_materialized_view_of_a_source_with_the_time_zone_of_its_machine(shared_cluster, create_source):
+    source_url = make_conninfo(create_source("CREATE TABLE sale (id int)"), options="--TimeZone=localtime")
+    execute_on(source_url, "CREATE MATERIALIZED VIEW day AS SELECT timestamptz '2026-01-01 22:00Z'::timestamp")
+    import_database(shared_cluster, source_url)
+
+    assert read_all_relations(shared_cluster.get_url("depot", admin=True)) == read_all_relations(source_url)
 
 
 def test_default_role_bypasses_no_row_security(shared_cluster, create_source):
