@@ -16,8 +16,12 @@ that position.
 ## Fix
 
 The slot advances in memory, but stores the position from before the latest call (patch 98). The next call, an explicit advance or
-a client's confirmation replaces it. A clean stop stores the new position if the call's transaction has committed, because the
-drain has then delivered its result.
+a client's confirmation replaces it. A clean stop stores the new position if the call's request and transaction have succeeded,
+because the drain has then delivered its result.
+
+At first, a second call in the same request, or in another session, confirmed a result that was not yet delivered. The slot now
+counts the running requests and transactions that have read from it, and a call confirms only if there is none. A commit inside a
+procedure or background worker also ends a read, because such a loop would otherwise retain WAL without limit.
 
 ## Cost
 
@@ -26,11 +30,10 @@ A slot that is read this way releases WAL and catalog rows one call later. After
 ## Test
 
 Both cases of `test_next_term_returns_the_changes_of_an_interrupted_call` in
-`tests/integration/compute/test_interrupted_slot_reads.py` lost the change without the fix.
+`tests/integration/compute/test_interrupted_slot_reads.py` lost the change without the fix, and so did both of
+`test_next_term_returns_the_changes_of_all_calls_of_an_interrupted_request` without the count.
 
 ## What remains
-
-A second call confirms the first one's result, also if both are in one request whose reply is then lost.
 
 The manual's other entries on this subject break no promise. A branch, restore, undelete or forced recovery starts a new history,
 whose slots could not tell their consumers what has changed. `max_slot_wal_keep_size` is a limit that the operator sets, and a

@@ -5,6 +5,7 @@
 #include "compute/gateway/backend_io.h"
 #include "compute/log/reply_dependency.h"
 #include "compute/log/request_log.h"
+#include "compute/logical/undelivered_changes.h"
 #include "compute/replica/replay_progress.h"
 #include "compute/session/listen_channels.h"
 #include "compute/session/login.h"
@@ -76,6 +77,7 @@ void report_state() {
 }
 
 void finish_request() {
+  finish_slot_reads();
   report_state();
   if (claimed_session->task == SessionTask::kServe) ++claimed_session->request_number;
   claimed_session->task = SessionTask::kServe;

@@ -41,6 +41,37 @@ def test_next_term_returns_the_changes_of_an_interrupted_call(shared_cluster, fa
     assert execute_on(url, GET_CHANGES) == expected_changes
 
 
+@pytest.mark.parametrize("fault", ["crash", "swap"])
+def test_next_term_returns_the_changes_of_all_calls_of_an_interrupted_request(shared_cluster, fault):
+    name = f"{fault}_of_calls"
+    url = create_slot(shared_cluster, name)
+    expected_changes = insert_row(url, 1) + insert_row(url, 2)
+    first_call = GET_CHANGES.replace("NULL, NULL", "NULL, 1")
+    with contextlib.closing(psycopg.connect(url, autocommit=True)) as reader:
+        reader.pgconn.send_query(f"BEGIN; {first_call}; COMMIT; {first_call}; COMMIT; SELECT pg_sleep(600)".encode())
+        wait_until(lambda: execute_on(url, "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'"), "the reads")
+        execute_on(url, GET_CHANGES)
+        execute_on(url, "CHECKPOINT")
+        crash_primary(shared_cluster, name) if fault == "crash" else shared_cluster.swap(name)
+
+    assert execute_on(url, GET_CHANGES) == expected_changes
+
+
+def test_procedure_that_commits_its_reads_lets_the_slot_release_wal(shared_cluster):
+    url = create_slot(shared_cluster, "procedure")
+    ((start_lsn,),) = execute_on(url, "SELECT pg_current_wal_lsn()")
+    execute_on(
+        url,
+        f"""DO $$ BEGIN FOR row_id IN 1..6 LOOP
+                INSERT INTO parcel VALUES (row_id); COMMIT;
+                PERFORM pg_log_standby_snapshot(); PERFORM pg_logical_emit_message(true, 'flush', ''); COMMIT;
+                PERFORM FROM ({GET_CHANGES}) AS changes; COMMIT;
+            END LOOP; END $$""",
+    )
+
+    assert execute_on(url, f"SELECT restart_lsn > '{start_lsn}' FROM pg_replication_slots") == [(True,)]
+
+
 def test_planned_swap_repeats_no_delivered_change_and_the_slot_releases_wal(shared_cluster):
     url = create_slot(shared_cluster, "delivered")
     ((start_lsn,),) = execute_on(url, "SELECT pg_current_wal_lsn()")
