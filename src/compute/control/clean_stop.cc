@@ -39,6 +39,8 @@ constexpr const char* kStatementsFile = PGSTAT_STAT_PERMANENT_DIRECTORY "/pg_sta
 /// Page servers keep the record in memory. About 500,000 relations have this much, compressed.
 constexpr size_t kMaxArchiveBytes = 16 * kMiB;
 constexpr size_t kMaxStatisticsFileBytes = 256 * kMiB;
+/// The texts of pg_stat_statements are truncated to the first of these lengths with which the archive fits.
+constexpr std::array kStatementTextLimits = {INT_MAX, 2048, 128};
 /// Clients wait during the barrier.
 constexpr Duration kBarrierTimeout = 5s;
 constexpr Duration kTerminationInterval = 50ms;
@@ -112,32 +114,35 @@ bool is_autovacuum_running() {
   return false;
 }
 
-void write_statistics_files() {
-  pgstat_before_server_shutdown(0, 0);
-  pgStatLocal.shmem->is_shutdown = false;
-  if (strstr(shared_preload_libraries_string, "pg_stat_statements") == nullptr) return;
-  void* function = load_external_function("pg_stat_statements", "pgss_write_dump_file", true, nullptr);
-  reinterpret_cast<void (*)()>(function)();
+/// Removes the file at `path`. Returns false if `archive` would exceed the limits with it, and else adds it.
+bool add_statistics_file(const char* path, wal::ArchiveWriter& archive) {
+  std::error_code error;
+  const uint64_t size_bytes = std::filesystem::file_size(path, error);
+  if (error) return true;
+  wal::ArchiveWriter extended_archive = archive;
+  if (size_bytes <= kMaxStatisticsFileBytes) extended_archive.add_entry(path, read_file(path).value_or(""));
+  unlink(path);
+  if (size_bytes > kMaxStatisticsFileBytes || extended_archive.encode_archive().size() > kMaxArchiveBytes) {
+    ereport(LOG, errmsg("discarding \"%s\", which has " UINT64_FORMAT " bytes", path, size_bytes));
+    return false;
+  }
+  archive = std::move(extended_archive);
+  return true;
 }
 
 std::string archive_statistics() {
-  write_statistics_files();
-  wal::ArchiveWriter writer;
-  std::string archive = writer.encode_archive();
-  for (const char* path : {PGSTAT_STAT_PERMANENT_FILENAME, kStatementsFile}) {
-    std::error_code error;
-    const uint64_t size_bytes = std::filesystem::file_size(path, error);
-    if (error) continue;
-    if (size_bytes <= kMaxStatisticsFileBytes) writer.add_entry(path, read_file(path).value_or(""));
-    unlink(path);
-    std::string extended_archive = writer.encode_archive();
-    if (size_bytes > kMaxStatisticsFileBytes || extended_archive.size() > kMaxArchiveBytes) {
-      ereport(LOG, errmsg("discarding \"%s\", which has " UINT64_FORMAT " bytes", path, size_bytes));
-      break;
+  pgstat_before_server_shutdown(0, 0);
+  pgStatLocal.shmem->is_shutdown = false;
+  wal::ArchiveWriter archive;
+  add_statistics_file(PGSTAT_STAT_PERMANENT_FILENAME, archive);
+  if (strstr(shared_preload_libraries_string, "pg_stat_statements") != nullptr) {
+    void* function = load_external_function("pg_stat_statements", "pgss_write_dump_file", true, nullptr);
+    for (const int max_text_bytes : kStatementTextLimits) {
+      reinterpret_cast<void (*)(int)>(function)(max_text_bytes);
+      if (add_statistics_file(kStatementsFile, archive)) break;
     }
-    archive = std::move(extended_archive);
   }
-  return archive;
+  return archive.encode_archive();
 }
 
 /// Runs in the postmaster, after the start gate and before pg_stat_statements reads its file.

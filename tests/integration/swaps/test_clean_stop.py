@@ -1,5 +1,7 @@
 """A planned swap and a suspension keep what a clean restart of PostgreSQL keeps."""
 
+import os
+
 import pytest
 
 from support.computes import crash_primary
@@ -32,6 +34,20 @@ def test_sequences_and_statistics_survive(shared_cluster, restart):
         cluster.query("INSERT INTO invoice DEFAULT VALUES", name=name, admin=True)
         restart(cluster, name)
     assert cluster.query(READ_STATE, name=name, admin=True) == [([1, 2], 2, 2, True, 2)]
+
+
+def test_statement_statistics_with_large_texts_survive(shared_cluster):
+    """The texts have 20 MB of entropy, which exceeds the limit of the stop's record."""
+    cluster, name, statement_count = shared_cluster, "large_texts", 200
+    cluster.create_tenant(name, settings={"shared_preload_libraries": "pg_stat_statements"})
+    with cluster.connect(name, admin=True) as connection:
+        connection.execute("CREATE EXTENSION pg_stat_statements")
+        for index in range(statement_count):
+            connection.execute(f"SELECT /* marker{'é' * 1100} {os.urandom(100_000).hex()} */ 1{', 1' * index}")
+    cluster.swap(name)
+
+    query = "SELECT query FROM pg_stat_statements WHERE query LIKE 'SELECT /* marker%'"
+    assert cluster.query(query, name=name, admin=True) == [("SELECT /* marker" + "é" * 1016,)] * statement_count
 
 
 @pytest.mark.parametrize("restart", [swap_primary, suspend_primary])
