@@ -32,22 +32,39 @@ StatusOr<std::string> read_command_output(const std::string& command) {
 
 StatusOr<AccessKeys> CredentialSource::get_keys(absl::Time now) {
   const std::lock_guard lock(mutex_);
-  if (!command_.empty() && now >= renewal_time_ && Clock::now() >= next_run_time_) {
-    command_status_ = run_command(now);
-    next_run_time_ = Clock::now() + kMinRunInterval;
+  if (pending_renewal_.valid() && pending_renewal_.wait_for(0s) == std::future_status::ready)
+    finish_renewal();
+  if (!command_.empty() && !pending_renewal_.valid() && (are_keys_refused_ || now >= renewal_time_) &&
+      Clock::now() >= next_run_time_) {
+    start_time_ = Clock::now();
+    pending_renewal_ = std::async(std::launch::async, run_command, command_, now);
   }
+  if (pending_renewal_.valid() && (are_keys_refused_ || now >= expiration_time_)) finish_renewal();
   if (command_status_.ok() || now < expiration_time_) return keys_;
   return make_error(StatusCode::kUnavailable, "object_store.credentials_command failed: {}", command_status_);
 }
 
 bool CredentialSource::request_renewal() {
   const std::lock_guard lock(mutex_);
-  renewal_time_ = absl::InfinitePast();
+  are_keys_refused_ = true;
   return !command_.empty();
 }
 
-Status CredentialSource::run_command(absl::Time now) {
-  ASSIGN_OR_RETURN(const std::string output, read_command_output(command_));
+void CredentialSource::finish_renewal() {
+  StatusOr<Renewal> renewal = pending_renewal_.get();
+  command_status_ = renewal.status();
+  // A result that nobody collected in time may have expired already.
+  next_run_time_ = (renewal.ok() ? start_time_ : Clock::now()) + kMinRunInterval;
+  are_keys_refused_ = false;
+  if (!renewal.ok()) return;
+  keys_ = std::move(renewal->keys);
+  renewal_time_ = renewal->renewal_time;
+  expiration_time_ = renewal->expiration_time;
+}
+
+StatusOr<CredentialSource::Renewal> CredentialSource::run_command(const std::string& command,
+                                                                  absl::Time now) {
+  ASSIGN_OR_RETURN(const std::string output, read_command_output(command));
   const auto document = nlohmann::json::parse(output, nullptr, /*allow_exceptions=*/false);
   const auto get_text = [&](const char* name) {
     return document.contains(name) && document[name].is_string() ? document[name].get<std::string>() : "";
@@ -60,10 +77,7 @@ Status CredentialSource::run_command(absl::Time now) {
   const std::string expiration = get_text("Expiration");
   if (!expiration.empty() && !absl::ParseTime(absl::RFC3339_full, expiration, &expiration_time, nullptr))
     return make_error(StatusCode::kInvalidArgument, "Expiration={:?} is not an RFC 3339 time", expiration);
-  keys_ = std::move(keys);
-  expiration_time_ = expiration_time;
-  renewal_time_ = now + (expiration_time - now) / 2;
-  return OkStatus();
+  return Renewal{std::move(keys), now + (expiration_time - now) / 2, expiration_time};
 }
 
 }  // namespace baton::object_store

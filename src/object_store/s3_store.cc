@@ -35,7 +35,11 @@ Status verify_range(const std::string& key, const http::Response& response, Byte
 
 Status verify_checksum(const std::string& key, const http::Response& response) {
   const std::string checksum = http::get_field(response.headers, kCrc32cHeader);
-  if (checksum.empty() || checksum == encode_crc32c(compute_crc32c(response.body))) return OkStatus();
+  // That of a multipart upload, "BASE64-PART_COUNT", depends on the sizes of the parts, which are unknown.
+  const bool is_composite = checksum.find('-') != std::string::npos ||
+                            http::get_field(response.headers, "x-amz-checksum-type") == "COMPOSITE";
+  if (checksum.empty() || is_composite || checksum == encode_crc32c(compute_crc32c(response.body)))
+    return OkStatus();
   return make_error(StatusCode::kDataLoss, "object {} does not match its CRC-32C", key);
 }
 

@@ -1,9 +1,12 @@
 // Tests addressing, credentials and clock correction against servers on loopback.
 #include <absl/time/clock.h>
 
+#include <thread>
+
 #include "common/file.h"
 #include "common/testing.h"
 #include "http/server.h"
+#include "object_store/credential_source.h"
 #include "object_store/object_store.h"
 #include "object_store/signature.h"
 #include "rpc/server.h"
@@ -101,6 +104,38 @@ TEST_F(S3TransportTest, RenewsTemporaryCredentialsThatTheStoreRefuses) {
     ASSERT_OK(write_file_atomically(path, token));
     EXPECT_THAT(store->get("key").value().content,
                 testing::AllOf(HasSubstr("Credential=" + token), HasSubstr(";x-amz-security-token")));
+  }
+}
+
+TEST_F(S3TransportTest, UsesValidKeysWhileTheirRenewalRuns) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path key_path = directory.get_path() / "key";
+  const std::filesystem::path start_path = directory.get_path() / "started";
+  options_.credentials_command = fmt::format(
+      R"(touch {1}; until [ -e {0} ]; do sleep 0.01; done; printf '{{"AccessKeyId": "%s", "SecretAccessKey": "s", "Expiration": "2100-01-01T00:00:00Z"}}' $(cat {0}))",
+      key_path.string(), start_path.string());
+  CredentialSource source(options_);
+  const absl::Time renewal_time = absl::FromCivil(absl::CivilDay(2099, 1, 1), absl::UTCTimeZone());
+  ASSERT_OK(write_file_atomically(key_path, "first"));
+  ASSERT_EQ(source.get_keys(absl::UnixEpoch()).value().access_key, "first");
+
+  std::filesystem::remove(key_path);
+  std::filesystem::remove(start_path);
+  for (; !std::filesystem::exists(start_path); std::this_thread::sleep_for(10ms))
+    ASSERT_EQ(source.get_keys(renewal_time).value().access_key, "first");
+  std::filesystem::remove(start_path);
+  ASSERT_OK(write_file_atomically(key_path, "second"));
+  while (source.get_keys(renewal_time).value().access_key != "second") std::this_thread::sleep_for(10ms);
+  EXPECT_FALSE(std::filesystem::exists(start_path)) << "the first renewal has timed out";
+}
+
+TEST_F(S3TransportTest, VerifiesOnlyChecksumsOfTheWholeObject) {
+  for (const auto& [checksum, is_accepted] : {std::pair("AAAAAA==", false), {"AAAAAA==-3", true}}) {
+    start_server([checksum](const ServerRequest&) {
+      return Response{200, {{"x-amz-checksum-crc32c", checksum}}, "content"};
+    });
+
+    EXPECT_EQ(make_s3_store(options_)->get("key").ok(), is_accepted) << checksum;
   }
 }
 
