@@ -28,8 +28,3 @@ Lowering the level costs one read from etcd. A start on such an outdated agent t
 ## Test
 
 Both tests of `tests/integration/swaps/test_slots_with_other_settings.py` failed without the fix.
-
-## What remains
-
-An agent that has the current `wal_level` but has missed a later increase of `max_slot_wal_keep_size` still applies the earlier
-limit.

@@ -226,8 +226,13 @@ void Compute::set_autovacuum_expedited(bool is_expedited) {
   if (std::exchange(local_.is_autovacuum_expedited, is_expedited) != is_expedited) update_tenant(tenant_);
 }
 
-void Compute::set_keeps_logical_wal(bool keeps_logical_wal) {
-  local_.keeps_logical_wal = keeps_logical_wal;
+void Compute::keep_logical_wal() { local_.keeps_logical_wal = true; }
+
+void Compute::confirm_settings() {
+  local_.keeps_logical_wal = false;
+  update_tenant(tenant_);
+  // The version is known only once the configuration is written.
+  spec_.set_confirmed_configuration_version(configuration_version_);
   update_tenant(tenant_);
 }
 

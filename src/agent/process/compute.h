@@ -65,7 +65,10 @@ class Compute : public std::enable_shared_from_this<Compute> {
   void clear_fallback_settings();
   void set_autovacuum_expedited(bool is_expedited);
   /// Overrides the tenant's wal_level.
-  void set_keeps_logical_wal(bool keeps_logical_wal);
+  void keep_logical_wal();
+  /// Tells that the tenant's record was current after the start. Ends keep_logical_wal, and lets
+  /// max_slot_wal_keep_size invalidate slots.
+  void confirm_settings();
 
   /// Searches the data directory, so it blocks but needs no answer from the compute.
   [[nodiscard]] bool may_have_unlogged_relations() const;

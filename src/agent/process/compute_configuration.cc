@@ -39,10 +39,7 @@ std::optional<uint64_t> find_shared_buffers_bytes(const proto::TenantRecord& rec
 
 catalog::Parameters make_compute_parameters(const proto::TenantRecord& record, const LocalParameters& local) {
   proto::TenantRecord tenant = select_settings(record, local.fallback_settings);
-  if (local.keeps_logical_wal) {
-    (*tenant.mutable_settings())["wal_level"] = "logical";
-    (*tenant.mutable_settings())["max_slot_wal_keep_size"] = "-1";
-  }
+  if (local.keeps_logical_wal) (*tenant.mutable_settings())["wal_level"] = "logical";
   catalog::Parameters parameters = catalog::get_effective_parameters(tenant);
   parameters["listen_addresses"] = local.listen_host;
   parameters["port"] = std::to_string(local.port);

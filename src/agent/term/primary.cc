@@ -196,6 +196,7 @@ Task<Status> Primary::start_compute() {
   record_step("data_directory");
   CO_RETURN_IF_ERROR(co_await compute_->start());
   record_step("postmaster");
+  start_confirming_settings(&context_.node, compute_);
   co_return OkStatus();
 }
 
@@ -211,7 +212,7 @@ Task<Status> Primary::install_archive(std::string archive, Lsn start_lsn) {
   compute_->kill(absl::CancelledError("the parameters do not suit the prepared transactions or slots"));
   CO_RETURN_IF_ERROR(create_compute());
   compute_->set_minimums(limits);
-  if (keeps_slots) keep_slots_until_confirmed(&context_.node, compute_);
+  if (keeps_slots) keep_slots_until_confirmed(*compute_);
   compute_->prestart();
   co_return co_await compute_->install_archive(std::move(archive), attach, start_lsn);
 }

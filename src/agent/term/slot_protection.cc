@@ -39,15 +39,15 @@ Task<> confirm_replica_level(node::Node* node, TimelineId timeline, std::shared_
   result->completed.notify_all();
 }
 
-Task<> apply_current_level(node::Node* node, TimelineId timeline, std::weak_ptr<Compute> weak_compute) {
-  catalog::TenantPtr tenant;
+Task<> apply_current_settings(node::Node* node, TimelineId timeline, std::weak_ptr<Compute> weak_compute) {
+  catalog::TenantPtr tenant = co_await read_current_tenant(node, timeline);
   while (!tenant && !weak_compute.expired()) {
     co_await sleep_for(kRetryDelay);
     tenant = co_await read_current_tenant(node, timeline);
   }
   if (const auto compute = weak_compute.lock()) {
     if (tenant->options_version() > compute->get_tenant()->options_version()) compute->update_tenant(tenant);
-    compute->set_keeps_logical_wal(false);
+    compute->confirm_settings();
   }
 }
 
@@ -62,11 +62,15 @@ Task<bool> would_drop_slots_unconfirmed(node::Node* node, std::shared_ptr<const 
   co_return !confirmation->is_confirmed;
 }
 
-void keep_slots_until_confirmed(node::Node* node, const std::shared_ptr<Compute>& compute) {
+void keep_slots_until_confirmed(Compute& compute) {
   spdlog::warn("{}: keeping wal_level=logical and the slots until etcd confirms the settings",
-               compute->get_label());
-  compute->set_keeps_logical_wal(true);
-  spawn(node->executor, apply_current_level(node, TimelineId(compute->get_tenant()->timeline()), compute));
+               compute.get_label());
+  compute.keep_logical_wal();
+}
+
+void start_confirming_settings(node::Node* node, const std::shared_ptr<Compute>& compute) {
+  if (!compute->has_started_with_logical_wal()) return;
+  spawn(node->executor, apply_current_settings(node, TimelineId(compute->get_tenant()->timeline()), compute));
 }
 
 }  // namespace baton::agent

@@ -15,6 +15,7 @@ extern "C" {
 #include "nodes/replnodes.h"
 #include "replication/external_state.h"
 #include "utils/fmgroids.h"
+#include "utils/guc.h"
 }
 
 namespace baton::compute {
@@ -57,6 +58,12 @@ void check_command(const Node* command) {
           errhint("Use a logical slot, read replicas or \"baton tenant branch\"."));
 }
 
+bool is_wal_limit_confirmed() {
+  const uint32_t confirmed_version = get_spec().confirmed_configuration_version();
+  const char* version = GetConfigOption("baton.configuration_version", /*missing_ok=*/false, false);
+  return confirmed_version != 0 && std::strtoul(version, nullptr, 10) >= confirmed_version;
+}
+
 constexpr ReplicationHooks kHooks = {.read_wal = read_slot_wal,
                                      .save_slot = save_slot,
                                      .remove_slot = remove_slot,
@@ -66,7 +73,8 @@ constexpr ReplicationHooks kHooks = {.read_wal = read_slot_wal,
                                      .start_streaming = start_streaming,
                                      .drop_slot = request_slot_drop,
                                      .drop_expired_slots = drop_expired_slots,
-                                     .consume_changes = consume_changes};
+                                     .consume_changes = consume_changes,
+                                     .is_wal_limit_confirmed = is_wal_limit_confirmed};
 
 }  // namespace
 

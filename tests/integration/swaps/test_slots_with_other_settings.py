@@ -1,5 +1,6 @@
-"""Only an explicit request for wal_level=replica drops replication slots."""
+"""Only a setting that the operator has requested drops or invalidates replication slots."""
 
+import contextlib
 import re
 
 from support.cluster import BUILD_DIRECTORY
@@ -32,10 +33,11 @@ def test_fallback_settings_keep_the_slots(suite_cluster, suite_directory):
     assert execute_on(url, READ_SLOT) == EXPECTED_CHANGES
 
 
-def test_agent_with_an_outdated_catalog_keeps_the_slots_until_etcd_answers(cluster):
+@contextlib.contextmanager
+def relay_etcd_for_second_agent(cluster):
+    """Yields the relay once agent-2 has served the tenant, and agent-1 has its primary."""
     etcd_address = cluster.get_node("etcd-1")["address"]
     host, port = etcd_address.rsplit(":", 1)
-    url = cluster.get_url(admin=True)
     with HoldingRelay(f"host={host} port={port}") as relay:
         cluster.stop_node("agent-2")
         path = cluster.directory / "nodes/agent-2.toml"
@@ -43,13 +45,45 @@ def test_agent_with_an_outdated_catalog_keeps_the_slots_until_etcd_answers(clust
         cluster.start_node("agent-2")
         for agent_id in ("agent-2", "agent-1"):
             cluster.run("tenant", "swap", "main", "--agent", agent_id)
+        yield relay
 
+
+def fail_over_to_second_agent(cluster):
+    term = cluster.get_tenant()["term"]
+    cluster.kill_node("agent-1")
+    wait_until(lambda: cluster.query("SELECT baton.get_term()")[0][0] > term, "a primary on agent-2")
+
+
+def test_agent_with_an_outdated_catalog_applies_no_wal_limit_until_etcd_answers(cluster):
+    url = cluster.get_url(admin=True)
+    cluster.run("tenant", "set", "main", "wal_level=logical", "max_slot_wal_keep_size=0")
+
+    def get_slot_status_after_checkpoint():
+        for _ in range(2):
+            execute_on(url, "SELECT pg_logical_emit_message(true, 'padding', repeat('x', 9000000))")
+        execute_on(url, "CHECKPOINT")
+        return execute_on(url, "SELECT wal_status FROM pg_replication_slots")[0][0]
+
+    with relay_etcd_for_second_agent(cluster) as relay:
+        with relay.hold_all_bytes():
+            cluster.run("tenant", "set", "main", "max_slot_wal_keep_size=1GB")
+            create_slot_with_change(url)
+            fail_over_to_second_agent(cluster)
+            assert get_slot_status_after_checkpoint() != "lost"
+            assert execute_on(url, READ_SLOT) == EXPECTED_CHANGES
+
+        cluster.start_node("agent-1")
+        cluster.run("tenant", "set", "main", "max_slot_wal_keep_size=1MB")
+        wait_until(lambda: get_slot_status_after_checkpoint() == "lost", "the limit to apply")
+
+
+def test_agent_with_an_outdated_catalog_keeps_the_slots_until_etcd_answers(cluster):
+    url = cluster.get_url(admin=True)
+    with relay_etcd_for_second_agent(cluster) as relay:
         with relay.hold_all_bytes():
             cluster.run("tenant", "set", "main", "wal_level=logical")
             create_slot_with_change(url)
-            term = cluster.get_tenant()["term"]
-            cluster.kill_node("agent-1")
-            wait_until(lambda: cluster.query("SELECT baton.get_term()")[0][0] > term, "a primary on agent-2")
+            fail_over_to_second_agent(cluster)
             assert execute_on(url, READ_SLOT) == EXPECTED_CHANGES
 
         cluster.start_node("agent-1")
