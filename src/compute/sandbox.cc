@@ -11,6 +11,7 @@
 
 #include "common/confinement.h"
 #include "common/file.h"
+#include "compute/resolver_configuration.h"
 #include "compute/spec.h"
 #include "compute/system_calls.h"
 
@@ -117,6 +118,7 @@ void finish_confinement() {
 
 void enter_sandbox() {
   if (get_spec().is_unconfined()) return;
+  retain_resolver_configuration();
   require_confinement(apply_restrictions());
   previous_startup_hook = std::exchange(shmem_startup_hook, finish_confinement);
 }

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "common/file.h"
+#include "common/name_cache.h"
 #include "compute/postgres_api.h"
 
 extern "C" {
@@ -51,6 +52,7 @@ bool read_spec_file() {
 
 void load_spec() {
   cache = new SpecCache{.path = std::string(DataDir) + "/baton.spec", .reload_time = PgReloadTime};
+  use_hosts_file(std::filesystem::path(DataDir) / "baton.hosts");
   if (!read_spec_file()) {
     ereport(FATAL, errcode(ERRCODE_CONFIG_FILE_ERROR), errmsg("cannot start without a valid baton.spec"),
             errhint("A Baton agent starts the servers that preload this library."));

@@ -2,11 +2,15 @@
 
 #include <absl/strings/ascii.h>
 #include <curl/curl.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
 #include <list>
 #include <optional>
+
+#include "common/address.h"
+#include "common/name_cache.h"
 
 namespace baton::http {
 namespace {
@@ -16,6 +20,30 @@ constexpr long kConnectTimeoutMs = 2000;
 constexpr long kBufferBytes = 256 * kKiB;
 constexpr int64_t kMaxReservedBytes = kGiB;
 constexpr Duration kPollInterval = 100ms;
+
+std::string get_url_part(CURLU* url, CURLUPart part) {
+  char* text = nullptr;
+  curl_url_get(url, part, &text, CURLU_DEFAULT_PORT);
+  const std::unique_ptr<char, decltype(&curl_free)> owner(text, curl_free);
+  return text != nullptr ? text : "";
+}
+
+/// Returns the value of CURLOPT_RESOLVE for `url`, or null while the name cache has no address for its host.
+/// libcurl's own lookup would count toward kConnectTimeoutMs.
+curl_slist* list_cached_addresses(const std::string& url) {
+  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parts(curl_url(), curl_url_cleanup);
+  curl_url_set(parts.get(), CURLUPART_URL, url.c_str(), 0);
+  const std::string host = get_url_part(parts.get(), CURLUPART_HOST);
+  if (host.empty() || host.starts_with('[') || is_ip_address(host)) return nullptr;
+  auto addresses = find_host_addresses(host).addresses;
+  if (!addresses.ok()) return nullptr;
+  for (std::string& address : *addresses) {
+    if (address.find(':') != std::string::npos) address = fmt::format("[{}]", address);
+  }
+  const std::string entry =
+      fmt::format("{}:{}:{}", host, get_url_part(parts.get(), CURLUPART_PORT), fmt::join(*addresses, ","));
+  return curl_slist_append(nullptr, entry.c_str());
+}
 
 /// One attempt at a request, attached to `multi` for its lifetime.
 class Transfer {
@@ -31,6 +59,7 @@ class Transfer {
     curl_multi_remove_handle(multi_, handle_);
     curl_easy_cleanup(handle_);
     curl_slist_free_all(header_lines_);
+    curl_slist_free_all(cached_addresses_);
   }
 
   [[nodiscard]] bool has_handle(const CURL* handle) const { return handle == handle_; }
@@ -61,6 +90,7 @@ class Transfer {
  private:
   void configure_connection(const TlsOptions& tls_options) {
     curl_easy_setopt(handle_, CURLOPT_PROXY, "");
+    curl_easy_setopt(handle_, CURLOPT_RESOLVE, cached_addresses_);
     curl_easy_setopt(handle_, CURLOPT_PROTOCOLS_STR, "http,https");
     curl_easy_setopt(handle_, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
     curl_easy_setopt(handle_, CURLOPT_NOSIGNAL, 1L);
@@ -139,6 +169,7 @@ class Transfer {
   bool has_identity_;
   CURL* handle_ = curl_easy_init();
   curl_slist* header_lines_ = nullptr;
+  curl_slist* cached_addresses_ = list_cached_addresses(request_.url);
   std::array<char, CURL_ERROR_SIZE> error_text_{};
   Response response_;
 };

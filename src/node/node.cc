@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "common/file.h"
+#include "common/name_cache.h"
 #include "node/catalog_peers.h"
 #include "node/http_endpoint.h"
 #include "node/node_options.h"
@@ -171,7 +172,6 @@ Status run_node(const std::string& role, ServiceFactory make_service, Settings s
   static auto* const context = new asio::io_context(1);
   static auto* const blocking_pool = new asio::thread_pool(kBlockingThreadCount);
   static auto* const node = new Node{.data_directory = std::filesystem::absolute(options.data_directory),
-                                     .listen_host = options.listen_address.host,
                                      .advertised_host = options.advertised_host,
                                      .secret = std::move(secret),
                                      .executor = context->get_executor(),
@@ -181,6 +181,7 @@ Status run_node(const std::string& role, ServiceFactory make_service, Settings s
 
   configure_process(options);
   ASSIGN_OR_RETURN(auto listener, rpc::open_listener(node->executor, to_string(options.listen_address)));
+  node->listen_host = listener.local_endpoint().address().to_string();
   node->record.set_role(role);
   node->record.mutable_node()->set_id(options.id);
   node->record.mutable_node()->set_zone(options.zone);
@@ -192,6 +193,11 @@ Status run_node(const std::string& role, ServiceFactory make_service, Settings s
   node->etcd = std::make_shared<catalog::EtcdClient>(options.etcd_endpoints, 2s,
                                                      http::TlsOptions{.identity = std::move(etcd_identity)});
   node->catalog = std::make_shared<catalog::CatalogCache>(node->etcd, node->data_directory / "catalog.cache");
+  // A first connection to a node then need not wait for a name server.
+  node->catalog->add_node_listener([](const catalog::NodePtr& peer) {
+    if (const auto address = parse_address(peer->node().address()); address.ok())
+      find_host_addresses(address->host);
+  });
   if (options.object_store) {
     ASSIGN_OR_RETURN(node->object_store, open_object_store(*options.object_store, node->secret));
   }

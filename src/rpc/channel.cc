@@ -10,6 +10,7 @@
 #include <cstring>
 
 #include "common/address.h"
+#include "common/name_cache.h"
 
 namespace baton::rpc {
 namespace {
@@ -39,12 +40,14 @@ void configure_socket(int descriptor) {
 }
 
 StatusOr<Channel> Channel::connect(std::string_view address, const Credential& credential,
-                                   std::string_view preamble) {
+                                   std::string_view preamble, size_t address_index) {
   ASSIGN_OR_RETURN(const HostPort peer, parse_address(address));
-  const addrinfo hints = {.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  ASSIGN_OR_RETURN(const auto ip_addresses, find_host_addresses(peer.host).addresses);
+  const std::string& ip_address = ip_addresses[address_index % ip_addresses.size()];
+  const addrinfo hints = {.ai_flags = AI_NUMERICHOST | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* first_result = nullptr;
   if (const int code =
-          getaddrinfo(peer.host.c_str(), std::to_string(peer.port).c_str(), &hints, &first_result)) {
+          getaddrinfo(ip_address.c_str(), std::to_string(peer.port).c_str(), &hints, &first_result)) {
     return make_error(StatusCode::kUnavailable, "cannot resolve {}: {}", peer.host, gai_strerror(code));
   }
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> result(first_result, freeaddrinfo);
@@ -104,6 +107,7 @@ StatusOr<bool> Channel::receive() {
   if (size == 0) return make_error(StatusCode::kUnavailable, "the peer closed the connection");
   if (size < 0)
     return errno == EAGAIN || errno == EINTR ? StatusOr<bool>(false) : make_socket_error("receive");
+  has_received_bytes_ = true;
   if (!tls_) {
     reader_.commit(size);
     return true;

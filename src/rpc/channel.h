@@ -15,11 +15,12 @@ namespace baton::rpc {
 /// After any error the channel is unusable.
 class Channel {
  public:
-  /// Starts connecting and queues the handshake; frames may be queued at once. Blocks only to
-  /// resolve a host name. A protocol with a handshake of its own passes a `preamble`, which is sent
-  /// unencrypted and replaces the handshake frame.
+  /// Starts connecting and queues the handshake; frames may be queued at once. It fails while the
+  /// name cache has no address for the host. After an attempt that has received no bytes, increment
+  /// `address_index` to try the host's next address. A protocol with a handshake of its own passes a
+  /// `preamble`, which is sent unencrypted and replaces the handshake frame.
   static StatusOr<Channel> connect(std::string_view address, const Credential& credential,
-                                   std::string_view preamble = {});
+                                   std::string_view preamble = {}, size_t address_index = 0);
   /// Returns the server's end of a connection. An encrypted one needs one of `credentials`.
   static StatusOr<Channel> accept(FileDescriptor socket, std::vector<Credential> credentials);
 
@@ -27,6 +28,7 @@ class Channel {
   void allow_large_frames() { reader_.set_max_frame_bytes(kMaxReplyBytes); }
 
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
+  [[nodiscard]] bool has_received_bytes() const { return has_received_bytes_; }
   [[nodiscard]] size_t get_pending_output_bytes() const {
     return plaintext_.size() + output_.size() - sent_bytes_;
   }
@@ -64,6 +66,7 @@ class Channel {
   FrameReader reader_{kMaxReplyBytes};
   std::string output_;
   size_t sent_bytes_ = 0;
+  bool has_received_bytes_ = false;
 };
 
 /// Sets TCP_NODELAY, retransmission timeouts of 20 ms to 1 s, and the keepalive timeouts that detect a

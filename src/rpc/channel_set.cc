@@ -102,7 +102,8 @@ void ChannelSet::poll(Duration timeout) {
 void ChannelSet::open_connection(size_t index, TimePoint now) {
   Peer& peer = peers_[index];
   peer.connect_time = now + kReconnectInterval;
-  StatusOr<Channel> channel = Channel::connect(peer.node.address(), get_credential_());
+  StatusOr<Channel> channel =
+      Channel::connect(peer.node.address(), get_credential_(), {}, peer.address_index);
   const Status status = channel.ok()
                             ? watch_descriptor(EPOLL_CTL_ADD, channel->get_descriptor(), EPOLLIN, index)
                             : channel.status();
@@ -116,6 +117,7 @@ void ChannelSet::open_connection(size_t index, TimePoint now) {
 void ChannelSet::close_connection(size_t index, const Status& reason) {
   Peer& peer = peers_[index];
   if (!std::exchange(peer.is_failure_reported, true)) listener_->report_reachability(peer.node, reason);
+  peer.address_index = peer.channel && peer.channel->has_received_bytes() ? 0 : peer.address_index + 1;
   if (!peer.channel) return;
   peer.channel.reset();
   listener_->handle_disconnect(index);

@@ -57,6 +57,7 @@ class ChannelSet {
     std::optional<Channel> channel;
     bool is_watching_output = false;
     bool is_failure_reported = false;
+    size_t address_index = 0;
     TimePoint connect_time;
     Duration silence_time{};
   };

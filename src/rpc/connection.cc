@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "common/address.h"
+#include "common/name_cache.h"
 #include "protocol/common.pb.h"
 #include "rpc/channel.h"
 #include "rpc/router.h"
@@ -18,6 +19,9 @@ namespace {
 using asio::ip::tcp;
 using boost::system::error_code;
 
+constexpr Duration kLookupPollInterval = 1ms;
+/// The callers of resolve_address cannot abandon it.
+constexpr Duration kMaxResolveTime = 2s;
 constexpr size_t kMaxHandshakeBytes = 1024;
 constexpr Duration kHandshakeTimeout = 10s;
 /// Output beyond this is written at once, while it is still in the CPU cache.
@@ -29,25 +33,23 @@ void clear_buffer(std::string& buffer) {
   if (buffer.capacity() > kRetainedOutputBytes) buffer.shrink_to_fit();
 }
 
-}  // namespace
-
-Task<StatusOr<tcp::endpoint>> resolve_address(std::string address) {
-  CO_ASSIGN_OR_RETURN(const HostPort peer, parse_address(address));
-  error_code error;
-  if (const auto ip_address = asio::ip::make_address(peer.host, error); !error)
-    co_return tcp::endpoint(ip_address, peer.port);
-  tcp::resolver resolver(co_await asio::this_coro::executor);
-  const auto results =
-      co_await resolver.async_resolve(peer.host, std::to_string(peer.port), tcp::resolver::numeric_service,
-                                      asio::redirect_error(asio::use_awaitable, error));
-  if (error)
-    co_return make_error(StatusCode::kUnavailable, "cannot resolve {}: {}", peer.host, error.message());
-  co_return results.begin()->endpoint();
+Task<StatusOr<std::vector<tcp::endpoint>>> find_endpoints(HostPort peer, TimePoint deadline) {
+  const TimePoint start_time = Clock::now();
+  HostAddresses result = find_host_addresses(peer.host);
+  // With known addresses, half of the time remains for the connection.
+  if (result.addresses.ok()) deadline = start_time + (deadline - start_time) / 2;
+  while (result.is_pending && Clock::now() < deadline) {
+    co_await sleep_for(std::max<Duration>(kLookupPollInterval, (Clock::now() - start_time) / 20));
+    result = find_host_addresses(peer.host);
+  }
+  CO_RETURN_IF_ERROR(result.addresses.status());
+  std::vector<tcp::endpoint> endpoints;
+  for (const std::string& text : *result.addresses)
+    endpoints.emplace_back(asio::ip::make_address(text), peer.port);
+  co_return endpoints;
 }
 
-Task<StatusOr<tcp::socket>> connect_socket(std::string address, Duration timeout) {
-  const TimePoint deadline = Clock::now() + timeout;
-  CO_ASSIGN_OR_RETURN(const tcp::endpoint endpoint, co_await resolve_address(address));
+Task<StatusOr<tcp::socket>> connect_endpoint(tcp::endpoint endpoint, TimePoint deadline) {
   const auto socket = std::make_shared<tcp::socket>(co_await asio::this_coro::executor);
   asio::steady_timer timer(socket->get_executor(), deadline);
   timer.async_wait([socket](error_code cancellation) {
@@ -56,10 +58,46 @@ Task<StatusOr<tcp::socket>> connect_socket(std::string address, Duration timeout
   error_code error;
   co_await socket->async_connect(endpoint, asio::redirect_error(asio::use_awaitable, error));
   if (!socket->is_open() && Clock::now() >= deadline) error = asio::error::timed_out;
-  if (error)
-    co_return make_error(StatusCode::kUnavailable, "cannot connect to {}: {}", address, error.message());
+  if (error) co_return absl::UnavailableError(error.message());
   configure_socket(socket->native_handle());
   co_return std::move(*socket);
+}
+
+/// Tries the endpoints in order, each for an equal share of the remaining time.
+Task<StatusOr<tcp::socket>> connect_any_endpoint(HostPort peer, std::vector<tcp::endpoint> endpoints,
+                                                 TimePoint deadline) {
+  Status status;
+  for (size_t index = 0; index < endpoints.size(); ++index) {
+    const TimePoint now = Clock::now();
+    const auto remaining_count = static_cast<int>(endpoints.size() - index);
+    auto socket = co_await connect_endpoint(endpoints[index], now + (deadline - now) / remaining_count);
+    if (socket.ok() && index > 0) prefer_host_address(peer.host, endpoints[index].address().to_string());
+    if (socket.ok()) co_return socket;
+    status.Update(socket.status());
+  }
+  co_return add_context(status, fmt::format("cannot connect to {}", to_string(peer)));
+}
+
+}  // namespace
+
+Task<StatusOr<tcp::endpoint>> resolve_address(std::string address, TimePoint deadline) {
+  CO_ASSIGN_OR_RETURN(const HostPort peer, parse_address(address));
+  deadline = std::min(deadline, Clock::now() + kMaxResolveTime);
+  CO_ASSIGN_OR_RETURN(const auto endpoints, co_await find_endpoints(peer, deadline));
+  if (endpoints.size() == 1) co_return endpoints.front();
+  CO_ASSIGN_OR_RETURN(const tcp::socket socket, co_await connect_any_endpoint(peer, endpoints, deadline));
+  error_code error;
+  const tcp::endpoint endpoint = socket.remote_endpoint(error);
+  if (error)
+    co_return make_error(StatusCode::kUnavailable, "cannot connect to {}: {}", address, error.message());
+  co_return endpoint;
+}
+
+Task<StatusOr<tcp::socket>> connect_socket(std::string address, Duration timeout) {
+  const TimePoint deadline = Clock::now() + timeout;
+  CO_ASSIGN_OR_RETURN(const HostPort peer, parse_address(address));
+  CO_ASSIGN_OR_RETURN(auto endpoints, co_await find_endpoints(peer, deadline));
+  co_return co_await connect_any_endpoint(peer, std::move(endpoints), deadline);
 }
 
 struct Connection::PendingCall {

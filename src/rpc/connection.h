@@ -17,10 +17,12 @@ namespace baton::rpc {
 
 class Router;
 
-/// Resolves "host:port" without blocking the caller's event loop.
-Task<StatusOr<asio::ip::tcp::endpoint>> resolve_address(std::string address);
+/// Resolves "host:port" without blocking the caller's event loop. Of several addresses, it returns one that
+/// has accepted a connection.
+Task<StatusOr<asio::ip::tcp::endpoint>> resolve_address(std::string address, TimePoint deadline);
 
-/// Opens a TCP connection to "host:port" on the caller's event loop and applies configure_socket.
+/// Opens a TCP connection to any address of "host:port" on the caller's event loop and applies
+/// configure_socket.
 Task<StatusOr<asio::ip::tcp::socket>> connect_socket(std::string address, Duration timeout);
 
 template <class Message>

@@ -13,6 +13,7 @@
 #include "common/address.h"
 #include "common/crypto.h"
 #include "common/hot_page_list.h"
+#include "common/name_cache.h"
 #include "wal/startup/startup.h"
 
 namespace baton::agent {
@@ -20,6 +21,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr Duration kHostsRefreshInterval = 500ms;
+constexpr Duration kMaxHostLookupAge = 3s;
 constexpr Duration kReadinessPollInterval = 1ms;
 constexpr Duration kSlowReadinessPollInterval = 10ms;
 constexpr int kFastReadinessPollCount = 500;
@@ -164,6 +167,7 @@ PrimaryLimits Compute::find_exceeded_limits() const {
 Task<Status> Compute::start(TimePoint deadline) {
   CO_RETURN_IF_ERROR(end_cause_);
   CO_RETURN_IF_ERROR(write_changed_files());
+  spawn(context_.node.executor, refresh_hosts_file(weak_from_this()));
   if (is_replica()) {
     CO_RETURN_IF_ERROR(spawn_postmaster(-1));
   } else {
@@ -363,6 +367,7 @@ Status Compute::write_changed_files() {
   for (proto::ShardRoute& route : make_shard_routes(*context_.node.catalog, *tenant_)) {
     *spec_.add_shards() = std::move(route);
   }
+  RETURN_IF_ERROR(write_hosts_file());
   std::string spec = encode_stored_message(spec_);
   std::string configuration = catalog::render_configuration(make_compute_parameters(*tenant_, local_));
   // A postmaster that has read its configuration can be told of a new one only once it is ready.
@@ -376,6 +381,36 @@ Status Compute::write_changed_files() {
   written_configuration_ = std::move(configuration);
   if (is_ready_) send_signal(SIGHUP);
   return OkStatus();
+}
+
+Status Compute::write_hosts_file() {
+  std::set<std::string> hosts;
+  const auto add_hosts = [&](const auto& nodes) {
+    for (const proto::NodeAddress& node : nodes) {
+      const auto address = parse_address(node.address());
+      if (address.ok() && !is_ip_address(address->host)) hosts.insert(address->host);
+    }
+  };
+  add_hosts(spec_.keepers().members());
+  add_hosts(spec_.keepers().new_members());
+  add_hosts(spec_.keepers().learners());
+  for (const proto::ShardRoute& route : spec_.shards()) add_hosts(route.pageservers());
+  std::string content = render_hosts_file(hosts, kMaxHostLookupAge);
+  if (content == written_hosts_) return OkStatus();
+  RETURN_IF_ERROR(replace_file("baton.hosts", content));
+  written_hosts_ = std::move(content);
+  return OkStatus();
+}
+
+Task<> Compute::refresh_hosts_file(std::weak_ptr<Compute> weak_self) {
+  // The first intervals are short, because the start can depend on a lookup that is still running.
+  for (Duration interval = 10ms;; interval = std::min(2 * interval, kHostsRefreshInterval)) {
+    co_await sleep_for(interval);
+    const auto self = weak_self.lock();
+    if (!self || !self->end_cause_.ok()) co_return;
+    if (const Status status = self->write_hosts_file(); !status.ok())
+      spdlog::warn("{}: cannot update the addresses of host names: {}", self->get_label(), status);
+  }
 }
 
 Status Compute::replace_file(const std::string& name, const std::string& content) const {

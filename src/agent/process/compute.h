@@ -100,6 +100,9 @@ class Compute : public std::enable_shared_from_this<Compute> {
   [[nodiscard]] Status create_directory() const;
   Status spawn_postmaster(int input_descriptor);
   Status write_changed_files();
+  /// Gives the compute the addresses of its keepers' and page servers' host names.
+  Status write_hosts_file();
+  static Task<> refresh_hosts_file(std::weak_ptr<Compute> weak_self);
   void update_group_limits() const;
   Status replace_file(const std::string& name, const std::string& content) const;
   [[nodiscard]] bool is_postmaster_ready() const;
@@ -113,6 +116,7 @@ class Compute : public std::enable_shared_from_this<Compute> {
   std::filesystem::path directory_;
   std::string written_configuration_;
   std::string written_spec_;
+  std::string written_hosts_;
   uint32_t configuration_version_ = 0;
   int log_descriptor_ = -1;
   asio::local::stream_protocol::socket gate_;

@@ -221,7 +221,7 @@ Status PageServerClient::send_request(CallId id, Server& server, uint32_t channe
                                       const Request& request) {
   std::optional<rpc::Channel>& channel = server.channels[channel_index];
   if (!channel) {
-    ASSIGN_OR_RETURN(channel, rpc::Channel::connect(server.address, credential_));
+    ASSIGN_OR_RETURN(channel, rpc::Channel::connect(server.address, credential_, {}, server.address_index));
   }
   if (channel->get_pending_output_bytes() > kMaxPendingOutputBytes) {
     return absl::UnavailableError("the server does not read its requests");
@@ -302,6 +302,9 @@ void PageServerClient::handle_reply(Server& server, const rpc::Channel& channel,
 }
 
 void PageServerClient::close_connection(Server& server, const Status& error) {
+  const bool has_received_bytes = std::ranges::any_of(
+      server.channels, [](const auto& channel) { return channel && channel->has_received_bytes(); });
+  server.address_index = has_received_bytes ? 0 : server.address_index + 1;
   for (std::optional<rpc::Channel>& channel : server.channels) {
     if (channel) copy_payloads(*channel);
     channel.reset();

@@ -84,6 +84,8 @@ class PageServerClient {
     std::string name;
     std::string address;
     uint64_t address_hash = 0;
+    /// See Channel::connect.
+    size_t address_index = 0;
     std::array<std::optional<rpc::Channel>, 2> channels;
   };
   using Route = std::vector<Server*>;

@@ -6,7 +6,7 @@
 namespace baton::link {
 
 Task<StatusOr<Greeting>> greet_compute(std::string address, proto::link::Hello hello, Deadline deadline) {
-  CO_ASSIGN_OR_RETURN(const auto endpoint, co_await rpc::resolve_address(address));
+  CO_ASSIGN_OR_RETURN(const auto endpoint, co_await rpc::resolve_address(address, deadline.time));
   const HostPort numeric_address{endpoint.address().to_string(), endpoint.port()};
   CO_ASSIGN_OR_RETURN(Connection connection, Connection::connect(to_string(numeric_address), hello));
   proto::link::HelloReply reply;

@@ -90,7 +90,7 @@ bool requests_logical_replication(const StartupPacket& packet) {
 Task<StatusOr<std::unique_ptr<Transport>>> start_wal_sender(ComputeAddress compute, Parameters parameters,
                                                             const rpc::ClusterSecret* secret,
                                                             Deadline deadline) {
-  CO_ASSIGN_OR_RETURN(const auto endpoint, co_await rpc::resolve_address(compute.address));
+  CO_ASSIGN_OR_RETURN(const auto endpoint, co_await rpc::resolve_address(compute.address, deadline.time));
   FileDescriptor descriptor(
       socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!descriptor.is_open() ||
