@@ -62,7 +62,7 @@ void PeerPoller::handle_request(const proto::PollPeerRequest& request,
     reply.set_is_marker_unsynced(is_unsynced);
     *reply.mutable_incarnations() = store_.get_state().incarnations();
     *reply.mutable_known_marker() = known_marker;
-    if (const auto peer = peers_.find(peer_id); peer != peers_.end() && peer->second.is_marker_checked)
+    if (const auto peer = peers_.find(peer_id); peer != peers_.end() && may_send_marker(peer->second))
       *reply.mutable_marker() = store_.get_durable_marker();
     for (const Log* log : logs) *reply.add_logs() = make_state(*log);
     handler(reply);
@@ -110,15 +110,15 @@ void PeerPoller::send_request(Peer& peer) {
   if (peer.is_request_running || now < peer.retry_time) return;
   const std::optional<proto::DiskMarker> marker = verifier_.get_marker();
   if (!marker) return;
-  const bool is_marker_due =
-      now >= peer.next_marker_time && consensus::is_marker_behind(peer.sent_marker, *marker);
+  const bool is_marker_due = !store_.get_state().is_provisional() && now >= peer.next_marker_time &&
+                             consensus::is_marker_behind(peer.sent_marker, *marker);
   if (peer.queued_timelines.empty() && !is_marker_due) return;
 
   auto request = std::make_shared<proto::PollPeerRequest>();
   request->set_keeper_id(options_.keeper_id);
   request->set_recipient_id(peer.node.id());
   *request->mutable_incarnations() = store_.get_state().incarnations();
-  if (peer.is_marker_checked) {
+  if (may_send_marker(peer)) {
     *request->mutable_marker() = *marker;
     request->set_needs_durable_marker(is_marker_due && verifier_.is_etcd_late());
     if (is_marker_due) peer.next_marker_time = now + options_.marker_interval - kTickInterval / 2;

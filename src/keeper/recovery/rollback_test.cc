@@ -128,6 +128,47 @@ TEST_F(RecoveryTest, LocalWitnessReplacesPeerThatStoredMarkers) {
   expect_no_lost_commit_without(1);
 }
 
+TEST_F(RecoveryTest, DiskIsCurrentAfterStartsWithoutItThatRecoveredNoLog) {
+  commit_and_cut_power(200ms);
+  const MemoryStorage disk = hosts[0].storage;
+  for (const size_t index : {0, 1}) hosts[index].wipe();
+  hosts[1].start();
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    hosts[0].start();
+    cluster.run_for(5s);
+    hosts[0].stop_cleanly();
+  }
+  hosts[0].storage = disk;
+  hosts[0].start();
+  ASSERT_TRUE(wait_until_active(1));
+  expect_no_lost_commit_without(2);
+}
+
+TEST_F(RecoveryTest, DiskIsStaleAfterItsReplacementHasRecoveredDuringEtcdOutage) {
+  ASSERT_TRUE(commit_frames(writer, 5));
+  hosts[0].stop_cleanly();
+  const MemoryStorage old_disk = hosts[0].storage;
+  hosts[0].wipe();
+  hosts[0].has_witness_outage = true;
+  hosts[0].start();
+  ASSERT_TRUE(wait_until_active(0));
+  commit_and_cut_power({});
+  hosts[0].storage = old_disk;
+  hosts[0].has_witness_outage = false;
+  expect_recovery_only_with_both_peers();
+}
+
+TEST_F(RecoveryTest, OlderCopyIsStaleAfterAStartWithAnEmptyDisk) {
+  roll_back_keeper_behind_commit(200ms);
+  const MemoryStorage old_disk = hosts[0].storage;
+  hosts[0].wipe();
+  hosts[0].start();
+  cluster.run_for(5s);
+  hosts[0].cut_power();
+  hosts[0].storage = old_disk;
+  expect_recovery_only_with_both_peers();
+}
+
 TEST(SharedMemoryWitnessTest, KeepsMarkerOfEachDirectoryUntilItIsRemoved) {
   const TemporaryDirectory directory;
   proto::DiskMarker marker;

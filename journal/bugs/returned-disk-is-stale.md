@@ -1,0 +1,17 @@
+# A keeper's disk was stale after one start without it
+
+**Found by** an independent tester (a model), area `keepers`.
+
+**Symptom.** Two keepers started with empty directories, as when their disks are not mounted. One disk returned unchanged, but only a forced recovery ended the outage.
+
+**Cause.** The empty keeper published markers although it never voted or acknowledged, and the real disk lacked them.
+
+**Fix.** An empty disk is provisional. It publishes no marker until one of its logs can recover, a log is created on it, or it has no log to recover.
+
+**What remains.** Markers belong to a keeper, not to a log. If the empty keeper recovers another tenant from other peers, the previous disk is stale for all tenants.
+A verdict per log would need the peers to store, and to carry through their own recoveries and membership changes, which disk has been active in that log. That is not built.
+
+**Cost.** One more sync and one more round of polls in a rebuild; not measured. `KeeperState` has a new field, which an earlier release ignores.
+
+**Test.** `test_disk_returns_after_its_keeper_has_started_without_it` in `tests/integration/log/test_keeper_disks.py` failed without the fix.
+`rollback_test.cc` also checks that an older copy, and a disk whose replacement has recovered, are still stale.
