@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kRetransmissionTimeout = 500ms;
-/// How long a vote waits for further answers after a refusal, or for a quorum without a stalled donor.
+/// How long a vote waits for further answers after a split, or for a quorum without a stalled donor.
 constexpr Duration kRemainingAnswerTimeout = 1s;
 
 LogPosition get_position(const proto::LogState& state) {
@@ -138,6 +138,10 @@ void Election::count_answers(TimePoint now) {
   const auto is_refused = [&](const std::string& keeper_id) {
     return voters_.at(keeper_id).answer == Answer::kRefused;
   };
+  // Any other refusal, as from a full keeper, would recur in a new election, and so would a slow answer.
+  const auto has_voted_for_rival = [&](const auto& voter) {
+    return is_refused(voter.first) && view_.find_state(voter.first)->term() >= request_.term();
+  };
   if (has_quorum(get_configuration(), [&](const std::string& keeper_id) { return has_granted(keeper_id); })) {
     if (phase_ == Phase::kPreVote) {
       phase_ = Phase::kVote;
@@ -146,8 +150,7 @@ void Election::count_answers(TimePoint now) {
     if (try_omit_stalled_donors() || now >= decision_time_) phase_ = Phase::kWon;
   } else if (!has_quorum(get_configuration(), std::not_fn(is_refused)) || now >= decision_time_) {
     phase_ = Phase::kLost;
-  } else if (phase_ == Phase::kPreVote ||
-             std::ranges::none_of(voters_, [&](const auto& voter) { return is_refused(voter.first); })) {
+  } else if (phase_ == Phase::kPreVote || std::ranges::none_of(voters_, has_voted_for_rival)) {
     return;
   }
   // The keeper that would decide a split vote may be down.

@@ -136,6 +136,16 @@ TEST_F(ElectionTest, LosesASplitVoteWithoutTheThirdKeeper) {
   EXPECT_EQ(election_.get_phase(), Election::Phase::kLost);
 }
 
+TEST_F(ElectionTest, WaitsForASlowKeeperAfterARefusalWithoutARival) {
+  voters_.pass_pre_vote();
+  voters_.grant(make_state("a", 5));
+  voters_.refuse(make_state("c", 4));
+  const Election::Request slow_request = voters_.get_request("b");
+  EXPECT_FALSE(election_.take_requests(kStartTime + 1500ms).empty());
+  voters_.answer(slow_request, true, make_state("b", 5));
+  EXPECT_EQ(election_.get_phase(), Election::Phase::kWon);
+}
+
 TEST_F(ElectionTest, OmitsADonorWhoseTailAnEarlierTermFailedToCommit) {
   voters_.pass_pre_vote();
   voters_.grant(make_state("a", 5, 900, {{3, 100}, {4, 900}}));
