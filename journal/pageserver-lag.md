@@ -25,8 +25,8 @@ Page servers report every 20 ms during a load, instead of every 100 ms. Bulk wri
 `ingest_rate_test.cc` simulates the loop: at 5, 20 and 100 MiB/s the lag never exceeds 2 s and the server never idles, and a load
 of 300 MiB/s loses under 0.5 s to its slow start.
 
-A server that becomes slow in the middle of a fast load keeps the backlog that was safe a moment earlier: 0.75 s of its old rate.
-No feedback can prevent that. Writers then almost stop until it has drained.
+A server that becomes slow in the middle of a fast load would keep the backlog that was safe a moment earlier, 0.75 s of its old rate.
+[A window in bytes](bugs/sudden-pageserver-stall-leaves-backlog.md) bounds that.
 
 ## Losing the faster server
 
@@ -40,4 +40,4 @@ layers cover. Two things prevented that:
   than a memtable ahead now makes it adopt at once. The test's 250 MB of WAL are too few to show this gain.
 
 What remains to replay is the WAL after the last upload, normally one or two memtables of 32 MiB, whatever the slow server's lag
-was. If object storage is down too, the whole lag has to be replayed.
+was. [Writers are throttled](bugs/slow-pageserver-replays-whole-lag.md) when it is more.

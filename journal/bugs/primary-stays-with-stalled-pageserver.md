@@ -8,9 +8,12 @@
 
 **Fix.** The check that decides about a handover requires access to the log, for the current agent and for the successor.
 
-**What remains.** The fix is partial, and the bug is open. If the primary also crashes, its agent still starts the next one, whose start-up archive took 4.4 s
-in one run. The first write came after 14.6 to 15.4 s in seven of seven runs; the rest of that time is not diagnosed.
+A page server lacks that access from the first round of requests that no keeper answers. A new primary is checked every 0.5 s for its first 10 s.
 
-**Cost.** None.
+**Failed attempts.** At first only an ingest error counted, and writes resumed 15 s after a crash. Each upload to object storage let the page server advance, which cleared
+the error for the 3 s of its next round of timeouts, so most checks passed.
 
-**Test.** `test_primary_leaves_a_machine_whose_only_pageserver_cannot_read_the_log` in `tests/integration/swaps/test_pageserver_obstacles.py`. It failed without the fix.
+**Cost.** Up to 15 more status requests per shard after each start.
+
+**Test.** Both tests with `cannot_read_the_log` in `tests/integration/swaps/test_pageserver_obstacles.py`, and `LogReaderTest.ArchivedWalIsNoAccessToTheKeepers`. The first failed without any fix.
+The one with a crash depends on when an upload comes, and passed in its one run with the partial fix.

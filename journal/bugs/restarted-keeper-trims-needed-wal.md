@@ -6,8 +6,10 @@
 
 **Cause.** Keepers hold their readers' positions only in memory. Without any, they trimmed all uploaded WAL at the first commit.
 
-**Fix.** For an hour after its start, which is how long a report counts, a keeper keeps `reader_retention` of a log until every shard has reported.
+**Fix.** For an hour after its start, which is how long a report counts, a keeper keeps `reader_retention` of a log until every shard and
+every assigned page server has reported. If the tenant has replicas, it keeps that much for a minute in any case. (At first one server per shard sufficed; a further
+tester, a model, saw that in the code, in the area `keeper fixes`.)
 
 **Cost.** Up to `reader_retention` per log stays longer, except under disk pressure.
 
-**Test.** `SpaceTest.RestartedKeeperRetainsWalUntilEveryShardHasReported` in `keeper_test`. It failed without the fix.
+**Test.** `SpaceTest.RestartedKeeperRetainsWalUntilEveryShardHasReported` in `keeper_test`. It failed without the fix. The two tests after it cover the other readers.

@@ -222,6 +222,11 @@ proto::LogPressure Proposer::get_pressure() const {
     if (!keeper.stream.is_attached) continue;
     const proto::LogPressure& pressure = keeper.stream.pressure;
     result.set_ingested_lsn(std::max(result.ingested_lsn(), pressure.ingested_lsn()));
+    if (std::pair(pressure.replay_lsn(), pressure.slowest_ingested_lsn()) >
+        std::pair(result.replay_lsn(), result.slowest_ingested_lsn())) {
+      result.set_replay_lsn(pressure.replay_lsn());
+      result.set_slowest_ingested_lsn(pressure.slowest_ingested_lsn());
+    }
     result.set_quota_usage(std::max(result.quota_usage(), pressure.quota_usage()));
     result.set_has_replica(result.has_replica() || pressure.has_replica());
     result.set_has_active_neighbor(result.has_active_neighbor() || pressure.has_active_neighbor());

@@ -49,7 +49,7 @@ Keeper::Keeper(Options options, Environment& environment)
       scheduler_(options_, environment, store_, std::bind_front(&Keeper::apply_append, this)),
       silence_detector_(options_, [this](Log& log) { handle_silence_change(log); }),
       read_server_(environment, store_, reader_, background_rate_, congestion_),
-      uploader_(options_, environment, reader_, background_rate_,
+      uploader_(options_, environment, store_, reader_, background_rate_,
                 [this](Log& log) { space_manager_.add_changed_log(log); }),
       space_manager_(options_, environment, store_, reader_, readers_),
       verifier_(options_, environment, store_,
@@ -77,7 +77,7 @@ Keeper::Keeper(Options options, Environment& environment)
 
 Status Keeper::start() {
   RETURN_IF_ERROR(store_.open());
-  for (const auto& [timeline, log] : store_.get_logs()) log->has_page_servers = true;
+  for (const auto& [timeline, log] : store_.get_logs()) log->expected_readers.reset();
   RETURN_IF_ERROR(verifier_.start());
   for (const auto& [timeline, log] : store_.get_logs()) {
     silence_detector_.add_restored_log(*log, environment_.get_time());
@@ -118,7 +118,11 @@ void Keeper::handle_tenant(const proto::TenantRecord& tenant) {
                  : store_.find_log(timeline);
   if (log == nullptr) return;
   log->quota_bytes = tenant.log_quota_bytes();
-  log->has_page_servers = !tenant.shards().empty();
+  ExpectedReaders& readers = log->expected_readers.emplace();
+  for (const proto::ShardPlacement& shard : tenant.shards())
+    readers.page_server_ids.insert(shard.pageservers().begin(), shard.pageservers().end());
+  readers.has_page_servers = !tenant.shards().empty();
+  readers.has_replicas = !tenant.replica_agents().empty();
 }
 
 void Keeper::handle_create_log(const proto::CreateLogRequest& request,
@@ -342,6 +346,7 @@ void Keeper::handle_reader_progress(const proto::ReaderProgress& progress) {
   const StatusOr<Log*> log = get_hosted_log(progress.timeline());
   if (!log.ok()) return;
   readers_.record_progress(progress, environment_.get_time());
+  streams_.report_ingest_progress(**log);
   space_manager_.add_changed_log(**log);
 }
 

@@ -179,11 +179,13 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read_from_keepers(Lsn lsn, Duration 
 
   Status error = make_error(StatusCode::kUnavailable, "timeline {} has no keepers", timeline_);
   bool is_trimmed_everywhere = !keepers_.empty();
+  bool is_trimmed_anywhere = false;
   for (size_t attempt = 0; attempt < keepers_.size(); ++attempt, ++keeper_index_) {
     const std::string address = keepers_[keeper_index_ % keepers_.size()].address();
     auto response =
         co_await client_->call_with_payload<proto::ReadWalReply>(address, request, wait + reply_timeout_);
     if (response.ok()) {
+      handle_access_(true);
       has_probe_answer_.reset();
       reply_timeout_ = std::max<Duration>(kReplyTimeout, reply_timeout_ * 15 / 16);
       commit_lsn_ = std::max(commit_lsn_, Lsn(response->message.commit_lsn()));
@@ -198,11 +200,13 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read_from_keepers(Lsn lsn, Duration 
     error = response.status();
     if (absl::IsAborted(error)) co_return error;
     is_trimmed_everywhere &= absl::IsOutOfRange(error);
+    is_trimmed_anywhere |= absl::IsOutOfRange(error);
     if (absl::IsDeadlineExceeded(error)) {
       unresponsive_address_ = address;
       unresponsive_until_ = Clock::now() + kUnresponsiveKeeperDelay;
     }
   }
+  handle_access_(is_trimmed_anywhere);
   if (absl::IsDeadlineExceeded(error)) adapt_reply_timeout();
   if (archive_ && absl::IsOutOfRange(error) && !is_trimmed_everywhere)
     co_return absl::UnavailableError(error.message());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -43,6 +44,10 @@ class LogReader {
 
   void set_configuration(const proto::Configuration& configuration);
 
+  /// `handler` is told after each round of requests whether any keeper answered it, also during a read that
+  /// object storage then serves.
+  void set_access_handler(std::function<void(bool)> handler) { handle_access_ = std::move(handler); }
+
   /// Waits up to `wait` for WAL at `lsn`. After an empty result or an error, the next read uses
   /// another keeper, because this one may be cut off from the writer. Returns OutOfRange if neither
   /// any keeper nor object storage has the WAL, and Unavailable beyond a fork. A keeper that returns while
@@ -65,6 +70,7 @@ class LogReader {
   TimelineId timeline_;
   std::string zone_;
   std::vector<proto::NodeAddress> keepers_;
+  std::function<void(bool)> handle_access_ = [](bool) {};
   size_t keeper_index_ = 0;
   std::string unresponsive_address_;
   TimePoint unresponsive_until_;

@@ -60,6 +60,17 @@ TEST_F(LogReaderTest, ReadsTheArchiveWhileNoKeeperServes) {
   EXPECT_EQ(read(reader).value().wal, "archived");
 }
 
+TEST_F(LogReaderTest, ArchivedWalIsNoAccessToTheKeepers) {
+  LogReader reader = make_reader(archive_, context_.get_executor());
+  std::optional<bool> has_access;
+  reader.set_access_handler([&](bool value) { has_access = value; });
+  for (const StatusCode code : {StatusCode::kUnavailable, StatusCode::kOutOfRange}) {
+    handle_read_ = [code](const rpc::Responder& responder) { responder.fail(Status(code, "no WAL")); };
+    EXPECT_EQ(read(reader).value().wal, "archived");
+    EXPECT_EQ(has_access, code == StatusCode::kOutOfRange);
+  }
+}
+
 TEST_F(LogReaderTest, KeeperThatReturnsEndsTheWaitForTheArchive) {
   int read_count = 0;
   handle_read_ = [&](const rpc::Responder& responder) {

@@ -112,7 +112,9 @@ class StateHandlers {
     proto::TimelineStatus status;
     CO_RETURN_IF_ERROR(co_await run_on_timeline(key, Lsn(), [&](TimelinePtr timeline) -> Task<Status> {
       status = get_status(*timeline);
-      co_return request.requires_wal_access() ? timeline->gate.get_error() : OkStatus();
+      if (!request.requires_wal_access()) co_return OkStatus();
+      CO_RETURN_IF_ERROR(timeline->gate.get_error());
+      co_return timeline->has_keeper_access ? OkStatus() : absl::UnavailableError("no keeper answers");
     }));
     co_return status;
   }

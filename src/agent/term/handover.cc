@@ -12,6 +12,10 @@ constexpr Duration kHandoverTimeout = 10s;
 constexpr Duration kBlockedStopTimeout = 5s;
 constexpr Duration kAccessCheckInterval = 2s;
 constexpr Duration kAccessCheckTimeout = 2s;
+/// A crash has already used up part of the time for a recovery, so a new primary is checked sooner.
+constexpr Duration kRecoveryDuration = 10s;
+constexpr Duration kRecoveryCheckInterval = 500ms;
+constexpr Duration kRecoveryCheckTimeout = 1s;
 
 Task<bool> request_takeover(node::Node* node, std::shared_ptr<const Primary> primary,
                             proto::NodeAddress successor, std::string reason, consensus::DrainOptions drain) {
@@ -74,13 +78,15 @@ Task<Status> stop_primary_cleanly(node::Node* node, std::shared_ptr<const Primar
 }
 
 Task<> watch_pageserver_access(node::Node* node, std::shared_ptr<const Primary> primary) {
+  const TimePoint recovery_end_time = Clock::now() + kRecoveryDuration;
   while (true) {
-    co_await sleep_for(kAccessCheckInterval);
+    const bool is_new = Clock::now() < recovery_end_time;
+    co_await sleep_for(is_new ? kRecoveryCheckInterval : kAccessCheckInterval);
     if (primary->get_end_cause()) co_return;
     if (!primary->get_term()) continue;
     const catalog::TenantPtr tenant = primary->get_tenant();
-    if ((co_await check_pageservers(node, tenant, kAccessCheckTimeout, /*requires_wal_access=*/true)).ok())
-      continue;
+    const Duration timeout = is_new ? kRecoveryCheckTimeout : kAccessCheckTimeout;
+    if ((co_await check_pageservers(node, tenant, timeout, /*requires_wal_access=*/true)).ok()) continue;
     proto::CheckPageserversRequest request;
     request.set_timeline(tenant->timeline());
     for (const proto::NodeAddress& successor : list_successors(*node, *tenant)) {

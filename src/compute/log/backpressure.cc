@@ -35,8 +35,17 @@ constexpr Duration kMaxSleepDuration = 10ms;
 constexpr Duration kBurstDuration = 5ms;
 /// Every bulk write is throttled briefly, until the ingest rate is known. That is not reported.
 constexpr Duration kReportDelay = 1s;
+/// A page server can become slow at any moment, and a swap then waits for all WAL that it has not ingested.
+/// At 5 MiB/s these windows take 5 s and 8 s.
+constexpr uint64_t kBulkIngestWindowBytes = 24 * kMiB;
+constexpr uint64_t kSmallIngestWindowBytes = 40 * kMiB;
+/// Per wait beyond the window, so that lost feedback cannot stall a writer for good.
+constexpr Duration kIngestWindowTimeout = 1s;
+constexpr Duration kIngestWindowPollInterval = 2ms;
 
 struct Throttle {
+  /// Writers wait while their WAL ends beyond this position.
+  std::atomic<XLogRecPtr> window_end_lsn = UINT64_MAX;
   /// Bytes per second; 0 without throttling.
   std::atomic<uint64_t> rate_limit;
   /// When the WAL charged so far has drained at the rate limit.
@@ -73,6 +82,7 @@ BackpressureState* state = nullptr;
 int max_ingest_lag_mb = 0;
 /// WAL that this process has inserted under throttling and not yet waited for.
 uint64_t uncharged_bytes = 0;
+XLogRecPtr uncharged_end_lsn = 0;
 /// The last transaction that has inserted other WAL than a read does. Index builds and messages need no id.
 LocalTransactionId writing_transaction_id = InvalidLocalTransactionId;
 
@@ -105,7 +115,8 @@ void record_filled_pages(XLogRecPtr start_lsn, XLogRecPtr end_lsn, uint8 resourc
     SetLatch(ProcGlobal->walwriterLatch);
   }
   const uint64_t size_bytes = (end_lsn / XLOG_BLCKSZ - start_lsn / XLOG_BLCKSZ) * XLOG_BLCKSZ;
-  if (state->bulk.rate_limit.load(std::memory_order_relaxed) == 0) return;
+  if (state->bulk.rate_limit == 0 && end_lsn <= state->bulk.window_end_lsn) return;
+  uncharged_end_lsn = end_lsn;
   uncharged_bytes += size_bytes;
   // These two can follow a commit, after which nothing may be rejected.
   if (resource_manager != RM_XACT_ID && resource_manager != RM_DBASE_ID &&
@@ -114,19 +125,26 @@ void record_filled_pages(XLogRecPtr start_lsn, XLogRecPtr end_lsn, uint8 resourc
   InterruptPending = true;
 }
 
+/// The interrupted code may depend on the state of the latch, so this function does not use it.
+void sleep_throttled(Duration duration) {
+  pgstat_report_wait_start(WAIT_EVENT_WAL_WRITE);
+  pg_usleep(duration / 1us);
+  pgstat_report_wait_end();
+  CHECK_FOR_INTERRUPTS();
+}
+
 void throttle_writer() {
   const uint64_t size_bytes = std::exchange(uncharged_bytes, 0);
   if (size_bytes == 0 || !is_writing()) return;
   check_log_quota();
   Throttle& throttle = is_bulk_transaction() ? state->bulk : state->small;
-  const TimePoint deadline = throttle.charge_bytes(size_bytes);
-  // The interrupted code may depend on the state of the latch, so this loop does not use it.
-  for (TimePoint now = Clock::now(); now < deadline && throttle.rate_limit != 0; now = Clock::now()) {
-    pgstat_report_wait_start(WAIT_EVENT_WAL_WRITE);
-    pg_usleep(std::min(deadline - now, kMaxSleepDuration) / 1us);
-    pgstat_report_wait_end();
-    CHECK_FOR_INTERRUPTS();
+  for (const TimePoint deadline = Clock::now() + kIngestWindowTimeout;
+       uncharged_end_lsn > throttle.window_end_lsn && Clock::now() < deadline;) {
+    sleep_throttled(kIngestWindowPollInterval);
   }
+  const TimePoint deadline = throttle.charge_bytes(size_bytes);
+  for (TimePoint now = Clock::now(); now < deadline && throttle.rate_limit != 0; now = Clock::now())
+    sleep_throttled(std::min(deadline - now, kMaxSleepDuration));
 }
 
 void report_mode(const WritePressure& pressure, const WriteRateLimits& limits, TimePoint now) {
@@ -139,15 +157,17 @@ void report_mode(const WritePressure& pressure, const WriteRateLimits& limits, T
                            compute_write_rate_limit(pressure.ingest_lag_bytes, pressure.max_ingest_lag_bytes,
                                                     pressure.quota_usage) != 0);
   if (is_throttled)
-    record_write_limit(state->is_quota_exhausted, pressure.ingest_lag_bytes, pressure.quota_usage);
+    record_write_limit(state->is_quota_exhausted, std::max(pressure.ingest_lag_bytes, pressure.replay_bytes),
+                       pressure.quota_usage);
   const std::string_view mode = state->is_quota_exhausted ? "rejected"
                                 : is_throttled            ? "throttled"
                                                           : kUnlimited;
   if (std::exchange(reported_mode, mode) == mode) return;
-  ereport(LOG, errmsg("writes are %.*s: ingest_lag_bytes=" UINT64_FORMAT
-                      " ingest_bytes_per_second=" UINT64_FORMAT " quota_usage=%.2f",
-                      static_cast<int>(mode.size()), mode.data(), pressure.ingest_lag_bytes,
-                      pressure.ingest_bytes_per_second, pressure.quota_usage));
+  ereport(LOG,
+          errmsg("writes are %.*s: ingest_lag_bytes=" UINT64_FORMAT " ingest_bytes_per_second=" UINT64_FORMAT
+                 " quota_usage=%.2f replay_bytes=" UINT64_FORMAT,
+                 static_cast<int>(mode.size()), mode.data(), pressure.ingest_lag_bytes,
+                 pressure.ingest_bytes_per_second, pressure.quota_usage, pressure.replay_bytes));
 }
 
 }  // namespace
@@ -173,16 +193,25 @@ bool has_recent_bulk_write(TimePoint now) {
 
 void update_backpressure(Lsn commit_lsn, const proto::LogPressure& pressure, TimePoint now) {
   static IngestRateEstimator estimator;
+  static IngestRateEstimator slowest_estimator;
   // Without a live page server the last known position still bounds the replay work of a swap.
   static Lsn ingested_lsn(get_spec().start_lsn());
   if (pressure.ingested_lsn() != 0) ingested_lsn = Lsn(pressure.ingested_lsn());
   estimator.record_positions(commit_lsn, ingested_lsn, now);
+  const Lsn replay_lsn = pressure.replay_lsn() != 0 ? Lsn(pressure.replay_lsn()) : commit_lsn;
+  if (pressure.replay_lsn() != 0)
+    slowest_estimator.record_positions(commit_lsn, Lsn(pressure.slowest_ingested_lsn()), now);
   const WritePressure write_pressure = {.ingest_lag_bytes = commit_lsn - std::min(ingested_lsn, commit_lsn),
                                         .max_ingest_lag_bytes = max_ingest_lag_mb * kMiB,
                                         .ingest_bytes_per_second = estimator.get_bytes_per_second(),
                                         .has_live_page_server = pressure.ingested_lsn() != 0,
-                                        .quota_usage = pressure.quota_usage()};
+                                        .quota_usage = pressure.quota_usage(),
+                                        .replay_bytes = commit_lsn - std::min(replay_lsn, commit_lsn),
+                                        .replay_bytes_per_second = slowest_estimator.get_bytes_per_second()};
   const WriteRateLimits limits = compute_write_rate_limits(write_pressure);
+  state->bulk.window_end_lsn = ingested_lsn.value + kBulkIngestWindowBytes;
+  state->small.window_end_lsn =
+      write_pressure.has_live_page_server ? ingested_lsn.value + kSmallIngestWindowBytes : UINT64_MAX;
   state->has_active_neighbor = pressure.has_active_neighbor();
   state->background_rate_bytes = pressure.background_rate_bytes();
   state->bulk.set_rate_limit(

@@ -170,7 +170,7 @@ class ProposerWorker final : KeeperListener {
       page_request_check_time_ = now + kPageRequestInterval;
       had_page_request_ = clear_page_request();
     }
-    proposer_.set_commit_awaited(has_replica_ || had_page_request_ || has_page_request());
+    proposer_.set_commit_awaited(has_replica_ || has_bulk_writer_ || had_page_request_ || has_page_request());
   }
 
   /// Returns when the next message or connection attempt is due.
@@ -209,7 +209,8 @@ class ProposerWorker final : KeeperListener {
     pressure_time_ = now + kPressureInterval;
     const proto::LogPressure pressure = proposer_.get_pressure();
     update_backpressure(published_commit_lsn_, pressure, now);
-    proposer_.set_has_bulk_writer(has_recent_bulk_write(now));
+    has_bulk_writer_ = has_recent_bulk_write(now);
+    proposer_.set_has_bulk_writer(has_bulk_writer_);
     apply_replica_xmin(pressure.replica_xmin());
     has_replica_ = pressure.has_replica();
   }
@@ -220,6 +221,8 @@ class ProposerWorker final : KeeperListener {
   TimePoint page_request_check_time_;
   bool had_page_request_ = false;
   bool has_replica_ = false;
+  /// Its ingest window advances only as fast as the page servers learn of commits.
+  bool has_bulk_writer_ = false;
   WalRing ring_;
   BatchPacer pacer_;
   consensus::Proposer proposer_;

@@ -39,6 +39,17 @@ uint64_t limit_ingest_delay(const WritePressure& pressure, DelayTarget target) {
                                   : 0;
 }
 
+/// Two memtables, which is what the uploaded layers normally lack.
+constexpr double kMaxReplayBytes = 64 * kMiB;
+/// A server that returns far behind catches up without stopping the writers.
+constexpr double kMinReplayRateFraction = 0.5;
+
+uint64_t limit_replay(const WritePressure& pressure) {
+  if (pressure.replay_bytes <= kMaxReplayBytes) return 0;
+  const double fraction = std::max(kMaxReplayBytes / pressure.replay_bytes, kMinReplayRateFraction);
+  return std::llround(std::max<double>(pressure.replay_bytes_per_second, kMinIngestRate) * fraction);
+}
+
 }  // namespace
 
 uint64_t compute_write_rate_limit(uint64_t ingest_lag_bytes, uint64_t max_ingest_lag_bytes,
@@ -50,8 +61,10 @@ uint64_t compute_write_rate_limit(uint64_t ingest_lag_bytes, uint64_t max_ingest
 }
 
 WriteRateLimits compute_write_rate_limits(const WritePressure& pressure) {
-  const uint64_t size_limit = compute_write_rate_limit(pressure.ingest_lag_bytes,
-                                                       pressure.max_ingest_lag_bytes, pressure.quota_usage);
+  const uint64_t size_limit =
+      get_stricter_limit(compute_write_rate_limit(pressure.ingest_lag_bytes, pressure.max_ingest_lag_bytes,
+                                                  pressure.quota_usage),
+                         limit_replay(pressure));
   const uint64_t small_limit = pressure.has_live_page_server ? limit_ingest_delay(pressure, kSmallTarget) : 0;
   return {get_stricter_limit(size_limit, small_limit),
           get_stricter_limit(size_limit, limit_ingest_delay(pressure, kBulkTarget))};

@@ -18,6 +18,9 @@ struct WritePressure {
   uint64_t ingest_bytes_per_second = 0;
   bool has_live_page_server = false;
   float quota_usage = 0;
+  /// The WAL that the slowest page server would have to replay if the others were lost, and its ingest rate.
+  uint64_t replay_bytes = 0;
+  uint64_t replay_bytes_per_second = 0;
 };
 
 /// Bytes per second, or 0 for no limit. `bulk` is the stricter one.
@@ -28,6 +31,7 @@ struct WriteRateLimits {
 
 /// Lowers compute_write_rate_limit so that the page server can ingest the lag within 0.75 s for bulk writers,
 /// and within 1.5 s for small ones. Without a live page server, this does not apply to small writers.
+/// All writers stay below the slowest page server's rate while `replay_bytes` exceeds 64 MiB.
 WriteRateLimits compute_write_rate_limits(const WritePressure& pressure);
 
 }  // namespace baton::compute

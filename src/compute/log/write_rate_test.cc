@@ -18,6 +18,18 @@ TEST(WriteRateTest, FollowsTheMoreSevereCause) {
   EXPECT_EQ(compute_write_rate_limit(kMaxLagBytes * 3 / 4, kMaxLagBytes, 1), 4 * kMiB);
 }
 
+TEST(WriteRateTest, FollowsTheSlowestPageServerWhileItCannotSkipItsLag) {
+  const auto get_small_limit = [](uint64_t replay_bytes) {
+    return compute_write_rate_limits({.max_ingest_lag_bytes = kMaxLagBytes,
+                                      .replay_bytes = replay_bytes,
+                                      .replay_bytes_per_second = 10 * kMiB})
+        .small;
+  };
+  EXPECT_EQ(get_small_limit(64 * kMiB), 0);
+  EXPECT_EQ(get_small_limit(80 * kMiB), 8 * kMiB);
+  EXPECT_EQ(get_small_limit(72 * kGiB), 5 * kMiB);
+}
+
 TEST(WriteRateTest, NeverReachesZero) {
   EXPECT_EQ(compute_write_rate_limit(UINT64_MAX, kMaxLagBytes, 100), 128 * kKiB);
 }

@@ -1,5 +1,6 @@
 #include "controller/repair/owner_lag.h"
 
+#include <algorithm>
 #include <deque>
 #include <map>
 
@@ -14,6 +15,8 @@ constexpr Duration kRequestTimeout = 2s;
 /// An owner lags if it is kMinLagBytes behind the position that its follower had this many rounds ago.
 constexpr size_t kLagRoundCount = 5;
 constexpr uint64_t kMinLagBytes = 16 * kMiB;
+/// It also lags if it is this far behind in every round, because throttled writers keep it within 64 MiB.
+constexpr uint64_t kMinSustainedLagBytes = 32 * kMiB;
 /// A change of the owner cancels its running compaction steps.
 constexpr Duration kMinChangeInterval = 60s;
 
@@ -50,10 +53,16 @@ std::optional<Move> plan_owner_change(const NodeIds& node_ids, const ShardHistor
   const Positions& current = history.rounds.back();
   const std::string& owner = node_ids[0];
   const std::string& follower = node_ids[1];
-  if (!current.contains(owner) || !current.contains(follower) || !earlier.contains(follower) ||
-      current.at(owner) + kMinLagBytes > std::min(earlier.at(follower), current.at(follower))) {
+  if (!current.contains(owner) || !current.contains(follower) || !earlier.contains(follower))
     return std::nullopt;
-  }
+  const bool has_sustained_lag = std::ranges::all_of(history.rounds, [&](const Positions& round) {
+    // A slow owner can miss a round.
+    return round.contains(follower) &&
+           (round.contains(owner) ? round : current).at(owner) + kMinSustainedLagBytes <= round.at(follower);
+  });
+  if (!has_sustained_lag &&
+      current.at(owner) + kMinLagBytes > std::min(earlier.at(follower), current.at(follower)))
+    return std::nullopt;
   Move move{node_ids, node_ids, fmt::format("{} ingests more slowly than {}", owner, follower),
             /*is_failover=*/true};
   std::swap(move.new_nodes[0], move.new_nodes[1]);

@@ -35,6 +35,15 @@ uint64_t get_ingested_lsn(const std::vector<const proto::ReaderProgress*>& page_
   return slowest_lsn;
 }
 
+bool lacks_report(const Log& log, const std::vector<const proto::ReaderProgress*>& page_servers) {
+  const bool lacks_shard = get_ingested_lsn(page_servers) == 0;
+  if (!log.expected_readers) return lacks_shard;
+  return (log.expected_readers->has_page_servers && lacks_shard) ||
+         std::ranges::any_of(log.expected_readers->page_server_ids, [&](const std::string& id) {
+           return std::ranges::count(page_servers, id, &proto::ReaderProgress::reader_id) == 0;
+         });
+}
+
 }  // namespace
 
 void ReaderTracker::record_progress(const proto::ReaderProgress& progress, TimePoint now) {
@@ -48,7 +57,8 @@ void ReaderTracker::record_progress(const proto::ReaderProgress& progress, TimeP
     reader = readers.size() < kMaxReaderCount ? readers.emplace(readers.end())
                                               : std::ranges::min_element(readers, {}, &Reader::report_time);
   }
-  *reader = {progress, now, now};
+  const bool has_advanced = progress.applied_lsn() != reader->progress.applied_lsn();
+  *reader = {progress, now, now, has_advanced ? now : reader->advance_time};
 }
 
 proto::LogPressure ReaderTracker::get_pressure(const Log& log, TimePoint now) {
@@ -66,9 +76,25 @@ proto::LogPressure ReaderTracker::get_pressure(const Log& log, TimePoint now) {
     } else {
       page_servers.push_back(&progress);
     }
+    // A server that makes no progress could not serve a swap anyway.
+    if (progress.is_replica() || now > reader.advance_time + kLivenessTimeout) continue;
+    const uint64_t replay_lsn = find_replay_lsn(readers->second, progress);
+    if (replay_lsn == 0 || (pressure.replay_lsn() != 0 && replay_lsn >= pressure.replay_lsn())) continue;
+    pressure.set_replay_lsn(replay_lsn);
+    pressure.set_slowest_ingested_lsn(progress.applied_lsn());
   }
   pressure.set_ingested_lsn(get_ingested_lsn(page_servers));
   return pressure;
+}
+
+uint64_t ReaderTracker::find_replay_lsn(const std::vector<Reader>& readers,
+                                        const proto::ReaderProgress& progress) {
+  uint64_t uploaded_lsn = 0;
+  for (const Reader& reader : readers) {
+    if (reader.progress.shard().index() == progress.shard().index())
+      uploaded_lsn = std::max(uploaded_lsn, reader.progress.uploaded_lsn());
+  }
+  return uploaded_lsn == 0 ? 0 : std::max(uploaded_lsn, progress.applied_lsn());
 }
 
 Lsn ReaderTracker::get_oldest_replica_lsn(TimelineId timeline, TimePoint now) const {
@@ -83,18 +109,19 @@ Lsn ReaderTracker::get_oldest_replica_lsn(TimelineId timeline, TimePoint now) co
 }
 
 Lsn ReaderTracker::get_restart_lsn(const Log& log, TimePoint now) const {
-  const bool awaits_reports = log.has_page_servers && now < start_time_ + kPageServerExpiry;
   Lsn lsn = consensus::kMaxLsn;
-  const auto readers = readers_.find(log.timeline);
-  if (readers == readers_.end()) return awaits_reports ? Lsn() : lsn;
   std::vector<const proto::ReaderProgress*> page_servers;
-  for (const Reader& reader : readers->second) {
-    if (!reader.progress.is_replica()) page_servers.push_back(&reader.progress);
-    const uint64_t reader_lsn =
-        get_nonzero_minimum(reader.progress.applied_lsn(), reader.progress.restart_lsn());
-    if (reader_lsn != 0) lsn = std::min(lsn, Lsn(reader_lsn));
+  if (const auto readers = readers_.find(log.timeline); readers != readers_.end()) {
+    for (const Reader& reader : readers->second) {
+      if (!reader.progress.is_replica()) page_servers.push_back(&reader.progress);
+      const uint64_t reader_lsn =
+          get_nonzero_minimum(reader.progress.applied_lsn(), reader.progress.restart_lsn());
+      if (reader_lsn != 0) lsn = std::min(lsn, Lsn(reader_lsn));
+    }
   }
-  return awaits_reports && get_ingested_lsn(page_servers) == 0 ? Lsn() : lsn;
+  const bool may_have_replicas = !log.expected_readers || log.expected_readers->has_replicas;
+  if (may_have_replicas && now < start_time_ + kReplicaExpiry) return {};
+  return now < start_time_ + kPageServerExpiry && lacks_report(log, page_servers) ? Lsn() : lsn;
 }
 
 std::vector<TimelineId> ReaderTracker::expire_readers(TimePoint now) {

@@ -19,8 +19,8 @@ class ReaderTracker {
   proto::LogPressure get_pressure(const Log& log, TimePoint now);
   /// Returns 0 without a live replica.
   [[nodiscard]] Lsn get_oldest_replica_lsn(TimelineId timeline, TimePoint now) const;
-  /// Returns the lowest position at which a reader would restart, or kMaxLsn. It is 0 while a shard has not
-  /// reported since the keeper's start, for as long as an earlier report would have counted.
+  /// Returns the lowest position at which a reader would restart, or kMaxLsn. It is 0 while a reader may not
+  /// have reported since the keeper's start, for as long as an earlier report would have counted.
   [[nodiscard]] Lsn get_restart_lsn(const Log& log, TimePoint now) const;
 
   /// Forgets the readers that have been gone for long, and returns their timelines.
@@ -32,7 +32,13 @@ class ReaderTracker {
     TimePoint report_time;
     /// A page server that has everything does not report, so this can be later than report_time.
     TimePoint live_time;
+    /// When applied_lsn last changed.
+    TimePoint advance_time;
   };
+
+  /// Returns where the page server of `progress` continues after skipping its shard's uploaded layers, or 0
+  /// if no server reports their end.
+  static uint64_t find_replay_lsn(const std::vector<Reader>& readers, const proto::ReaderProgress& progress);
 
   TimePoint start_time_;
   absl::btree_map<TimelineId, std::vector<Reader>> readers_;

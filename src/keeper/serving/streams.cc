@@ -9,6 +9,7 @@ namespace baton::keeper {
 namespace {
 
 constexpr Duration kPressureInterval = 50ms;
+constexpr uint64_t kIngestReportBytes = 2 * kMiB;
 
 proto::LogState::Status get_status(const Log& log) {
   if (log.is_removed()) return proto::LogState::REMOVED;
@@ -139,6 +140,20 @@ void Streams::send_acks(Log& log) {
 void Streams::send_ack_with_pressure(ConnectionId connection, Log& log, bool has_gap) {
   // Otherwise a checkpoint is queued, and send_acks answers when it is durable.
   if (can_acknowledge(log)) send_ack(connection, log, has_gap, true);
+}
+
+void Streams::report_ingest_progress(Log& log) {
+  const auto subscription = subscriptions_.find(log.timeline);
+  if (subscription == subscriptions_.end()) return;
+  for (Subscriber& subscriber : subscription->second.subscribers) {
+    if (subscriber.writer_term != log.acceptor.get_term() || subscriber.writer_term == Term()) continue;
+    const Lsn due_lsn = subscriber.reported_ingested_lsn + kIngestReportBytes;
+    if (log.flush_lsn < due_lsn) continue;
+    const Lsn ingested_lsn(get_pressure_(log).ingested_lsn());
+    if (ingested_lsn < due_lsn) continue;
+    subscriber.reported_ingested_lsn = ingested_lsn;
+    send_ack_with_pressure(subscriber.connection, log, false);
+  }
 }
 
 void Streams::report_positions(ConnectionId connection, const proto::Ping& ping) {

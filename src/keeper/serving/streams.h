@@ -46,6 +46,8 @@ class Streams {
   /// history of the promised term is durable.
   void send_acks(Log& log);
   void send_ack_with_pressure(ConnectionId connection, Log& log, bool has_gap);
+  /// Tells the log's writers of each 2 MiB that the page servers ingest, which advances their ingest window.
+  void report_ingest_progress(Log& log);
   /// Sends the positions that `ping` asks for.
   void report_positions(ConnectionId connection, const proto::Ping& ping);
 
@@ -61,6 +63,7 @@ class Streams {
     TimePoint report_end_time = TimePoint::min();
     /// The last position reported since the last LogState.
     Lsn reported_lsn;
+    Lsn reported_ingested_lsn;
   };
   struct Subscription {
     std::vector<Subscriber> subscribers;

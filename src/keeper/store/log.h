@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include "common/units.h"
 #include "consensus/acceptor.h"
 #include "keeper/store/wal_index.h"
@@ -15,6 +17,13 @@ enum class Verification {
   kWitness,
   /// The log was created in this process, or recovered from its peers.
   kComplete,
+};
+
+/// The readers that a tenant's record lists.
+struct ExpectedReaders {
+  bool has_page_servers = false;
+  absl::btree_set<std::string> page_server_ids;
+  bool has_replicas = false;
 };
 
 /// One log on this keeper. It exists until the process exits, after its removal as a tombstone.
@@ -52,9 +61,8 @@ struct Log {
   bool is_awaiting_first_poll = false;
   /// From the catalog; 0 selects the default.
   uint64_t quota_bytes = 0;
-  /// From the catalog. Until the record is known, a log that an earlier process has stored is assumed to have
-  /// some.
-  bool has_page_servers = false;
+  /// From the catalog. Unset for a log that an earlier process has stored, until its record is known.
+  std::optional<ExpectedReaders> expected_readers = ExpectedReaders();
   /// When the holder of the promised term becomes silent, unless it is heard.
   TimePoint silence_time;
   bool is_writer_silent = false;

@@ -318,6 +318,28 @@ TEST_F(SpaceTest, RestartedKeeperRetainsWalUntilEveryShardHasReported) {
   EXPECT_EQ(read_wal(0, kStartLsn, true).status().code(), StatusCode::kOutOfRange);
 }
 
+TEST_F(SpaceTest, RestartedKeeperRetainsWalUntilEveryPageServerHasReported) {
+  cluster.catalog[kTimeline].add_shards()->add_pageservers("other");
+  change_options([](Options& options) { options.reader_retention_bytes = 8 * kMiB; });
+  write_within_quota(writer_, 80);
+  report_restart_lsn(writer_.get_proposer().get_commit_lsn());
+  cluster.run_for(30s);
+  ASSERT_EQ(get_uploaded_bytes(0), get_committed_bytes());
+  EXPECT_OK(read_wal(0, kStartLsn, true));
+}
+
+TEST_F(SpaceTest, RestartedKeeperRetainsWalForReplicasUntilTheirReportsWouldHaveExpired) {
+  cluster.catalog[kTimeline].add_replica_agents("agent-1");
+  change_options([](Options& options) { options.reader_retention_bytes = 8 * kMiB; });
+  write_within_quota(writer_, 80);
+  for (const bool is_expired : {false, true}) {
+    cluster.run_for(31s);
+    report_restart_lsn(writer_.get_proposer().get_commit_lsn());
+    cluster.run_for(1s);
+    EXPECT_EQ(read_wal(0, kStartLsn, true).ok(), !is_expired);
+  }
+}
+
 TEST_F(SpaceTest, KeeperIsUnhealthyWhileItsJournalIsBlocked) {
   hosts[0].sync_latency = 20s;
   ASSERT_TRUE(commit_frames(writer_, 1));

@@ -24,7 +24,7 @@ constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kReplayRetryDelay = 30s;
 constexpr Duration kProgressInterval = 100ms;
 /// Applies after kBatchBytes of progress. Writers measure the ingest rate by these reports.
-constexpr Duration kBulkProgressInterval = 20ms;
+constexpr Duration kBulkProgressInterval = 5ms;
 constexpr Duration kUnchangedProgressInterval = 1s;
 constexpr size_t kMaxFrozenMemtableCount = 4;
 /// A memtable below this size waits kSmallMemtableDelayFactor seal intervals.
@@ -42,7 +42,9 @@ class IngestTask {
         reader_(&timeline.client, log_client::WalArchive(context_.objects, timeline.key.timeline),
                 context_.download_pool.get_executor(), timeline.key.timeline, tenant_->keepers(),
                 context_.zone),
-        log_(timeline.key, "ingest") {}
+        log_(timeline.key, "ingest") {
+    reader_.set_access_handler([&timeline](bool has_access) { timeline.has_keeper_access = has_access; });
+  }
 
   Task<> run() {
     while (timeline_.is_running()) {
@@ -217,6 +219,7 @@ class IngestTask {
     progress_.mutable_shard()->set_count(timeline_.key.shard.count);
     progress_.set_applied_lsn(lsn.value);
     progress_.set_restart_lsn(restart_lsn.value);
+    progress_.set_uploaded_lsn(timeline_.layers.get_uploaded_lsn().value);
     reader_.report_progress(progress_);
   }
 

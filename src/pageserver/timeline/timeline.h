@@ -163,6 +163,8 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
   Status ingest_error;
   /// The position that `ingester` reached without an error.
   Lsn ingested_lsn;
+  /// False while no keeper answers. Ingest may still advance from object storage, but seconds behind the log.
+  bool has_keeper_access = true;
 
   SyncState sync;
   CompactionState compaction;

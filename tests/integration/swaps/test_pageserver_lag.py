@@ -1,14 +1,19 @@
 """Slow page servers delay the first write after a crash by seconds, however much was written before it."""
 
+import contextlib
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
-from support.storage import slow_down_pageservers
+from support.monitoring import get_http_addresses, list_metric_values
+from support.storage import freeze_pageservers, get_value, slow_down_pageservers
 from support.waiting import wait_until
 
 RECOVERY_LIMIT_SECONDS = 10
+# What a page server at 5 MiB/s ingests within that limit.
+MAX_BACKLOG_MIB = 50
 LOAD = "INSERT INTO item SELECT id, 'parcel' FROM (SELECT generate_series(1, %s) AS id)"
 
 
@@ -48,3 +53,45 @@ def test_slow_page_server_skips_ahead_when_the_fast_one_is_lost(cluster, slow_ra
         check_recovery_time(cluster)
 
     assert cluster.query("SELECT count(*) FROM item") == [(4_000_000,)]
+
+
+def get_position_mib(connection):
+    return get_value(connection, "SELECT pg_current_wal_insert_lsn() - '0/0'") / 2**20
+
+
+@contextlib.contextmanager
+def write_wal_continuously(cluster):
+    statement = "DO $$ BEGIN LOOP PERFORM pg_logical_emit_message(true, 'p', repeat(md5('x'), 5000)); END LOOP; END $$"
+    with cluster.connect(admin=True) as writer, ThreadPoolExecutor() as executor:
+        result = executor.submit(writer.execute, statement)
+        try:
+            yield
+        finally:
+            wait_until(lambda: writer.cancel() or result.done(), "the cancellation of the load")
+
+
+def test_sudden_stall_of_page_servers_leaves_a_bounded_backlog(cluster):
+    with cluster.connect() as observer:
+        start_mib = get_position_mib(observer)
+        with write_wal_continuously(cluster):
+            wait_until(lambda: get_position_mib(observer) > start_mib + 150, "the load's full rate", timeout=300)
+            with freeze_pageservers(cluster):
+                start_mib = get_position_mib(observer)
+                time.sleep(2)  # The duration of the fault.
+                assert get_position_mib(observer) - start_mib < MAX_BACKLOG_MIB
+
+
+def test_lag_of_a_slow_page_server_stops_growing_during_an_object_storage_outage(cluster):
+    slow_node_id = cluster.get_tenant()["pageservers"][1]
+    address = get_http_addresses(cluster)[slow_node_id]
+    cluster.run("blob", "fault", "--outage")
+    with cluster.connect() as observer, slow_down_pageservers(cluster, [slow_node_id]), write_wal_continuously(cluster):
+        lags_mib = []
+
+        def has_lag_stopped_growing():
+            ingested_mib = sum(list_metric_values([address], "baton_pageserver_ingested_bytes_total")) / 2**20
+            lags_mib.append(float(get_position_mib(observer)) - ingested_mib)
+            assert lags_mib[-1] < 1500
+            return len(lags_mib) > 3 and lags_mib[-1] < lags_mib[-3] + 8
+
+        wait_until(has_lag_stopped_growing, "a constant lag", timeout=120, interval=1)
