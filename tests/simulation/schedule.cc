@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "simulation/fault_injector.h"
+#include "simulation/lasting_faults.h"
 #include "simulation/quorum_invariants.h"
 
 namespace baton::simulation {
@@ -52,6 +53,7 @@ class Schedule {
                  [&] { return injector.is_witness_updated(); });
     }
     if (has_single_target) check_term_unchanged(initial_term);
+    if (!has_failed() && !injector.has_lost_majority() && world_.pick_event(4)) run_lasting_fault();
     if (has_failed()) log_keeper_states();
     return {world_.checker.get_violation(), world_.trace_hash ^ world_.random(), world_.counters,
             recovery_time};
@@ -124,6 +126,23 @@ class Schedule {
     if (!has_failed()) world_.checker.check_archive(world_.object_store, uploaded_lsn);
   }
 
+  void run_lasting_fault() {
+    wait_for_primary();
+    const uint64_t kind = world_.pick_index(4);
+    if (kind == 0) {
+      lasting_faults_.change_members_beside_skipping_keeper();
+      wait_until("the membership change did not finish during an object storage outage", kRepairTimeout,
+                 [&] { return !world_.get_tenant().has_keeper_change(); });
+      lasting_faults_.check_copy_count();
+    } else if (kind == 1) {
+      lasting_faults_.fill_disks();
+      world_.object_store->has_outage = false;
+    } else {
+      lasting_faults_.crash_compute_beside_faulty_donor();
+    }
+    wait_for_primary();
+  }
+
   void check_term_unchanged(Term initial_term) {
     world_.record_event("single_keeper_schedule");
     if (world_.checker.get_latest_term() == initial_term) return;
@@ -143,6 +162,7 @@ class Schedule {
 
   World world_;
   Nodes nodes_;
+  LastingFaults lasting_faults_{world_, nodes_};
 };
 
 }  // namespace

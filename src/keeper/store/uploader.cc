@@ -26,10 +26,11 @@ constexpr uint32_t kMaxAgeDoublingCount = 4;
 
 }  // namespace
 
-Uploader::Uploader(const Options& options, Environment& environment, WalReader& reader,
+Uploader::Uploader(const Options& options, Environment& environment, LogStore& store, WalReader& reader,
                    const BackgroundRate& background_rate, std::function<void(Log&)> handle_progress)
     : options_(options),
       environment_(environment),
+      store_(store),
       reader_(reader),
       background_rate_(background_rate),
       handle_progress_(std::move(handle_progress)) {}
@@ -135,11 +136,17 @@ uint64_t Uploader::get_upload_bytes(const Log& log) const {
                               : std::clamp<uint64_t>(log.quota_bytes / 8, 1, options_.upload_bytes);
 }
 
+bool Uploader::has_unfillable_gap(const Log& log) const {
+  return store_.get_journal().get_segments().is_full() &&
+         log.index.find_gap({log.uploaded_lsn, log.readable_lsn});
+}
+
 bool Uploader::is_upload_due(const Backlog& backlog, TimePoint now) const {
   const Log& log = *backlog.log;
   if (log.readable_lsn <= backlog.next_lsn || now < backlog.retry_time || log.is_diverged()) return false;
   if (backlog.running_count >= (backlog.last_error.ok() ? kMaxConcurrentUploadsPerLog : 1)) return false;
-  const int64_t rank = log.has_taken_over_uploads ? 0 : get_rank(log, options_.keeper_id);
+  const int64_t rank =
+      log.has_taken_over_uploads || has_unfillable_gap(log) ? 0 : get_rank(log, options_.keeper_id);
   for (const Waiter& waiter : backlog.waiters) {
     const TimePoint request_time = std::max(waiter.deadline - kWaiterTimeout, backlog.progress_time);
     if (waiter.lsn > backlog.next_lsn && now >= request_time + rank * kRequestedTakeoverDelay) return true;
@@ -176,7 +183,9 @@ bool Uploader::start_upload(Backlog& backlog) {
       range.end_lsn < log.readable_lsn && WalReader::find_read_end(log, {range.end_lsn, log.readable_lsn},
                                                                    get_upload_bytes(log)) == range.end_lsn;
   const Duration last_rank_delay = log.acceptor.get_configuration().members_size() * kTakeoverDelay;
-  if (ends_at_gap && environment_.get_time() < backlog.progress_time + last_rank_delay) return false;
+  if (ends_at_gap && environment_.get_time() < backlog.progress_time + last_rank_delay &&
+      !has_unfillable_gap(log))
+    return false;
   const uint64_t rate_bytes = get_upload_rate(backlog);
   if (rate_bytes != 0)
     backlog.pacing_end_time =

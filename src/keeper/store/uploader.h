@@ -23,7 +23,7 @@ class Uploader {
   static constexpr size_t kMaxConcurrentUploads = 8;
 
   /// `handle_progress` runs when a log's uploaded_lsn has grown.
-  Uploader(const Options& options, Environment& environment, WalReader& reader,
+  Uploader(const Options& options, Environment& environment, LogStore& store, WalReader& reader,
            const BackgroundRate& background_rate, std::function<void(Log&)> handle_progress);
 
   /// The log may have committed WAL that is not uploaded.
@@ -73,6 +73,9 @@ class Uploader {
   Backlog& get_backlog(Log& log);
   [[nodiscard]] size_t get_rank(const Log& log, const std::string& keeper_id) const;
   [[nodiscard]] uint64_t get_upload_bytes(const Log& log) const;
+  /// Whether the log has a gap that it lacks the space to copy. Its peers may have gaps too, so it uploads
+  /// whatever it has without waiting for them.
+  [[nodiscard]] bool has_unfillable_gap(const Log& log) const;
   [[nodiscard]] bool is_upload_due(const Backlog& backlog, TimePoint now) const;
   void start_due_uploads();
   bool start_upload(Backlog& backlog);
@@ -86,6 +89,7 @@ class Uploader {
 
   const Options& options_;
   Environment& environment_;
+  LogStore& store_;
   WalReader& reader_;
   const BackgroundRate& background_rate_;
   std::function<void(Log&)> handle_progress_;

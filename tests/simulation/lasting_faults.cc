@@ -1,0 +1,94 @@
+#include "simulation/lasting_faults.h"
+
+namespace baton::simulation {
+
+void LastingFaults::crash_compute_beside_faulty_donor() {
+  SimulatedHost& donor = pick_member();
+  const size_t donor_index = donor.get_machine_index();
+  const uint64_t kind = world_.pick_index(5);
+  world_.record_event("fault_lasting_donor", donor_index, kind);
+  world_.object_store->has_outage = world_.pick_event(2);
+  if (kind == 0) {
+    donor.storage.capacity_bytes = donor.storage.get_used_bytes();
+    world_.object_store->has_outage = true;
+    write_wal(donor.storage.capacity_bytes);
+  }
+  for (const SimulatedHost& host : world_.hosts) {
+    if (&host == &donor) continue;
+    for (const Compute* compute : nodes_.list_computes())
+      world_.network.block_link(compute->get_machine_index(), host.get_machine_index(),
+                                world_.get_time() + 50ms);
+  }
+  write_wal(32 * kKiB);
+  crash_compute();
+  world_.schedule(world_.pick_duration(1ms, 100ms), [=, this, &donor] {
+    if (kind == 1) donor.pause(kDuration);
+    if (kind == 2 || kind == 3) block_links(donor_index, kind == 2, Nodes::kMachineCount, kDuration);
+    if (kind == 4) block_links(donor_index, world_.pick_event(2), World::kKeeperCount, kDuration);
+  });
+}
+
+void LastingFaults::fill_disks() {
+  world_.record_event("fault_full_disks");
+  world_.object_store->has_outage = true;
+  uint64_t max_capacity_bytes = 0;
+  for (SimulatedHost& host : world_.hosts) {
+    host.storage.capacity_bytes =
+        host.storage.get_used_bytes() + world_.pick_index(4) * host.options.segment_bytes;
+    max_capacity_bytes = std::max(max_capacity_bytes, host.storage.capacity_bytes);
+  }
+  write_wal(max_capacity_bytes);
+  if (world_.pick_event(2)) crash_compute();
+  world_.run_for(world_.pick_duration(100ms, 5s));
+}
+
+void LastingFaults::change_members_beside_skipping_keeper() {
+  SimulatedHost& lagging = pick_member();
+  world_.record_event("fault_skip_during_membership_change", lagging.get_machine_index());
+  world_.object_store->has_outage = true;
+  lagging.kill();
+  write_wal(kMiB);
+  change_lsn_ = world_.checker.get_commit_lsn();
+  lagging.options.min_background_rate_bytes = lagging.options.max_background_rate_bytes = 128 * kKiB;
+  lagging.start();
+  Controller::request_change(world_);
+}
+
+void LastingFaults::check_copy_count() {
+  const auto& members = world_.get_tenant().keepers().members();
+  const auto copy_count = std::ranges::count_if(members, [&](const proto::NodeAddress& member) {
+    const keeper::Log* log = world_.find_host(member.id()).get_keeper().find_log(kTimeline);
+    return log != nullptr && log->flush_lsn >= change_lsn_ &&
+           !log->index.find_gap({log->uploaded_lsn, change_lsn_});
+  });
+  if (2 * copy_count > members.size()) return;
+  world_.checker.report_violation(fmt::format(
+      "P1: after a membership change, {} members have the WAL up to {}", copy_count, change_lsn_));
+}
+
+SimulatedHost& LastingFaults::pick_member() {
+  const auto& members = world_.get_tenant().keepers().members();
+  return world_.find_host(members[static_cast<int>(world_.pick_index(members.size()))].id());
+}
+
+void LastingFaults::write_wal(uint64_t size_bytes) {
+  constexpr uint64_t kFrameBytes = 8 * kKiB;
+  for (uint64_t offset = 0; offset < size_bytes; offset += kFrameBytes) {
+    for (Compute* compute : nodes_.list_computes())
+      compute->schedule({}, [compute] { compute->append_wal(kFrameBytes); });
+    world_.run_for(5ms);
+  }
+}
+
+void LastingFaults::crash_compute() {
+  for (Compute* compute : nodes_.list_computes()) compute->crash();
+}
+
+void LastingFaults::block_links(size_t machine_index, bool is_outgoing, size_t end_index, Duration duration) {
+  for (size_t index = 0; index < end_index; ++index) {
+    world_.network.block_link(is_outgoing ? machine_index : index, is_outgoing ? index : machine_index,
+                              world_.get_time() + duration);
+  }
+}
+
+}  // namespace baton::simulation

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "simulation/nodes.h"
+
+namespace baton::simulation {
+
+/// Faults that begin in a repaired cluster with a primary, and outlast the wait for its recovery.
+class LastingFaults {
+ public:
+  /// Exceeds the limit of P4.
+  static constexpr Duration kDuration = 11s;
+
+  LastingFaults(World& world, Nodes& nodes) : world_(world), nodes_(nodes) {}
+
+  /// One keeper gets the longest tail and the compute crashes. Around the election, that keeper freezes,
+  /// loses links in one direction, or runs out of space, for kDuration.
+  void crash_compute_beside_faulty_donor();
+  /// Object storage fails and the writer fills every member's disk. The compute may crash then.
+  void fill_disks();
+  /// Object storage fails, one member skips WAL that it copies slowly, and a membership change begins.
+  void change_members_beside_skipping_keeper();
+  /// Reports a violation unless a majority of the members can serve all WAL that preceded that change.
+  void check_copy_count();
+
+ private:
+  SimulatedHost& pick_member();
+  void write_wal(uint64_t size_bytes);
+  void crash_compute();
+  void block_links(size_t machine_index, bool is_outgoing, size_t end_index, Duration duration);
+
+  World& world_;
+  Nodes& nodes_;
+  Lsn change_lsn_;
+};
+
+}  // namespace baton::simulation
