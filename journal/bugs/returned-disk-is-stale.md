@@ -9,7 +9,8 @@
 **Fix.** An empty disk is provisional. It publishes no marker until one of its logs can recover, a log is created on it, or it has no log to recover.
 
 **What remains.** Markers belong to a keeper, not to a log. If the empty keeper recovers another tenant from other peers, the previous disk is stale for all tenants.
-A verdict per log would need the peers to store, and to carry through their own recoveries and membership changes, which disk has been active in that log. That is not built.
+A verdict per log would need the peers to store, and to carry through their own recoveries and membership changes, which disk has been active in that log. That is not built;
+`tests/known_issues/test_open_bugs.py` shows the case.
 
 **Cost.** One more sync and one more round of polls in a rebuild; not measured. `KeeperState` has a new field, which an earlier release ignores.
 

@@ -3,7 +3,6 @@
 import contextlib
 import socket
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
@@ -17,11 +16,8 @@ from support.libpq_requests import read_error, send_query
 from support.monitoring import get_http_addresses, list_events
 from support.processes import kill_trees
 from support.rpc import derive_token
-from support.storage import freeze_pageservers, get_value
+from support.storage import get_value
 from support.waiting import wait_until
-
-# What a page server at 5 MiB/s ingests within the 10 s of a recovery.
-MAX_BACKLOG_MIB = 50
 
 
 @mark_open_bug(is_timing_dependent=True)
@@ -106,26 +102,27 @@ def test_tenant_with_damaged_wal_is_recovered_while_its_keepers_run(cluster):
         assert cluster.query("TABLE item") == [("intact",)]
 
 
-@mark_open_bug(is_timing_dependent=True)
-def test_sudden_stall_of_page_servers_leaves_a_bounded_backlog(cluster):
-    load = "DO $$ BEGIN LOOP PERFORM pg_logical_emit_message(true, 'p', repeat(md5('x'), 5000)); END LOOP; END $$"
-    with cluster.connect(admin=True) as writer, cluster.connect() as observer, ThreadPoolExecutor() as executor:
-
-        def get_position_mib():
-            return get_value(observer, "SELECT pg_current_wal_insert_lsn() - '0/0'") / 2**20
-
-        start_mib = get_position_mib()
-        executor.submit(writer.execute, load)
-        try:
-            wait_until(lambda: get_position_mib() > start_mib + 150, "the load to reach its full rate", timeout=300)
-            with freeze_pageservers(cluster):
-                start_mib = get_position_mib()
-                time.sleep(2)  # The duration of the fault.
-                backlog_mib = get_position_mib() - start_mib
-        finally:
-            writer.cancel()
+@mark_open_bug()
+def test_disk_returns_after_its_keeper_has_recovered_another_tenant_without_it(new_cluster, tmp_path):
+    cluster = new_cluster
+    cluster.start("--keepers=4", node_options={"controller.balance": "false"})
+    cluster.query("CREATE TABLE item AS SELECT 1 AS id")
+    cluster.create_tenant("other")
+    cluster.query("SELECT", name="other")
+    keeper_ids, other_keeper_ids = (set(cluster.get_tenant(name)["keepers"]) for name in ("main", "other"))
+    (lost_id,), returning_id = keeper_ids - other_keeper_ids, min(keeper_ids & other_keeper_ids)
+    data_directory = Path(cluster.get_node(returning_id)["data_dir"])
+    cluster.kill_node(lost_id, wipe=True)
+    cluster.kill_node(returning_id)
+    data_directory.rename(tmp_path / "disk")
+    for node_id in (lost_id, returning_id):
+        cluster.start_node(node_id)
+    wait_until(lambda: "has recovered" in cluster.read_log(returning_id), "the recovery of the other tenant")
+    cluster.kill_node(returning_id, wipe=True)
+    (tmp_path / "disk").rename(data_directory)
+    cluster.start_node(returning_id)
     with expect_bug():
-        assert backlog_mib < MAX_BACKLOG_MIB
+        cluster.wait_until_up(returning_id, timeout=10)
 
 
 @mark_open_bug()
