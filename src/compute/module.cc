@@ -8,6 +8,7 @@
 #include "compute/log/backpressure.h"
 #include "compute/log/bulk_window.h"
 #include "compute/log/id_durability.h"
+#include "compute/log/irreversible_changes.h"
 #include "compute/log/outside_effects.h"
 #include "compute/log/prepared_state_limit.h"
 #include "compute/log/proposer_worker.h"
@@ -78,6 +79,7 @@ void init_compute() {
   }
   init_quorum_flush();
   init_backpressure();
+  init_irreversible_changes();
   init_bulk_window();
   init_id_durability();
   init_prepared_state_limit();

@@ -245,6 +245,11 @@ proto::LogPressure Proposer::get_pressure() const {
                : std::nullopt;
   });
   if (inverted_usage) result.set_quota_usage(std::bit_cast<float>(~static_cast<uint32_t>(*inverted_usage)));
+  const auto limit_bytes = get_quorum_value(attach_.configuration(), [&](const std::string& keeper_id) {
+    const Stream& stream = find_keeper(keeper_id).stream;
+    return stream.is_attached ? std::optional<uint64_t>(stream.pressure.quota_limit_bytes()) : std::nullopt;
+  });
+  result.set_quota_limit_bytes(limit_bytes.value_or(0));
   return result;
 }
 

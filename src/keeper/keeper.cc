@@ -446,6 +446,7 @@ void Keeper::handle_silence_change(Log& log) {
 proto::LogPressure Keeper::get_pressure(Log& log) {
   proto::LogPressure pressure = readers_.get_pressure(log, environment_.get_time());
   pressure.set_quota_usage(space_manager_.get_quota_usage(log));
+  pressure.set_quota_limit_bytes(space_manager_.get_quota_limit_bytes(log));
   pressure.set_background_rate_bytes(congestion_.get_rate_limit_bytes(environment_.get_time()));
   pressure.set_has_active_neighbor(congestion_.has_active_neighbor(log.timeline, environment_.get_time()));
   return pressure;

@@ -7,6 +7,7 @@
 #include "compute/log/background_rate_hook.h"
 #include "compute/log/bulk_window.h"
 #include "compute/log/ingest_rate.h"
+#include "compute/log/irreversible_changes.h"
 #include "compute/log/write_rate.h"
 #include "compute/shared_memory.h"
 #include "compute/spec.h"
@@ -73,6 +74,8 @@ struct BackpressureState {
   Throttle bulk;
   Throttle small;
   std::atomic<bool> is_quota_exhausted;
+  /// 0 unless a quorum reports its limit.
+  std::atomic<uint64_t> max_message_bytes;
   std::atomic<bool> has_active_neighbor;
   std::atomic<bool> has_bulk_write;
   std::atomic<uint64_t> background_rate_bytes;
@@ -83,6 +86,8 @@ int max_ingest_lag_mb = 0;
 /// WAL that this process has inserted under throttling and not yet waited for.
 uint64_t uncharged_bytes = 0;
 XLogRecPtr uncharged_end_lsn = 0;
+/// That WAL has a logical message, which an abort may not undo.
+bool has_uncharged_message = false;
 /// The last transaction that has inserted other WAL than a read does. Index builds and messages need no id.
 LocalTransactionId writing_transaction_id = InvalidLocalTransactionId;
 
@@ -118,6 +123,7 @@ void record_filled_pages(XLogRecPtr start_lsn, XLogRecPtr end_lsn, uint8 resourc
   if (state->bulk.rate_limit == 0 && end_lsn <= state->bulk.window_end_lsn) return;
   uncharged_end_lsn = end_lsn;
   uncharged_bytes += size_bytes;
+  has_uncharged_message |= resource_manager == RM_LOGICALMSG_ID;
   // These two can follow a commit, after which nothing may be rejected.
   if (resource_manager != RM_XACT_ID && resource_manager != RM_DBASE_ID &&
       !is_reader_record(resource_manager, info))
@@ -135,8 +141,9 @@ void sleep_throttled(Duration duration) {
 
 void throttle_writer() {
   const uint64_t size_bytes = std::exchange(uncharged_bytes, 0);
+  const bool has_message = std::exchange(has_uncharged_message, false);
   if (size_bytes == 0 || !is_writing()) return;
-  check_log_quota();
+  if (!has_message) check_log_quota();
   Throttle& throttle = is_bulk_transaction() ? state->bulk : state->small;
   for (const TimePoint deadline = Clock::now() + kIngestWindowTimeout;
        uncharged_end_lsn > throttle.window_end_lsn && Clock::now() < deadline;) {
@@ -145,6 +152,17 @@ void throttle_writer() {
   const TimePoint deadline = throttle.charge_bytes(size_bytes);
   for (TimePoint now = Clock::now(); now < deadline && throttle.rate_limit != 0; now = Clock::now())
     sleep_throttled(std::min(deadline - now, kMaxSleepDuration));
+}
+
+/// A message is one record of up to 1 GB, so it can be rejected only as a whole.
+void check_message_size(size_t size_bytes) {
+  check_log_quota();
+  const uint64_t max_bytes = state->max_message_bytes;
+  if (max_bytes == 0 || size_bytes <= max_bytes) return;
+  ereport(ERROR, errcode(ERRCODE_DISK_FULL),
+          errmsg("cannot write a logical message of %zu bytes: " UINT64_FORMAT
+                 " bytes of the tenant's log quota remain",
+                 size_bytes, max_bytes));
 }
 
 void report_mode(const WritePressure& pressure, const WriteRateLimits& limits, TimePoint now) {
@@ -182,7 +200,7 @@ void init_backpressure() {
   *find_rendezvous_variable(kBackgroundRateHookName) = reinterpret_cast<void*>(get_rate);
   xlog_page_filled_hook = record_filled_pages;
   process_interrupts_hook = throttle_writer;
-  emit_message_hook = check_log_quota;
+  emit_message_hook = check_message_size;
 }
 
 bool has_recent_bulk_write(TimePoint now) {
@@ -219,12 +237,16 @@ void update_backpressure(Lsn commit_lsn, const proto::LogPressure& pressure, Tim
   state->small.set_rate_limit(limits.small);
   if (const bool is_exhausted = pressure.quota_usage() >= 1; state->is_quota_exhausted != is_exhausted)
     state->is_quota_exhausted = is_exhausted;
+  const double remaining_bytes =
+      (1.0 - pressure.quota_usage()) * static_cast<double>(pressure.quota_limit_bytes());
+  state->max_message_bytes =
+      pressure.quota_limit_bytes() == 0 ? 0 : static_cast<uint64_t>(std::max(remaining_bytes, 1.0));
   report_mode(write_pressure, limits, now);
 }
 
 void check_log_quota() {
   if (!state->is_quota_exhausted.load(std::memory_order_relaxed)) return;
-  if ((MyXactFlags & XACT_FLAGS_IRREVERSIBLE) != 0) return;
+  if (has_irreversible_change()) return;
   // The agent provisions roles during a swap, which must succeed so that reads continue.
   if (is_agent_session() && !is_vacuuming()) return;
   ereport(ERROR, errcode(ERRCODE_DISK_FULL), errmsg("cannot write: the tenant's log quota is exhausted"),

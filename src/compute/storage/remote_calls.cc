@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "compute/log/irreversible_changes.h"
 #include "compute/log/quorum_flush.h"
 #include "compute/spec.h"
 #include "compute/statistics.h"
@@ -45,7 +46,7 @@ const char* describe_fork(const ForkId& fork) {
 /// commits or aborts, and once for each lightweight lock.
 bool is_rollback_impossible() {
   if (optional_read_timeout || proc_exit_inprogress) return false;
-  if (IsTransactionState() && (MyXactFlags & XACT_FLAGS_IRREVERSIBLE) != 0) return true;
+  if (has_irreversible_change()) return true;
   uint32 lock_count = 0;
   ForEachLWLockHeldByMe([](LWLock*, LWLockMode, void* count) { ++*static_cast<uint32*>(count); },
                         &lock_count);

@@ -31,15 +31,20 @@ void SpaceManager::save_progress() {
   }
 }
 
+uint64_t SpaceManager::get_quota_limit_bytes(const Log& log) const {
+  const auto quota_bytes =
+      static_cast<double>(log.quota_bytes != 0 ? log.quota_bytes : options_.default_log_quota_bytes);
+  const double share_bytes =
+      kDiskShareFactor * static_cast<double>(store_.get_journal().get_available_bytes());
+  return static_cast<uint64_t>(std::max(1.0, std::min(quota_bytes, share_bytes)));
+}
+
 float SpaceManager::get_quota_usage(const Log& log) const {
   const Lsn end_lsn = log.acceptor.get_end_lsn();
   const auto backlog_bytes = static_cast<double>(end_lsn - std::min(end_lsn, log.uploaded_lsn));
   const Journal& journal = store_.get_journal();
-  const auto quota_bytes =
-      static_cast<double>(log.quota_bytes != 0 ? log.quota_bytes : options_.default_log_quota_bytes);
-  const double share_bytes = kDiskShareFactor * static_cast<double>(journal.get_available_bytes());
-  const double usage = backlog_bytes / std::max(1.0, std::min(quota_bytes, share_bytes));
-  const bool is_full = journal.is_full() || share_bytes == 0;
+  const double usage = backlog_bytes / static_cast<double>(get_quota_limit_bytes(log));
+  const bool is_full = journal.is_full() || journal.get_available_bytes() == 0;
   return static_cast<float>(std::clamp(usage, is_full ? 1.0 : 0.0, 2.0));
 }
 

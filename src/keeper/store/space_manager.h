@@ -21,6 +21,7 @@ class SpaceManager {
   void add_changed_log(Log& log) { changed_logs_.emplace(log.timeline, &log); }
   /// Queues the positions of the changed logs in the journal.
   void save_progress();
+  [[nodiscard]] uint64_t get_quota_limit_bytes(const Log& log) const;
   /// Returns LogPressure.quota_usage.
   [[nodiscard]] float get_quota_usage(const Log& log) const;
   void tick();

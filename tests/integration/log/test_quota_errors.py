@@ -5,6 +5,8 @@ import contextlib
 import pytest
 from psycopg import errors
 
+from support.computes import wait_for_event
+from support.libpq_requests import read_result, send_query
 from support.storage import get_value
 from support.waiting import wait_until
 
@@ -59,3 +61,26 @@ def test_rejected_drop_database_keeps_the_database_and_its_sessions(cluster, con
 
         assert get_value(connection, "SELECT count(*) FROM pg_database WHERE datconnlimit = -2") == 0
         assert get_value(session, "SELECT current_database()") == "report"
+
+
+def test_concurrent_removals_finish_after_their_first_commit(cluster, connection):
+    connection.execute(
+        """CREATE TABLE item (id int) PARTITION BY RANGE (id);
+           CREATE TABLE old_item PARTITION OF item FOR VALUES FROM (0) TO (9);
+           CREATE TABLE label (id int); CREATE INDEX label_id ON label (id)"""
+    )
+    statements = ["ALTER TABLE item DETACH PARTITION old_item CONCURRENTLY", "DROP INDEX CONCURRENTLY label_id"]
+    with contextlib.ExitStack() as stack:
+        reader, *sessions = (stack.enter_context(cluster.connect("limited", admin=True)) for _ in range(3))
+        reader.execute("BEGIN; SELECT FROM item, label")
+        for session, statement in zip(sessions, statements):
+            send_query(session, statement)
+            wait_for_event(connection, session, "virtualxid")
+
+        with exhaust_quota(cluster, connection):
+            reader.execute("ROLLBACK")
+            results = [read_result(session) for session in sessions]
+
+        assert [result.error_message for result in results] == [b"", b""]
+        assert [session.pgconn.get_result() for session in sessions] == [None, None]
+    assert connection.execute("SELECT count(*), to_regclass('label_id') FROM pg_inherits").fetchone() == (0, None)

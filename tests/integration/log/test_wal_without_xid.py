@@ -33,3 +33,16 @@ def test_statement_is_rejected_near_the_quota_and_reads_continue(cluster, statem
 
         assert get_value(connection, "SELECT pg_current_wal_insert_lsn() - %s::pg_lsn", [start_lsn]) < MAX_BACKLOG_BYTES
         assert get_value(connection, "SELECT count(*) FROM item") == 400000
+
+
+def test_message_beyond_the_quota_is_rejected_before_it_is_written(cluster):
+    cluster.create_tenant("limited", "--log-quota=16MB")
+    with cluster.connect("limited") as connection:
+        cluster.run("blob", "fault", "--outage")
+        start_lsn = get_value(connection, "SELECT pg_current_wal_insert_lsn()")
+
+        with pytest.raises(errors.DiskFull):
+            connection.execute("SELECT pg_logical_emit_message(false, 'p', repeat('x', 50000000))")
+
+        assert get_value(connection, "SELECT pg_current_wal_insert_lsn() - %s::pg_lsn", [start_lsn]) < 2**20
+        connection.execute("SELECT pg_logical_emit_message(false, 'p', repeat('x', 1000000))")

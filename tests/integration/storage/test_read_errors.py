@@ -95,3 +95,22 @@ def test_failed_read_during_invalidation_leaves_no_aborted_definition(cluster, c
 
     connection.execute("ROLLBACK TO attempt" if "SAVEPOINT" in begin else "ROLLBACK")
     assert get_value(connection, "INSERT INTO new_item VALUES (50) RETURNING id") == 50
+
+
+def test_concurrent_detach_waits_for_a_pageserver_after_its_first_commit(cluster, connection):
+    connection.execute("CREATE TABLE item (id int) PARTITION BY LIST (id)")
+    connection.execute("CREATE TABLE old_item PARTITION OF item FOR VALUES IN (1)")
+    connection.execute("SET baton.pageserver_timeout = '2s'")
+    with cluster.connect("depot", admin=True) as reader, ThreadPoolExecutor(1) as executor:
+        reader.execute("BEGIN; SELECT FROM item")
+        result = executor.submit(connection.execute, "ALTER TABLE item DETACH PARTITION old_item CONCURRENTLY")
+        query = "SELECT count(*) FROM pg_locks WHERE NOT granted AND locktype = 'virtualxid'"
+        wait_until(lambda: get_value(reader, query), "DETACH PARTITION to wait for the reader")
+        evict_pages(reader, "pg_inherits")
+        with freeze_pageservers(cluster):
+            reader.execute("ROLLBACK")
+            with pytest.raises(TimeoutError):
+                result.result(timeout=4)
+        result.result()
+
+    assert get_value(connection, "SELECT count(*) FROM pg_inherits") == 0
