@@ -215,6 +215,16 @@ Task<Status> replay_source_wal(Context* context, log_client::LogReader* reader, 
   co_return OkStatus();
 }
 
+/// Returns the highest cutoff_lsn among the shards of the timeline of `key`.
+StatusOr<Lsn> read_highest_cutoff_lsn(ObjectStore& objects, ShardKey key) {
+  Lsn lsn;
+  for (key.shard.index = 0; key.shard.index < key.shard.count; ++key.shard.index) {
+    ASSIGN_OR_RETURN(const StoredManifest stored, read_active_manifest(objects, key));
+    lsn = std::max(lsn, Lsn(stored.manifest.cutoff_lsn()));
+  }
+  return lsn;
+}
+
 /// Returns the end of the last transaction up to point.time_us. The records between it and the next one have
 /// no timestamps, and some take effect without a commit, such as those of DROP DATABASE and setval.
 Task<StatusOr<Lsn>> find_lsn_at_time(Context* context, log_client::LogReader* reader, TimelineId timeline,
@@ -226,7 +236,15 @@ Task<StatusOr<Lsn>> find_lsn_at_time(Context* context, log_client::LogReader* re
   TimeScanner scanner(std::move(ingester));
   CO_RETURN_IF_ERROR(
       co_await replay_source_wal(context, reader, &scanner, parent_key.timeline, timeline, point));
-  co_return std::max(scanner.ingester->get_last_transaction_end_lsn(), Lsn(parent->cutoff_lsn()));
+  Lsn cutoff_lsn(parent->cutoff_lsn());
+  if (parent_key.shard.count > 1) {
+    CO_ASSIGN_OR_RETURN(cutoff_lsn, co_await context->download_pool.run(timeline, [&] {
+      return read_highest_cutoff_lsn(*context->objects, parent_key);
+    }));
+  }
+  if (cutoff_lsn > scanner.ingester->get_record_end_lsn())
+    co_return make_error(StatusCode::kOutOfRange, "the time is before the source's retained history");
+  co_return std::max(scanner.ingester->get_last_transaction_end_lsn(), cutoff_lsn);
 }
 
 }  // namespace

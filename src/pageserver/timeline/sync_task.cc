@@ -246,12 +246,23 @@ class SyncTask {
     co_return horizon_.record_oldest_reader(lsn, Clock::now());
   }
 
+  /// Returns null unless etcd confirms the record, whose retention may have been raised.
+  Task<catalog::TenantPtr> read_current_tenant() {
+    catalog::CatalogCache& catalog = *context_.catalog;
+    if (!catalog.is_current() || !(co_await run_remote([&] { return catalog.refresh(); })).ok())
+      co_return nullptr;
+    co_return catalog.find_tenant(key_.timeline);
+  }
+
   Task<Status> expire_old_history() {
-    const int64_t retention_us = get_retention_us(*timeline_->tenant);
-    if (!owner_.is_expiry_due(get_unix_time_us(), retention_us, Lsn(UINT64_MAX))) co_return OkStatus();
+    const int64_t now_us = get_unix_time_us();
+    if (!owner_.is_expiry_due(now_us, get_retention_us(*timeline_->tenant), Lsn(UINT64_MAX)))
+      co_return OkStatus();
+    const catalog::TenantPtr tenant = co_await read_current_tenant();
+    if (!tenant) co_return OkStatus();
     const StatusOr<Lsn> oldest_reader_lsn = co_await find_oldest_reader_lsn();
     if (!oldest_reader_lsn.ok()) co_return OkStatus();
-    auto manifest = owner_.propose_expiry(get_unix_time_us(), retention_us, *oldest_reader_lsn);
+    auto manifest = owner_.propose_expiry(now_us, get_retention_us(*tenant), *oldest_reader_lsn);
     if (!manifest) co_return OkStatus();
     CO_RETURN_IF_ERROR(co_await commit(*std::move(manifest)));
     const Lsn slot_lsn = timeline_->find_oldest_slot_lsn();
