@@ -22,8 +22,8 @@
 | A deleter removes an old `CREATING` manifest | Not built: a delayed removal could hit the manifest of a split that was repeated |
 | **A deleter marks a creation of over 30 minutes as aborted, with a conditional write** | Chosen. The creation fails and may start again |
 
-All 4,500 seeds now pass, with 5% of the deleters considering every creation expired. An object that is written after its shard's deletion can still
-remain, but blocks nothing. A page server that is frozen until a branch has been abandoned, and then completes it, keeps that branch's layers from deletion.
+All 4,500 seeds now pass, with 5% of the deleters considering every creation expired. An object that is written after its timeline's deletion is
+[deleted later](bugs/late-put-survives-purge.md). A page server that is frozen until a branch has been abandoned, and then completes it, keeps that branch's layers from deletion.
 
 The default run finds all seven planted bugs. Of six mutations of the production code it found five; it missed the removal of the orphan search's
 generation check in 600 seeds, which a unit test covers. The sync coroutine itself, bucket rollback and the merging of history objects are not simulated.

@@ -1,7 +1,7 @@
-#include "log_client/wal_archive.h"
 #include "pageserver/read_handlers.h"
 #include "pageserver/remote/branch.h"
 #include "pageserver/remote/family.h"
+#include "pageserver/timeline_deleter.h"
 #include "pageserver/timeline_handlers.h"
 
 namespace baton::pageserver {
@@ -16,7 +16,11 @@ Status validate_shard_count(uint32_t shard_count) {
 class LifecycleHandlers {
  public:
   LifecycleHandlers(node::Node& node, Context& context, Registry& registry, TenantTemplate& tenant_template)
-      : node_(node), context_(context), registry_(registry), template_(tenant_template) {}
+      : node_(node),
+        context_(context),
+        registry_(registry),
+        template_(tenant_template),
+        deleter_(node.executor, context, node.data_directory / "deletions") {}
 
   Task<StatusOr<proto::TimelineCreated>> create_timeline(proto::CreateTimelineRequest request) {
     return run_on(node_.executor, create_shards(std::move(request)));
@@ -55,11 +59,8 @@ class LifecycleHandlers {
   }
 
   Task<StatusOr<proto::Empty>> delete_timeline(proto::DeleteTimelineRequest request) {
-    const TimelineId timeline(request.timeline());
-    CO_RETURN_IF_ERROR(co_await context_.upload_pool.run(timeline, [&] {
-      RETURN_IF_ERROR(delete_shards(*context_.objects, timeline));
-      return log_client::WalArchive(context_.objects, timeline).remove_below(Lsn(UINT64_MAX));
-    }));
+    CO_RETURN_IF_ERROR(
+        co_await run_on(node_.executor, deleter_.delete_timeline(TimelineId(request.timeline()))));
     co_return proto::Empty();
   }
 
@@ -124,6 +125,7 @@ class LifecycleHandlers {
   Context& context_;
   Registry& registry_;
   TenantTemplate& template_;
+  TimelineDeleter deleter_;
 };
 
 }  // namespace

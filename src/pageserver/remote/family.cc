@@ -34,6 +34,16 @@ StatusOr<std::set<ShardKey>> list_members(ObjectStore& objects, TimelineId famil
   return members;
 }
 
+/// Lists the shards of `timeline` that have any object.
+StatusOr<std::set<ShardKey>> list_shards(ObjectStore& objects, TimelineId timeline) {
+  ASSIGN_OR_RETURN(const auto listing, objects.list(fmt::format("{}/shard-", timeline)));
+  std::set<ShardKey> shards;
+  for (const auto& object : listing) {
+    if (const auto shard = parse_shard_key(object.key)) shards.insert(*shard);
+  }
+  return shards;
+}
+
 /// Returns nullopt for a member that has been deleted. Aborts a creation that started before
 /// `cutoff_time_us`.
 StatusOr<std::optional<proto::Manifest>> read_member_manifest(ObjectStore& objects, const ShardKey& member,
@@ -233,6 +243,25 @@ Status remove_late_uploads(ObjectStore& objects, TimelineId family, const ShardK
   if (manifest) return OkStatus();
   ASSIGN_OR_RETURN(const auto keys, list_uploads(objects, member));
   return remove_unreferenced_objects(objects, family, keys);
+}
+
+StatusOr<std::optional<TimelineId>> find_family(ObjectStore& objects, TimelineId timeline) {
+  ASSIGN_OR_RETURN(const std::set<ShardKey> shards, list_shards(objects, timeline));
+  for (const ShardKey& shard : shards) {
+    const StatusOr<StoredManifest> stored = read_manifest(objects, to_string(shard));
+    if (absl::IsNotFound(stored.status())) continue;
+    RETURN_IF_ERROR(stored.status());
+    return TimelineId(stored->manifest.family());
+  }
+  return std::nullopt;
+}
+
+Status remove_late_objects(ObjectStore& objects, TimelineId family, TimelineId timeline) {
+  ASSIGN_OR_RETURN(const std::set<ShardKey> shards, list_shards(objects, timeline));
+  for (const ShardKey& shard : shards) RETURN_IF_ERROR(remove_late_uploads(objects, family, shard));
+  ASSIGN_OR_RETURN(const auto members, list_members(objects, family, fmt::format("{}/", timeline)));
+  for (const ShardKey& member : members) RETURN_IF_ERROR(objects.remove({get_member_key(family, member)}));
+  return OkStatus();
 }
 
 Status delete_shards(ObjectStore& objects, TimelineId timeline, std::optional<uint32_t> shard_count,

@@ -40,6 +40,12 @@ Status remove_unreferenced_objects(ObjectStore& objects, TimelineId family,
 /// Deletes the layers that `member` uploaded after its manifest was deleted.
 Status remove_late_uploads(ObjectStore& objects, TimelineId family, const ShardKey& member);
 
+/// Returns nullopt if no shard of `timeline` has a manifest.
+StatusOr<std::optional<TimelineId>> find_family(ObjectStore& objects, TimelineId timeline);
+
+/// Deletes the layers and member objects of `timeline` that arrived after delete_shards.
+Status remove_late_objects(ObjectStore& objects, TimelineId family, TimelineId timeline);
+
 /// Fences and deletes the shards of `timeline`, or only those of `shard_count`, with every layer that
 /// no other member needs. Idempotent.
 Status delete_shards(ObjectStore& objects, TimelineId timeline,

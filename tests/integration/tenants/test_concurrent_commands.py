@@ -167,17 +167,14 @@ def test_restore_interrupted_by_a_controller_crash_leaks_no_timeline(cluster):
     early_time = insert_item(url, 1)
     timelines = list_stored_timelines(cluster)
     select_controller(cluster, "controller-1")
-    # A page server that continued the creation could upload an object after the deletion.
-    node_ids = ["controller-1", "pageserver-1", "pageserver-2"]
-    pids = [cluster.get_node(node_id)["pid"] for node_id in node_ids]
+    # The page server continues the creation, and can upload an object after the deletion.
+    pid = cluster.get_node("controller-1")["pid"]
     cluster.run("blob", "fault", "--latency-ms=200")
     with ThreadPoolExecutor(1) as pool:
         pool.submit(cluster.run, "tenant", "restore", "depot", "--at", early_time, check=False)
         wait_until(lambda: list_stored_timelines(cluster) != timelines, "the new timeline")
-        kill_trees(pids)
+        kill_trees([pid])
     cluster.run("blob", "fault", "--clear")
-    for node_id in node_ids:
-        cluster.start_node(node_id)
     assert list_items(url) == [1]
     cluster.run("tenant", "delete", "depot", "--purge")
     wait_until(lambda: not list_stored_timelines(cluster), "the deletion of every object", timeout=30)

@@ -1,0 +1,36 @@
+"""Objects that arrive after their tenant was purged."""
+
+from support.control_plane import list_etcd_keys, list_stored_timelines, make_s3_client
+from support.items import create_item_tenant, insert_item, list_items
+from support.waiting import wait_until
+
+
+def test_late_uploads_are_deleted_after_a_restart_and_a_branch_keeps_its_layers(cluster):
+    create_item_tenant(cluster, "root")
+    cluster.run("tenant", "branch", "root", "purged")
+    insert_item(cluster.get_url("purged"), 1)
+    cluster.run("tenant", "flush", "purged")
+    cluster.run("tenant", "branch", "purged", "child")
+    timeline = cluster.get_tenant("purged")["timeline"]
+    client = make_s3_client(cluster)
+
+    def list_keys():
+        return {entry["Key"] for entry in client.list_objects_v2(Bucket="baton", Prefix=timeline).get("Contents", [])}
+
+    wal_key = next(key for key in list_keys() if "/shard-" not in key)
+    cluster.run("tenant", "delete", "purged", "--purge")
+    wait_until(lambda: not list_etcd_keys(cluster, "/baton/v1/deletions/"), "the end of the deletion")
+    inherited_keys = list_keys()
+    for node in cluster.list_nodes("pageserver"):
+        cluster.kill_node(node["id"])
+    layer_key = min(inherited_keys)
+    for key in (wal_key, layer_key.replace("/shard-0-1/", "/shard-0-2/")):
+        client.put_object(Bucket="baton", Key=key, Body=b"late")
+    assert len(list_keys()) == len(inherited_keys) + 2
+    for node in cluster.list_nodes("pageserver"):
+        cluster.start_node(node["id"])
+
+    wait_until(lambda: list_keys() == inherited_keys, "the deletion of the late objects")
+    assert list_items(cluster.get_url("child")) == [1]
+    cluster.run("tenant", "delete", "child", "--purge")
+    wait_until(lambda: timeline not in list_stored_timelines(cluster), "the deletion of the inherited layers")
