@@ -42,7 +42,10 @@ class UpgradeDeployment(Deployment):
         self.install_files(node_ids[0], self.installations / "baton")
         for node_id in stopped_ids:
             self.start_node(node_id)
-        for node_id in (node_id for node_id in node_ids if node_id not in stopped_ids):
+        self.restart_nodes(node_id for node_id in node_ids if node_id not in stopped_ids)
+
+    def restart_nodes(self, node_ids):
+        for node_id in node_ids:
             self.stop_node(node_id)
             self.start_node(node_id)
             self.wait_until_repaired()
@@ -50,15 +53,19 @@ class UpgradeDeployment(Deployment):
 
 def upgrade_machines(deployment, runner):
     """Returns whether every machine was upgraded. A primary also crashes in each state with mixed versions."""
-    for machine in sorted(set(map(get_machine, deployment.hosts))):
-        node_ids = [node_id for node_id in deployment.hosts if get_machine(node_id) == machine]
+    proxy_ids = [node_id for node_id in deployment.hosts if get_role(node_id) == "proxy"]
+    steps = [
+        (deployment.upgrade_machine, [i for i in deployment.hosts if get_machine(i) == machine and i not in proxy_ids])
+        for machine in sorted(set(map(get_machine, deployment.hosts)))
+    ]
+    for upgrade_nodes, node_ids in [*steps, (deployment.restart_nodes, proxy_ids)]:
         print(f"{time.strftime('%T')} time={time.monotonic():.3f} upgrade {node_ids}", flush=True)
         # Sessions end when their proxy restarts, and at every swap while their proxy or compute is of version 0.1.0.
         fault = Fault(
             "upgrade", time.monotonic(), targets=node_ids, evidence="the nodes restarted", may_disconnect=True
         )
         try:
-            deployment.upgrade_machine(node_ids)
+            upgrade_nodes(node_ids)
             assert runner.run_round(["kill_primary"]) and runner.run_round(["swap_primary"]), "a swap failed"
         except (AssertionError, subprocess.TimeoutExpired) as error:
             fault.failure = str(error)

@@ -1,5 +1,7 @@
 #include "agent/term/clean_stop.h"
 
+#include "node/pageserver_release.h"
+
 namespace baton::agent {
 namespace {
 
@@ -59,6 +61,9 @@ Task<StatusOr<Lsn>> CleanStop::stop_compute(Mode mode) {
     co_return make_error(StatusCode::kResourceExhausted, "the unlogged relations in use exceed {} MiB",
                          kMaxOptionalUnloggedBytes / kMiB);
   }
+  const Status record_status = co_await node::check_pageservers_ingest_all_records(&context_.node);
+  if (has_unlogged_relations_)
+    CO_RETURN_IF_ERROR(add_context(record_status, "cannot save the unlogged relations"));
   // A session that arrives after a suspension's test for idleness is handed back to its proxy as well.
   const consensus::DrainOptions drain = mode.value_or(kSuspensionDrain);
   const Status drain_status =
@@ -66,6 +71,8 @@ Task<StatusOr<Lsn>> CleanStop::stop_compute(Mode mode) {
   if (absl::IsAborted(drain_status)) co_return absl::FailedPreconditionError(drain_status.message());
   CO_RETURN_IF_ERROR(drain_status);
   has_sent_stop_ = true;
+  if (!record_status.ok())
+    CO_RETURN_IF_ERROR((co_await connection_.run_control_command(proto::OMIT_STOP_RECORD)).status());
   CO_ASSIGN_OR_RETURN(
       const proto::ControlStatus status,
       co_await connection_.run_control_command(mode ? proto::STOP_CLEANLY : proto::STOP_CLEANLY_IF_IDLE));

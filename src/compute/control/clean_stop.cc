@@ -47,6 +47,7 @@ constexpr Duration kTerminationInterval = 50ms;
 
 struct StopState {
   std::atomic<bool> is_stopped;
+  std::atomic<bool> omits_record;
   std::atomic<bool> has_inherited_state;
   std::atomic<uint32_t> direct_client_count;
 };
@@ -189,6 +190,7 @@ void stop_cleanly() {
     state->is_stopped = false;
     return;
   }
+  if (state->omits_record) return XLogFlush(GetXLogInsertEndRecPtr());
   proto::CleanStopState saved;
   StartTransactionCommand();
   log_exact_sequence_values();
@@ -208,9 +210,11 @@ void stop_cleanly_if_idle() {
   state->is_stopped = false;
 }
 
+void omit_stop_record() { state->omits_record = true; }
+
 void resume_after_stop() {
-  if (!state->is_stopped) return;
-  commit_record("");
+  if (state->is_stopped && !state->omits_record) commit_record("");
+  state->omits_record = false;
   state->is_stopped = false;
 }
 

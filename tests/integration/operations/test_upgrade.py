@@ -1,10 +1,22 @@
 """Clusters in which some nodes still run a released version."""
 
+import contextlib
+import itertools
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from time import monotonic
+
+import psycopg
 import pytest
 
 from support.cluster import run_program
 from support.items import insert_item, list_items, run_sql
 from support.releases import RELEASE_COMMITS, get_released_program
+from support.waiting import wait_until
+
+FIRST_RELEASE = RELEASE_COMMITS[0]
+# Exceeds the time after which a proxy has an unreachable primary replaced.
+REFUSAL_SECONDS = 6
 
 
 def start_released_cluster(cluster, commit, *arguments):
@@ -16,11 +28,44 @@ def start_released_cluster(cluster, commit, *arguments):
     return url
 
 
+def upgrade_nodes(cluster, *node_ids):
+    for node_id in node_ids:
+        cluster.stop_node(node_id)
+    for node_id in node_ids:
+        cluster.start_node(node_id)
+        cluster.wait_until_up(node_id)
+
+
 def upgrade_role(cluster, role):
     for node in cluster.list_nodes(role):
-        cluster.stop_node(node["id"])
-        cluster.start_node(node["id"])
-        cluster.wait_until_up(node["id"])
+        upgrade_nodes(cluster, node["id"])
+
+
+def connect_to_proxy(cluster, url, proxy_index):
+    return psycopg.connect(url, host=cluster.host, port=cluster.base_port + 2 * proxy_index, autocommit=True)
+
+
+class ProxyWriter:
+    """Inserts distinct items through one proxy, and records which ones it has sent and which were acknowledged."""
+
+    def __init__(self, cluster, url, proxy_index):
+        self.connect = lambda: connect_to_proxy(cluster, url, proxy_index)
+        self.items = itertools.count(proxy_index * 10_000_000)
+        self.sent_items = []
+        self.acknowledged_items = []
+        self.is_stopping = threading.Event()
+
+    def insert_items(self):
+        while not self.is_stopping.wait(0.1):
+            with contextlib.suppress(psycopg.OperationalError), self.connect() as connection:
+                while not self.is_stopping.wait(0.01):
+                    self.sent_items.append(next(self.items))
+                    connection.execute("INSERT INTO item VALUES (%s)", self.sent_items[-1:])
+                    self.acknowledged_items.append(self.sent_items[-1])
+
+    def wait_for_commit(self):
+        item_count = len(self.acknowledged_items)
+        wait_until(lambda: len(self.acknowledged_items) > item_count + 1, "a commit through each proxy")
 
 
 @pytest.mark.parametrize("commit", RELEASE_COMMITS)
@@ -41,3 +86,79 @@ def test_commands_that_need_upgraded_nodes_are_refused_until_the_last_one(new_cl
     cluster.run("tenant", "delete", "main")
     cluster.run("tenant", "undelete", "main")
     assert list_items(url) == [1, 2]
+
+
+@pytest.mark.parametrize("commit", RELEASE_COMMITS)
+def test_upgrade_by_the_manual_keeps_every_proxy_writing(new_cluster, commit):
+    cluster = new_cluster
+    url = start_released_cluster(cluster, commit, "--agents=3", "--proxies=2", "--pageservers=2")
+    cluster.create_tenant("idle", "--suspend-after=1s")
+    idle_url = cluster.get_url("idle")
+    run_sql(idle_url, "CREATE TABLE item (id int)")
+    writers = [ProxyWriter(cluster, url, proxy_index) for proxy_index in range(2)]
+
+    def run_commands(machine_number):
+        for name in ("main", "idle"):
+            cluster.run("tenant", "swap", name, f"--agent=agent-{machine_number}")
+        insert_item(idle_url, machine_number)
+        cluster.run("tenant", "set", "main", f"work_mem={machine_number}MB")
+        wait_until(lambda: cluster.get_tenant("idle")["state"] == "suspended", "the suspension")
+        for writer in writers:
+            writer.wait_for_commit()
+
+    with ThreadPoolExecutor() as pool:
+        loads = [pool.submit(writer.insert_items) for writer in writers]
+        try:
+            # The first machine has no page server, so its computes write WAL for those of the release.
+            upgrade_nodes(cluster, "agent-3")
+            upgrade_nodes(cluster, "keeper-3")
+            run_commands(3)
+            for machine_number in (1, 2):
+                upgrade_nodes(cluster, f"agent-{machine_number}", f"pageserver-{machine_number}")
+                upgrade_nodes(cluster, f"keeper-{machine_number}")
+                if machine_number == 1:
+                    upgrade_role(cluster, "controller")
+                run_commands(machine_number)
+            for proxy_id in ("proxy-1", "proxy-2"):
+                upgrade_nodes(cluster, proxy_id)
+                for writer in writers:
+                    writer.wait_for_commit()
+        finally:
+            for writer in writers:
+                writer.is_stopping.set()
+        for load in loads:
+            load.result()
+
+    items = list_items(url)
+    assert len(items) == len(set(items))
+    assert set(items) >= {item for writer in writers for item in writer.acknowledged_items}
+    assert set(items) <= {item for writer in writers for item in writer.sent_items}
+    assert list_items(idle_url) == [1, 2, 3]
+    assert "ingest failed" not in cluster.read_log("pageserver-1") + cluster.read_log("pageserver-2")
+
+
+def test_upgrade_in_the_wrong_order_names_the_old_nodes_and_loses_nothing(new_cluster):
+    cluster = new_cluster
+    url = start_released_cluster(cluster, FIRST_RELEASE, "--proxies=2")
+    tenant = cluster.wait_for_primary()
+    upgrade_nodes(cluster, "proxy-1")
+    deadline = monotonic() + REFUSAL_SECONDS
+    while monotonic() < deadline:
+        with pytest.raises(psycopg.OperationalError, match=f"{tenant['primary']['agent']}, which runs release 0.1.0"):
+            connect_to_proxy(cluster, url, 0)
+    # The URL lists both proxies.
+    insert_item(url, 1)
+    assert "cannot reach the compute" not in cluster.read_log("proxy-1")
+
+    upgrade_role(cluster, "agent")
+    upgrade_role(cluster, "controller")
+    error = cluster.run("tenant", "set", "main", "wal_level=logical", check=False).stderr
+    assert "pageserver-1 runs release 0.1.0" in error or "pageserver-2 runs release 0.1.0" in error
+    cluster.swap()
+    run_sql(url, "CREATE UNLOGGED TABLE cache AS SELECT 1 AS id")
+    cluster.run("tenant", "set", "main", "--suspend-after=1s")
+    upgrade_role(cluster, "pageserver")
+    wait_until(lambda: cluster.get_tenant()["state"] == "suspended", "the suspension")
+    assert list_items(url) == [1]
+    assert run_sql(url, "SELECT count(*) FROM cache") == 1
+    assert "ingest failed" not in cluster.read_log("pageserver-1") + cluster.read_log("pageserver-2")
