@@ -13,14 +13,21 @@ namespace {
 
 constexpr Duration kPageserverCheckTimeout = 3s;
 constexpr Duration kRepublishTimeout = 400ms;
+constexpr Duration kCredentialsPublicationTimeout = 2s;
 
 /// Uses its own connection, because a keeper sends every acknowledgement to all attached connections.
+Task<StatusOr<proto::LogState>> call_attach(rpc::Credential credential, std::string address,
+                                            proto::AttachRequest request, Duration timeout) {
+  CO_ASSIGN_OR_RETURN(const auto connection,
+                      co_await rpc::Connection::connect(std::move(address), std::move(credential), timeout));
+  StatusOr<proto::LogState> state = co_await connection->call<proto::LogState>(std::move(request), timeout);
+  connection->close(absl::CancelledError("the request is complete"));
+  co_return state;
+}
+
 Task<> send_attach_request(rpc::Credential credential, std::string address, proto::AttachRequest request) {
-  const auto connection =
-      co_await rpc::Connection::connect(std::move(address), std::move(credential), kRepublishTimeout);
-  if (!connection.ok()) co_return;
-  (co_await (*connection)->call<proto::LogState>(std::move(request), kRepublishTimeout)).IgnoreError();
-  (*connection)->close(absl::CancelledError("the request is complete"));
+  (co_await call_attach(std::move(credential), std::move(address), std::move(request), kRepublishTimeout))
+      .IgnoreError();
 }
 
 }  // namespace
@@ -113,6 +120,7 @@ Task<Status> Primary::start_term() {
   writer.set_address(compute_->get_info().address());
   writer.set_pid(compute_->get_pid());
   driver_->publish_compute(writer);
+  published_credentials_version_ = writer.credentials_version();
   co_return co_await driver_->wait_for_phase(Phase::kReady);
 }
 
@@ -234,6 +242,9 @@ Task<> Primary::supervise_compute() {
   while (is_serving()) {
     if (!co_await probe_->run_once() || !is_serving()) continue;
     republish_writer();
+    if (provisioner_->get_applied_version() > published_credentials_version_ &&
+        !std::exchange(is_publishing_credentials_, true))
+      spawn(context_.node.executor, publish_credentials_version(shared_from_this()));
     if (probe_->is_restart_needed()) handlers_.request_restart(*get_term());
     co_await spares_.update_spares(compute_, &*probe_);
   }
@@ -255,7 +266,9 @@ Task<> Primary::maintain_compute(std::shared_ptr<Primary> self) {
 Status Primary::check_options_applied(const proto::CheckOptionsAppliedRequest& request) const {
   if (request.checks_settings() && (!probe_->is_configuration_in_effect() || compute_->keeps_logical_wal()))
     return absl::UnavailableError("the primary runs with the previous settings");
-  if (provisioner_->get_applied_version() >= request.credentials_version()) return OkStatus();
+  if (published_credentials_version_ >= request.credentials_version()) return OkStatus();
+  if (provisioner_->get_applied_version() >= request.credentials_version())
+    return absl::UnavailableError("no quorum of keepers has stored the version of the passwords");
   const Status& result = provisioner_->get_last_result();
   return result.ok() ? absl::UnavailableError("the primary has the previous passwords") : result;
 }
@@ -280,6 +293,30 @@ void Primary::republish_writer() {
     spawn(context_.node.executor,
           send_attach_request(context_.node.client->get_credential(), keeper.address(), std::move(request)));
   }
+}
+
+/// From this version, a catalog that is restored from an older backup learns that its passwords are replaced.
+Task<> Primary::publish_credentials_version(std::shared_ptr<Primary> self) {
+  const consensus::QuorumView* current_view =
+      self->context_.watcher.find_view(TimelineId(self->tenant_->timeline()));
+  if (!self->is_serving() || current_view == nullptr) co_return;
+  const uint64_t version = self->provisioner_->get_applied_version();
+  proto::AttachRequest request = self->driver_->get_sequence().get_attach_request();
+  *request.mutable_configuration() = current_view->get_configuration();
+  request.mutable_writer()->set_credentials_version(version);
+  std::vector<Task<StatusOr<proto::LogState>>> calls;
+  for (const proto::NodeAddress& keeper : consensus::list_keepers(request.configuration())) {
+    calls.push_back(call_attach(self->context_.node.client->get_credential(), keeper.address(), request,
+                                kCredentialsPublicationTimeout));
+  }
+  consensus::QuorumView view(request.configuration());
+  for (const auto& state : co_await await_all(std::move(calls))) {
+    if (state.ok()) view.update_state(*state);
+  }
+  if (view.has_quorum(
+          [&](const proto::LogState& state) { return state.writer().credentials_version() >= version; }))
+    self->published_credentials_version_ = version;
+  self->is_publishing_credentials_ = false;
 }
 
 void Primary::handle_phase_change(Phase previous_phase) {

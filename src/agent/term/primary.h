@@ -90,6 +90,7 @@ class Primary : public std::enable_shared_from_this<Primary> {
   Task<> supervise_compute();
   static Task<> maintain_compute(std::shared_ptr<Primary> self);
   void republish_writer();
+  static Task<> publish_credentials_version(std::shared_ptr<Primary> self);
   void handle_phase_change(Phase previous_phase);
   void record_step(std::string_view name);
 
@@ -111,6 +112,9 @@ class Primary : public std::enable_shared_from_this<Primary> {
   google::protobuf::RepeatedPtrField<proto::Event::Step> steps_;
   bool is_from_spare_ = false;
   bool was_ready_ = false;
+  /// A quorum of keepers has stored it, once the primary is ready.
+  uint64_t published_credentials_version_ = 0;
+  bool is_publishing_credentials_ = false;
   std::optional<Status> end_cause_;
 };
 

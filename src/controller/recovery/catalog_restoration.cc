@@ -46,12 +46,16 @@ class Restoration {
     }
     add_nodes(stored);
     CO_RETURN_IF_ERROR(co_await find_newest_copy(skips_unreachable_keepers));
+    // Without tenant records, etcd was empty, and its nodes have registered since.
+    if (stored.tenant_revision() != 0) co_await discard_older_nodes(stored);
+    add_nodes(copy_);
+    for (const auto& record : copy_.nodes()) nodes_[record.node().id()].set_is_draining(record.is_draining());
     CO_RETURN_IF_ERROR(co_await query_keepers(skips_unreachable_keepers));
     for (TenantRecord& tenant : *copy_.mutable_tenants()) co_await correct_tenant(&tenant);
     co_await select_deletions();
     for (const auto& [timeline, log] : logs_)
       CO_RETURN_IF_ERROR(co_await adopt_log(TimelineId(timeline), log));
-    CO_RETURN_IF_ERROR(co_await remove_tenant_records(&range));
+    CO_RETURN_IF_ERROR(co_await remove_older_records(&range));
     CO_RETURN_IF_ERROR(co_await write_records());
     co_return result_;
   }
@@ -97,9 +101,29 @@ class Restoration {
       result_.set_source("object storage");
     }
     if (backup.ok()) backup_ = backup->snapshot;
-    add_nodes(copy_);
-    for (const auto& record : copy_.nodes()) nodes_[record.node().id()].set_is_draining(record.is_draining());
     co_return OkStatus();
+  }
+
+  /// Keeps a node record of an older copy of etcd's data only if it corrects copy_: the node answers at an
+  /// address that copy_ lacks.
+  Task<> discard_older_nodes(proto::CatalogSnapshot stored) {
+    std::vector<Task<StatusOr<proto::NodeStatus>>> calls;
+    for (const proto::NodeRecord& record : stored.nodes()) {
+      calls.push_back(client_.call<proto::NodeStatus>(record.node().address(), proto::GetNodeStatusRequest(),
+                                                      kRequestTimeout));
+    }
+    const auto statuses = co_await await_all(std::move(calls));
+    for (int index = 0; index < stored.nodes_size(); ++index) {
+      const proto::NodeRecord& record = stored.nodes(index);
+      const std::string& id = record.node().id();
+      const bool is_in_copy = std::ranges::any_of(copy_.nodes(), [&](const proto::NodeRecord& other) {
+        return other.node().id() == id && other.node().address() == record.node().address() &&
+               other.feature_level() >= record.feature_level();
+      });
+      if (!is_in_copy && statuses[index].ok() && statuses[index]->id() == id) continue;
+      nodes_.erase(id);
+      older_node_keys_.insert(catalog::get_node_key(id));
+    }
   }
 
   /// A keeper that does not answer may hold a configuration that the restored catalog would contradict.
@@ -177,12 +201,15 @@ class Restoration {
       report_correction(
           *tenant, fmt::format("has keepers {}", fmt::join(list_ids(log.configuration.members()), ", ")));
     }
-    if (log.credentials_version > tenant->credentials_version()) {
-      tenant->set_credentials_version(log.credentials_version);
-      generate_passwords(*tenant);
-      report_correction(*tenant, "its latest passwords are lost, so it has new ones");
-    }
+    correct_passwords(*tenant, log);
     if (log.is_sealed) retain_as_deleted(*tenant);
+  }
+
+  void correct_passwords(TenantRecord& tenant, const LogReport& log) {
+    if (log.credentials_version <= tenant.credentials_version()) return;
+    tenant.set_credentials_version(log.credentials_version);
+    generate_passwords(tenant);
+    report_correction(tenant, "its latest passwords are lost, so it has new ones");
   }
 
   void retain_as_deleted(TenantRecord& tenant) {
@@ -208,6 +235,7 @@ class Restoration {
       if (!entry || co_await is_log_deleted(record.timeline(), entry.mapped().configuration)) continue;
       *record.mutable_keepers() = entry.mapped().configuration;
       record.set_start_lsn(entry.mapped().start_lsn);
+      correct_passwords(record, entry.mapped());
       if (record.state() != TenantRecord::DELETING && !record.has_history_end()) {
         retain_as_deleted(record);
         if (former_timelines.contains(record.timeline())) record.set_state(TenantRecord::ACTIVE);
@@ -262,9 +290,14 @@ class Restoration {
   }
 
   /// They stem from an older copy of etcd's data or from an interrupted restoration.
-  Task<Status> remove_tenant_records(const catalog::KeyRange* range) {
-    return cluster_.call_etcd([range](catalog::EtcdClient& etcd) -> Status {
+  Task<Status> remove_older_records(const catalog::KeyRange* range) {
+    return cluster_.call_etcd([this, range](catalog::EtcdClient& etcd) -> Status {
       for (const catalog::KeyValue& entry : range->entries) {
+        if (older_node_keys_.contains(entry.key)) {
+          // A node that has registered since keeps its record.
+          const Status status = etcd.remove(entry.key, entry.revision);
+          if (!absl::IsAborted(status)) RETURN_IF_ERROR(status);
+        }
         if (entry.key.starts_with(catalog::kTenantPrefix))
           RETURN_IF_ERROR(etcd.remove(entry.key, entry.revision));
       }
@@ -330,6 +363,7 @@ class Restoration {
   /// It may be older than copy_, but no node caches the deletions.
   proto::CatalogSnapshot backup_;
   std::map<std::string, proto::NodeRecord> nodes_;
+  std::set<std::string> older_node_keys_;
   /// By timeline; correct_tenant removes those that have a record.
   std::map<uint64_t, LogReport> logs_;
   proto::CatalogRestoration result_;
