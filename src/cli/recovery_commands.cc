@@ -35,7 +35,7 @@ void warn_of_unconfirmed_nodes(const proto::TenantRecovery& recovery) {
 }
 
 void print_plan(const std::string& name, const proto::TenantRecovery& plan) {
-  fmt::print("Tenant {} has no quorum of keepers. What remains of timeline {}:\n\n", name,
+  fmt::print("Tenant {} has no quorum of keepers, or damaged WAL. What remains of timeline {}:\n\n", name,
              TimelineId(plan.old_timeline()));
   Json sources = Json::array();
   for (const auto& source : plan.sources()) {

@@ -82,6 +82,17 @@ Task<StatusOr<SurvivingPages>> find_surviving_pages(Cluster* cluster, TenantReco
   co_return pages;
 }
 
+Task<StatusOr<Lsn>> read_checkpoint_lsn(Cluster* cluster, TenantRecord tenant, SurvivingPages pages,
+                                        Lsn lsn) {
+  auto request = make_shard_request<proto::GetStartupArchiveRequest>(tenant, 0);
+  request.set_lsn(lsn.value);
+  request.set_is_replica(true);
+  request.set_is_minimal(true);
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await cluster->call_node<proto::StartupReply>(
+                                            pages.shards[0].pageserver_id, request, kFlushTimeout));
+  co_return Lsn(reply.start_lsn());
+}
+
 Task<Status> upload_surviving_pages(Cluster* cluster, TenantRecord tenant, SurvivingPages* pages) {
   for (int index = 0; index < tenant.shards_size(); ++index) {
     SurvivingPages::Shard& shard = pages->shards[index];

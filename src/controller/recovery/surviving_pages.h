@@ -27,6 +27,10 @@ struct SurvivingPages {
 /// Asks every page server of each shard. Fails unless one of each shard answers, and every live one.
 Task<StatusOr<SurvivingPages>> find_surviving_pages(Cluster* cluster, proto::TenantRecord tenant);
 
+/// Returns the redo position of the latest checkpoint that shard 0 has, once it has ingested up to `lsn`.
+Task<StatusOr<Lsn>> read_checkpoint_lsn(Cluster* cluster, proto::TenantRecord tenant, SurvivingPages pages,
+                                        Lsn lsn);
+
 /// Makes the page servers of `pages` the owners, has them upload what they have ingested, and updates
 /// `pages`.
 Task<Status> upload_surviving_pages(Cluster* cluster, proto::TenantRecord tenant, SurvivingPages* pages);

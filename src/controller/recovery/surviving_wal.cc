@@ -5,6 +5,7 @@
 #include "consensus/election.h"
 #include "consensus/fork_detection.h"
 #include "consensus/quorum.h"
+#include "controller/recovery/damaged_wal.h"
 #include "controller/recovery/log_sealing.h"
 #include "controller/recovery/surviving_pages.h"
 #include "log_client/log_reader.h"
@@ -22,27 +23,53 @@ auto get_donor_rank(const proto::LogState& state) {
   return std::tuple(state.last_log_term(), state.flush_lsn(), state.commit_lsn());
 }
 
+Task<bool> has_unsealed_quorum(Cluster* cluster, proto::TenantRecord tenant) {
+  const auto states = co_await log_client::read_quorum_states(
+      cluster->node.client.get(), TimelineId(tenant.timeline()), tenant.keepers(), kRequestTimeout);
+  // An older copy of the catalog can name a timeline whose log is sealed.
+  co_return states.ok() && std::ranges::none_of(*states, consensus::is_sealed);
+}
+
+Status make_needless_recovery_error(const proto::TenantRecord& tenant) {
+  return make_error(StatusCode::kFailedPrecondition,
+                    "tenant {:?} has a quorum of keepers and needs no recovery", tenant.name());
+}
+
 class WalSearch {
  public:
   WalSearch(Cluster& cluster, const proto::TenantRecord& tenant) : cluster_(cluster), tenant_(tenant) {}
 
-  Task<StatusOr<SurvivingWal>> run() {
+  /// With `has_quorum`, the WAL ends only where it is damaged in every copy.
+  Task<StatusOr<SurvivingWal>> run(bool has_quorum) {
     CO_ASSIGN_OR_RETURN(pages_, co_await find_surviving_pages(&cluster_, tenant_));
     CO_RETURN_IF_ERROR(co_await extend_by_archive());
     add_source("object storage", result_.committed_lsn.value, "committed");
     result_.sources.insert(result_.sources.end(), pages_.sources.begin(), pages_.sources.end());
+    std::optional<Lsn> damaged_lsn;
+    if (has_quorum) {
+      damaged_lsn = co_await find_damaged_lsn(&cluster_, tenant_,
+                                              std::max(result_.committed_lsn, pages_.get_ingested_lsn()));
+      if (!damaged_lsn) co_return make_needless_recovery_error(tenant_);
+    }
     if (pages_.get_ingested_lsn() > result_.committed_lsn) {
       CO_RETURN_IF_ERROR(co_await upload_surviving_pages(&cluster_, tenant_, &pages_));
       CO_RETURN_IF_ERROR(co_await extend_by_archive());
     }
-    co_await read_keeper_states();
-    if (result_.fork_lsn != Lsn()) {
+    if (!damaged_lsn) co_await read_keeper_states();
+    if (damaged_lsn) {
+      result_.committed_lsn = *damaged_lsn;
+      add_source("keepers", damaged_lsn->value,
+                 "committed; the next WAL is damaged on each, so all later commits are lost");
+    } else if (result_.fork_lsn != Lsn()) {
       CO_RETURN_IF_ERROR(co_await select_longest_fork());
     } else {
       // A keeper may have filled a gap in object storage.
       CO_RETURN_IF_ERROR(co_await extend_by_archive());
-      // Beyond its own commit position, the donor's WAL may diverge from what another source committed.
-      if (Lsn(donor_.commit_lsn()) == result_.committed_lsn) CO_RETURN_IF_ERROR(co_await fetch_tail());
+      if (Lsn(donor_.commit_lsn()) == result_.committed_lsn) {
+        CO_RETURN_IF_ERROR(co_await fetch_tail());
+      } else if (Lsn(donor_.flush_lsn()) > result_.committed_lsn) {
+        CO_RETURN_IF_ERROR(co_await fetch_tail_of_same_term());
+      }
     }
     if (Lsn(pages_.get_sealed_position().lsn()) <= result_.committed_lsn)
       result_.sealed_position = pages_.get_sealed_position();
@@ -156,6 +183,25 @@ class WalSearch {
     co_return absl::IsOutOfRange(status) ? OkStatus() : status;
   }
 
+  /// For a donor whose own commit position is below committed_lsn, as after a crash. Its WAL beyond that
+  /// position diverges only if a term began there in its log or in the committed one, and every term begins
+  /// with a checkpoint.
+  Task<Status> fetch_tail_of_same_term() {
+    const Lsn commit_lsn(donor_.commit_lsn());
+    const StatusOr<Lsn> checkpoint_lsn =
+        co_await read_checkpoint_lsn(&cluster_, tenant_, pages_, result_.committed_lsn);
+    // A position that no page server has reached may lie within a record.
+    if (result_.committed_lsn <= pages_.shards[0].ingested_lsn) CO_RETURN_IF_ERROR(checkpoint_lsn.status());
+    if (checkpoint_lsn.value_or(commit_lsn) >= commit_lsn ||
+        consensus::find_writer_term(donor_.history(), *checkpoint_lsn) != Term(donor_.last_log_term())) {
+      add_source(donor_.keeper_id(), commit_lsn.value,
+                 "its later WAL is not used: it may belong to a replaced term");
+      co_return OkStatus();
+    }
+    const Status status = co_await fetch_tail();
+    co_return absl::IsOutOfRange(status) ? OkStatus() : status;
+  }
+
   /// Reads the donor's WAL from committed_lsn.
   Task<Status> fetch_tail() {
     const Lsn end_lsn = std::max(Lsn(donor_.flush_lsn()), result_.committed_lsn);
@@ -186,9 +232,11 @@ class WalSearch {
 }  // namespace
 
 Task<StatusOr<SurvivingWal>> find_surviving_wal(Cluster* cluster, proto::TenantRecord tenant) {
-  CO_RETURN_IF_ERROR(co_await check_quorum_is_lost(cluster, tenant));
+  const bool has_quorum = co_await has_unsealed_quorum(cluster, tenant);
+  if (has_quorum && !co_await find_damaged_lsn(cluster, tenant, Lsn()))
+    co_return make_needless_recovery_error(tenant);
   WalSearch search(*cluster, tenant);
-  co_return co_await search.run();
+  co_return co_await search.run(has_quorum);
 }
 
 Task<StatusOr<SurvivingWal>> seal_log(Cluster* cluster, proto::TenantRecord tenant) {
@@ -198,13 +246,10 @@ Task<StatusOr<SurvivingWal>> seal_log(Cluster* cluster, proto::TenantRecord tena
   co_return co_await search.run_on_sealed_keepers(view);
 }
 
-Task<Status> check_quorum_is_lost(Cluster* cluster, proto::TenantRecord tenant) {
-  const auto states = co_await log_client::read_quorum_states(
-      cluster->node.client.get(), TimelineId(tenant.timeline()), tenant.keepers(), kRequestTimeout);
-  // An older copy of the catalog can name a timeline whose log is sealed.
-  if (!states.ok() || std::ranges::any_of(*states, consensus::is_sealed)) co_return OkStatus();
-  co_return make_error(StatusCode::kFailedPrecondition,
-                       "tenant {:?} has a quorum of keepers and needs no recovery", tenant.name());
+Task<Status> check_recovery_is_needed(Cluster* cluster, proto::TenantRecord tenant, Lsn end_lsn) {
+  if (!co_await has_unsealed_quorum(cluster, tenant)) co_return OkStatus();
+  if (co_await find_damaged_lsn(cluster, tenant, end_lsn) == end_lsn) co_return OkStatus();
+  co_return make_needless_recovery_error(tenant);
 }
 
 }  // namespace baton::controller

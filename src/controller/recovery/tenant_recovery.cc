@@ -25,7 +25,7 @@ constexpr std::string_view kMissingKeepersAdvice = "for the new log, first start
 
 struct Replacement {
   proto::CreateTimelineRequest source;
-  /// A restore retains the replaced history. A forced recovery requires that its quorum is still lost.
+  /// A restore retains the replaced history. A forced recovery requires that it is still needed.
   bool is_restore = false;
   NodeIds stopped_ids;
 };
@@ -105,7 +105,9 @@ Task<Status> create_successor(Cluster* cluster, TenantRecord tenant, proto::Crea
 Task<StatusOr<TenantRecord>> activate_successor(Cluster* cluster, TenantRecord tenant, TenantRecord successor,
                                                 Replacement replacement) {
   CO_RETURN_IF_ERROR(co_await create_successor(cluster, tenant, replacement.source, &successor));
-  if (!replacement.is_restore) CO_RETURN_IF_ERROR(co_await check_quorum_is_lost(cluster, tenant));
+  if (!replacement.is_restore)
+    CO_RETURN_IF_ERROR(
+        co_await check_recovery_is_needed(cluster, tenant, Lsn(replacement.source.source_lsn())));
   CO_RETURN_IF_ERROR(co_await check_writers_can_be_stopped(cluster, tenant, TimelineId(successor.timeline()),
                                                            replacement.stopped_ids));
   if (replacement.is_restore) {
@@ -149,7 +151,7 @@ Task<Status> replace_timeline(Cluster* cluster, TenantRecord tenant, Replacement
   const bool is_restore = replacement.is_restore;
   const std::string description =
       fmt::format("timeline {} {}; timeline {} continues from {}", TimelineId(tenant.timeline()),
-                  is_restore ? "was replaced by a restore" : "lost its keeper quorum",
+                  is_restore ? "was replaced by a restore" : "lost its keeper quorum or committed WAL",
                   TimelineId(result.timeline()), Lsn(result.start_lsn()));
   spdlog::warn("tenant {}: {}", tenant.name(), description);
   cluster->node.events->record_event(TimelineId(result.timeline()), is_restore ? "restore" : "recovery",

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "consensus/election.h"
 #include "consensus/fork_detection.h"
 #include "consensus/quorum.h"
 
@@ -126,7 +127,18 @@ void Synchronizer::tick() {
 }
 
 size_t Synchronizer::count_incomplete_logs() const {
-  return std::ranges::count_if(syncs_, [](const auto& entry) {
+  // Such a log belongs to no live tenant, and only the return of a lost disk could complete it.
+  const auto is_sealed_without_quorum = [this](const Sync& sync) {
+    const Log& log = *sync.log;
+    if (log.is_active() || sync.target || log.acceptor.get_term() != consensus::kFinalTerm) return false;
+    return std::ranges::all_of(
+        consensus::list_keepers(log.acceptor.get_configuration()), [&](const auto& keeper) {
+          return keeper.id() == options_.keeper_id || sync.peers.contains(keeper.id()) ||
+                 sync.failed_peer_ids.contains(keeper.id());
+        });
+  };
+  return std::ranges::count_if(syncs_, [&](const auto& entry) {
+    if (is_sealed_without_quorum(entry.second)) return false;
     const Log& log = *entry.second.log;
     const bool is_behind = std::ranges::any_of(entry.second.peers, [&](const auto& peer) {
       return can_extend(log) && Lsn(peer.second.commit_lsn()) > log.flush_lsn + kUrgentFetchBytes;

@@ -4,13 +4,17 @@ import base64
 import contextlib
 import json
 import re
+import shutil
+from pathlib import Path
 
+import psutil
 import psycopg
 import pytest
 
 from support.control_plane import call_etcd, disconnect_from_etcd, encode_base64, make_s3_client
 from support.items import insert_item, list_items, run_sql
-from support.processes import freeze_tree, resume_processes
+from support.libpq_requests import send_query
+from support.processes import freeze_tree, kill_trees, resume_processes
 from support.rpc import call_node, compute_crc32c
 from support.storage import run_amcheck
 from support.waiting import wait_until
@@ -179,3 +183,124 @@ def test_recovery_ends_at_a_gap_in_the_archived_wal(cluster):
         cluster.start_node(node_id)
     wait_until(lambda: cluster.run(*RECOVER, check=False).returncode == 0, "the recovery", timeout=30)
     assert list_items(url) == [1]
+
+
+def test_tenant_with_damaged_wal_is_recovered_while_its_keepers_run(cluster):
+    cluster.query("CREATE TABLE item (note text)")
+    cluster.run("tenant", "flush", "main")
+    cluster.run("blob", "fault", "--outage")
+    for note in ("intact", "corrupted", "later"):
+        cluster.query("INSERT INTO item VALUES (%s)", (note,))
+    cluster.swap()  # The keepers store the commit position before a new primary starts.
+    keepers, pageservers = cluster.list_nodes("keeper"), cluster.list_nodes("pageserver")
+    kill_trees([keeper["pid"] for keeper in keepers] + [cluster.wait_for_primary()["primary"]["pid"]])
+    for pageserver in pageservers:
+        cluster.kill_node(pageserver["id"], wipe=True)
+    for path in (path for keeper in keepers for path in Path(keeper["data_dir"]).glob("*/*.segment")):
+        if b"corrupted" in (content := path.read_bytes()):
+            path.write_bytes(content.replace(b"corrupted", b"CORRUPTED"))
+    cluster.run("blob", "fault", "--clear")
+    for node in pageservers + keepers:
+        cluster.start_node(node["id"])
+    # Until the keepers have verified their disks, the tenant also lacks a quorum.
+    plan_command = ["tenant", "recover", "main"]
+    wait_until(lambda: "damaged on each" in cluster.run(*plan_command, check=False).stdout, "a plan with the damage")
+
+    cluster.run(*RECOVER)
+    assert cluster.query("TABLE item") == [("intact",)]
+    cluster.query("INSERT INTO item VALUES ('new')")
+    assert "needs no recovery" in cluster.run(*RECOVER, check=False).stderr
+
+
+def test_keepers_are_up_after_a_restore_without_a_quorum(cluster):
+    url = cluster.get_url()
+    run_sql(url, "CREATE TABLE item (id int)")
+    time = insert_item(url, 1)
+    insert_item(url, 2)
+    cluster.run("tenant", "flush", "main")
+    wipe_nodes(cluster, KEEPER_IDS[:2])
+    restore_command = ["tenant", "restore", "main", "--at", time]
+    wait_until(lambda: cluster.run(*restore_command, check=False).returncode == 0, "the restore")
+
+    wait_until(lambda: cluster.get_tenant()["health"] == "ok", "every keeper to be up")
+    restart_node(cluster, "keeper-3")
+    # The end of the replaced history is unknown.
+    assert "quorum" in cluster.run("tenant", "restore", "main", "--undo", check=False).stderr
+    assert list_items(url) == [1]
+
+
+def restart_node(cluster, node_id):
+    cluster.stop_node(node_id)
+    cluster.start_node(node_id)
+    cluster.wait_until_up(node_id)
+
+
+def recover_from_last_keeper(cluster):
+    """Restarts the killed keepers, of which only keeper-3 has its disk."""
+    for keeper_id in KEEPER_IDS[:2]:
+        shutil.rmtree(cluster.directory / "data" / keeper_id)
+    for keeper_id in KEEPER_IDS:
+        cluster.start_node(keeper_id)
+    return cluster.run(*RECOVER).stdout
+
+
+def test_recovery_keeps_the_wal_beyond_a_keepers_stored_commit_position(cluster):
+    url = cluster.get_url()
+    run_sql(url, "CREATE TABLE item (id int)")
+    # A clean stop stores the commit position, and afterwards every quorum includes keeper-3.
+    restart_node(cluster, "keeper-3")
+    cluster.stop_node("keeper-1")
+    pids = [cluster.get_node(keeper_id)["pid"] for keeper_id in KEEPER_IDS[1:]]
+    pageservers = [psutil.Process(node["pid"]) for node in cluster.list_nodes("pageserver")]
+    with psycopg.connect(url, autocommit=True) as connection, contextlib.ExitStack() as stack:
+        # A keeper stores its commit position every 250 ms, so the page servers are probably beyond it.
+        for item in range(200):
+            connection.execute("INSERT INTO item VALUES (%s)", (item,))
+            if item == 196:
+                for process in pageservers:
+                    process.suspend()
+                    stack.callback(process.resume)
+        for pid in pids:
+            psutil.Process(pid).suspend()
+        kill_trees(pids)
+    recover_from_last_keeper(cluster)
+    assert list_items(url) == list(range(200))
+
+
+def test_recovery_omits_the_wal_of_a_replaced_term(cluster):
+    url = cluster.get_url()
+    run_sql(url, "CREATE TABLE item (id int)")
+    tenant = cluster.wait_for_primary()
+    request = f"timeline: 0x{tenant['timeline']}"
+
+    def get_keeper_flush_lsn():
+        state = call_node(cluster, "keeper-3", "GetLogStateRequest", request, "LogState")
+        return int(re.search(r"flush_lsn: (\d+)", state)[1])
+
+    with contextlib.closing(psycopg.connect(url, autocommit=True)) as connection:
+        connection.execute("INSERT INTO item VALUES (1)")
+        start_lsn = get_keeper_flush_lsn()
+        # The statement starts before the loss of the quorum, and writes after it.
+        with cluster.connect() as lock_holder:
+            lock_holder.execute("SELECT pg_advisory_lock(1)")
+            message = "pg_logical_emit_message(true, 'p', repeat('x', 600000))"
+            send_query(connection, f"SELECT pg_advisory_lock(1); INSERT INTO item SELECT -1 FROM {message}")
+            wait_until(lambda: run_sql(url, "SELECT count(*) FROM pg_locks WHERE NOT granted"), "the wait for the lock")
+            for keeper_id in KEEPER_IDS[:2]:
+                cluster.stop_node(keeper_id)
+        wait_until(lambda: get_keeper_flush_lsn() > start_lsn + 500_000, "the uncommitted WAL on keeper-3")
+        kill_trees(
+            [cluster.get_node(node_id)["pid"] for node_id in ("keeper-3", "proxy-1")] + [tenant["primary"]["pid"]]
+        )
+    for node_id in (*KEEPER_IDS[:2], "proxy-1"):
+        cluster.start_node(node_id)
+    cluster.wait_for_primary(above_term=tenant["term"])
+    insert_item(url, 2)
+    cluster.run("tenant", "flush", "main")
+    # The primary would truncate the log of keeper-3.
+    kill_trees([cluster.get_node(node_id)["pid"] for node_id in (*KEEPER_IDS[:2], "agent-1", "agent-2")])
+    for agent_id in ("agent-1", "agent-2"):
+        cluster.start_node(agent_id)
+    plan = recover_from_last_keeper(cluster)
+    assert "replaced term" in plan, plan
+    assert list_items(url) == [1, 2]
