@@ -111,7 +111,13 @@ Values make_node_values(const Machine& machine, const Values& site, const std::s
 
 Status check_node_values(const std::string& role, const Values& values) {
   std::vector<std::string> flags;
-  for (const auto& [key, value] : values) flags.push_back(fmt::format("--{}={}", key, value));
+  for (const auto& [key, value] : values) {
+    // As a flag, such a key would become another one.
+    if (key.find_first_of("-=") != std::string::npos)
+      return make_error(StatusCode::kInvalidArgument, "{}: unknown setting {:?}; keys have underscores",
+                        kSiteFile, key);
+    flags.push_back(fmt::format("--{}={}", key, value));
+  }
   ASSIGN_OR_RETURN(Settings settings, Settings::load({}, flags));
   return add_context(check_role_settings(role, std::move(settings)), role);
 }

@@ -1,6 +1,7 @@
 #include "node/node_options.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
 
@@ -19,6 +20,16 @@ object_store::S3Options read_object_store_options(Settings& settings) {
   object_store::S3Options options = {.endpoint = settings.get_required_string("object_store.endpoint"),
                                      .bucket = settings.get_required_string("object_store.bucket"),
                                      .region = settings.get_string("object_store.region", "us-east-1")};
+  if (const size_t scheme_end = options.endpoint.find("://"); scheme_end != std::string::npos) {
+    const absl::string_view authority =
+        absl::StripSuffix(absl::string_view(options.endpoint).substr(scheme_end + 3), "/");
+    if (authority.empty() || authority.find_first_of("/?#@ ") != std::string_view::npos) {
+      settings.reject("object_store.endpoint",
+                      fmt::format("{:?} is not of the form https://HOST[:PORT]", options.endpoint));
+    }
+  }
+  if (options.bucket.find_first_of("/?# ") != std::string::npos)
+    settings.reject("object_store.bucket", fmt::format("{:?} is not the name of a bucket", options.bucket));
   options.credentials_command = settings.get_string("object_store.credentials_command", "");
   for (auto [key, value] : {std::pair("object_store.access_key", &options.access_key),
                             {"object_store.secret_key", &options.secret_key}}) {
@@ -87,6 +98,10 @@ NodeOptions read_node_options(const std::string& role, Settings& settings) {
   options.etcd_endpoints = read_etcd_endpoints(settings);
   options.max_rpc_connection_count = settings.get_integer("max_rpc_connections", 100'000, 1, 1'000'000);
   options.catalog_peers = settings.get_list("catalog_peers");
+  for (const std::string& peer : options.catalog_peers) {
+    if (const auto address = parse_address(peer); !address.ok())
+      settings.reject("catalog_peers", std::string(address.status().message()));
+  }
   const bool has_catalog_backup =
       role == "controller" && !settings.get_string("object_store.endpoint", "").empty();
   if (role == "keeper" || role == "pageserver" || has_catalog_backup)
