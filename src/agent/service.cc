@@ -68,6 +68,7 @@ class AgentService : public node::Service {
   void write_stop_report();
   Task<> refresh_catalog();
   [[nodiscard]] proto::ComputeList list_computes(TimelineId timeline) const;
+  [[nodiscard]] proto::PrimaryLoadList list_load(TimelineId timeline) const;
   Task<> run_housekeeping();
   [[nodiscard]] uint64_t get_private_memory_limit(TimelineId timeline) const;
   Task<> run_memory_checks();
@@ -230,7 +231,7 @@ void AgentService::add_handlers(node::Node& node) {
       });
   node.router->add_handler<proto::ListPrimaryLoadRequest>(
       [this](const rpc::Responder& responder, proto::ListPrimaryLoadRequest&& request, std::string_view) {
-        responder.reply(context_->monitor.list_primary_load(TimelineId(request.timeline())));
+        responder.reply(list_load(TimelineId(request.timeline())));
       });
   node.catalog->add_tenant_listener(
       [this, &node](const catalog::TenantPtr& previous, const catalog::TenantPtr& current) {
@@ -370,6 +371,19 @@ proto::ComputeList AgentService::list_computes(TimelineId timeline) const {
     for (const auto& entry : supervisors_) entry.second->list_computes(list);
   } else if (const auto entry = supervisors_.find(timeline); entry != supervisors_.end()) {
     entry->second->list_computes(list);
+  }
+  return list;
+}
+
+proto::PrimaryLoadList AgentService::list_load(TimelineId timeline) const {
+  proto::PrimaryLoadList list = context_->monitor.list_primary_load(timeline);
+  for (const auto& [other_timeline, supervisor] : supervisors_) {
+    if (timeline != TimelineId() && other_timeline != timeline) continue;
+    const Status error = supervisor->get_recent_start_error();
+    if (error.ok()) continue;
+    proto::PrimaryLoadList::FailedStart& start = *list.add_failed_starts();
+    start.set_timeline(other_timeline.value);
+    start.set_error(remove_invalid_utf8(std::string(error.message())));
   }
   return list;
 }

@@ -22,6 +22,8 @@ constexpr Duration kHandoverRetryDelay = 1s;
 /// How long a drained agent waits for a moment at which its primary can move without interrupting a session.
 constexpr Duration kMaxHandoverDeferral = 1min;
 constexpr Duration kBalancingRetryDelay = 30s;
+/// Nothing repeats the start of a suspended tenant without a client, so its error may be outdated.
+constexpr Duration kStartErrorLifetime = 30s;
 
 void count_term_end(const char* outcome) {
   metrics::get_counter("baton_agent_terms_total", "Terms of this agent that have ended",
@@ -168,6 +170,11 @@ Status TenantSupervisor::check_options_applied(const proto::CheckOptionsAppliedR
   return running_ ? running_->check_options_applied(request) : OkStatus();
 }
 
+Status TenantSupervisor::get_recent_start_error() const {
+  return start_error_time_ && Clock::now() < *start_error_time_ + kStartErrorLifetime ? last_start_error_
+                                                                                      : OkStatus();
+}
+
 void TenantSupervisor::list_computes(proto::ComputeList& list) const {
   for (const Primary* primary : {running_.get(), starting_.get()}) {
     const Compute* compute = primary == nullptr ? nullptr : primary->get_compute();
@@ -200,6 +207,7 @@ void TenantSupervisor::reconcile() {
   const absl::Cleanup release_spare = [this] { spare_.reset(); };
   if (starting_) collect_starting_primary();
   if (running_) collect_running_primary();
+  if (consensus::find_ready_writer(get_view()) != nullptr) start_error_time_.reset();
   if (context_.is_stopping) return;
   if (should_hand_over() && !std::exchange(is_draining_, true)) {
     spawn(context_.node.executor, drain_primary(shared_from_this()));
@@ -240,6 +248,7 @@ void TenantSupervisor::collect_starting_primary() {
       return;
     }
     ++start_error_count_;
+    start_error_time_ = Clock::now();
     if (std::exchange(last_start_error_, *cause) != *cause || term) {
       spdlog::warn("{}: cannot start a primary{}: {}", tenant_->name(),
                    term ? fmt::format(" in term {}", *term) : "", *cause);

@@ -37,6 +37,8 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
                                               consensus::DrainOptions drain);
   Task<proto::TermEnd> wait_for_term_end(Term term);
   Status keep_spare(const std::string& warm_cache_plan);
+  /// Returns the error of a recent start, unless some agent's primary has been ready since.
+  [[nodiscard]] Status get_recent_start_error() const;
   [[nodiscard]] Status check_options_applied(const proto::CheckOptionsAppliedRequest& request) const;
 
   void list_computes(proto::ComputeList& list) const;
@@ -88,6 +90,8 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   Term crashed_term_;
   Status last_start_error_;
   uint64_t start_error_count_ = 0;
+  /// Set if no primary has been ready since the last start failed.
+  std::optional<TimePoint> start_error_time_;
   /// The first flush position seen of the current writer, from which its WAL rate follows.
   struct {
     Term term;

@@ -95,6 +95,9 @@ Task<Status> query_agent(rpc::Client* client, proto::NodeAddress agent, NodeRepo
       co_await client->call<proto::PrimaryLoadList>(agent.address(), load_request, deadline - Clock::now());
   if (!loads.ok()) co_return OkStatus();
   for (const auto& load : loads->primaries()) reports->primary_loads.emplace(load.timeline(), load);
+  for (const auto& load : loads->replicas()) reports->replica_loads.emplace(load.timeline(), load);
+  for (const auto& start : loads->failed_starts())
+    reports->start_errors.emplace(start.timeline(), start.error());
   co_return OkStatus();
 }
 

@@ -24,6 +24,9 @@ struct NodeReports {
   std::multimap<uint64_t, std::pair<std::string, proto::ComputeInfo>> computes;
   std::multimap<uint64_t, proto::LogHealth> log_health;
   std::multimap<uint64_t, proto::PrimaryLoad> primary_loads;
+  std::multimap<uint64_t, proto::PrimaryLoad> replica_loads;
+  /// By timeline: the error of one agent's recent start.
+  std::map<uint64_t, std::string> start_errors;
   /// By keeper: the error of one of its failing uploads.
   std::map<std::string, std::string> upload_errors;
   bool has_serving_proxy = false;

@@ -35,6 +35,9 @@ void check_nodes(const proto::TenantRecord& record, const NodeReports& reports, 
   if (state == "no quorum") problems.failures.emplace_back("the keepers have no quorum");
   if (state == "diverged") problems.failures.emplace_back("the log has diverged");
   if (state == "no primary" && problems.failures.empty()) problems.failures.emplace_back("no primary runs");
+  if (const auto error = reports.start_errors.find(record.timeline());
+      error != reports.start_errors.end() && state != "running")
+    problems.failures.push_back("the primary does not start: " + error->second);
 
   std::set<std::string> node_ids(record.agents().begin(), record.agents().end());
   for (const char* role : {"keepers", "pageservers"}) {
@@ -92,7 +95,11 @@ void describe_replica_lag(uint64_t timeline, const NodeReports& reports, const p
 void describe_health(const proto::TenantRecord& record, const NodeReports& reports, Json& tenant) {
   const proto::PrimaryLoad* load = find_primary_load(record.timeline(), reports, tenant);
   const bool has_load = load != nullptr;
-  tenant["transactions_per_second"] = has_load ? Json(load->transactions_per_second()) : Json();
+  std::optional<float> transactions_per_second;
+  if (has_load) transactions_per_second = load->transactions_per_second();
+  for (auto [entry, last] = reports.replica_loads.equal_range(record.timeline()); entry != last; ++entry)
+    transactions_per_second = transactions_per_second.value_or(0) + entry->second.transactions_per_second();
+  tenant["transactions_per_second"] = transactions_per_second ? Json(*transactions_per_second) : Json();
   tenant["wal_bytes_per_second"] = has_load ? Json(load->wal_bytes_per_second()) : Json();
   tenant["commit_p99_seconds"] =
       has_load && load->commit_p99_seconds() > 0 ? Json(load->commit_p99_seconds()) : Json();

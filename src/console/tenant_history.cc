@@ -1,6 +1,10 @@
 #include "console/tenant_history.h"
 
+#include <spdlog/spdlog.h>
+
 #include <set>
+
+#include "common/file.h"
 
 namespace baton::console {
 namespace {
@@ -12,6 +16,9 @@ constexpr Duration kObservationInterval = 1s;
 constexpr std::chrono::microseconds kSampleRetention = 5min;
 /// One observation may have coincided with a swap of a few milliseconds.
 constexpr int kMinOutageObservationCount = 2;
+constexpr const char* kOutageFile = "outages";
+/// After a longer time without observations, an outage counts as a new one.
+constexpr Duration kMaxInterruption = 5min;
 
 /// Every controller observes, and the first live one records. Unlike the leader, it exists without etcd.
 bool is_first_live_controller(const NodeReports& reports, const std::string& node_id) {
@@ -23,6 +30,7 @@ bool is_first_live_controller(const NodeReports& reports, const std::string& nod
 }  // namespace
 
 Task<> TenantHistory::observe_tenants() {
+  load_outages();
   while (true) {
     co_await sleep_for(kObservationInterval);
     NodeReports reports = co_await query_nodes(LogSelection::kBusy);
@@ -63,6 +71,7 @@ TenantHistory::CausesByTimeline TenantHistory::find_unavailable_tenants(const No
   std::set<TimelineId> timelines;
   for (const auto& entry : reports.log_health) timelines.emplace(entry.first);
   for (const auto& entry : reports.computes) timelines.emplace(entry.first);
+  for (const auto& entry : reports.start_errors) timelines.emplace(entry.first);
   for (const auto& entry : outages_) timelines.insert(entry.first);
   CausesByTimeline causes;
   for (const TimelineId timeline : timelines) {
@@ -79,20 +88,49 @@ TenantHistory::CausesByTimeline TenantHistory::find_unavailable_tenants(const No
 }
 
 void TenantHistory::update_outages(const CausesByTimeline& causes, bool should_record_events) {
-  for (const auto& [timeline, cause] : causes)
-    ++outages_.try_emplace(timeline, Outage{.start_time = Clock::now()}).first->second.cause_counts[cause];
+  if (outages_.empty() && causes.empty()) return;
+  const TimePoint end_time = std::exchange(interruption_time_, std::nullopt).value_or(Clock::now());
   std::erase_if(outages_, [&](const auto& entry) {
-    if (causes.contains(entry.first)) return false;
-    if (should_record_events) record_outage(entry.first, entry.second);
+    if (causes.contains(entry.first) && Clock::now() < end_time + kMaxInterruption) return false;
+    if (should_record_events) record_outage(entry.first, entry.second, end_time);
     return true;
   });
+  for (const auto& [timeline, cause] : causes)
+    ++outages_.try_emplace(timeline, Outage{.start_time = Clock::now()}).first->second.cause_counts[cause];
+  save_outages();
 }
 
-void TenantHistory::record_outage(TimelineId timeline, const Outage& outage) {
+void TenantHistory::load_outages() {
+  proto::OpenOutages stored;
+  if (!read_message_file(node_.data_directory / kOutageFile, stored).ok()) return;
+  const auto convert_time = [](int64_t time_us) {
+    return Clock::now() - std::chrono::microseconds(std::max<int64_t>(get_unix_time_us() - time_us, 0));
+  };
+  for (const proto::OpenOutages::Outage& outage : stored.outages()) {
+    outages_[TimelineId(outage.timeline())] = {convert_time(outage.start_time_us()),
+                                               {outage.cause_counts().begin(), outage.cause_counts().end()}};
+    interruption_time_ = convert_time(stored.observation_time_us());
+  }
+}
+
+void TenantHistory::save_outages() const {
+  proto::OpenOutages stored;
+  stored.set_observation_time_us(get_unix_time_us());
+  for (const auto& [timeline, outage] : outages_) {
+    proto::OpenOutages::Outage& entry = *stored.add_outages();
+    entry.set_timeline(timeline.value);
+    entry.set_start_time_us(stored.observation_time_us() - (Clock::now() - outage.start_time) / 1us);
+    entry.mutable_cause_counts()->insert(outage.cause_counts.begin(), outage.cause_counts.end());
+  }
+  const Status status = write_message_file(node_.data_directory / kOutageFile, stored, Durability::kUnsynced);
+  if (!status.ok()) spdlog::warn("cannot save the open outages: {}", status);
+}
+
+void TenantHistory::record_outage(TimelineId timeline, const Outage& outage, TimePoint end_time) {
   const auto main_cause =
       std::ranges::max_element(outage.cause_counts, {}, [](const auto& entry) { return entry.second; });
   if (main_cause->second < kMinOutageObservationCount && outage.cause_counts.size() == 1) return;
-  const auto seconds = static_cast<float>(to_seconds(Clock::now() - outage.start_time));
+  const auto seconds = static_cast<float>(to_seconds(end_time - outage.start_time));
   asio::post(node_.executor, [&node = node_, timeline, seconds, cause = main_cause->first] {
     const std::string description = fmt::format("unavailable for {:.0f} s: {}", seconds, cause);
     proto::Event::Step& step = *node.events->record_event(timeline, "outage", description).add_steps();

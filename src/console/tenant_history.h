@@ -35,13 +35,17 @@ class TenantHistory {
   Task<cluster_status::NodeReports> query_nodes(cluster_status::LogSelection selection);
   [[nodiscard]] CausesByTimeline find_unavailable_tenants(const cluster_status::NodeReports& reports) const;
   void update_outages(const CausesByTimeline& causes, bool should_record_events);
-  void record_outage(TimelineId timeline, const Outage& outage);
+  void record_outage(TimelineId timeline, const Outage& outage, TimePoint end_time);
+  void load_outages();
+  void save_outages() const;
   void update_samples(const cluster_status::NodeReports& reports);
 
   node::Node& node_;
   rpc::Client& client_;
   std::map<TimelineId, SamplesByTerm> samples_;
   std::map<TimelineId, Outage> outages_;
+  /// Until the first observation after a restart: the time of the last one before it.
+  std::optional<TimePoint> interruption_time_;
 };
 
 }  // namespace baton::console

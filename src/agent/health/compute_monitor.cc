@@ -203,8 +203,8 @@ proto::PrimaryLoadList ComputeMonitor::list_primary_load(TimelineId timeline) co
   proto::PrimaryLoadList list;
   for (const auto& [label, entry] : entries_) {
     if (timeline != TimelineId() && entry.timeline != timeline) continue;
-    if (entry.term == Term() || entry.samples.empty() || !entry.is_running()) continue;
-    proto::PrimaryLoad& load = *list.add_primaries();
+    if (entry.samples.empty() || !entry.is_running()) continue;
+    proto::PrimaryLoad& load = *(entry.term == Term() ? list.add_replicas() : list.add_primaries());
     load.set_timeline(entry.timeline.value);
     load.set_term(entry.term.value);
     load.set_is_throttled(entry.throttle_start_time.has_value());
