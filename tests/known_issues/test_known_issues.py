@@ -9,7 +9,6 @@ import pytest
 from support.cluster import BATON, REPOSITORY, run_program
 from support.known_issues import BugOccurred, mark_open_bug
 from support.namespaces import needs_namespaces
-from support.releases import get_released_program
 
 DIRECTORY = Path(__file__).resolve().parent
 SCRIPT_NAMES = sorted(path.name for path in DIRECTORY.iterdir() if path.is_file() and os.access(path, os.X_OK))
@@ -26,8 +25,6 @@ ISOLATION_COMMAND = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"
 )
 def test_known_issue(name):
     environment = {**os.environ, "BATON": BATON, "PYTHONDONTWRITEBYTECODE": "1"}
-    if "OLD_BATON" in (DIRECTORY / name).read_text():
-        environment["OLD_BATON"] = get_released_program("8f25d47")
     command = [*ISOLATION_COMMAND, 'ip link set lo up && "$0"; exit $?', DIRECTORY / name]
     result = run_program(*command, check=False, timeout=SCRIPT_TIMEOUT_SECONDS, env=environment, errors="replace")
 

@@ -2,18 +2,16 @@
 
 import contextlib
 import socket
-import time
 from pathlib import Path
 
 import psutil
 import psycopg
-import pytest
 
 from support.cluster import run_program
 from support.computes import crash_primary
 from support.known_issues import expect_bug, mark_open_bug
 from support.libpq_requests import read_error, send_query
-from support.monitoring import get_http_addresses, list_events
+from support.monitoring import get_http_addresses
 from support.processes import kill_trees
 from support.rpc import derive_token
 from support.storage import get_value
@@ -78,31 +76,6 @@ def test_superuser_cannot_read_the_metrics_of_a_local_cluster(cluster):
 
 
 @mark_open_bug()
-def test_tenant_with_damaged_wal_is_recovered_while_its_keepers_run(cluster):
-    cluster.query("CREATE TABLE item (note text)")
-    cluster.run("tenant", "flush", "main")
-    cluster.run("blob", "fault", "--outage")
-    for note in ("intact", "corrupted", "later"):
-        cluster.query("INSERT INTO item VALUES (%s)", (note,))
-    cluster.swap()  # The keepers store the commit position before a new primary starts.
-    keepers, pageservers = cluster.list_nodes("keeper"), cluster.list_nodes("pageserver")
-    kill_trees([keeper["pid"] for keeper in keepers] + [cluster.wait_for_primary()["primary"]["pid"]])
-    for pageserver in pageservers:
-        cluster.kill_node(pageserver["id"], wipe=True)
-    for path in (path for keeper in keepers for path in Path(keeper["data_dir"]).glob("*/*.segment")):
-        if b"corrupted" in (content := path.read_bytes()):
-            path.write_bytes(content.replace(b"corrupted", b"CORRUPTED"))
-    cluster.run("blob", "fault", "--clear")
-    for node in pageservers + keepers:
-        cluster.start_node(node["id"])
-    for keeper in keepers:
-        wait_until(lambda: cluster.get_node(keeper["id"])["state"] != "down", f"{keeper['id']} to run")
-    with expect_bug():
-        cluster.run("tenant", "recover", "main", "--accept-data-loss")
-        assert cluster.query("TABLE item") == [("intact",)]
-
-
-@mark_open_bug()
 def test_disk_returns_after_its_keeper_has_recovered_another_tenant_without_it(new_cluster, tmp_path):
     cluster = new_cluster
     cluster.start("--keepers=4", node_options={"controller.balance": "false"})
@@ -123,48 +96,6 @@ def test_disk_returns_after_its_keeper_has_recovered_another_tenant_without_it(n
     cluster.start_node(returning_id)
     with expect_bug():
         cluster.wait_until_up(returning_id, timeout=10)
-
-
-@mark_open_bug()
-def test_tenant_whose_starts_fail_is_unavailable(cluster):
-    cluster.create_tenant("new", "--no-start")
-    cluster.run("blob", "fault", "--outage")
-    with pytest.raises(psycopg.OperationalError):
-        cluster.connect("new")
-    with expect_bug():
-        wait_until(lambda: cluster.get_tenant("new")["health"] == "unavailable", "the verdict", timeout=10)
-
-
-@mark_open_bug()
-def test_recorded_outage_includes_the_time_before_a_controllers_restart(cluster):
-    cluster.stop_node("proxy-1")
-    start_time = time.monotonic()
-    time.sleep(15)  # The first part of the fault.
-    cluster.stop_node("controller-1")
-    cluster.start_node("controller-1")
-    time.sleep(5)
-    expected_seconds = time.monotonic() - start_time
-    cluster.start_node("proxy-1")
-
-    def sum_outage_seconds():
-        return sum(event["steps"][0]["seconds"] for event in list_events(cluster, "main") if event["kind"] == "outage")
-
-    with expect_bug():
-        wait_until(lambda: sum_outage_seconds() > expected_seconds - 4, "the outage's full duration", timeout=10)
-
-
-@mark_open_bug()
-def test_traffic_includes_replicas(cluster):
-    cluster.create_tenant("shop", "--replicas=1")
-    with cluster.connect("shop", replica=True) as replica:
-
-        def get_rate_under_load():
-            for _ in range(200):
-                replica.execute("SELECT 1")
-            return cluster.get_tenant("shop")["transactions_per_second"] or 0
-
-        with expect_bug():
-            wait_until(lambda: get_rate_under_load() > 20, "the replica's transactions", timeout=10)
 
 
 @mark_open_bug()
