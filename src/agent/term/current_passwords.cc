@@ -44,14 +44,17 @@ Task<StatusOr<proto::LoginVerifiers>> read_default_verifiers(SqlConnection* conn
   CO_ASSIGN_OR_RETURN(
       const auto rows,
       co_await connection->fetch_rows(
-          fmt::format("SELECT rolname, substring(rolpassword FROM '^SCRAM-SHA-256[!-~]{{1,240}}$') "
-                      "FROM pg_authid WHERE rolname IN ('{}', '{}')",
+          fmt::format("SELECT rolname, substring(rolpassword FROM '^SCRAM-SHA-256[!-~]{{1,240}}$'), oid FROM "
+                      "pg_authid "
+                      "WHERE rolname IN ('{}', '{}') OR oid < 16384 AND rolname !~ '^pg_' LIMIT 8",
                       kOwnerRole, kAdminRole),
-          2));
+          3));
   proto::LoginVerifiers verifiers;
   for (const auto& row : rows) {
-    if (row[0] == kOwnerRole || row[0] == kAdminRole)
-      (*verifiers.mutable_roles())[row[0]] = is_storable(row[1], kMaxVerifierBytes) ? row[1] : "";
+    const std::string verifier = is_storable(row[1], kMaxVerifierBytes) ? row[1] : "";
+    if (row[0] == kOwnerRole || row[0] == kAdminRole) (*verifiers.mutable_roles())[row[0]] = verifier;
+    if (uint32_t oid = 0; row[0] != kAgentRole && absl::SimpleAtoi(row[2], &oid))
+      (*verifiers.mutable_verifiers_by_oid())[oid] = verifier;
   }
   co_return verifiers;
 }
@@ -74,6 +77,7 @@ Task<StatusOr<proto::LoginVerifiers>> read_final_logins(SqlConnection* connectio
   proto::LoginVerifiers logins =
       (co_await read_login_verifiers(connection)).value_or(proto::LoginVerifiers());
   *logins.mutable_default_roles() = default_verifiers.roles();
+  *logins.mutable_verifiers_by_oid() = default_verifiers.verifiers_by_oid();
   co_return logins;
 }
 

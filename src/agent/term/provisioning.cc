@@ -41,6 +41,18 @@ StatusOr<std::string> make_renamed_roles_statement(const SqlConnection& connecti
       kOwnerRole);
 }
 
+/// Another history may have given an oid of 16384 or more to an unrelated role.
+std::string make_inheritance_script(const SqlConnection& connection, const proto::LoginVerifiers& inherited) {
+  std::string script;
+  for (const auto& [oid, verifier] : inherited.verifiers_by_oid()) {
+    script += fmt::format(
+        "UPDATE pg_authid SET rolpassword = nullif({}, '') WHERE oid = {} AND (oid < 16384 OR rolname IN "
+        "('{}', '{}'));",
+        connection.quote_literal(verifier), oid, kOwnerRole, kAdminRole);
+  }
+  return script;
+}
+
 /// pg_dumpall omits this comment, and only a superuser can change it.
 constexpr const char* kReadMarker =
     "SELECT description FROM pg_shdescription WHERE objoid = 1664 AND classoid = 'pg_tablespace'::regclass";
@@ -89,13 +101,15 @@ Task<Status> apply_changes(SqlConnection* connection, catalog::TenantPtr tenant,
   const bool has_current_credentials =
       marker.credentials_version == tenant->credentials_version() &&
       std::ranges::count(tenant->credentials_timelines(), marker.timeline.value) > 0;
+  const proto::LoginVerifiers& inherited = tenant->inherited_verifiers();
+  const bool inherits_verifiers =
+      is_new_timeline && inherited.credentials_version() == tenant->credentials_version();
   bool has_agent_role = false;
   for (const auto& role : roles) {
     has_agent_role |= role[0] == kAgentRole;
     if (role[0] == kAgentRole) continue;
-    const proto::LoginVerifiers& inherited = tenant->inherited_verifiers();
-    if (is_new_timeline && inherited.credentials_version() == tenant->credentials_version() &&
-        inherited.roles().contains(role[0])) {
+    // Earlier releases have recorded only names.
+    if (inherits_verifiers && inherited.verifiers_by_oid().empty() && inherited.roles().contains(role[0])) {
       script += fmt::format("UPDATE pg_authid SET rolpassword = nullif({}, '') WHERE rolname = '{}';",
                             connection->quote_literal(inherited.roles().at(role[0])), role[0]);
     } else if (!has_current_credentials) {
@@ -107,6 +121,7 @@ Task<Status> apply_changes(SqlConnection* connection, catalog::TenantPtr tenant,
   CO_ASSIGN_OR_RETURN(const std::string renamed_roles_statement,
                       make_renamed_roles_statement(*connection, *tenant));
   if (!has_current_credentials) script += renamed_roles_statement;
+  if (inherits_verifiers) script += make_inheritance_script(*connection, inherited);
   if (!has_agent_role) script += fmt::format("CREATE ROLE {} LOGIN SUPERUSER;", kAgentRole);
   script += write_marker;
   // During a rolling upgrade, the next primary may read only this comment.

@@ -23,6 +23,7 @@ Task<StatusOr<proto::LoginVerifiers>> read_verifiers(Cluster* cluster, proto::Te
     proto::LoginVerifiers verifiers;
     verifiers.set_credentials_version(writer->logins().credentials_version());
     *verifiers.mutable_roles() = writer->logins().default_roles();
+    *verifiers.mutable_verifiers_by_oid() = writer->logins().verifiers_by_oid();
     // Agents of earlier releases have stored only these.
     for (const auto& [role, verifier] : writer->logins().roles()) {
       if (role == kOwnerRole || role == kAdminRole) (*verifiers.mutable_roles())[role] = verifier;

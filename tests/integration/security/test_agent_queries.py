@@ -31,7 +31,7 @@ CREATE FUNCTION get_values() RETURNS SETOF text LANGUAGE plpgsql
 )
 # Each catalog, with the columns of a view that replaces it, and a part of the query that a new timeline reads it with.
 CATALOG_VIEWS = [
-    ("pg_authid", "value AS rolname, value AS rolpassword", "SELECT rolname FROM pg_authid"),
+    ("pg_authid", "10 AS oid, value AS rolname, value AS rolpassword", "SELECT rolname FROM pg_authid"),
     ("pg_database", "value AS oid, value AS datname", "SELECT oid FROM pg_database"),
     ("pg_shdescription", "1664 AS objoid, 1213::oid AS classoid, value AS description", "SELECT description"),
 ]

@@ -79,3 +79,23 @@ def test_restore_of_a_suspended_tenant_revives_no_password_that_its_login_list_l
     assert list_items(re.sub(":[^:]*@", ":changed@", old_urls[0])) == [1]
     for url in old_urls:
         check_is_refused(url)
+
+
+@pytest.mark.parametrize("state", ["running", "suspended"])
+def test_restore_gives_the_owner_its_own_password_after_another_role_took_its_name(shared_cluster, state):
+    name = f"renamed_{state}"
+    old_url = create_item_tenant(shared_cluster, name)
+    time = insert_item(old_url, 1)
+    new_url = change_password(old_url, "changed")
+    run_sql(
+        shared_cluster.get_url(name, admin=True),
+        "ALTER ROLE app RENAME TO owner; CREATE ROLE app LOGIN PASSWORD 'unprivileged'",
+    )
+    if state == "suspended":
+        shared_cluster.run("tenant", "set", name, "--suspend-after=1s")
+        wait_until(lambda: shared_cluster.get_tenant(name)["state"] == "suspended", "the suspension")
+    shared_cluster.run("tenant", "restore", name, "--at", time)
+
+    assert list_items(new_url) == [1]
+    check_is_refused(old_url)
+    check_is_refused(new_url.replace(":changed@", ":unprivileged@"))

@@ -1,0 +1,17 @@
+# A restore gave the owner another role's password
+
+**Found by** an independent tester (a model), in the area `drivers and partitions`.
+
+**Symptom.** After `app` was renamed and an unprivileged role took its name, a restore to before the rename let that role's
+password log in as the owner.
+
+**Cause.** The [current passwords](restore-reverts-altered-password.md) were recorded and applied by role name.
+
+**Fix.** They are recorded by oid, also for a renamed `app` or `postgres`, and applied to that oid. Records of earlier releases
+have only names, which still apply.
+
+**Cost.** If `app` was dropped and created again, a restore to before that gives the former role its password of that time, or
+the generated one after a rotation.
+
+**Test.** `test_restore_gives_the_owner_its_own_password_after_another_role_took_its_name` in
+`tests/integration/tenants/test_restored_passwords.py`. Both cases failed without the fix.
