@@ -63,7 +63,7 @@ void init_gateway() {
                           "max_connections limits the backends that they share.", &max_session_count,
                           kDefaultMaxSessionCount, 1, 100'000, PGC_POSTMASTER, 0, nullptr, nullptr, nullptr);
   ExtraConnections = kAgentConnectionCount;
-  init_shared_state(max_session_count, MaxConnections);
+  init_shared_state(kSlotsPerSession * max_session_count, MaxConnections);
   if (const Status status = open_mailbox(); !status.ok()) {
     ereport(FATAL, errmsg("%s", std::string(status.message()).c_str()));
   }

@@ -43,6 +43,8 @@ std::string make_termination_error() {
   return make_fatal_error("57P01", "terminating connection due to administrator command");
 }
 
+size_t get_new_session_limit() { return shared_state.sessions.size() / kSlotsPerSession; }
+
 void send_session_end(Origin origin, uint64_t session_key, bool is_login, std::string_view error_response) {
   std::string& batch = origin.connection->get_batch();
   if (is_login) {
@@ -65,7 +67,8 @@ Status SessionTable::handle_message(Origin origin, const link::Message& message)
   if (message.type == MessageType::kOpenSession) return open_session(origin, message);
   if (message.type == MessageType::kGetLogin) {
     const PoolKey login_pool_key = {.role_name = "login", .role_oid = BOOTSTRAP_SUPERUSERID};
-    if (Session* session = create_session(origin, message, login_pool_key)) schedule_session(*session);
+    if (Session* session = create_session(origin, message, login_pool_key, get_new_session_limit()))
+      schedule_session(*session);
     return OkStatus();
   }
   const auto entry = sessions_by_key_.find(message.session_key);
@@ -127,7 +130,9 @@ Status SessionTable::open_session(Origin origin, const link::Message& message) {
   if (pool_key.role_oid == 0 || pool_key.database_name.c_str()[0] == '\0') {
     return absl::InvalidArgumentError("OpenSession has no role_oid or no database");
   }
-  Session* session = create_session(origin, message, pool_key, request.min_replay_lsn());
+  const size_t session_limit =
+      request.state_entries().empty() ? get_new_session_limit() : shared_state.sessions.size();
+  Session* session = create_session(origin, message, pool_key, session_limit, request.min_replay_lsn());
   if (session == nullptr) return OkStatus();
   if (opened_session_count_++ == 0) session::expect_moved_sessions();
   session::reserve_moved_session(shared_state.sessions[session->index].handle,
@@ -155,14 +160,15 @@ void SessionTable::move_session(Session& session, Origin origin) {
 }
 
 SessionTable::Session* SessionTable::create_session(Origin origin, const link::Message& message,
-                                                    const PoolKey& pool_key, uint64_t replay_lsn) {
+                                                    const PoolKey& pool_key, size_t session_limit,
+                                                    uint64_t replay_lsn) {
   const bool is_login = message.type == MessageType::kGetLogin;
-  const bool has_slot = session_allocator_.get_allocated_count() < shared_state.sessions.size();
+  const bool has_slot = session_allocator_.get_allocated_count() < session_limit;
   const auto handle = has_slot && !is_login ? session::allocate_session(message.session_key)
                                             : session::SessionHandle::kInvalid;
   if (!has_slot || (!is_login && handle == session::SessionHandle::kInvalid)) {
-    const std::string text = fmt::format("sorry, too many clients already: baton.max_sessions is {}",
-                                         shared_state.sessions.size());
+    const std::string text =
+        fmt::format("sorry, too many clients already: baton.max_sessions is {}", get_new_session_limit());
     send_session_end(origin, message.session_key, is_login,
                      has_slot ? make_fatal_error("53200", "out of shared memory for sessions")
                               : make_fatal_error("53300", text));

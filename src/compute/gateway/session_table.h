@@ -101,7 +101,7 @@ class SessionTable final : Scheduler::Host {
   void move_session(Session& session, Origin origin);
   /// Returns null at the session limit.
   Session* create_session(Origin origin, const link::Message& message, const PoolKey& pool_key,
-                          uint64_t replay_lsn = 0);
+                          size_t session_limit, uint64_t replay_lsn = 0);
   void append_input(Session& session, std::string_view bytes);
   void write_backlog(Session& session);
   void return_credit(Session& session, size_t size_bytes);

@@ -133,6 +133,10 @@ struct SharedState {
   int wake_descriptor = -1;
 };
 
+/// After a swap, new sessions may reach baton.max_sessions before the previous compute's have moved here.
+/// Those use the further slots.
+inline constexpr size_t kSlotsPerSession = 2;
+
 /// Valid in the postmaster's children.
 inline SharedState shared_state;
 

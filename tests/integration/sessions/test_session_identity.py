@@ -6,7 +6,7 @@ import psycopg
 import pytest
 
 from support.computes import crash_primary
-from support.processes import kill_trees
+from support.processes import freeze_tree, kill_trees, resume_processes
 from support.waiting import wait_until
 
 SELECT_DATABASE = "SELECT current_database()"
@@ -78,3 +78,30 @@ def test_first_statements_after_a_swap_see_idle_sessions(shared_cluster, name):
         replace_primary()
         with pytest.raises(psycopg.OperationalError, match="too many connections for role"):
             psycopg.connect(url)
+
+
+def test_new_sessions_do_not_evict_those_that_move_later(new_cluster):
+    cluster, session_limit = new_cluster, 10
+    cluster.start("--proxies", 2)
+    cluster.create_tenant("crowded", settings={"baton.max_sessions": session_limit})
+    url = cluster.get_url("crowded")
+    hosts, ports = (psycopg.conninfo.conninfo_to_dict(url)[key].split(",") for key in ("host", "port"))
+    late_proxy = next(proxy for proxy in cluster.list_nodes("proxy") if proxy["id"] == "proxy-1")
+    late_index = ports.index(str(cluster.base_port))
+    with contextlib.ExitStack() as connections:
+
+        def open_sessions(index):
+            options = {"host": hosts[index], "port": ports[index], "autocommit": True}
+            return [connections.enter_context(psycopg.connect(url, **options)) for _ in range(session_limit - 2)]
+
+        idle_sessions = open_sessions(late_index)
+        frozen_processes = freeze_tree(late_proxy["pid"])
+        try:
+            crash_primary(cluster, "crowded")
+            open_sessions(1 - late_index)
+        finally:
+            resume_processes(frozen_processes)
+
+        assert [session.execute("SELECT 1").fetchone() for session in idle_sessions] == [(1,)] * len(idle_sessions)
+        with pytest.raises(psycopg.OperationalError, match=f"baton.max_sessions is {session_limit}"):
+            cluster.connect("crowded")
