@@ -8,7 +8,8 @@ process id. The name of an empty temporary schema changed between transactions.
 **Cause.** The counter of cursors, the process id and the schema's number belong to the backend.
 
 **Fix.** The session stores the counter, and `pgrowlocks` reports the session's id. A session that has asked for its temporary
-schema keeps it, and so its backend (patch 82).
+schema keeps it, and so its backend (patch 82). Only a quarter of `max_connections` can be kept in this way, because drivers and
+`information_schema` ask for it without needing the name, and their sessions would otherwise exhaust the pool.
 
 **Cost.** Such a session counts toward `max_connections` until it ends. A swap restarts the counter and replaces the schema.
 

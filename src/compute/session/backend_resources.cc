@@ -1,5 +1,8 @@
 #include "compute/session/backend_resources.h"
 
+#include <atomic>
+
+#include "compute/shared_memory.h"
 #include "compute/storage/remote_calls.h"
 
 // This includes PostgreSQL's headers.
@@ -20,7 +23,13 @@ namespace baton::compute::session {
 namespace {
 
 constexpr Duration kSchemaCheckTimeout = 200ms;
+/// Drivers read the search path without needing its names, so empty schemas pin at most this share of
+/// backends.
+constexpr int kBackendsPerEmptySchema = 4;
 
+/// The number of backends that may keep an empty temporary schema.
+std::atomic<int>* empty_schema_count = nullptr;
+bool may_keep_empty_schema = false;
 bool has_temporary_objects = false;
 /// Whether release_empty_temporary_schema() has kept the schema.
 bool is_temporary_schema_kept = false;
@@ -77,6 +86,17 @@ bool try_check_schema_empty(Oid schema, bool* is_empty) {
   return !has_failed;
 }
 
+/// The permission lasts until the backend exits, which it does with its pinned session.
+bool try_keep_empty_schema() {
+  if (may_keep_empty_schema) return true;
+  if (++*empty_schema_count > MaxConnections / kBackendsPerEmptySchema) {
+    --*empty_schema_count;
+    return false;
+  }
+  on_shmem_exit([](int /*code*/, Datum /*argument*/) { --*empty_schema_count; }, 0);
+  return may_keep_empty_schema = true;
+}
+
 bool check_advisory_locks() {
   // A transaction can hold very many locks, so an unlock inside one is noticed only at its end.
   if (has_advisory_locks ? !IsTransactionOrTransactionBlock() : SessionLockRequested) {
@@ -96,6 +116,8 @@ bool has_temporary_slot() {
 
 }  // namespace
 
+void init_backend_resources() { register_shared_state("baton empty schemas", &empty_schema_count); }
+
 void install_resource_hooks() { RegisterXactCallback(handle_transaction_event, nullptr); }
 
 void release_empty_temporary_schema() {
@@ -104,7 +126,7 @@ void release_empty_temporary_schema() {
     // After a failure the session stays pinned, and its next request repeats the check.
     may_temporary_schema_be_empty = !try_check_schema_empty(MyProc->tempNamespaceId, &is_empty);
     // The schema's name contains the backend's number.
-    if (is_empty && !TempNamespaceObserved) ForgetTempNamespace();
+    if (is_empty && !(TempNamespaceObserved && try_keep_empty_schema())) ForgetTempNamespace();
     has_temporary_objects = !is_empty;
     is_temporary_schema_kept = OidIsValid(MyProc->tempNamespaceId);
     SessionHadTempNamespace = attached_session->had_temporary_schema = true;

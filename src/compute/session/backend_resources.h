@@ -5,10 +5,12 @@
 
 namespace baton::compute::session {
 
+/// Call it from _PG_init.
+void init_backend_resources();
 void install_resource_hooks();
 
-/// Gives up the temporary schema if it has become empty, unless the session has asked for its name. Call it
-/// outside a transaction.
+/// Gives up the temporary schema if it has become empty, unless the session has asked for its name and few
+/// others have. Call it outside a transaction.
 void release_empty_temporary_schema();
 bool has_kept_temporary_schema();
 

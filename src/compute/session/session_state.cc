@@ -186,6 +186,7 @@ void init_session_state() {
   init_plan_sharing();
   init_libraries();
   init_listen_channels();
+  init_backend_resources();
 }
 
 void init_pooled_backend(uint32_t role_oid, uint32_t database_oid) {

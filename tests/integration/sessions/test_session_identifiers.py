@@ -53,3 +53,13 @@ def test_session_that_has_seen_its_temporary_schema_moves_only_without_objects(s
 
     assert empty.query("SELECT 1") == [("1",)]
     assert occupied.execute(b"")[0][:3] == ("E", "FATAL", "57P01")
+
+
+def test_empty_temporary_schemas_do_not_exhaust_the_pool(shared_cluster):
+    shared_cluster.create_tenant("small", settings={"max_connections": 12, "shared_buffers": "16MB"})
+    url = shared_cluster.get_url("small")
+    with contextlib.ExitStack() as clients:
+        for _ in range(16):
+            session = clients.enter_context(contextlib.closing(ProtocolClient(url)))
+            rows = session.query("CREATE TEMP TABLE scratch () ON COMMIT DROP; SELECT (current_schemas(true))[1]")
+            assert rows[0][0].startswith("pg_temp_")
