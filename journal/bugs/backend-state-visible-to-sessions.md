@@ -13,4 +13,5 @@ schema keeps it, and so its backend (patch 82). Only a quarter of `max_connectio
 
 **Cost.** Such a session counts toward `max_connections` until it ends. A swap restarts the counter and replaces the schema.
 
-**Test.** `tests/integration/sessions/test_session_identifiers.py`. Its first three tests failed without the fix.
+**Test.** `tests/integration/sessions/test_session_identifiers.py`. Its first three tests failed without the fix, and the
+last one without the limit.

@@ -1,0 +1,17 @@
+# New logins took the slots of idle sessions after a swap
+
+**Found by** an independent tester (a model), in the area `clientleads`.
+
+**Symptom.** With 590 of 600 sessions idle and 60 clients connecting during a crash, up to 31 idle sessions were disconnected with
+`53300`.
+
+**Cause.** Proxies reopen idle sessions in batches, and the new primary admitted whatever arrived first.
+
+**Fix.** The gateway has twice `baton.max_sessions` slots. Only sessions that move from another compute may use the second half.
+Delaying new logins instead would slow every swap, and would not cover a proxy that returns late.
+
+**Cost.** After a swap a compute can have more than `baton.max_sessions` sessions, and refuses new ones until enough have ended.
+The further slots take only address space until they are used.
+
+**Test.** `test_new_sessions_do_not_evict_those_that_move_later` in `tests/integration/sessions/test_session_identity.py`. It failed
+without the fix.
