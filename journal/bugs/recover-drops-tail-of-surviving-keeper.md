@@ -10,8 +10,7 @@ stores that position only every 250 ms.
 
 **Fix.** The WAL is also used if the committed log's latest checkpoint lies below that position, and within the keeper's last
 term. Every term begins with a checkpoint, so both logs are then of one writer. Otherwise the plan says that the keeper's later
-WAL is not used; that also happens if a checkpoint began just before the crash. At most 24 MiB beyond the committed WAL are kept,
-as before.
+WAL is not used; that also happens if a checkpoint began just before the crash.
 
 **Cost.** One start-up archive for each such plan.
 

@@ -20,6 +20,9 @@ StatusOr<Message> parse_payload(const Record& record) {
                     Message::descriptor()->name());
 }
 
+/// A recovery or a retained history keeps a limited amount of WAL beyond the stored commit position.
+constexpr uint64_t kMaxUnsavedCommitBytes = 4 * kMiB;
+
 proto::LogProgress make_progress(const Log& log) {
   proto::LogProgress progress;
   progress.set_commit_lsn(log.acceptor.get_commit_lsn().value);
@@ -184,6 +187,9 @@ LogStore::AppendResult LogStore::append_wal(Log& log, Lsn start_lsn, std::string
   const std::optional<uint64_t> known_bytes = log.acceptor.append(start_lsn, start_lsn + wal.size());
   if (!known_bytes) return AppendResult::kGap;
   append_wal_records(RecordType::kWal, log, start_lsn + *known_bytes, wal.substr(*known_bytes));
+  if (log.acceptor.get_commit_lsn() >= Lsn(log.saved_progress.commit_lsn()) + kMaxUnsavedCommitBytes &&
+      journal_->has_space(0))
+    save_progress(log);
   return AppendResult::kAccepted;
 }
 
