@@ -110,7 +110,7 @@ void verify_page(const ForkId& fork, uint32_t block, const void* page) {
   std::memcpy(local.data, page, BLCKSZ);
   const Lsn lsn(PageGetLSN(local.data));
   if (lsn == Lsn()) return;  // An empty page, which may come back as zeros.
-  fetch_page_version(fork, block, lsn, remote.data);
+  if (!fetch_page_version(fork, block, lsn, remote.data)) return;
   if (fork.fork != VISIBILITYMAP_FORKNUM) mask_pages(local.data, remote.data, block);
 
   ++storage.shared->counters.pages_verified;

@@ -316,6 +316,12 @@ void PageServerClient::close_connection(Server& server, const Status& error) {
   }
 }
 
+bool PageServerClient::is_history_expired(CallId id) const {
+  const auto entry = calls_.find(id);
+  return entry != calls_.end() &&
+         std::ranges::any_of(entry->second.attempts, absl::IsOutOfRange, &Attempt::error);
+}
+
 std::string PageServerClient::describe_attempts(CallId id) const {
   std::string description;
   for (const Attempt& attempt : calls_.at(id).attempts) {

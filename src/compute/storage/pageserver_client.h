@@ -76,6 +76,8 @@ class PageServerClient {
   /// Requires kSucceeded. The payload of a GetPagesRequest has the right size, and is valid until the next
   /// call of a non-const function.
   [[nodiscard]] const Reply& get_reply(CallId id) const { return *calls_.at(id).reply; }
+  /// Whether the call `id` exists, and a server has refused it because its LSN is below the retained history.
+  [[nodiscard]] bool is_history_expired(CallId id) const;
   /// Returns the state of each server that the existing call `id` has tried.
   [[nodiscard]] std::string describe_attempts(CallId id) const;
 

@@ -100,18 +100,24 @@ CallId start_size_call(const SizeCall& call) {
   return get_pageserver_client().start_call(0, std::move(request));
 }
 
-/// `blocks` belong to one shard. The result is valid until the next call.
+/// `blocks` belong to one shard.
+CallId start_pages_call(const ForkId& fork, BlockRange blocks, ReadPosition position,
+                        bool accepts_compression) {
+  PageServerClient& client = get_pageserver_client();
+  proto::GetPagesRequest request;
+  fill_fork(*request.mutable_fork(), fork);
+  fill_position(*request.mutable_position(), position);
+  for (uint32_t index = 0; index < blocks.count; ++index) request.add_blocks(blocks.first + index);
+  request.set_accepts_compression(accepts_compression);
+  const uint32_t shard_index = get_shard_index(fork.get_page_key(blocks.first), client.get_shard_count());
+  return client.start_call(shard_index, std::move(request));
+}
+
+/// The result is valid until the next call.
 std::string_view fetch_pages(const ForkId& fork, BlockRange blocks, ReadPosition position,
                              bool accepts_compression) {
-  const auto& reply = execute_call(fork, [&](PageServerClient& client) {
-    proto::GetPagesRequest request;
-    fill_fork(*request.mutable_fork(), fork);
-    fill_position(*request.mutable_position(), position);
-    for (uint32_t index = 0; index < blocks.count; ++index) request.add_blocks(blocks.first + index);
-    request.set_accepts_compression(accepts_compression);
-    const uint32_t shard_index = get_shard_index(fork.get_page_key(blocks.first), client.get_shard_count());
-    return client.start_call(shard_index, std::move(request));
-  });
+  const auto& reply = execute_call(
+      fork, [&](PageServerClient&) { return start_pages_call(fork, blocks, position, accepts_compression); });
   ++storage.shared->counters.round_trips;
   return reply.payload;
 }
@@ -215,8 +221,20 @@ StorageUsage fetch_storage_usage(uint32_t database, uint32_t tablespace) {
   return {size.block_count(), size.fork_count()};
 }
 
-void fetch_page_version(const ForkId& fork, uint32_t block, Lsn lsn, char* page) {
-  fetch_pages(fork, {block, 1}, make_read_position(get_start_lsn(), lsn), false).copy(page, kPageSize);
+bool fetch_page_version(const ForkId& fork, uint32_t block, Lsn lsn, char* page) {
+  const ReadPosition position = make_read_position(get_start_lsn(), lsn);
+  PageServerClient& client = get_pageserver_client();
+  client.erase_call(single_call_id);
+  const CallId id = single_call_id = start_pages_call(fork, {block, 1}, position, false);
+  if (await_call(id, fork, /*repeats_refusal=*/true)) {
+    ++storage.shared->counters.round_trips;
+    client.get_reply(id).payload.copy(page, kPageSize);
+  } else if (client.is_history_expired(id)) {
+    return false;
+  } else {
+    fetch_pages(fork, {block, 1}, position, false).copy(page, kPageSize);
+  }
+  return true;
 }
 
 std::string_view fetch_unmodified_pages(const ForkId& fork, BlockRange blocks) {

@@ -62,8 +62,8 @@ struct StorageUsage {
 /// Covers every change so far. 0 matches every database or tablespace.
 StorageUsage fetch_storage_usage(uint32_t database, uint32_t tablespace);
 
-/// Reads one page at exactly `lsn`, bypassing all caches.
-void fetch_page_version(const ForkId& fork, uint32_t block, Lsn lsn, char* page);
+/// Reads one page at exactly `lsn`, bypassing all caches. Returns false if the history at `lsn` has expired.
+bool fetch_page_version(const ForkId& fork, uint32_t block, Lsn lsn, char* page);
 
 /// Reads pages that have not changed since the compute's start, bypassing all caches. `blocks` are at most
 /// 128 of one shard. The result is valid until the next call to a page server.

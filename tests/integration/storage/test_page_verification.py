@@ -1,6 +1,7 @@
 """Pages rebuilt from the WAL equal the pages that the compute wrote. BATON_SEED selects another workload."""
 
 import contextlib
+import itertools
 import os
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,8 +14,10 @@ from support.storage import (
     check_verified_pages,
     evict_pages,
     get_storage_statistics,
+    get_value,
     run_amcheck,
 )
+from support.waiting import wait_until
 
 SEED = int(os.environ.get("BATON_SEED", 1))
 CONNECTION_COUNT = 4
@@ -65,3 +68,28 @@ def test_verification_reports_change_without_wal(shared_cluster):
         connection.execute("UPDATE changed SET id = 2")
         evict_pages(connection, "changed")
         assert get_storage_statistics(connection)["page_mismatches"] >= 1
+
+
+def test_page_older_than_the_history_is_written_unverified(new_cluster):
+    options = {"memtable_size": "1MB", "seal_interval": "1s", "deletion_delay": "1s"}
+    new_cluster.start(node_options={f"pageserver.{key}": value for key, value in options.items()})
+    new_cluster.create_tenant("trial", "--retention=1s", settings={"autovacuum": "off", "baton.verify_pages": "on"})
+    row_ids = itertools.count()
+    with new_cluster.connect("trial", admin=True) as connection:
+        connection.execute("CREATE TABLE item (id int, padding char(1000)) WITH (fillfactor = 10)")
+        connection.execute("INSERT INTO item SELECT id, '' FROM generate_series(0, 999) id")
+        connection.execute("CREATE TABLE scan (padding char(400))")
+
+        def is_old_page_unverified():
+            connection.execute("TRUNCATE scan; INSERT INTO scan SELECT '' FROM generate_series(1, 5000)")
+            connection.execute("CHECKPOINT")
+            verified_count = get_storage_statistics(connection)["pages_verified"]
+            # Each page has one row. Its first read sets a hint bit, which dirties the page but keeps its LSN.
+            row_id = next(row_ids)
+            assert get_value(connection, f"SELECT id FROM item WHERE ctid = '({row_id},1)'") == row_id
+            connection.execute("CHECKPOINT")
+            return row_id > 1 and get_storage_statistics(connection)["pages_verified"] == verified_count
+
+        wait_until(is_old_page_unverified, "the expiry of the history", timeout=120, interval=0.2)
+        assert get_value(connection, "SELECT count(*) FROM item") == 1000
+    check_verified_pages(new_cluster, "trial", min_page_count=1)
