@@ -98,11 +98,11 @@ void PrimaryLocator::report_failure(const catalog::TenantPtr& tenant, const prot
   }
   state->last_failure_time = now;
   if (now < std::max(state->first_failure_time, state->last_response_time) + kUnreachableTimeout ||
-      !state->swap_limiter.can_leave_agent(writer.agent_id(), now) ||
-      std::exchange(state->is_request_running, true)) {
+      state->is_request_running ||
+      !state->swap_limiter.admit_request(writer.agent_id(), writer.term(), now)) {
     return;
   }
-  state->swap_limiter.record_swap(writer.agent_id(), now);
+  state->is_request_running = true;
   proto::StartPrimaryRequest request;
   request.set_timeline(tenant->timeline());
   request.set_replaces_term(writer.term());

@@ -9,10 +9,7 @@ namespace {
 int count_swaps(SwapLimiter& limiter, Duration duration) {
   int swap_count = 0;
   for (TimePoint now; now < TimePoint(duration); now += 4s) {
-    const std::string agent_id = std::to_string(swap_count % 3);
-    if (!limiter.can_leave_agent(agent_id, now)) continue;
-    limiter.record_swap(agent_id, now);
-    ++swap_count;
+    if (limiter.admit_request(std::to_string(swap_count % 3), swap_count, now)) ++swap_count;
   }
   return swap_count;
 }
@@ -27,17 +24,25 @@ TEST(SwapLimiterTest, IntervalGrowsUntilAComputeResponds) {
   SwapLimiter limiter;
   EXPECT_EQ(count_swaps(limiter, kDuration), 8);
   const TimePoint now(kDuration + SwapLimiter::kMinInterval);
-  EXPECT_FALSE(limiter.can_leave_agent("0", now));
+  EXPECT_FALSE(limiter.admit_request("0", 8, now));
   limiter.record_response("1");
-  EXPECT_TRUE(limiter.can_leave_agent("0", now));
+  EXPECT_TRUE(limiter.admit_request("0", 8, now));
+}
+
+TEST(SwapLimiterTest, RequestWithoutEffectIsNoSwap) {
+  SwapLimiter limiter;
+  for (TimePoint now; now < TimePoint(100s); now += SwapLimiter::kRetryInterval) {
+    EXPECT_TRUE(limiter.admit_request("agent", 1, now));
+    EXPECT_FALSE(limiter.admit_request("agent", 1, now + 1s));
+  }
 }
 
 TEST(SwapLimiterTest, AgentThatHasRespondedIsLeftAtOnce) {
   SwapLimiter limiter;
-  limiter.record_swap("agent", TimePoint());
-  EXPECT_FALSE(limiter.can_leave_agent("agent", TimePoint(1s)));
+  EXPECT_TRUE(limiter.admit_request("agent", 1, TimePoint()));
+  EXPECT_FALSE(limiter.admit_request("agent", 2, TimePoint(1s)));
   limiter.record_response("agent");
-  EXPECT_TRUE(limiter.can_leave_agent("agent", TimePoint(1s)));
+  EXPECT_TRUE(limiter.admit_request("agent", 2, TimePoint(1s)));
 }
 
 }  // namespace
