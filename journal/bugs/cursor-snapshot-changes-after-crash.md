@@ -17,6 +17,12 @@ The proxy repeated an answered Bind, although that takes the portal's snapshot.
 
 A BindComplete rules out a repetition, unless the completion of a statement such as `BEGIN` follows it at once.
 
+## Failed attempts
+
+An independent tester (a model), area `continuation fixes`, found two gaps in the first version. The completion of a Query behind
+the Bind counted as the portal's. And a flushed Bind ruled out a repetition although its Execute and Sync had been sent too.
+`recovery_test.cc` covers both.
+
 ## Cost
 
 A driver that waits between Bind and Execute gets `40001` if a crash falls there.

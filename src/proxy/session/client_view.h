@@ -63,7 +63,7 @@ class ClientView {
   /// Call it after the messages that the client receives together. A Bind takes its portal's snapshot, so it
   /// is a result unless its statement has completed without one.
   void finish_messages() {
-    if (std::exchange(has_open_portal_, false)) forbid_repetition();
+    if (!is_repeating() && std::exchange(has_open_portal_, false)) forbid_repetition();
   }
   /// Treats the rest of the current request as a new one, inside a transaction.
   void restart_request_in_transaction();

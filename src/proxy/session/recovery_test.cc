@@ -261,6 +261,24 @@ TEST_F(RecoveryTest, BoundPortalIsNotRepeatedWithAnotherSnapshot) {
   EXPECT_EQ(move_session(), kFailTransaction);
 }
 
+TEST_F(RecoveryTest, QueryDoesNotCloseABoundPortal) {
+  run_request("Q:begin", "C:BEGIN Z:T");
+  run_request("B Q:set", "2 C:SET Z:T");
+  crash_compute();
+  send_request("E S");
+  EXPECT_EQ(move_session(), kFailTransaction);
+}
+
+TEST_F(RecoveryTest, FlushedBindOfRunningStatementIsRepeated) {
+  run_request("Q:begin", "C:BEGIN Z:T");
+  run_request("B H E H S", "2");
+  crash_compute();
+  EXPECT_EQ(move_session(), "Q:begin");
+  EXPECT_EQ(deliver_reply("C:BEGIN Z:T"), "");
+  EXPECT_EQ(read_compute(), "B H E H S");
+  EXPECT_EQ(deliver_reply("2 D C:SELECT Z:T"), "D C:SELECT Z:T");
+}
+
 TEST_F(RecoveryTest, FlushedBindIsNotRepeatedWithAnotherSnapshot) {
   run_request("Q:begin", "C:BEGIN Z:T");
   run_request("P B H", "1 2");

@@ -153,7 +153,10 @@ size_t ClientSession::forward_messages(std::string_view bytes) {
       rest.remove_prefix(message_bytes);
     }
   }
-  view_.finish_messages();
+  // A client that has sent its Execute and Sync with a flushed Bind holds no cursor.
+  const RequestQueue::Request* request = requests_.find_current_request();
+  if (request == nullptr || request->terminator != frontend::kSync || request->statement_count == 0)
+    view_.finish_messages();
   return bytes.size() - rest.size();
 }
 
@@ -175,6 +178,11 @@ void ClientSession::forward_message(std::string_view message) {
       if (has_unreported_rollback_ && setup_step_ == SetupStep::kDone) return send_lost_transaction_error();
       break;
     case backend::kCommandComplete:
+      // The completion of a Query leaves the portal of a preceding Bind open.
+      if (const RequestQueue::Request* request = requests_.find_current_request();
+          request != nullptr && request->terminator == frontend::kQuery) {
+        view_.finish_messages();
+      }
       // In a failed transaction, only its rollback completes.
       has_unreported_rollback_ &= setup_step_ != SetupStep::kDone;
       has_reported_loss_ &= setup_step_ != SetupStep::kDone;
