@@ -1,4 +1,4 @@
-# A stopping proxy refused cancel requests
+# A stopping proxy refuses cancel requests (open)
 
 ## Found by
 
@@ -6,21 +6,22 @@ An independent tester (a model), area `proxies`.
 
 ## Symptom
 
-After SIGTERM, a canceled `UPDATE` committed.
+After SIGTERM, a canceled `UPDATE` commits. Its reply says so.
 
 ## Cause
 
-The proxy closed its listeners while statements continued for 10 s.
+The proxy closes its listeners while statements continue for 10 s.
 
 ## Fix
 
-It keeps listening until its sessions have ended, and refuses new ones with `57P03`.
+None.
 
-## Cost
+## Failed attempts
 
-A load balancer that only opens TCP connections notices the stop up to 10 s later.
+Keeping the listeners open and refusing sessions with `57P03` passed the test. But asyncpg tries its next host only after a socket
+error, and a TCP load balancer notices only a closed port, so new connections failed during each rolling restart. That is worse,
+and was undone. Cancel requests and sessions share a port, so it cannot refuse only the latter.
 
 ## Test
 
-`test_stopping_proxy_accepts_cancel_requests_and_refuses_sessions` in `tests/integration/proxy/test_running_requests.py`, which
-failed without the fix.
+`tests/known_issues/stopping-proxy-refuses-cancel-requests`, which still fails.

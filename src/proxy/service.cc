@@ -68,12 +68,11 @@ class ProxyService final : public node::Service {
 
   [[nodiscard]] Status check_health() const override { return partition_monitor_->check_connectivity(); }
 
-  /// Clients that have several hosts in their URL move to another proxy between transactions. The listeners
-  /// stay open for the cancel requests of the remaining sessions.
+  /// Clients that have several hosts in their URL move to another proxy between transactions.
   Task<> stop() override {
     is_stopping_ = true;
-    co_await drain_sessions(RelayLoop::DrainPhase::kIdleSessions, options_.drain_timeout);
     for (const auto& listener : listeners_) listener->close();
+    co_await drain_sessions(RelayLoop::DrainPhase::kIdleSessions, options_.drain_timeout);
     co_await drain_sessions(RelayLoop::DrainPhase::kAllSessions, kRefusalTimeout);
   }
 

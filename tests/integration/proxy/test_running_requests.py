@@ -6,29 +6,11 @@ import threading
 import time
 
 import psutil
-import psycopg
-import pytest
 
 from support.computes import wait_for_event
-from support.libpq_requests import read_error, read_idle_error, read_result, send_query, start_sleeping_query
+from support.libpq_requests import read_result, send_query
 from support.processes import resume_processes, send_signal
 from support.protocol_client import ProtocolClient, encode_query
-
-
-def test_stopping_proxy_accepts_cancel_requests_and_refuses_sessions(cluster):
-    url = cluster.get_url()
-    idle, running = cluster.connect(), cluster.connect()
-    start_sleeping_query(cluster, running)
-    stop = threading.Thread(target=cluster.stop_node, args=["proxy-1"])
-    stop.start()
-    assert read_idle_error(idle)[0] == "57P01"
-
-    with pytest.raises(psycopg.OperationalError, match="the proxy is shutting down"):
-        psycopg.connect(url)
-    running.cancel()
-
-    assert read_error(running)[0] == "57014"
-    stop.join()
 
 
 def test_stopping_proxy_ends_a_pipeline_between_its_transactions(cluster):
