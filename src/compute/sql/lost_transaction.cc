@@ -9,6 +9,7 @@
 extern "C" {
 #include "access/xact.h"
 #include "libpq/protocol.h"
+#include "parser/parser.h"
 #include "tcop/utility.h"
 }
 
@@ -38,10 +39,9 @@ void refuse_skipped_statement() {
                  "rolled back"));
 }
 
-bool is_last_statement(const PlannedStmt& statement, std::string_view query) {
+bool is_last_statement(const PlannedStmt& statement, const char* query) {
   return statement.stmt_len == 0 ||
-         query.find_first_not_of("; \t\r\n", statement.stmt_location + statement.stmt_len) ==
-             std::string_view::npos;
+         raw_parser(query + statement.stmt_location + statement.stmt_len, RAW_PARSE_DEFAULT) == NIL;
 }
 
 void check_statement(const PlannedStmt& planned_statement, const char* query) {

@@ -360,6 +360,15 @@ TEST_F(RecoveryTest, IdlePipelineGetsItsErrorWithItsSync) {
   EXPECT_EQ(read_client(), "E:40001 Z:I");
 }
 
+TEST_F(RecoveryTest, LossOfTransactionThatFollowsAFailedOneIsRemembered) {
+  run_request("Q:begin", "C:BEGIN E:22012 Z:E");
+  run_request("Q:rollback", "C:ROLLBACK C:BEGIN T D");
+  crash_compute();
+  EXPECT_EQ(read_client(), "E:40001 Z:E");
+  send_request("Q:commit");
+  EXPECT_EQ(move_session(), "Q:" + std::string(kReportedLossQuery));
+}
+
 TEST_F(RecoveryTest, CloseOfLostPortalGetsNoOrdinaryError) {
   run_request("B E H", "2 D s");
   crash_compute();

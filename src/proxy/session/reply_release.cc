@@ -277,7 +277,7 @@ void ClientSession::detect_interruption(std::string_view message) {
 
 void ClientSession::send_lost_transaction_error() {
   has_unreported_rollback_ = false;
-  has_reported_loss_ |= !view_.has_transaction_failed();
+  has_reported_loss_ |= !view_.has_transaction_failed() || view_.get_partial_reply().has_begin;
   const std::string error = encode_error("ERROR", sqlstate::kSerializationFailure, kLostTransactionMessage);
   view_.add_message(error);
   client_output_ += error;

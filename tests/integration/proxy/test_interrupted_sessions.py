@@ -80,7 +80,7 @@ def test_commit_fails_after_an_error_that_drivers_ignore(shared_cluster, start, 
             crash_primary(shared_cluster)
             assert client.execute("SELECT 1")[0][:3] == ("E", "ERROR", "40001")
 
-        reply = client.execute("COMMIT")
+        reply = client.execute("COMMIT; -- no further statement")
 
         assert reply[0][:3] == ("E", "ERROR", "40001") and reply[-1] == ("Z", b"I")
 
