@@ -25,3 +25,9 @@ None.
 
 `test_repeated_cutover_drops_the_slot_that_a_killed_one_has_left` in `tests/integration/tenants/test_import_failures.py` failed
 without the fix.
+
+## What remains
+
+After the slot is dropped, nothing in the source identifies the tenant, so a repeated cutover fails with "is cut over". The first
+one therefore prints "has all data" before it cleans up the source. If it is killed after that drop, the source can keep the
+publication and the parameter `baton_import.cutover`, which retain no WAL.

@@ -180,10 +180,9 @@ Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
   RETURN_IF_ERROR(add_context(drop_subscription(stream, Clock::now() + timeout),
                               "the source is still blocked; repeat the cutover"));
   const Duration pause = Clock::now() - start_time;
-  status = clean_up_source(stream, block);
   fmt::print(stderr, "tenant {} has all data, {} ms after writes stopped: point the clients at it\n",
              options.name, to_milliseconds(pause));
-  return status;
+  return clean_up_source(stream, block);
 }
 
 }  // namespace

@@ -190,6 +190,7 @@ def test_repeated_cutover_drops_the_slot_that_a_killed_one_has_left(shared_clust
     shared_cluster.run(*make_arguments("import", source_url))
     with hold_command(shared_cluster, "cutover", source_url, r"pg_terminate_backend\(active_pid") as (process, _):
         process.kill()
+        assert "has all data" in process.stderr.read()
     shared_cluster.query("INSERT INTO parcel DEFAULT VALUES", name="depot")
 
     assert "has all data" in run_cutover(shared_cluster, source_url).stderr
