@@ -12,4 +12,5 @@ not observed for 5 minutes, is recorded up to the last observation.
 **Cost.** One unsynced write per second during an outage.
 
 **Test.** `test_recorded_outage_includes_the_time_before_a_controllers_restart` in
-`tests/integration/operations/test_tenant_health.py`. It failed without the fix.
+`tests/integration/operations/test_tenant_health.py`.
+Without the fix it fails earlier, because it waits for that file.
