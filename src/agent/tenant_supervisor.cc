@@ -115,8 +115,9 @@ Task<StatusOr<proto::Writer>> TenantSupervisor::start_primary(Term replaces_term
     if (auto writer = find_serving_writer(replaces_term)) co_return *std::move(writer);
     CO_RETURN_IF_ERROR(check_can_elect());
     if (start_error_count_ != initial_error_count && !starting_) {
-      co_return make_error(StatusCode::kUnavailable, "{} cannot start a primary: {}", context_.node.get_id(),
-                           last_start_error_);
+      co_return make_error(
+          absl::IsDataLoss(last_start_error_) ? StatusCode::kDataLoss : StatusCode::kUnavailable,
+          "{} cannot start a primary: {}", context_.node.get_id(), last_start_error_);
     }
     const TimePoint now = Clock::now();
     if (now >= start_time + kQuorumTimeout && !get_view().has_quorum([](const auto&) { return true; })) {

@@ -233,7 +233,8 @@ StatusOr<proto::Writer> request_primary(ClusterClient& cluster, std::vector<prot
     }
     auto writer =
         cluster.run(cluster.get_client().call<proto::Writer>(agent->address(), request, kSwapTimeout));
-    if (writer.ok()) return writer;
+    // The primary has refused to lose its unlogged rows, which no other candidate changes.
+    if (writer.ok() || absl::IsDataLoss(writer.status())) return writer;
     errors.emplace_back(writer.status().message());
     std::erase_if(candidates, [&](const auto& candidate) { return candidate.node().id() == agent->id(); });
   }

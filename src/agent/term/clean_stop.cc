@@ -56,13 +56,12 @@ Task<> CleanStop::run_attempt(std::shared_ptr<CleanStop> self) {
 Task<StatusOr<Lsn>> CleanStop::stop_compute(Mode mode) {
   CO_ASSIGN_OR_RETURN(const proto::ControlStatus measurement,
                       co_await connection_.run_control_command(proto::MEASURE_UNLOGGED_RELATIONS));
-  has_unlogged_relations_ = measurement.has_unlogged_relations();
   if (measurement.unlogged_bytes() > kMaxOptionalUnloggedBytes && (!mode || mode->is_optional)) {
     co_return make_error(StatusCode::kResourceExhausted, "the unlogged relations in use exceed {} MiB",
                          kMaxOptionalUnloggedBytes / kMiB);
   }
   const Status record_status = co_await node::check_pageservers_ingest_all_records(&context_.node);
-  if (has_unlogged_relations_)
+  if (measurement.has_unlogged_relations())
     CO_RETURN_IF_ERROR(add_context(record_status, "cannot save the unlogged relations"));
   // A session that arrives after a suspension's test for idleness is handed back to its proxy as well.
   const consensus::DrainOptions drain = mode.value_or(kSuspensionDrain);
@@ -76,6 +75,10 @@ Task<StatusOr<Lsn>> CleanStop::stop_compute(Mode mode) {
   CO_ASSIGN_OR_RETURN(
       const proto::ControlStatus status,
       co_await connection_.run_control_command(mode ? proto::STOP_CLEANLY : proto::STOP_CLEANLY_IF_IDLE));
+  if (!status.is_stopped() && mode && measurement.has_unlogged_relations()) {
+    co_return absl::DataLossError(
+        "a process has not ended, and replacing the primary now would empty its unlogged tables");
+  }
   if (!status.is_stopped()) co_return absl::FailedPreconditionError("the compute is not idle");
   co_return Lsn(status.flush_lsn());
 }
@@ -114,7 +117,8 @@ Task<Status> stop_predecessor(Context* context, TimelineId timeline, Term replac
     if (progress.ok() && !progress->is_complete()) continue;
     const Status status =
         add_context(progress.status(), fmt::format("cannot stop term {} cleanly", request.term()));
-    if (status.ok() || drain->is_optional) co_return status;
+    const bool protects_rows = absl::IsDataLoss(status) && *drain != consensus::kUrgentDrain;
+    if (status.ok() || drain->is_optional || protects_rows) co_return status;
     spdlog::warn("timeline {}: {}", timeline, status);
     break;
   }

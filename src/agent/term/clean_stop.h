@@ -18,7 +18,8 @@ class CleanStop : public std::enable_shared_from_this<CleanStop> {
   CleanStop(Context& context, std::shared_ptr<Compute> compute);
 
   /// Begins a stop or renews it, and waits briefly. Returns the final flush position, or nullopt while the
-  /// stop is in progress. FailedPrecondition means that `mode` does not permit a stop now.
+  /// stop is in progress. FailedPrecondition means that `mode` does not permit a stop now, and DataLoss that
+  /// a busy process keeps the compute from saving its unlogged relations.
   Task<StatusOr<std::optional<Lsn>>> request_stop(Mode mode);
 
   /// Whether a stop has begun and has neither finished nor stalled.
@@ -26,8 +27,6 @@ class CleanStop : public std::enable_shared_from_this<CleanStop> {
   /// Whether the last stop is complete and the compute has not resumed. It stays true after the compute's
   /// end.
   [[nodiscard]] bool is_complete() const { return is_complete_; }
-  /// As of the last stop that began.
-  [[nodiscard]] bool has_unlogged_relations() const { return has_unlogged_relations_; }
 
  private:
   struct Attempt {
@@ -49,12 +48,12 @@ class CleanStop : public std::enable_shared_from_this<CleanStop> {
   bool has_sent_stop_ = false;
   bool is_resuming_ = false;
   bool is_complete_ = false;
-  bool has_unlogged_relations_ = false;
   AsyncCondition changed_;
 };
 
 /// The successor's side: has the live writer of `timeline` stopped, if its term is at most `replaces_term`.
-/// Returns an error only for an optional drain. Otherwise a primary that cannot stop is treated as crashed.
+/// Returns an error for an optional drain, and for a forced one if the primary responds and would lose
+/// unlogged rows. Otherwise a primary that cannot stop is treated as crashed.
 /// `*drain` may become more urgent meanwhile.
 Task<Status> stop_predecessor(Context* context, TimelineId timeline, Term replaces_term,
                               const consensus::DrainOptions* drain);

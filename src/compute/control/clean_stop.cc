@@ -100,6 +100,8 @@ bool terminate_processes() {
     if (Clock::now() < termination_time) continue;
     // A process that is blocked in writing to its socket absorbs no barrier.
     terminate_wal_senders();
+    // This wait has its own limit, whose result the agent must receive instead of assuming a hang.
+    report_command_progress();
     termination_time = Clock::now() + kTerminationInterval;
   }
   return true;

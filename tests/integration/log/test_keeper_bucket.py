@@ -4,6 +4,7 @@ import subprocess
 
 from support.cluster import BATON
 from support.node_options import run_node_with_option
+from support.waiting import wait_until
 
 
 def test_keeper_uploads_nothing_to_another_bucket(cluster, tmp_path):
@@ -18,6 +19,7 @@ def test_keeper_uploads_nothing_to_another_bucket(cluster, tmp_path):
         run_node_with_option(cluster, "keeper", keeper_id, f"--object_store.endpoint=http://{s3_address}"),
     ):
         try:
+            wait_until(lambda: "blob-2" in [node["id"] for node in cluster.list_nodes("blob")], "the other store")
             cluster.wait_until_up(keeper_id)
             cluster.query("CREATE TABLE item AS SELECT generate_series(1, 100000) AS id")
             cluster.run("tenant", "delete", "main")

@@ -64,7 +64,9 @@ def test_stop_of_an_unresponsive_compute_is_an_error(new_cluster, is_table_of_ea
     create_state(new_cluster)
     if is_table_of_earlier_term:
         new_cluster.swap()
-    os.kill(new_cluster.get_tenant()["primary"]["pid"], signal.SIGSTOP)
+    # A running agent would replace the compute after a second. `node stop` resumes it together with its SIGTERM.
+    for pid in (new_cluster.get_node("agent-1")["pid"], new_cluster.get_tenant()["primary"]["pid"]):
+        os.kill(pid, signal.SIGSTOP)
 
     result = new_cluster.run("node", "stop", "agent-1", check=False)
 
