@@ -7,11 +7,10 @@ password log in as the owner.
 
 **Cause.** The [current passwords](restore-reverts-altered-password.md) were recorded and applied by role name.
 
-**Fix.** They are recorded by oid, also for a renamed `app` or `postgres`, and applied to that oid. Records of earlier releases
-have only names, which still apply.
+**Fix.** They are recorded by oid, also for a renamed `app` or `postgres`, and applied to that oid. A restored `app` or `postgres`
+whose oid is not recorded [gets the password by name](restore-revives-password-of-recreated-role.md), as with records of earlier releases.
 
-**Cost.** If `app` was dropped and created again, a restore to before that gives the former role its password of that time, or
-the generated one after a rotation.
+**Cost.** Two more statements at the first start of a restored tenant. Not measured.
 
 **Test.** `test_restore_gives_the_owner_its_own_password_after_another_role_took_its_name` in
 `tests/integration/tenants/test_restored_passwords.py`. Both cases failed without the fix.

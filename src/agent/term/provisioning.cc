@@ -108,8 +108,9 @@ Task<Status> apply_changes(SqlConnection* connection, catalog::TenantPtr tenant,
   for (const auto& role : roles) {
     has_agent_role |= role[0] == kAgentRole;
     if (role[0] == kAgentRole) continue;
-    // Earlier releases have recorded only names.
-    if (inherits_verifiers && inherited.verifiers_by_oid().empty() && inherited.roles().contains(role[0])) {
+    // make_inheritance_script overrides this if the role's oid is recorded, which that of a dropped role is
+    // not.
+    if (inherits_verifiers && inherited.roles().contains(role[0])) {
       script += fmt::format("UPDATE pg_authid SET rolpassword = nullif({}, '') WHERE rolname = '{}';",
                             connection->quote_literal(inherited.roles().at(role[0])), role[0]);
     } else if (!has_current_credentials) {

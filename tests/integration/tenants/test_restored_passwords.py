@@ -99,3 +99,17 @@ def test_restore_gives_the_owner_its_own_password_after_another_role_took_its_na
     assert list_items(new_url) == [1]
     check_is_refused(old_url)
     check_is_refused(new_url.replace(":changed@", ":unprivileged@"))
+
+
+def test_restore_keeps_the_password_of_a_role_that_was_created_again(shared_cluster):
+    old_url = create_item_tenant(shared_cluster, "recreated")
+    time = insert_item(old_url, 1)
+    run_sql(
+        shared_cluster.get_url("recreated", admin=True),
+        "CREATE ROLE successor LOGIN PASSWORD 'changed'; REASSIGN OWNED BY app TO successor; DROP OWNED BY app;"
+        "DROP ROLE app; ALTER ROLE successor RENAME TO app",
+    )
+    shared_cluster.run("tenant", "restore", "recreated", "--at", time)
+
+    assert list_items(re.sub(":[^:]*@", ":changed@", old_url)) == [1]
+    check_is_refused(old_url)
