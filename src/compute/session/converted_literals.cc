@@ -7,6 +7,7 @@
 extern "C" {
 #include "access/htup_details.h"
 #include "access/relation.h"
+#include "access/xact.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_inherits.h"
 #include "catalog/pg_type_d.h"
@@ -18,6 +19,7 @@ extern "C" {
 #include "utils/lsyscache.h"
 #include "utils/plancache.h"
 #include "utils/rel.h"
+#include "utils/resowner.h"
 #include "utils/rls.h"
 #include "utils/syscache.h"
 }
@@ -27,7 +29,7 @@ extern "C" {
 namespace baton::compute::session {
 namespace {
 
-/// By the literal's location in the statement's text. Null if that literal was converted to several types.
+/// By the literal's location in the statement's text. It omits literals that were converted to several types.
 absl::flat_hash_map<int, const Const*> constants;
 absl::flat_hash_map<int, const char*> recorded_texts;
 
@@ -72,8 +74,14 @@ void add_constant(Node* node, void* /*context*/) {
   if (!IsA(node, Const)) return;
   const Const* constant = castNode(Const, node);
   if (constant->location < 0 || constant->constisnull || !is_temporal_type(constant->consttype)) return;
-  const Const*& first = constants.try_emplace(constant->location, constant).first->second;
-  if (first != nullptr && first->consttype != constant->consttype) first = nullptr;
+  constants.try_emplace(constant->location, constant);
+}
+
+void remove_ambiguous_constant(Node* node, void* /*context*/) {
+  if (!IsA(node, Const)) return;
+  const Const* constant = castNode(Const, node);
+  const auto found = constants.find(constant->location);
+  if (found != constants.end() && found->second->consttype != constant->consttype) constants.erase(found);
 }
 
 const char* format_in_iso_style(const Const& constant) {
@@ -98,7 +106,7 @@ const char* format_in_iso_style(const Const& constant) {
 
 void append_literal(A_Const* literal, void* record) {
   const auto found = constants.find(literal->location);
-  if (found == constants.end() || found->second == nullptr) return;
+  if (found == constants.end()) return;
   // IntervalStyle affects only the meaning of a minus sign.
   if (found->second->consttype == INTERVALOID && strchr(literal->val.sval.sval, '-') == nullptr) return;
   const char* text = format_in_iso_style(*found->second);
@@ -168,6 +176,44 @@ uint64_t compute_fingerprint(List* queries) {
   return hash_bytes_extended(reinterpret_cast<unsigned char*>(description->data), description->len, 0);
 }
 
+/// Returns nothing if `statement` is invalid, as it can be when DDL has changed the type of a replaced
+/// literal.
+std::optional<List*> try_analyze_statement(RawStmt* statement, const CachedPlanSource& source,
+                                           QueryEnvironment* environment) {
+  MemoryContext memory_context = CurrentMemoryContext;
+  ResourceOwner resource_owner = CurrentResourceOwner;
+  List* volatile queries = NIL;
+  ErrorData* volatile error = nullptr;
+  BeginInternalSubTransaction(nullptr);
+  MemoryContextSwitchTo(memory_context);
+  // With exit_on_error, an error would be fatal instead of being caught.
+  const bool exits_on_error = std::exchange(ExitOnAnyError, false);
+  PG_TRY();
+  {
+    queries = pg_analyze_and_rewrite_fixedparams(statement, source.query_string, source.param_types,
+                                                 source.num_params, environment);
+    ReleaseCurrentSubTransaction();
+  }
+  PG_CATCH();
+  {
+    MemoryContextSwitchTo(memory_context);
+    error = CopyErrorData();
+    FlushErrorState();
+    RollbackAndReleaseCurrentSubTransaction();
+  }
+  PG_END_TRY();
+  MemoryContextSwitchTo(memory_context);
+  CurrentResourceOwner = resource_owner;
+  ExitOnAnyError = exits_on_error;
+  if (error == nullptr) return static_cast<List*>(queries);
+  // Cancellations, timeouts and deadlocks do not depend on the literals.
+  const int category = ERRCODE_TO_CATEGORY(error->sqlerrcode);
+  if (category == ERRCODE_DATA_EXCEPTION || category == ERRCODE_SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION)
+    return std::nullopt;
+  if (exits_on_error) ThrowErrorData(error);
+  ReThrowError(error);
+}
+
 }  // namespace
 
 std::string_view make_literal_record(RawStmt* statement, List* queries) {
@@ -179,6 +225,7 @@ std::string_view make_literal_record(RawStmt* statement, List* queries) {
   constants.clear();
   walk_queries<add_constant>(reinterpret_cast<Node*>(queries), nullptr);
   if (constants.empty()) return {};
+  walk_queries<remove_ambiguous_constant>(reinterpret_cast<Node*>(queries), nullptr);
   StringInfo record = makeStringInfo();
   appendStringInfoSpaces(record, sizeof(uint64_t));
   walk_literals<append_literal>(statement->stmt, record);
@@ -199,9 +246,8 @@ std::optional<List*> analyze_with_literal_record(const CachedPlanSource& source,
   }
   auto* statement = static_cast<RawStmt*>(copyObjectImpl(source.raw_parse_tree));
   walk_literals<replace_literal>(statement->stmt, nullptr);
-  List* queries = pg_analyze_and_rewrite_fixedparams(statement, source.query_string, source.param_types,
-                                                     source.num_params, environment);
-  return compute_fingerprint(queries) == fingerprint ? std::optional(queries) : std::nullopt;
+  const std::optional<List*> queries = try_analyze_statement(statement, source, environment);
+  return queries && compute_fingerprint(*queries) == fingerprint ? queries : std::nullopt;
 }
 
 }  // namespace baton::compute::session

@@ -19,8 +19,9 @@ namespace baton::compute::session {
 /// literal depends on the time or a setting, and valid until the current memory context is reset.
 std::string_view make_literal_record(RawStmt* statement, List* queries);
 
-/// Analyzes and rewrites the statement of `source` with the values in `record`. Returns nothing if the
-/// fingerprint has changed, in which case a dedicated backend would convert the literals again.
+/// Analyzes and rewrites the statement of `source` with the values in `record`. Returns nothing if they are
+/// invalid or the fingerprint has changed, in which case a dedicated backend would convert the literals
+/// again.
 std::optional<List*> analyze_with_literal_record(const CachedPlanSource& source, std::string_view record,
                                                  QueryEnvironment* environment);
 

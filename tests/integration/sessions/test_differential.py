@@ -174,6 +174,34 @@ def test_literal_is_converted_again_after_a_change_on_another_backend(connect, c
         session.query("SET DateStyle = MDY")
 
 
+@pytest.mark.parametrize(
+    "condition, change",
+    [
+        ("day = '20030102'", "ALTER TABLE {0} ALTER day TYPE int USING 20030102"),
+        (
+            "check_{0}('20030102')",
+            "CREATE FUNCTION check_{0}(int) RETURNS bool RETURN true; DROP FUNCTION check_{0}(date)",
+        ),
+        ("'20030102' IN (day, day_number)", "SELECT"),
+    ],
+    ids=["column", "function", "two_types"],
+)
+@pytest.mark.parametrize("protocol", ["simple", "extended"])
+def test_literal_of_another_type_is_converted_from_its_own_text(connect, condition, change, protocol):
+    table = f"retyped_{protocol}_{zlib.crc32(condition.encode())}"
+    session = connect()
+    session.query(
+        f"""CREATE TABLE {table} AS SELECT date '2003-01-02' AS day, 1 AS day_number;
+        CREATE FUNCTION check_{table}(date) RETURNS bool RETURN true"""
+    )
+    session.query(f"PREPARE s AS SELECT count(*) FROM {table} WHERE {condition.format(table)}")
+    session.query(f"SET exit_on_error = {protocol == 'extended'}; {change.format(table)}")
+
+    for _ in range(2):
+        move_to_another_backend(connect, session)
+        assert session.query("EXECUTE s" if protocol == "simple" else encode_execution("s") + SYNC) == [("1",)]
+
+
 @pytest.mark.xfail(strict=True, reason="a backend that lacks the compiled function converts the literal again")
 def test_literal_of_a_function_keeps_its_meaning_on_another_backend(connect):
     session = connect()
