@@ -8,6 +8,9 @@
 
 **Fix.** An empty disk is provisional. It publishes no marker until one of its logs can recover, a log is created on it, or it has no log to recover.
 
+**Failed attempts.** At first a provisional disk was a witness of its peers. The previous disk then returned without their markers, and confirmed a peer's older snapshot, which lost a
+commit; an independent tester (a model) showed that. A provisional disk now syncs no marker for a peer, and gives no answer that could activate a peer's log.
+
 **What remains.** Markers belong to a keeper, not to a log. If the empty keeper recovers another tenant from other peers, the previous disk is stale for all tenants.
 A verdict per log would need the peers to store, and to carry through their own recoveries and membership changes, which disk has been active in that log. That is not built;
 `tests/known_issues/test_open_bugs.py` shows the case.

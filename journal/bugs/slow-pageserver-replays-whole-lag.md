@@ -10,6 +10,8 @@
 that server's rate, falling to half of it.
 
 **Failed attempts.** The limit alone kept a slow owner less than 5 s behind, so the controller never exchanged it, and the tenant stayed throttled. An owner that stays 32 MiB behind for 5 s is now exchanged too.
+It also throttled a tenant of four shards with healthy object storage, as an independent tester (a model) showed, because a shard sealed only after 128 MiB of WAL. It now seals after 32 MiB,
+which makes up to four times as many, smaller layers.
 
 **Cost.** One slow page server now slows writers while uploads lag. A server that was down or frozen during the outage still has to replay all that it missed: no reachable node has those pages,
 and only stopping writes whenever one server and object storage are down would bound it.

@@ -42,7 +42,11 @@ void PeerPoller::handle_request(const proto::PollPeerRequest& request,
                                 ReplyHandler<proto::PollPeerReply> handler) {
   store_.merge_incarnations(request.incarnations());
   const proto::DiskMarker known_marker = record_peer_marker(request.keeper_id(), request.marker());
-  const bool syncs_marker = request.needs_durable_marker() && store_.get_journal().get_available_bytes() > 0;
+  // The previous disk may return without what this one stores, so no peer may rely on it: neither as a
+  // witness, nor for an answer that could activate a log.
+  const bool is_provisional = store_.get_state().is_provisional();
+  const bool syncs_marker =
+      request.needs_durable_marker() && !is_provisional && store_.get_journal().get_available_bytes() > 0;
   const bool is_save_deferred = syncs_marker && request.logs().empty();
   if (syncs_marker && !is_save_deferred) store_.save_state();
 
@@ -53,7 +57,7 @@ void PeerPoller::handle_request(const proto::PollPeerRequest& request,
     Log* log = membership_.apply_configuration(timeline, entry.configuration(), Lsn(entry.start_lsn()));
     if (log == nullptr) continue;
     store_.record_fork(*log, Lsn(entry.fork_lsn()));
-    logs.push_back(log);
+    if (!is_provisional || !request.has_marker()) logs.push_back(log);
   }
   auto send_reply = [this, logs, known_marker, peer_id = request.keeper_id(),
                      is_unsynced = request.needs_durable_marker() && !syncs_marker,

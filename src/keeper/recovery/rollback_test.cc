@@ -158,6 +158,43 @@ TEST_F(RecoveryTest, DiskIsStaleAfterItsReplacementHasRecoveredDuringEtcdOutage)
   expect_recovery_only_with_both_peers();
 }
 
+TEST_F(RecoveryTest, ProvisionalDiskIsNoWitnessOfItsPeers) {
+  cluster.run_for(1s);
+  hosts[2].cut_power();
+  const MemoryStorage unmounted_disk = hosts[2].storage;
+  cluster.has_control_plane_outage = true;
+  cluster.run_for(2s);
+  hosts[1].pause(3s);
+  hosts[2].wipe();
+  hosts[2].start();
+  cluster.run_for(2500ms);
+  const MemoryStorage old_disk = hosts[0].storage;
+  hosts[2].cut_power();
+  cluster.run_for(1s);
+  commit_and_cut_power(2s);
+  hosts[0].storage = old_disk;
+  hosts[2].storage = unmounted_disk;
+  cluster.has_control_plane_outage = false;
+  hosts[2].start();
+  expect_recovery_only_with_both_peers();
+}
+
+TEST_F(RecoveryTest, PeersRecoverWithoutEtcdOnlyAfterAProvisionalDiskHasReplacedThePreviousOne) {
+  cluster.run_for(1s);
+  ASSERT_TRUE(commit_frames(writer, 5));
+  writer.stop();
+  cluster.has_control_plane_outage = true;
+  hosts[2].wipe();
+  for (const size_t index : {0, 1, 2}) hosts[index].cut_power();
+  const uint64_t previous_incarnation = hosts[2].witness_marker->incarnation();
+  for (const size_t index : {0, 1, 2}) hosts[index].start();
+  ASSERT_TRUE(wait_until_active(0));
+  proto::PollPeerRequest request;
+  request.set_keeper_id(hosts[2].get_id());
+  EXPECT_GT(cluster.call(0, &Keeper::handle_poll_peer, request).value().known_marker().incarnation(),
+            previous_incarnation);
+}
+
 TEST_F(RecoveryTest, OlderCopyIsStaleAfterAStartWithAnEmptyDisk) {
   roll_back_keeper_behind_commit(200ms);
   const MemoryStorage old_disk = hosts[0].storage;

@@ -32,6 +32,9 @@ constexpr uint64_t kSmallMemtableBytes = kMiB;
 constexpr int kSmallMemtableDelayFactor = 20;
 /// Bounds the WAL that attaching replays, in memtable sizes, for shards that store little of it.
 constexpr uint64_t kMaxWalDistanceFactor = 4;
+/// Also bounds it, unless a memtable is larger: writers are throttled while a slow page server would have to
+/// replay twice as much beyond the uploaded layers.
+constexpr uint64_t kMaxWalDistanceBytes = 32 * kMiB;
 
 class IngestTask {
  public:
@@ -190,8 +193,9 @@ class IngestTask {
     const Memtable& memtable = timeline_.layers.get_active_memtable();
     const uint64_t size_bytes = memtable.get_size_bytes();
     const uint64_t wal_bytes = timeline_.ingester->get_record_end_lsn() - memtable.get_start_lsn();
-    if (size_bytes >= options.memtable_bytes || wal_bytes >= kMaxWalDistanceFactor * options.memtable_bytes)
-      return true;
+    const uint64_t max_wal_bytes = std::clamp(kMaxWalDistanceBytes, options.memtable_bytes,
+                                              kMaxWalDistanceFactor * options.memtable_bytes);
+    if (size_bytes >= options.memtable_bytes || wal_bytes >= max_wal_bytes) return true;
     const bool exceeds_share =
         size_bytes * context_.attached_timeline_count > options.total_memtable_bytes / 2;
     if (exceeds_share && Memtable::get_total_bytes() > options.total_memtable_bytes) {
