@@ -15,3 +15,5 @@ schema keeps it, and so its backend (patch 82). Only a quarter of `max_connectio
 
 **Test.** `tests/integration/sessions/test_session_identifiers.py`. Its first three tests failed without the fix, and the
 last one without the limit.
+`test_every_session_keeps_its_empty_temporary_schema` in `tests/known_issues/test_open_session_bugs.py`
+shows what remains open.

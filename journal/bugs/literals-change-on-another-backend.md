@@ -27,3 +27,5 @@ analysis of such a statement computes the fingerprint, and runs twice if that ha
 `test_now_keeps_the_time_of_its_analysis` and `test_literal_is_converted_again_after_a_change_on_another_backend` failed without
 the fix. `test_literals_are_converted_again_when_postgresql_does_so` failed with the attempt.
 `test_literal_of_a_function_keeps_its_meaning_on_another_backend` is expected to fail.
+`test_literal_keeps_its_value_after_a_swap` in `tests/known_issues/test_open_session_bugs.py`
+shows what remains open.

@@ -15,3 +15,5 @@ The further slots take only address space until they are used.
 
 **Test.** `test_new_sessions_do_not_evict_those_that_move_later` in `tests/integration/sessions/test_session_identity.py`. It failed
 without the fix.
+`test_session_limit_holds_after_a_swap` in `tests/known_issues/test_open_session_bugs.py`
+shows what remains open.

@@ -15,3 +15,5 @@ role takes the name, a restore to before the rename goes by the name.
 
 **Test.** `test_restore_keeps_the_password_of_a_role_that_was_created_again` in
 `tests/integration/tenants/test_restored_passwords.py`. It failed without the fix.
+`test_restore_gives_a_recreated_owner_no_other_roles_password` in `tests/known_issues/test_open_session_bugs.py`
+shows what remains open.

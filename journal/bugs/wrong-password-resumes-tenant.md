@@ -18,3 +18,5 @@ for other roles of a tenant above that limit, which bounds what every node keeps
 password costs the proxy two key derivations. Not measured.
 
 **Test.** `tests/integration/security/test_logins_while_suspended.py`. Its tests of refusals failed without the fix.
+`test_wrong_password_does_not_resume_a_tenant_with_many_roles` in `tests/known_issues/test_open_session_bugs.py`
+shows what remains open.
