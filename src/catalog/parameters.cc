@@ -148,8 +148,7 @@ Status check_parameter(std::string_view name, std::string_view value) {
   }
   if (lower_name == "max_connections" &&
       std::strtod(std::string(value).c_str(), nullptr) < kMinConnectionCount)
-    return make_refusal(
-        name, fmt::format("the minimum is {}", kMinConnectionCount));
+    return make_refusal(name, fmt::format("the minimum is {}", kMinConnectionCount));
   for (const Refusal& refusal : kRefusals) {
     if (matches_pattern(lower_name, refusal.pattern)) return make_refusal(name, refusal.reason);
   }
