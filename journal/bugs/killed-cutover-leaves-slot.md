@@ -15,19 +15,19 @@ A cutover required the subscription.
 
 ## Fix
 
-Without it, a cutover drops the slot if the source's record says that the data is complete. That record is now removed last.
+A cutover that has copied all data stores the slot's name in the source's parameter `baton_import.slot`. Without a subscription, a
+cutover repeats the clean-up and succeeds if that parameter names its slot and the source is still closed.
+
+## Failed attempts
+
+The first fix identified the tenant by the slot itself. After a kill that followed the slot's drop, the repeated cutover failed
+with "is cut over" and left the publication.
 
 ## Cost
 
-None.
+The source keeps that parameter. A cutover that is repeated after a complete one now succeeds and changes nothing.
 
 ## Test
 
 `test_repeated_cutover_drops_the_slot_that_a_killed_one_has_left` in `tests/integration/tenants/test_import_failures.py` failed
-without the fix.
-
-## What remains
-
-After the slot is dropped, nothing in the source identifies the tenant, so a repeated cutover fails with "is cut over". The first
-one therefore prints "has all data" before it cleans up the source. If it is killed after that drop, the source can keep the
-publication and the parameter `baton_import.cutover`, which retain no WAL.
+without the fix. Its two later kills failed with the first fix.

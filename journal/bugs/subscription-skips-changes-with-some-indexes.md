@@ -15,11 +15,15 @@ PostgreSQL's apply worker searched such an index for null, found no row and skip
 
 ## Fix
 
-It uses only a B-tree whose key columns the publisher sends, or else a sequential scan (patch 91).
+It omits generated columns from the search, and scans the table if a hash index's key is null (patch 91).
+
+## Failed attempts
+
+The first fix [used no such index at all](subscription-scans-table-despite-index.md).
 
 ## Cost
 
-A table with only such indexes is scanned for each change. Not measured.
+A sequential scan for each changed row whose hash key is null. Not measured.
 
 ## Test
 

@@ -26,7 +26,8 @@ constexpr const char* kSequenceQuery = R"(
   FROM pg_class WHERE relkind = 'S' AND relpersistence <> 't')";
 
 /// Runs on the tenant with the source's populated materialized views, whose refreshes a subscription omits.
-/// Returns them as an array literal in which each follows its recorded dependencies. Views can form a cycle.
+/// Returns statements that set `views`, in which each follows its recorded dependencies, and `opaque_views`,
+/// which call a function whose body is a string and has no recorded dependencies. Views can form a cycle.
 constexpr const char* kRefreshOrderQuery = R"(
   WITH RECURSIVE input(view_id, catalog, id, depth) AS (
     SELECT id, 'pg_class'::regclass::oid, id::oid, 0 FROM unnest($1::regclass[]) AS id
@@ -34,13 +35,29 @@ constexpr const char* kRefreshOrderQuery = R"(
         SELECT tableoid, oid FROM pg_rewrite WHERE catalog = 'pg_class'::regclass AND ev_class = id AND ev_type = '1'
         UNION ALL SELECT catalog, id WHERE catalog IN ('pg_proc'::regclass, 'pg_operator'::regclass)
       ) AS body(body_catalog, body_id) JOIN pg_depend ON (classid, objid) = (body_catalog, body_id)
-      WHERE (refclassid, refobjid) <> (catalog, id) AND depth < 1000)
-  SELECT quote_literal(ARRAY(SELECT view_id FROM input GROUP BY view_id ORDER BY max(depth), view_id)))";
+      WHERE (refclassid, refobjid) <> (catalog, id) AND depth < 1000),
+  view AS (
+    SELECT view_id, max(depth) AS depth, count(lanname) > 0 AS is_opaque FROM input
+      LEFT JOIN pg_proc p ON (p.tableoid, p.oid) = (catalog, id) AND prosqlbody IS NULL
+      LEFT JOIN pg_language l ON prolang = l.oid AND lanname NOT IN ('c', 'internal')
+    GROUP BY view_id)
+  SELECT format('SET baton_import.views = %L; SET baton_import.opaque_views = %L',
+                ARRAY(SELECT view_id FROM view ORDER BY is_opaque, depth, view_id),
+                ARRAY(SELECT view_id FROM view WHERE is_opaque ORDER BY depth, view_id)))";
 
-/// A function whose body is a string has no recorded dependencies. All views are therefore emptied first, so
-/// that a refresh which reads an outdated one fails and can be repeated later.
+/// All views are emptied first, so that a refresh which reads an outdated one fails and can be repeated
+/// later.
+///
+/// A function can catch that error, so the opaque views are then refreshed until their digests are stable.
+/// Each pass corrects at least one more. If two passes change the same views, a volatile function is the
+/// cause.
 constexpr std::string_view kRefreshBlock = R"(
-  DECLARE pending_ids regclass[] = current_setting('baton_import.views'); view_id regclass; failure_count int = 0;
+  DECLARE
+    pending_ids regclass[] = current_setting('baton_import.views');
+    opaque_ids regclass[] = current_setting('baton_import.opaque_views');
+    digest_query text = 'SELECT sum(hashtextextended(ROW(v.*)::text COLLATE "C", 0)) FROM %s AS v';
+    view_id regclass; failure_count int = 0;
+    changed_ids regclass[]; previous_changed_ids regclass[]; old_digest numeric; new_digest numeric;
   BEGIN
     FOREACH view_id IN ARRAY pending_ids LOOP
       EXECUTE format('REFRESH MATERIALIZED VIEW %s WITH NO DATA', view_id);
@@ -51,11 +68,22 @@ constexpr std::string_view kRefreshBlock = R"(
       BEGIN
         EXECUTE format('REFRESH MATERIALIZED VIEW %s', view_id);
         failure_count = 0;
-      EXCEPTION WHEN object_not_in_prerequisite_state THEN
+      EXCEPTION WHEN OTHERS THEN
         failure_count = failure_count + 1;
         pending_ids = pending_ids || view_id;
         IF failure_count >= cardinality(pending_ids) THEN RAISE; END IF;
       END;
+    END LOOP;
+    FOR pass_number IN 2 .. cardinality(opaque_ids) LOOP
+      changed_ids = '{}';
+      FOREACH view_id IN ARRAY opaque_ids LOOP
+        EXECUTE format(digest_query, view_id) INTO old_digest;
+        EXECUTE format('REFRESH MATERIALIZED VIEW %s', view_id);
+        EXECUTE format(digest_query, view_id) INTO new_digest;
+        IF new_digest IS DISTINCT FROM old_digest THEN changed_ids = changed_ids || view_id; END IF;
+      END LOOP;
+      EXIT WHEN changed_ids = '{}' OR changed_ids = previous_changed_ids;
+      previous_changed_ids = changed_ids;
     END LOOP;
   END)";
 
@@ -77,23 +105,26 @@ Status check_no_subscriptions(const std::string& source_url) {
                     "these subscriptions would still write to the source, so disable them: {}", names);
 }
 
-/// The record is removed last, so that a repeated cutover can finish this.
+/// A repeated cutover runs this again.
 Status clean_up_source(const ImportStream& stream, const WriteBlock& block) {
   RETURN_IF_ERROR(add_context(
       stream.drop_slot(), fmt::format("cannot drop the source's slot and publication {}", stream.slot_name)));
   return block.remove_record();
 }
 
-/// For a tenant without the subscription. Succeeds only if a cutover was killed after it had dropped that.
+/// For a tenant without the subscription. Succeeds only if an earlier cutover has dropped that, and the
+/// source is still blocked.
 Status finish_killed_cutover(const ImportStream& stream, const CutoverOptions& options) {
   const WriteBlock block(stream.source_url);
-  if (!stream.check_source().ok() || !block.is_committed().value_or(false)) {
+  ASSIGN_OR_RETURN(const bool is_committed, block.is_committed(stream.slot_name));
+  if (!is_committed) {
     return make_error(
         StatusCode::kFailedPrecondition,
         "tenant {} follows no source: it is not from \"tenant import --follow\", or is cut over",
         options.name);
   }
-  fmt::print(stderr, "tenant {} has all data: point the clients at it\n", options.name);
+  fmt::print(stderr, "tenant {} has all data as of its earlier cutover: point the clients at it\n",
+             options.name);
   return options.is_check_only ? OkStatus() : clean_up_source(stream, block);
 }
 
@@ -102,9 +133,9 @@ Status refresh_materialized_views(const ImportStream& stream) {
       const std::string names,
       run_query(stream.source_url,
                 "SELECT ARRAY(SELECT oid::regclass FROM pg_class WHERE relkind = 'm' AND relispopulated)"));
-  ASSIGN_OR_RETURN(const std::string views, run_query(stream.tenant_url, kRefreshOrderQuery, {names}));
+  ASSIGN_OR_RETURN(const std::string settings, run_query(stream.tenant_url, kRefreshOrderQuery, {names}));
   ASSIGN_OR_RETURN(const std::string url, make_refresh_url(stream.tenant_url, stream.source_url));
-  const std::string statements = fmt::format("SET baton_import.views = {}; DO $${}$$", views, kRefreshBlock);
+  const std::string statements = fmt::format("{}; DO $${}$$", settings, kRefreshBlock);
   return add_context(run_query(url, statements).status(), "cannot refresh the materialized views");
 }
 
@@ -169,7 +200,7 @@ Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
   const SignalGuard signal_guard;
   const TimePoint start_time = Clock::now();
   Status status = run_interruptibly([&] { return copy_final_state(stream, block, timeout); });
-  if (status.ok()) status = block.commit();
+  if (status.ok()) status = block.commit(stream.slot_name);
   if (!status.ok()) {
     const Status undo_status = block.undo();
     return add_context(status, undo_status.ok()

@@ -43,7 +43,22 @@ constexpr std::string_view kOtherObjects = R"(
     WHERE relkind IN ('r', 'p') AND attnum > 0 AND attnotnull
   UNION ALL SELECT format('trigger %I on %s', tgname, id) FROM pg_trigger JOIN relation ON tgrelid = id
     WHERE NOT tgisinternal
-  UNION ALL SELECT format('policy %I on %s', polname, id) FROM pg_policy JOIN relation ON polrelid = id
+  UNION ALL SELECT format('%s policy %I on %s for %s to %s',
+      CASE WHEN polpermissive THEN 'permissive' ELSE 'restrictive' END, polname, id,
+      CASE polcmd WHEN 'r' THEN 'SELECT' WHEN 'a' THEN 'INSERT' WHEN 'w' THEN 'UPDATE' WHEN 'd' THEN 'DELETE'
+        ELSE 'ALL' END,
+      (SELECT coalesce(string_agg(rolname, ' and ' ORDER BY rolname), 'PUBLIC') FROM pg_roles
+       WHERE oid = ANY (polroles)))
+    FROM pg_policy JOIN relation ON polrelid = id
+  UNION ALL SELECT format('view %s with the options (%s)', id,
+      (SELECT string_agg(lower(option), ', ' ORDER BY option COLLATE "C") FROM unnest(reloptions) AS option))
+    FROM pg_class c JOIN relation ON oid = id WHERE c.relkind = 'v'
+  -- A dump overrides an inherited default with DEFAULT NULL, which some types store.
+  UNION ALL SELECT format('DROP DEFAULT on %s.%I', id, attname) FROM pg_attribute JOIN relation ON attrelid = id
+    WHERE relkind IN ('r', 'p', 'v') AND attnum > 0 AND NOT attisdropped AND NOT EXISTS (
+      SELECT FROM pg_attrdef WHERE (adrelid, adnum) = (attrelid, attnum) AND pg_get_expr(adbin, id) !~ '^NULL::')
+  UNION ALL SELECT format('DROP DEFAULT on domain %s', oid::regtype) FROM pg_type
+    WHERE typtype = 'd' AND typdefaultbin IS NULL AND (tableoid, oid) IN (TABLE dumped)
   UNION ALL SELECT format('row-level security on %s', id) FROM pg_class JOIN relation ON oid = id
     WHERE relrowsecurity
   UNION ALL SELECT format('value %L of %s', enumlabel, enumtypid::regtype) FROM pg_enum
@@ -65,6 +80,8 @@ constexpr std::string_view kDeparsedDefinitions = R"(,
       WHERE contype = 'c' AND (t.tableoid, t.oid) IN (TABLE dumped)
     UNION ALL SELECT format('default of %s.%I', id, attname), pg_get_expr(adbin, id), id::text
       FROM pg_attrdef JOIN relation ON adrelid = id JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+    UNION ALL SELECT format('default of domain %s', oid::regtype), pg_get_expr(typdefaultbin, 0), '(SELECT) AS one_row'
+      FROM pg_type WHERE typdefaultbin IS NOT NULL AND (tableoid, oid) IN (TABLE dumped)
     UNION ALL SELECT format('policy %I on %s', polname, id),
                      format('%s IS DISTINCT FROM %s', '(' || coalesce(pg_get_expr(polqual, id), 'NULL') || ')',
                             '(' || coalesce(pg_get_expr(polwithcheck, id), 'NULL') || ')'), id::text

@@ -12,7 +12,8 @@ namespace {
 /// CONNECTION LIMIT and default_transaction_read_only. It is void if somebody has reopened the database.
 constexpr std::string_view kStateQuery = R"(
   SELECT datname, owner, concat(connection_limit, ',', read_only) AS original,
-    format('ALTER DATABASE %I RESET baton_import.cutover; ALTER DATABASE %1$I CONNECTION LIMIT %2$s; '
+    format('ALTER DATABASE %I RESET baton_import.cutover; ALTER DATABASE %1$I RESET baton_import.slot; '
+           'ALTER DATABASE %1$I CONNECTION LIMIT %2$s; '
            'ALTER DATABASE %1$I SET default_transaction_read_only = %3$s',
            datname, connection_limit, coalesce(quote_literal(nullif(read_only, '')), 'DEFAULT')) AS undo
   FROM pg_database d,
@@ -28,6 +29,9 @@ constexpr std::string_view kStateQuery = R"(
 
 /// A session can override default_transaction_read_only, so ordinary roles are also kept out.
 constexpr std::string_view kBegin = R"(
+  IF state.owner IS DISTINCT FROM 'committed' THEN
+    EXECUTE format('ALTER DATABASE %I RESET baton_import.slot', state.datname);
+  END IF;
   EXECUTE format('ALTER DATABASE %I SET baton_import.cutover = %L', state.datname,
                  CASE state.owner WHEN 'committed' THEN state.owner ELSE cutover_id END || ',' || state.original);
   EXECUTE format('ALTER DATABASE %I SET default_transaction_read_only = on', state.datname);
@@ -38,7 +42,8 @@ constexpr std::string_view kCommit = R"(
     RAISE 'another cutover or a user has changed the settings of the source';
   END IF;
   EXECUTE format('ALTER DATABASE %I SET baton_import.cutover = %L', state.datname,
-                 'committed,' || state.original);)";
+                 'committed,' || state.original);
+  EXECUTE format('ALTER DATABASE %I SET baton_import.slot = %L', state.datname, '{}');)";
 
 constexpr std::string_view kUndo = R"(
   IF state.owner <> cutover_id THEN RAISE 'another cutover is running, or has copied all data'; END IF;
@@ -81,12 +86,16 @@ Status WriteBlock::begin(TimePoint deadline) const {
                     prepared_names);
 }
 
-Status WriteBlock::commit() const { return run_with_state(kCommit); }
+Status WriteBlock::commit(std::string_view slot_name) const {
+  return run_with_state(fmt::format(kCommit, slot_name));
+}
 
-StatusOr<bool> WriteBlock::is_committed() const {
-  ASSIGN_OR_RETURN(const std::string owner,
-                   run_query(source_url_, fmt::format("SELECT owner FROM ({}) AS state", kStateQuery)));
-  return owner == "committed";
+StatusOr<bool> WriteBlock::is_committed(const std::string& slot_name) const {
+  ASSIGN_OR_RETURN(const std::string result, run_query(source_url_, R"(
+    SELECT 'baton_import.slot=' || $1 = ANY (setconfig) FROM pg_db_role_setting JOIN pg_database ON setdatabase = oid
+    WHERE datname = current_database() AND setrole = 0 AND datconnlimit = 0)",
+                                                       {slot_name}));
+  return result == "t";
 }
 
 Status WriteBlock::undo() const { return run_with_state(kUndo); }

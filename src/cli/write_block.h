@@ -19,12 +19,14 @@ class WriteBlock {
   [[nodiscard]] StatusOr<std::string> read_undo_statements() const;
   /// Closes the database to ordinary roles, makes it read-only by default and ends its sessions.
   [[nodiscard]] Status begin(TimePoint deadline) const;
-  /// Fails unless the block has lasted since `begin`. Afterwards no cutover undoes it.
-  [[nodiscard]] Status commit() const;
-  [[nodiscard]] StatusOr<bool> is_committed() const;
+  /// Fails unless the block has lasted since `begin`. Afterwards no cutover undoes it. `slot_name` identifies
+  /// the tenant, and stays in the parameter baton_import.slot.
+  [[nodiscard]] Status commit(std::string_view slot_name) const;
+  /// Returns whether the last `commit` was for `slot_name`, and the database is still closed.
+  [[nodiscard]] StatusOr<bool> is_committed(const std::string& slot_name) const;
   /// Restores the original settings. Fails if the block is committed, or another cutover has taken it over.
   [[nodiscard]] Status undo() const;
-  /// Removes the parameter of a committed block.
+  /// Removes the record of the original settings from a committed block.
   [[nodiscard]] Status remove_record() const;
 
  private:

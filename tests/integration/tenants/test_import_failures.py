@@ -186,9 +186,12 @@ def test_failed_cutover_restores_the_settings_from_before_a_killed_one(shared_cl
     assert execute_on(source_url, READ_SETTINGS) == expected_settings
 
 
-def test_repeated_cutover_drops_the_slot_that_a_killed_one_has_left(shared_cluster, source_url):
+@pytest.mark.parametrize(
+    "pattern", [r"pg_terminate_backend\(active_pid", "pg_drop_replication_slot", "DROP PUBLICATION"]
+)
+def test_repeated_cutover_drops_the_slot_that_a_killed_one_has_left(shared_cluster, source_url, pattern):
     shared_cluster.run(*make_arguments("import", source_url))
-    with hold_command(shared_cluster, "cutover", source_url, r"pg_terminate_backend\(active_pid") as (process, _):
+    with hold_command(shared_cluster, "cutover", source_url, pattern) as (process, _):
         process.kill()
         assert "has all data" in process.stderr.read()
     shared_cluster.query("INSERT INTO parcel DEFAULT VALUES", name="depot")

@@ -11,6 +11,7 @@ from psycopg.conninfo import make_conninfo
 from support.cluster import CLIENT_ENVIRONMENT, run_program
 from support.pgbench_tables import execute_on
 from support.plain_postgres import run_plain_postgres
+from support.waiting import wait_until
 
 VARIED_SCHEMA = r"""
     CREATE TYPE region AS ENUM ('north', 'south');
@@ -233,6 +234,27 @@ def test_online_import_applies_changes_with_any_index_and_parser_settings(shared
     assert read_all_relations(shared_cluster.get_url("depot")) == read_all_relations(source_url)
 
 
+def test_subscription_searches_hash_indexes_and_those_with_generated_columns(shared_cluster, create_source):
+    source_url = create_source(
+        """CREATE TABLE scan (id int, half int GENERATED ALWAYS AS (id / 2) STORED, state int);
+           CREATE TABLE route (id int, state int);
+           CREATE INDEX ON scan (id, half, state);
+           CREATE INDEX ON route USING hash (id)"""
+        + "".join(
+            f"; ALTER TABLE {table} REPLICA IDENTITY FULL; INSERT INTO {table} VALUES (1), (2)"
+            for table in ("scan", "route")
+        )
+    )
+    import_database(shared_cluster, source_url, "--follow")
+    execute_on(source_url, "UPDATE scan SET state = 1; UPDATE route SET state = 1")
+    shared_cluster.run("tenant", "cutover", "depot", "--from", source_url)
+
+    url = shared_cluster.get_url("depot")
+    assert read_all_relations(url) == read_all_relations(source_url)
+    query = "SELECT count(*) FROM pg_stat_user_indexes WHERE relname IN ('scan', 'route') AND idx_scan >= 2"
+    wait_until(lambda: execute_on(url, query) == [(2,)], "the apply worker's index scans")
+
+
 def test_cutover_compares_definitions_across_versions(shared_cluster, create_source):
     """The deparsed texts of this schema depend on the version and the settings, or change when they are parsed."""
     source_url = create_source(
@@ -252,6 +274,15 @@ def test_cutover_compares_definitions_across_versions(shared_cluster, create_sou
         CREATE MATERIALIZED VIEW last_parcel AS SELECT max(id), current_date > '2020-01-02' AS is_late FROM parcel;
         CREATE FUNCTION get_rate() RETURNS int RETURN (SELECT 19 FROM parcel WHERE "json" IN ('a', 'b'));
         CREATE PROCEDURE add_parcel(new_id int DEFAULT 1) BEGIN ATOMIC INSERT INTO parcel VALUES (new_id); END;
+        CREATE DOMAIN rate AS int DEFAULT 19;
+        CREATE DOMAIN mark AS varchar(3) DEFAULT 'a';
+        CREATE TABLE document (title varchar(9) DEFAULT 'none', mark mark DEFAULT 'b', page_count int DEFAULT 1);
+        CREATE TABLE contract () INHERITS (document);
+        ALTER TABLE contract ALTER title DROP DEFAULT, ALTER mark DROP DEFAULT, ALTER page_count DROP DEFAULT;
+        ALTER TABLE document REPLICA IDENTITY FULL;
+        ALTER TABLE contract REPLICA IDENTITY FULL;
+        CREATE POLICY monitor ON document AS RESTRICTIVE FOR SELECT TO pg_monitor, CURRENT_USER USING (true);
+        CREATE VIEW titled WITH (security_barrier, check_option = 'LOCAL') AS TABLE document;
         CREATE AGGREGATE total(int) (sfunc = int4pl, stype = int)"""
     )
     import_database(shared_cluster, source_url, "--follow")
@@ -262,6 +293,10 @@ def test_cutover_compares_definitions_across_versions(shared_cluster, create_sou
             "ALTER DOMAIN code ADD CONSTRAINT short CHECK (length(VALUE) < 3)": "short on domain public.code",
             "ALTER DOMAIN code SET NOT NULL": "NOT NULL on domain public.code",
             "ALTER TABLE parcel ALTER weight SET NOT NULL": "NOT NULL on public.parcel.weight",
+            "ALTER POLICY monitor ON document TO pg_monitor": "policy monitor on public.document for SELECT to",
+            "ALTER TABLE parcel ALTER label DROP DEFAULT": "DROP DEFAULT on public.parcel.label",
+            "ALTER DOMAIN mark DROP DEFAULT": "DROP DEFAULT on domain public.mark",
+            "ALTER VIEW titled RESET (security_barrier)": "view public.titled with the options",
         },
         {
             "CREATE OR REPLACE FUNCTION get_rate() RETURNS int RETURN (SELECT 7 + id FROM parcel)": "public.get_rate()",
@@ -270,6 +305,7 @@ def test_cutover_compares_definitions_across_versions(shared_cluster, create_sou
             "ALTER TABLE parcel DROP CONSTRAINT low_id, ADD CONSTRAINT low_id CHECK (id < 99)": "constraint low_id",
             "ALTER DOMAIN code DROP CONSTRAINT short; ALTER DOMAIN code ADD CONSTRAINT short CHECK (true)": "short on",
             "ALTER TABLE parcel ALTER weight SET DEFAULT 1": "default of public.parcel.weight",
+            "ALTER DOMAIN rate SET DEFAULT 7": "default of domain public.rate",
             "ALTER POLICY own_rows ON parcel WITH CHECK (id > 0)": "policy own_rows",
         },
     ]
@@ -300,6 +336,26 @@ def test_cutover_refreshes_a_view_after_those_that_its_functions_read(shared_clu
     shared_cluster.run("tenant", "cutover", "depot", "--from", source_url)
 
     assert read_all_relations(shared_cluster.get_url("depot", admin=True)) == read_all_relations(source_url)
+
+
+def test_cutover_stores_no_fallback_of_a_function_that_catches_errors(shared_cluster, create_source):
+    """Each view reads the one that was created after it, which is the reverse of the order of the refreshes."""
+    schema = """
+        CREATE TABLE parcel (id int PRIMARY KEY);
+        CREATE FUNCTION read_total(view_name text) RETURNS bigint LANGUAGE plpgsql AS $$
+            DECLARE total bigint;
+            BEGIN EXECUTE 'TABLE public.' || view_name INTO total; RETURN total;
+            EXCEPTION WHEN OTHERS THEN RETURN -100; END $$;
+        CREATE MATERIALIZED VIEW noise AS SELECT random(), read_total('total_0');"""
+    for index in range(4):
+        schema += f"CREATE MATERIALIZED VIEW total_{index} AS SELECT read_total('total_{index + 1}') + 1 AS v;"
+    source_url = create_source(schema + "CREATE MATERIALIZED VIEW total_4 AS SELECT count(*) FROM parcel")
+    import_database(shared_cluster, source_url, "--follow", "--jobs=1")
+    execute_on(source_url, "INSERT INTO parcel VALUES (1)")
+    shared_cluster.run("tenant", "cutover", "depot", "--from", source_url)
+
+    url = shared_cluster.get_url("depot", admin=True)
+    assert execute_on(url, "SELECT v, read_total FROM total_0, noise") == [(5, 5)]
 
 
 def test_import_refuses_money_in_another_format(shared_cluster, monkeypatch):

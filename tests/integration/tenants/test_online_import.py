@@ -47,6 +47,10 @@ def test_live_database_is_moved_while_the_primary_is_killed(shared_cluster, sour
     assert execute_on(source_url, LIST_IMPORT_OBJECTS) == []
     with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
         execute_on(source_url, "DELETE FROM pgbench_history")
+    assert "earlier cutover" in shared_cluster.run("tenant", "cutover", "live", "--from", source_url).stderr
+    assert execute_on(url, """SELECT nextval('"it''s 100%"')""") == [(71,)]
+    (database_name,) = execute_on(source_url, "SELECT current_database()")[0]
+    execute_on(source_url, f"BEGIN READ WRITE; ALTER DATABASE {database_name} CONNECTION LIMIT -1; COMMIT")
     result = shared_cluster.run("tenant", "cutover", "live", "--from", source_url, check=False)
     assert result.returncode == 1 and "follows no source" in result.stderr
 

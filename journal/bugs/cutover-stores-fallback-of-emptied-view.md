@@ -1,0 +1,29 @@
+# A cutover stored a function's fallback value in a materialized view
+
+## Found by
+
+An independent tester (a model), in the area "upgrade and cutover fixes".
+
+## Symptom
+
+A materialized view called a function that read another one and had an exception handler. After the cutover it had the handler's
+result.
+
+## Cause
+
+The cutover [empties all views](cutover-refreshes-view-before-its-input.md) and orders the refreshes by the resulting error, which
+that function caught.
+
+## Fix
+
+Views that call a function whose body is a string are refreshed last, and then again until a pass changes none of their digests.
+The passes also end if two of them change the same views, which only a volatile function causes.
+
+## Cost
+
+With two or more such views, each is refreshed at least twice in the write pause, and scanned twice per further pass. Not measured.
+
+## Test
+
+`test_cutover_stores_no_fallback_of_a_function_that_catches_errors` in `tests/integration/tenants/test_import_results.py` failed
+without the fix.
