@@ -1,21 +1,18 @@
-# A keeper's disk was stale after one start without it
+# A keeper's disk is stale after one start without it
 
-**Found by** an independent tester (a model), area `keepers`.
+**Found by** an independent tester (a model), area `keepers`. The bug is open.
 
-**Symptom.** Two keepers started with empty directories, as when their disks are not mounted. One disk returned unchanged, but only a forced recovery ended the outage.
+**Symptom.** Two keepers start with empty directories, as when their disks are not mounted. One disk returns unchanged, but only a forced recovery ends the outage. No row is lost.
 
-**Cause.** The empty keeper published markers although it never voted or acknowledged, and the real disk lacked them.
+**Cause.** The empty keeper publishes markers although it never votes or acknowledges, and the real disk lacks them.
 
-**Fix.** An empty disk is provisional. It publishes no marker until one of its logs can recover, a log is created on it, or it has no log to recover.
+**Failed attempt.** An empty disk published no marker until one of its logs could recover. The test and the simulator passed. However, a keeper is also a witness of its peers, and the returned disk
+counted as current without what the empty one had recorded. An independent tester (a model) lost a commit in two ways, each with an etcd outage and an older snapshot of a second keeper:
 
-**Failed attempts.** At first a provisional disk was a witness of its peers. The previous disk then returned without their markers, and confirmed a peer's older snapshot, which lost a
-commit; an independent tester (a model) showed that. A provisional disk now syncs no marker for a peer, and gives no answer that could activate a peer's log.
+- The empty disk had synced that keeper's markers.
+- The empty disk had stored that keeper's new incarnation.
 
-**What remains.** Markers belong to a keeper, not to a log. If the empty keeper recovers another tenant from other peers, the previous disk is stale for all tenants.
-A verdict per log would need the peers to store, and to carry through their own recoveries and membership changes, which disk has been active in that log. That is not built;
-`tests/known_issues/test_open_bugs.py` shows the case.
+Both were closed, but the code showed a third: a peer checks its disk once per process against each keeper, so a check against the empty disk also stands for the returned one.
+The attempt was undone, because this bug costs only availability. It had not helped either once the empty keeper recovered any other tenant, since markers belong to a keeper and not to a log.
 
-**Cost.** One more sync and one more round of polls in a rebuild; not measured. `KeeperState` has a new field, which an earlier release ignores.
-
-**Test.** `test_disk_returns_after_its_keeper_has_started_without_it` in `tests/integration/log/test_keeper_disks.py` failed without the fix.
-`rollback_test.cc` also checks that an older copy, and a disk whose replacement has recovered, are still stale.
+**Test.** `tests/known_issues/returned-disk-is-stale-after-empty-start` is expected to fail.

@@ -76,29 +76,6 @@ def test_superuser_cannot_read_the_metrics_of_a_local_cluster(cluster):
 
 
 @mark_open_bug()
-def test_disk_returns_after_its_keeper_has_recovered_another_tenant_without_it(new_cluster, tmp_path):
-    cluster = new_cluster
-    cluster.start("--keepers=4", node_options={"controller.balance": "false"})
-    cluster.query("CREATE TABLE item AS SELECT 1 AS id")
-    cluster.create_tenant("other")
-    cluster.query("SELECT", name="other")
-    keeper_ids, other_keeper_ids = (set(cluster.get_tenant(name)["keepers"]) for name in ("main", "other"))
-    (lost_id,), returning_id = keeper_ids - other_keeper_ids, min(keeper_ids & other_keeper_ids)
-    data_directory = Path(cluster.get_node(returning_id)["data_dir"])
-    cluster.kill_node(lost_id, wipe=True)
-    cluster.kill_node(returning_id)
-    data_directory.rename(tmp_path / "disk")
-    for node_id in (lost_id, returning_id):
-        cluster.start_node(node_id)
-    wait_until(lambda: "has recovered" in cluster.read_log(returning_id), "the recovery of the other tenant")
-    cluster.kill_node(returning_id, wipe=True)
-    (tmp_path / "disk").rename(data_directory)
-    cluster.start_node(returning_id)
-    with expect_bug():
-        cluster.wait_until_up(returning_id, timeout=10)
-
-
-@mark_open_bug()
 def test_session_survives_the_chaining_of_a_lost_transaction(cluster):
     with contextlib.closing(cluster.connect()) as connection:
         connection.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT 1")

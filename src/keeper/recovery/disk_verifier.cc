@@ -26,10 +26,7 @@ Status DiskVerifier::start() {
   start_time_ = awaited_time_ = environment_.get_time();
   proto::KeeperState& state = store_.get_state();
 
-  if (state.storage_identity().empty()) {
-    state.set_storage_identity(storage_identity_);
-    state.set_is_provisional(store_.get_logs().empty());
-  }
+  if (state.storage_identity().empty()) state.set_storage_identity(storage_identity_);
   awaited_marker_.set_incarnation(store_.get_incarnation(options_.keeper_id));
   const std::optional<proto::DiskMarker> local_marker = environment_.get_local_witness().read_local_marker();
   const bool has_local_marker = local_marker && consensus::contains_marker(state.lineage(), *local_marker);
@@ -38,8 +35,7 @@ Status DiskVerifier::start() {
                         local_marker->incarnation() == state.lineage().rbegin()->incarnation());
   store_.save_state();
   // The next local marker replaces the evidence, so the verdict has to be durable first.
-  if (!state.is_provisional())
-    store_.get_journal().run_when_durable([this] { store_.start_local_markers(); });
+  store_.get_journal().run_when_durable([this] { store_.start_local_markers(); });
   run_next_step();
   return OkStatus();
 }
@@ -67,12 +63,7 @@ void DiskVerifier::tick() {
     trust_time_.reset();
     confirm_logs(Verification::kNone);
   }
-  if (store_.get_state().is_provisional()) {
-    awaited_time_ = now;
-    const auto is_removed = [](const auto& entry) { return entry.second->is_removed(); };
-    if (step_ == Step::kWriteFirstMarker && std::ranges::all_of(store_.get_logs(), is_removed))
-      store_.replace_previous_disk();
-  } else if (step_ != Step::kStopped) {
+  if (step_ != Step::kStopped) {
     track_etcd_lag(now);
     peer_witnesses_.update_journal(is_etcd_late_);
     advance_idle_journal(now);
@@ -142,10 +133,9 @@ bool DiskVerifier::is_verdict_pending() const {
 void DiskVerifier::run_next_step() {
   if (is_request_running_ || step_ == Step::kStopped || environment_.get_time() < next_request_time_) return;
   if (step_ == Step::kReadMarker) return read_marker();
-  if (step_ == Step::kListReplacedLogs || step_ == Step::kListTenants ||
-      (step_ == Step::kPublishMarkers && !has_all_logs()))
+  if (step_ == Step::kListTenants || (step_ == Step::kPublishMarkers && !has_all_logs()))
     return list_tenants();
-  if (!store_.get_state().is_provisional()) write_marker();
+  write_marker();
 }
 
 void DiskVerifier::read_marker() {
@@ -181,15 +171,13 @@ void DiskVerifier::apply_verdict(const std::optional<proto::DiskMarker>& witness
     google::protobuf::Map<std::string, uint64_t> incarnations;
     incarnations[options_.keeper_id] = witness_marker->incarnation();
     store_.merge_incarnations(incarnations);
-  } else {
-    store_.replace_previous_disk();
   }
   store_.save_state();
   // The new marker replaces the evidence, so the verdict has to be durable first.
   is_request_running_ = true;
   store_.get_journal().run_when_durable([this] {
     if (!finish_request(OkStatus())) return;
-    step_ = store_.get_state().is_provisional() ? Step::kListReplacedLogs : Step::kWriteFirstMarker;
+    step_ = Step::kWriteFirstMarker;
     run_next_step();
   });
 }
@@ -222,9 +210,9 @@ void DiskVerifier::list_tenants() {
       [control_plane = &environment_.get_control_plane()] { return control_plane->list_tenants(); },
       [this](const StatusOr<std::vector<proto::TenantRecord>>& tenants) {
         if (!finish_request(tenants.status())) return;
-        step_ = step_ == Step::kListReplacedLogs ? Step::kWriteFirstMarker : Step::kPublishMarkers;
+        step_ = Step::kPublishMarkers;
         for (const proto::TenantRecord& tenant : *tenants) handlers_.handle_tenant(tenant);
-        if (step_ == Step::kWriteFirstMarker || has_all_logs()) return;
+        if (has_all_logs()) return;
         store_.get_state().set_has_all_logs(true);
         store_.save_state();
       });

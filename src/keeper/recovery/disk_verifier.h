@@ -13,8 +13,7 @@ namespace baton::keeper {
 /// markers that the next start is checked against. README.md has the rules.
 ///
 /// The steps run in order, each retried until it succeeds: read the witness's marker; make the verdict
-/// durable; write a new marker; join the logs that the catalog lists; then publish markers periodically. A
-/// provisional disk also joins those logs before its first marker, and waits until one of them can recover.
+/// durable; write a new marker; join the logs that the catalog lists; then publish markers periodically.
 class DiskVerifier {
  public:
   struct Handlers {
@@ -50,14 +49,7 @@ class DiskVerifier {
   [[nodiscard]] bool is_verdict_pending() const;
 
  private:
-  enum class Step {
-    kReadMarker,
-    kListReplacedLogs,
-    kWriteFirstMarker,
-    kListTenants,
-    kPublishMarkers,
-    kStopped
-  };
+  enum class Step { kReadMarker, kWriteFirstMarker, kListTenants, kPublishMarkers, kStopped };
 
   void run_next_step();
   void read_marker();

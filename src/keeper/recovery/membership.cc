@@ -13,7 +13,6 @@ Status Membership::validate_configuration(const proto::Configuration& configurat
 Status Membership::create_new_log(TimelineId timeline, const proto::Configuration& configuration,
                                   Lsn start_lsn) {
   if (store_.find_log(timeline) != nullptr) return OkStatus();
-  store_.replace_previous_disk();
   if (!verifier_.has_all_logs()) {
     return make_error(StatusCode::kUnavailable, "keeper {} has not yet checked its disk against the catalog",
                       options_.keeper_id);

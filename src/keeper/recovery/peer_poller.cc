@@ -42,11 +42,7 @@ void PeerPoller::handle_request(const proto::PollPeerRequest& request,
                                 ReplyHandler<proto::PollPeerReply> handler) {
   store_.merge_incarnations(request.incarnations());
   const proto::DiskMarker known_marker = record_peer_marker(request.keeper_id(), request.marker());
-  // The previous disk may return without what this one stores, so no peer may rely on it: neither as a
-  // witness, nor for an answer that could activate a log.
-  const bool is_provisional = store_.get_state().is_provisional();
-  const bool syncs_marker =
-      request.needs_durable_marker() && !is_provisional && store_.get_journal().get_available_bytes() > 0;
+  const bool syncs_marker = request.needs_durable_marker() && store_.get_journal().get_available_bytes() > 0;
   const bool is_save_deferred = syncs_marker && request.logs().empty();
   if (syncs_marker && !is_save_deferred) store_.save_state();
 
@@ -57,7 +53,7 @@ void PeerPoller::handle_request(const proto::PollPeerRequest& request,
     Log* log = membership_.apply_configuration(timeline, entry.configuration(), Lsn(entry.start_lsn()));
     if (log == nullptr) continue;
     store_.record_fork(*log, Lsn(entry.fork_lsn()));
-    if (!is_provisional || !request.has_marker()) logs.push_back(log);
+    logs.push_back(log);
   }
   auto send_reply = [this, logs, known_marker, peer_id = request.keeper_id(),
                      is_unsynced = request.needs_durable_marker() && !syncs_marker,
@@ -66,7 +62,7 @@ void PeerPoller::handle_request(const proto::PollPeerRequest& request,
     reply.set_is_marker_unsynced(is_unsynced);
     *reply.mutable_incarnations() = store_.get_state().incarnations();
     *reply.mutable_known_marker() = known_marker;
-    if (const auto peer = peers_.find(peer_id); peer != peers_.end() && may_send_marker(peer->second))
+    if (const auto peer = peers_.find(peer_id); peer != peers_.end() && peer->second.is_marker_checked)
       *reply.mutable_marker() = store_.get_durable_marker();
     for (const Log* log : logs) *reply.add_logs() = make_state(*log);
     handler(reply);
@@ -114,15 +110,15 @@ void PeerPoller::send_request(Peer& peer) {
   if (peer.is_request_running || now < peer.retry_time) return;
   const std::optional<proto::DiskMarker> marker = verifier_.get_marker();
   if (!marker) return;
-  const bool is_marker_due = !store_.get_state().is_provisional() && now >= peer.next_marker_time &&
-                             consensus::is_marker_behind(peer.sent_marker, *marker);
+  const bool is_marker_due =
+      now >= peer.next_marker_time && consensus::is_marker_behind(peer.sent_marker, *marker);
   if (peer.queued_timelines.empty() && !is_marker_due) return;
 
   auto request = std::make_shared<proto::PollPeerRequest>();
   request->set_keeper_id(options_.keeper_id);
   request->set_recipient_id(peer.node.id());
   *request->mutable_incarnations() = store_.get_state().incarnations();
-  if (may_send_marker(peer)) {
+  if (peer.is_marker_checked) {
     *request->mutable_marker() = *marker;
     request->set_needs_durable_marker(is_marker_due && verifier_.is_etcd_late());
     if (is_marker_due) peer.next_marker_time = now + options_.marker_interval - kTickInterval / 2;

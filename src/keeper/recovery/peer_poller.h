@@ -46,9 +46,6 @@ class PeerPoller {
   Peer& get_peer(const proto::NodeAddress& node);
   /// Records a peer's marker in the keeper state, and saves that if the marker is of a new incarnation.
   const proto::DiskMarker& record_peer_marker(const std::string& peer_id, const proto::DiskMarker& marker);
-  [[nodiscard]] bool may_send_marker(const Peer& peer) const {
-    return peer.is_marker_checked && !store_.get_state().is_provisional();
-  }
   void send_request(Peer& peer);
   void handle_reply(Peer& peer, const proto::PollPeerRequest& request,
                     const StatusOr<proto::PollPeerReply>& reply);

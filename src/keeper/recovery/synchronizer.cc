@@ -249,7 +249,6 @@ void Synchronizer::check_recovery(Sync& sync) {
   proto::LogMetadata metadata = log.acceptor.get_metadata();
   metadata.set_is_stale(poller_.may_be_stale(log));
   if (auto target = consensus::find_recovery_target(options_.keeper_id, metadata, sync.peers)) {
-    if (store_.get_state().is_provisional()) return store_.replace_previous_disk();
     log.confirmed_incarnation = store_.get_incarnation(options_.keeper_id);
     // Each target suffices by itself. The lowest does not move with new commits or vanish with a peer.
     if (!sync.target || target->position < sync.target->position) sync.target = target;

@@ -118,15 +118,6 @@ void LogStore::start_local_markers() {
   environment_.get_local_witness().write_local_marker(get_durable_marker());
 }
 
-void LogStore::replace_previous_disk() {
-  if (!state_.is_provisional()) return;
-  state_.set_is_provisional(false);
-  start_incarnation(get_incarnation(options_.keeper_id));
-  save_state();
-  journal_->run_when_durable([this] { start_local_markers(); });
-  handlers_.handle_incarnation_change(options_.keeper_id);
-}
-
 void LogStore::duplicate_metadata() {
   if (!journal_->has_space(usage_.checkpoint_bytes)) return;
   for (const auto& [timeline, log] : logs_) save_checkpoint(*log);

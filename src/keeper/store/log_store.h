@@ -39,9 +39,6 @@ class LogStore {
   Status open();
   /// From now on, gives the local witness the marker of each batch before anything in it is confirmed.
   void start_local_markers();
-  /// Ends `is_provisional`, which has to precede the activation of any log. The new incarnation discards the
-  /// peers' answers to polls that had no marker.
-  void replace_previous_disk();
   /// Queues a second copy of every checkpoint and of the keeper state, if the journal has space.
   void duplicate_metadata();
 

@@ -200,22 +200,3 @@ def test_keeper_with_3000_logs_restarts_within_3_seconds_and_stays_idle(cluster)
         return sum(process.cpu_times()[:2]) - cpu_seconds < 0.03 and has_one_batch
 
     wait_until(is_idle_for_a_second, "an idle keeper")
-
-
-def test_disk_returns_after_its_keeper_has_started_without_it(cluster, tmp_path):
-    data_directory = get_data_directory(cluster, "keeper-1")
-    cluster.query("CREATE TABLE notes AS SELECT 1 AS id")
-    cluster.kill_node("keeper-2", wipe=True)
-    cluster.kill_node("keeper-1")
-    data_directory.rename(tmp_path / "disk")
-    for node_id in ("keeper-1", "keeper-2"):
-        cluster.start_node(node_id)
-    wait_until(lambda: "the disk is stale" in cluster.read_log("keeper-1"), "the verdict on the empty disk")
-    time.sleep(1)  # Several marker intervals without the disk.
-    cluster.kill_node("keeper-1", wipe=True)
-    (tmp_path / "disk").rename(data_directory)
-    cluster.start_node("keeper-1")
-
-    for node_id in ("keeper-1", "keeper-2"):
-        cluster.wait_until_up(node_id, timeout=30)
-    assert cluster.query("INSERT INTO notes SELECT id + 1 FROM notes RETURNING id") == [(2,)]
