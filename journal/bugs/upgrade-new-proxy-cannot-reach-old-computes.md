@@ -16,3 +16,4 @@ and the name of the agent, so that a driver tries the next proxy.
 **Test.** `test_upgrade_by_the_manual_keeps_every_proxy_writing`, from both releases, and
 `test_upgrade_in_the_wrong_order_names_the_old_nodes_and_loses_nothing` in `tests/integration/operations/test_upgrade.py`. The
 second failed without the fix.
+The first also limits the interval between two commits through each proxy to 10 s.

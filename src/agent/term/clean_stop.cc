@@ -60,9 +60,12 @@ Task<StatusOr<Lsn>> CleanStop::stop_compute(Mode mode) {
     co_return make_error(StatusCode::kResourceExhausted, "the unlogged relations in use exceed {} MiB",
                          kMaxOptionalUnloggedBytes / kMiB);
   }
-  const Status record_status = co_await node::check_pageservers_ingest_all_records(&context_.node);
-  if (measurement.has_unlogged_relations())
+  Status record_status = co_await node::check_pageservers_ingest_all_records(&context_.node);
+  if (measurement.has_unlogged_relations()) {
+    // A page server that stops at the record loses nothing, whereas a forced swap without it loses the rows.
+    if (absl::IsUnavailable(record_status) && mode && !mode->is_optional) record_status = OkStatus();
     CO_RETURN_IF_ERROR(add_context(record_status, "cannot save the unlogged relations"));
+  }
   // A session that arrives after a suspension's test for idleness is handed back to its proxy as well.
   const consensus::DrainOptions drain = mode.value_or(kSuspensionDrain);
   const Status drain_status =

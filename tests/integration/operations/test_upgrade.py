@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from time import monotonic
@@ -11,12 +12,15 @@ import pytest
 
 from support.cluster import run_program
 from support.items import insert_item, list_items, run_sql
+from support.processes import freeze_tree, resume_processes
 from support.releases import RELEASE_COMMITS, get_released_program
+from support.rpc import call_node
 from support.waiting import wait_until
 
 FIRST_RELEASE = RELEASE_COMMITS[0]
 # Exceeds the time after which a proxy has an unreachable primary replaced.
 REFUSAL_SECONDS = 6
+MAX_COMMIT_GAP_SECONDS = 10
 
 
 def start_released_cluster(cluster, commit, *arguments):
@@ -53,6 +57,7 @@ class ProxyWriter:
         self.items = itertools.count(proxy_index * 10_000_000)
         self.sent_items = []
         self.acknowledged_items = []
+        self.commit_times = []
         self.is_stopping = threading.Event()
 
     def insert_items(self):
@@ -61,11 +66,15 @@ class ProxyWriter:
                 while not self.is_stopping.wait(0.01):
                     self.sent_items.append(next(self.items))
                     connection.execute("INSERT INTO item VALUES (%s)", self.sent_items[-1:])
+                    self.commit_times.append(monotonic())
                     self.acknowledged_items.append(self.sent_items[-1])
 
     def wait_for_commit(self):
         item_count = len(self.acknowledged_items)
         wait_until(lambda: len(self.acknowledged_items) > item_count + 1, "a commit through each proxy")
+
+    def get_max_commit_gap_seconds(self):
+        return max(later - earlier for earlier, later in itertools.pairwise(self.commit_times.copy()))
 
 
 @pytest.mark.parametrize("commit", RELEASE_COMMITS)
@@ -109,6 +118,8 @@ def test_upgrade_by_the_manual_keeps_every_proxy_writing(new_cluster, commit):
     with ThreadPoolExecutor() as pool:
         loads = [pool.submit(writer.insert_items) for writer in writers]
         try:
+            for writer in writers:
+                writer.wait_for_commit()
             # The first machine has no page server, so its computes write WAL for those of the release.
             upgrade_nodes(cluster, "agent-3")
             upgrade_nodes(cluster, "keeper-3")
@@ -119,6 +130,8 @@ def test_upgrade_by_the_manual_keeps_every_proxy_writing(new_cluster, commit):
                 if machine_number == 1:
                     upgrade_role(cluster, "controller")
                 run_commands(machine_number)
+            for writer in writers:
+                assert writer.get_max_commit_gap_seconds() <= MAX_COMMIT_GAP_SECONDS
             for proxy_id in ("proxy-1", "proxy-2"):
                 upgrade_nodes(cluster, proxy_id)
                 for writer in writers:
@@ -153,7 +166,7 @@ def test_upgrade_in_the_wrong_order_names_the_old_nodes_and_loses_nothing(new_cl
     upgrade_role(cluster, "agent")
     upgrade_role(cluster, "controller")
     error = cluster.run("tenant", "set", "main", "wal_level=logical", check=False).stderr
-    assert "pageserver-1 runs release 0.1.0" in error or "pageserver-2 runs release 0.1.0" in error
+    assert re.search("pageserver-[12] (runs|may run) release 0.1.0", error), error
     cluster.swap()
     run_sql(url, "CREATE UNLOGGED TABLE cache AS SELECT 1 AS id")
     cluster.run("tenant", "set", "main", "--suspend-after=1s")
@@ -162,3 +175,27 @@ def test_upgrade_in_the_wrong_order_names_the_old_nodes_and_loses_nothing(new_cl
     assert list_items(url) == [1]
     assert run_sql(url, "SELECT count(*) FROM cache") == 1
     assert "ingest failed" not in cluster.read_log("pageserver-1") + cluster.read_log("pageserver-2")
+
+
+def test_paused_page_server_of_the_first_release_ingests_a_planned_swap(new_cluster):
+    cluster = new_cluster
+    url = start_released_cluster(cluster, FIRST_RELEASE)
+    upgrade_role(cluster, "agent")
+    upgrade_nodes(cluster, "pageserver-1")
+    upgrade_role(cluster, "controller")
+    insert_item(url, 1)
+    processes = freeze_tree(cluster.get_node("pageserver-2")["pid"])
+    try:
+        cluster.swap()
+    finally:
+        resume_processes(processes)
+    insert_item(url, 2)
+    lsn = run_sql(url, "SELECT pg_current_wal_flush_lsn() - '0/0'")
+    request = f"timeline: 0x{cluster.get_tenant()['timeline']} shard {{ count: 1 }}"
+
+    def has_ingested():
+        status = call_node(cluster, "pageserver-2", "GetTimelineStatusRequest", request, "TimelineStatus")
+        assert "ingest_error" not in status, status
+        return int(re.search(r"ingested_lsn: (\d+)", status)[1]) >= lsn
+
+    wait_until(has_ingested, f"pageserver-2 to ingest up to {lsn}")
