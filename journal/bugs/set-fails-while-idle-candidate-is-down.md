@@ -6,10 +6,13 @@
 
 **Cause.** `wait_until_applied` needed a reply of every candidate agent.
 
-**Fix.** It skips an agent that is down, has no replica and, according to a quorum of keepers, runs no primary. A rotation of a
-suspended tenant's passwords still needs every candidate, because one with an outdated catalog could resume it with the old ones.
+**Fix.** Only for a rotation of passwords: it skips an agent that is down and has no replica, if a quorum of keepers reports a
+primary on another agent. The bug is open for settings and options.
+
+**Failed attempts.** Skipping that agent for every change [let settings revert](setting-reverts-on-returned-candidate.md). To
+prevent that, the keepers would have to store the settings with the writer; this was not built.
 
 **Cost.** A read of the keepers' states while a candidate is down.
 
-**Test.** `test_change_needs_no_reply_of_an_idle_candidate` in `tests/integration/tenants/test_command_completion.py`. It failed
-without the fix.
+**Test.** `test_only_a_rotation_needs_no_reply_of_an_idle_candidate` in `tests/integration/tenants/test_command_completion.py`, and
+the expected failure `test_setting_needs_no_reply_of_an_idle_candidate` in `tests/known_issues/test_open_tenant_bugs.py`.

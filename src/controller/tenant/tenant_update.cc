@@ -17,22 +17,20 @@ bool have_equal_settings(const TenantRecord& left, const TenantRecord& right) {
          catalog::Parameters(right.settings().begin(), right.settings().end());
 }
 
-/// Returns whether a change can be in effect without a reply of `agent_id`, which is down. New passwords need
-/// a primary that has applied them, because an agent with an outdated catalog could resume the tenant.
-Task<bool> is_idle_candidate(Cluster* cluster, TenantRecord tenant, std::string agent_id,
-                             bool checks_passwords) {
+/// Returns whether `agent_id` is down and has no replica, and the tenant's primary runs on another agent.
+Task<bool> is_idle_candidate(Cluster* cluster, TenantRecord tenant, std::string agent_id) {
   if (cluster->is_live(agent_id) || std::ranges::count(tenant.replica_agents(), agent_id) > 0)
     co_return false;
   const StatusOr<consensus::QuorumView> view = co_await cluster->read_quorum_view(tenant, kRequestTimeout);
   if (!view.ok()) co_return false;
-  if (const proto::Writer* writer = consensus::find_ready_writer(*view))
-    co_return writer->agent_id() != agent_id;
-  const proto::Writer::Phase phase = consensus::find_latest_writer(*view)->phase();
-  co_return !checks_passwords && phase != proto::Writer::STARTING && phase != proto::Writer::READY;
+  const proto::Writer* writer = consensus::find_ready_writer(*view);
+  co_return writer != nullptr && writer->agent_id() != agent_id;
 }
 
+/// A change of options needs a reply of every candidate, because one with an outdated catalog would revert it
+/// in a swap without etcd. Passwords that a primary has applied are versioned in the log, and do not revert.
 Task<Status> wait_until_applied(Cluster* cluster, TenantRecord tenant, bool checks_settings,
-                                bool checks_passwords) {
+                                bool checks_passwords, bool needs_every_candidate) {
   proto::CheckOptionsAppliedRequest request;
   request.set_timeline(tenant.timeline());
   request.set_options_version(tenant.options_version());
@@ -42,7 +40,7 @@ Task<Status> wait_until_applied(Cluster* cluster, TenantRecord tenant, bool chec
     Status status;
     NodeIds agent_ids;
     for (const std::string& agent_id : list_agents(tenant)) {
-      if (!co_await is_idle_candidate(cluster, tenant, agent_id, checks_passwords))
+      if (needs_every_candidate || !co_await is_idle_candidate(cluster, tenant, agent_id))
         agent_ids.push_back(agent_id);
     }
     for (const auto& reply :
@@ -67,7 +65,7 @@ Task<Status> restore_settings(Cluster* cluster, TenantRecord original, TenantRec
                         return OkStatus();
                       }));
   co_return co_await wait_until_applied(cluster, restored, /*checks_settings=*/true,
-                                        /*checks_passwords=*/false);
+                                        /*checks_passwords=*/false, /*needs_every_candidate=*/true);
 }
 
 }  // namespace
@@ -97,7 +95,8 @@ Task<StatusOr<TenantRecord>> update_tenant(Cluster* cluster, proto::UpdateTenant
   CO_RETURN_IF_ERROR(updated.status());
 
   const Status status =
-      co_await wait_until_applied(cluster, *updated, has_settings, request.rotate_passwords());
+      co_await wait_until_applied(cluster, *updated, has_settings, request.rotate_passwords(),
+                                  /*needs_every_candidate=*/options.ByteSizeLong() > 0);
   if (status.ok()) co_return updated;
   if (!absl::IsInvalidArgument(status))
     co_return add_context(status, "the change is stored, but not yet in effect");

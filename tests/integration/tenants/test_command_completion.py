@@ -1,5 +1,7 @@
 """Commands that wait until their change is in effect."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import psycopg
 import pytest
 
@@ -14,18 +16,20 @@ def test_creation_waits_for_the_replica_of_a_serializable_tenant(cluster):
         assert replica.execute("SELECT 1").fetchall() == [(1,)]
 
 
-def test_change_needs_no_reply_of_an_idle_candidate(cluster):
+def test_only_a_rotation_needs_no_reply_of_an_idle_candidate(cluster):
     primary_agent_id = cluster.wait_for_primary()["primary"]["agent"]
     (idle_agent_id,) = {"agent-1", "agent-2"} - {primary_agent_id}
     old_url = cluster.get_url()
     cluster.kill_node(idle_agent_id)
 
-    cluster.run("tenant", "set", "main", "work_mem=9MB", "--rotate-passwords")
-    assert cluster.query("SHOW work_mem") == [("9MB",)]
+    cluster.run("tenant", "set", "main", "--rotate-passwords")
     with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
         psycopg.connect(old_url)
 
-    cluster.run("tenant", "set", "main", "--suspend-after=1s")
-    wait_until(lambda: cluster.get_tenant()["state"] == "suspended", "the suspension")
-    cluster.run("tenant", "set", "main", "work_mem=10MB")
-    assert cluster.query("SHOW work_mem") == [("10MB",)]
+    with ThreadPoolExecutor() as pool:
+        command = pool.submit(cluster.run, "tenant", "set", "main", "work_mem=9MB")
+        wait_until(lambda: cluster.query("SHOW work_mem") == [("9MB",)], "work_mem=9MB on the primary")
+        with pytest.raises(TimeoutError):
+            command.result(timeout=2)
+        cluster.start_node(idle_agent_id)
+        command.result()
