@@ -195,7 +195,8 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read_from_keepers(Lsn lsn, Duration 
         end_lsn_ = lsn + response->payload.size();
         end_term_ = response->message.end_term();
       }
-      co_return Chunk{std::move(response->payload), commit_lsn_, response->message.background_rate_bytes()};
+      co_return Chunk{std::move(response->payload), commit_lsn_, response->message.background_rate_bytes(),
+                      Term(response->message.end_term())};
     }
     error = response.status();
     if (absl::IsAborted(error)) co_return error;

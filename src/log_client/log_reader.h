@@ -35,6 +35,8 @@ class LogReader {
     Lsn commit_lsn;
     /// The keeper's limit on background work in bytes per second; 0 is no limit.
     uint64_t background_rate_bytes = 0;
+    /// The term that wrote the last byte of `wal`; 0 if it is not known, as for WAL from object storage.
+    Term end_term{};
   };
 
   /// Object storage is read on `blocking_executor`. Keepers in `zone` are tried first. Without `archive`

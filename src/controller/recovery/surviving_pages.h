@@ -22,6 +22,9 @@ struct SurvivingPages {
 
   std::vector<Shard> shards;
   std::vector<proto::TenantRecovery::Source> sources;
+  /// The highest position that a page server has read with a known term, and the term of the byte before it.
+  Lsn read_lsn;
+  Term read_term;
 };
 
 /// Asks every page server of each shard. Fails unless one of each shard answers, and every live one.

@@ -183,18 +183,29 @@ class WalSearch {
     co_return absl::IsOutOfRange(status) ? OkStatus() : status;
   }
 
-  /// For a donor whose own commit position is below committed_lsn, as after a crash. Its WAL beyond that
-  /// position diverges only if a term began there in its log or in the committed one, and every term begins
-  /// with a checkpoint.
-  Task<Status> fetch_tail_of_same_term() {
+  /// Returns whether the donor's WAL is known to equal the committed WAL up to committed_lsn.
+  Task<StatusOr<bool>> is_donor_consistent() {
+    // Two logs in which one term wrote the same position are equal up to it.
+    if (pages_.read_term != Term() && pages_.read_lsn >= result_.committed_lsn &&
+        consensus::find_writer_term(donor_.history(), Lsn(pages_.read_lsn.value - 1)) == pages_.read_term)
+      co_return true;
+    // The donor's WAL beyond its commit position diverges only if a term began there in its log or in the
+    // committed one, and every term begins with a checkpoint.
     const Lsn commit_lsn(donor_.commit_lsn());
     const StatusOr<Lsn> checkpoint_lsn =
         co_await read_checkpoint_lsn(&cluster_, tenant_, pages_, result_.committed_lsn);
     // A position that no page server has reached may lie within a record.
     if (result_.committed_lsn <= pages_.shards[0].ingested_lsn) CO_RETURN_IF_ERROR(checkpoint_lsn.status());
-    if (checkpoint_lsn.value_or(commit_lsn) >= commit_lsn ||
-        consensus::find_writer_term(donor_.history(), *checkpoint_lsn) != Term(donor_.last_log_term())) {
-      add_source(donor_.keeper_id(), commit_lsn.value,
+    co_return checkpoint_lsn.value_or(commit_lsn) <
+            commit_lsn&& consensus::find_writer_term(donor_.history(), *checkpoint_lsn) ==
+        Term(donor_.last_log_term());
+  }
+
+  /// For a donor whose own commit position is below committed_lsn, as after a crash.
+  Task<Status> fetch_tail_of_same_term() {
+    CO_ASSIGN_OR_RETURN(const bool is_consistent, co_await is_donor_consistent());
+    if (!is_consistent) {
+      add_source(donor_.keeper_id(), donor_.commit_lsn(),
                  "its later WAL is not used: it may belong to a replaced term");
       co_return OkStatus();
     }

@@ -163,6 +163,9 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
   Status ingest_error;
   /// The position that `ingester` reached without an error.
   Lsn ingested_lsn;
+  /// As in TimelineStatus.
+  Lsn read_lsn;
+  Term read_term;
   /// False while no keeper answers. Ingest may still advance from object storage, but seconds behind the log.
   bool has_keeper_access = true;
 

@@ -244,9 +244,13 @@ def recover_from_last_keeper(cluster):
     return cluster.run(*RECOVER).stdout
 
 
-def test_recovery_keeps_the_wal_beyond_a_keepers_stored_commit_position(cluster):
-    url = cluster.get_url()
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_recovery_keeps_the_wal_beyond_a_keepers_stored_commit_position(cluster, has_checkpoint):
+    url = cluster.get_url(admin=has_checkpoint)
     run_sql(url, "CREATE TABLE item (id int)")
+    if has_checkpoint:
+        # Object storage, which records no terms, must not be ahead of the page servers.
+        cluster.run("blob", "fault", "--outage")
     # A clean stop stores the commit position, and afterwards every quorum includes keeper-3.
     restart_node(cluster, "keeper-3")
     cluster.stop_node("keeper-1")
@@ -256,6 +260,8 @@ def test_recovery_keeps_the_wal_beyond_a_keepers_stored_commit_position(cluster)
         # A keeper stores its commit position every 250 ms, so the page servers are probably beyond it.
         for item in range(200):
             connection.execute("INSERT INTO item VALUES (%s)", (item,))
+            if has_checkpoint and item in range(100, 190):
+                connection.execute("CHECKPOINT")
             if item == 196:
                 for process in pageservers:
                     process.suspend()
@@ -263,6 +269,7 @@ def test_recovery_keeps_the_wal_beyond_a_keepers_stored_commit_position(cluster)
         for pid in pids:
             psutil.Process(pid).suspend()
         kill_trees(pids)
+    cluster.run("blob", "fault", "--clear")
     recover_from_last_keeper(cluster)
     assert list_items(url) == list(range(200))
 
