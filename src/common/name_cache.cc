@@ -24,6 +24,8 @@ constexpr Duration kMaxRefreshWait = 100ms;
 
 struct Entry {
   StatusOr<AddressList> addresses;
+  /// From prefer_host_address. It outlasts an answer that lacks it.
+  std::string preferred_address;
   std::optional<TimePoint> start_time;
   std::optional<TimePoint> end_time;
 };
@@ -70,7 +72,7 @@ void refresh_entry(const std::string& host) {
   StatusOr<AddressList> addresses = look_up_host(host);
   const std::lock_guard lock(get_cache().mutex);
   Entry& entry = get_cache().entries[host];
-  if (addresses.ok() && entry.addresses.ok()) move_to_front(*addresses, entry.addresses->front());
+  if (addresses.ok()) move_to_front(*addresses, entry.preferred_address);
   if (addresses.ok() || !entry.addresses.ok()) entry.addresses = std::move(addresses);
   entry.start_time.reset();
   entry.end_time = Clock::now();
@@ -112,8 +114,9 @@ void prefer_host_address(const std::string& host, const std::string& address) {
   Cache& cache = get_cache();
   const std::lock_guard lock(cache.mutex);
   const auto entry = cache.entries.find(host);
-  if (entry != cache.entries.end() && entry->second.addresses.ok())
-    move_to_front(*entry->second.addresses, address);
+  if (entry == cache.entries.end() || !entry->second.addresses.ok()) return;
+  entry->second.preferred_address = address;
+  move_to_front(*entry->second.addresses, address);
 }
 
 std::string render_hosts_file(const std::set<std::string>& hosts, Duration max_age) {

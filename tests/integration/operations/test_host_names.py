@@ -1,8 +1,10 @@
 """No connection between nodes depends on a prompt name server, or on the first address of a name."""
 
 import contextlib
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psycopg
 
@@ -12,6 +14,7 @@ from support.namespaces import needs_namespaces
 from support.pgbench_tables import execute_on
 from support.processes import kill_tree
 from support.storage import get_value
+from support.waiting import wait_until
 
 pytestmark = needs_namespaces
 ROW_COUNT = 20000
@@ -88,5 +91,27 @@ def test_names_whose_first_address_refuses_connections():
         read_on_new_backends(url)
         read_on_new_backends(cluster.get_url("depot", admin=True, replica=True))
         cluster.run("tenant", "flush", "depot")
+
+    run_with_host_names(check_cluster, extra_addresses=["::1"])
+
+
+def test_reachable_address_is_first_again_after_an_answer_that_lacked_it():
+    def check_cluster(cluster, name_server):
+        def read_keeper_addresses():
+            """Returns each list of a keeper's addresses that an agent has given to a compute."""
+            lines = []
+            for directory, _, file_names in os.walk(cluster.directory):
+                if "baton.hosts" in file_names:
+                    with contextlib.suppress(FileNotFoundError):
+                        lines += Path(directory, "baton.hosts").read_text().splitlines()
+            return [line.split()[1:] for line in lines if line.startswith("keeper-")]
+
+        cluster.query("CREATE TABLE parcel ()")
+        expected = [cluster.host, "::1"]
+        wait_until(lambda: expected in read_keeper_addresses(), "the reachable address to be first")
+        name_server.addresses = ["::1"]
+        wait_until(lambda: expected not in read_keeper_addresses(), "the incomplete answer")
+        name_server.addresses = ["::1", cluster.host]
+        wait_until(lambda: expected in read_keeper_addresses(), "the reachable address to be first again")
 
     run_with_host_names(check_cluster, extra_addresses=["::1"])
