@@ -19,11 +19,13 @@ that function caught.
 Views that call a function whose body is a string are refreshed last, and then again until a pass changes none of their digests.
 The passes also end if two of them change the same views, which only a volatile function causes.
 
+`pg_restore` can store such a fallback too, so an import runs the same passes after its copy (`src/cli/import_views.cc`).
+
 ## Cost
 
-With two or more such views, each is refreshed at least twice in the write pause, and scanned twice per further pass. Not measured.
+Each such view is refreshed at least twice, in an import and in the write pause, and scanned twice per further pass. Not measured.
 
 ## Test
 
 `test_cutover_stores_no_fallback_of_a_function_that_catches_errors` in `tests/integration/tenants/test_import_results.py` failed
-without the fix.
+without the fix, both after the import and after the cutover.

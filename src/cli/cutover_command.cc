@@ -3,6 +3,7 @@
 #include "cli/commands.h"
 #include "cli/import_schema.h"
 #include "cli/import_stream.h"
+#include "cli/import_views.h"
 #include "cli/interruption.h"
 #include "cli/tenant_access.h"
 #include "cli/write_block.h"
@@ -24,68 +25,6 @@ constexpr const char* kSequenceQuery = R"(
     string_agg(format($$(SELECT format('PERFORM setval(%%L, %%s, %%L);', %L, last_value, is_called) FROM %1$s)$$,
                       oid::regclass), ', '))
   FROM pg_class WHERE relkind = 'S' AND relpersistence <> 't')";
-
-/// Runs on the tenant with the source's populated materialized views, whose refreshes a subscription omits.
-/// Returns statements that set `views`, in which each follows its recorded dependencies, and `opaque_views`,
-/// which call a function whose body is a string and has no recorded dependencies. Views can form a cycle.
-constexpr const char* kRefreshOrderQuery = R"(
-  WITH RECURSIVE input(view_id, catalog, id, depth) AS (
-    SELECT id, 'pg_class'::regclass::oid, id::oid, 0 FROM unnest($1::regclass[]) AS id
-    UNION SELECT view_id, refclassid, refobjid, depth + 1 FROM input, LATERAL (
-        SELECT tableoid, oid FROM pg_rewrite WHERE catalog = 'pg_class'::regclass AND ev_class = id AND ev_type = '1'
-        UNION ALL SELECT catalog, id WHERE catalog IN ('pg_proc'::regclass, 'pg_operator'::regclass)
-      ) AS body(body_catalog, body_id) JOIN pg_depend ON (classid, objid) = (body_catalog, body_id)
-      WHERE (refclassid, refobjid) <> (catalog, id) AND depth < 1000),
-  view AS (
-    SELECT view_id, max(depth) AS depth, count(lanname) > 0 AS is_opaque FROM input
-      LEFT JOIN pg_proc p ON (p.tableoid, p.oid) = (catalog, id) AND prosqlbody IS NULL
-      LEFT JOIN pg_language l ON prolang = l.oid AND lanname NOT IN ('c', 'internal')
-    GROUP BY view_id)
-  SELECT format('SET baton_import.views = %L; SET baton_import.opaque_views = %L',
-                ARRAY(SELECT view_id FROM view ORDER BY is_opaque, depth, view_id),
-                ARRAY(SELECT view_id FROM view WHERE is_opaque ORDER BY depth, view_id)))";
-
-/// All views are emptied first, so that a refresh which reads an outdated one fails and can be repeated
-/// later.
-///
-/// A function can catch that error, so the opaque views are then refreshed until their digests are stable.
-/// Each pass corrects at least one more. If two passes change the same views, a volatile function is the
-/// cause.
-constexpr std::string_view kRefreshBlock = R"(
-  DECLARE
-    pending_ids regclass[] = current_setting('baton_import.views');
-    opaque_ids regclass[] = current_setting('baton_import.opaque_views');
-    digest_query text = 'SELECT sum(hashtextextended(ROW(v.*)::text COLLATE "C", 0)) FROM %s AS v';
-    view_id regclass; failure_count int = 0;
-    changed_ids regclass[]; previous_changed_ids regclass[]; old_digest numeric; new_digest numeric;
-  BEGIN
-    FOREACH view_id IN ARRAY pending_ids LOOP
-      EXECUTE format('REFRESH MATERIALIZED VIEW %s WITH NO DATA', view_id);
-    END LOOP;
-    WHILE cardinality(pending_ids) > 0 LOOP
-      view_id = pending_ids[1];
-      pending_ids = pending_ids[2:];
-      BEGIN
-        EXECUTE format('REFRESH MATERIALIZED VIEW %s', view_id);
-        failure_count = 0;
-      EXCEPTION WHEN OTHERS THEN
-        failure_count = failure_count + 1;
-        pending_ids = pending_ids || view_id;
-        IF failure_count >= cardinality(pending_ids) THEN RAISE; END IF;
-      END;
-    END LOOP;
-    FOR pass_number IN 2 .. cardinality(opaque_ids) LOOP
-      changed_ids = '{}';
-      FOREACH view_id IN ARRAY opaque_ids LOOP
-        EXECUTE format(digest_query, view_id) INTO old_digest;
-        EXECUTE format('REFRESH MATERIALIZED VIEW %s', view_id);
-        EXECUTE format(digest_query, view_id) INTO new_digest;
-        IF new_digest IS DISTINCT FROM old_digest THEN changed_ids = changed_ids || view_id; END IF;
-      END LOOP;
-      EXIT WHEN changed_ids = '{}' OR changed_ids = previous_changed_ids;
-      previous_changed_ids = changed_ids;
-    END LOOP;
-  END)";
 
 /// Without its slot, the subscription is dropped in the same transaction, and without a connection.
 constexpr std::string_view kDropSubscription = R"(
@@ -128,17 +67,6 @@ Status finish_killed_cutover(const ImportStream& stream, const CutoverOptions& o
   return options.is_check_only ? OkStatus() : clean_up_source(stream, block);
 }
 
-Status refresh_materialized_views(const ImportStream& stream) {
-  ASSIGN_OR_RETURN(
-      const std::string names,
-      run_query(stream.source_url,
-                "SELECT ARRAY(SELECT oid::regclass FROM pg_class WHERE relkind = 'm' AND relispopulated)"));
-  ASSIGN_OR_RETURN(const std::string settings, run_query(stream.tenant_url, kRefreshOrderQuery, {names}));
-  ASSIGN_OR_RETURN(const std::string url, make_refresh_url(stream.tenant_url, stream.source_url));
-  const std::string statements = fmt::format("{}; DO $${}$$", settings, kRefreshBlock);
-  return add_context(run_query(url, statements).status(), "cannot refresh the materialized views");
-}
-
 /// Fails if the source has changed a row since the tenant applied the commit at `expected_lsn`.
 Status check_no_later_commits(const ImportStream& stream, const std::string& expected_lsn,
                               TimePoint deadline) {
@@ -159,7 +87,7 @@ Status copy_final_state(const ImportStream& stream, const WriteBlock& block, Dur
   RETURN_IF_ERROR(stream.wait_for_commits(deadline));
   ASSIGN_OR_RETURN(const std::string applied_lsn, stream.read_applied_lsn());
   RETURN_IF_ERROR(check_schema(stream));
-  RETURN_IF_ERROR(refresh_materialized_views(stream));
+  RETURN_IF_ERROR(refresh_materialized_views(stream.tenant_url, stream.source_url));
   ASSIGN_OR_RETURN(const std::string query, run_query(stream.source_url, kSequenceQuery));
   ASSIGN_OR_RETURN(const std::string statement, run_query(stream.source_url, query));
   RETURN_IF_ERROR(add_context(run_query(stream.tenant_url, statement).status(), "cannot copy the sequences"));

@@ -13,6 +13,7 @@
 #include "cli/commands.h"
 #include "cli/import_roles.h"
 #include "cli/import_stream.h"
+#include "cli/import_views.h"
 #include "cli/interruption.h"
 #include "cli/tenant_access.h"
 #include "common/crypto.h"
@@ -200,6 +201,7 @@ Status copy_database(ClusterClient& cluster, const proto::TenantRecord& tenant, 
   RETURN_IF_ERROR(restore_dump(url, refresh_url, dump_directory, jobs));
   fmt::print(stderr, "analyzing\n");
   RETURN_IF_ERROR(run_query(url, "ANALYZE").status());
+  RETURN_IF_ERROR(correct_restored_views(refresh_url));
   for (const std::string& script : role_scripts.after_restore)
     RETURN_IF_ERROR(add_context(run_query(url, script).status(), "cannot copy privileges and settings"));
   if (stream) {

@@ -20,6 +20,11 @@ constexpr const char* kObstacleQuery = R"(
       AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = t.oid AND indisprimary AND indimmediate)
     UNION SELECT partrelid, true, atttypid FROM pg_partitioned_table
       JOIN pg_attribute ON attrelid = partrelid AND attnum = ANY (partattrs) WHERE partstrat = 'h'
+    -- No catalog has the type of an expression. If it is a container, every type in its tree is inspected.
+    UNION SELECT partrelid, true, (match)[1]::oid
+      FROM pg_partitioned_table, regexp_matches(partexprs::text, ':[a-z_]*type(?:id)? ([0-9]+)', 'g') AS match
+      WHERE partstrat = 'h' AND EXISTS (
+        SELECT FROM pg_opclass c JOIN pg_type t ON opcintype = t.oid WHERE c.oid = ANY (partclass) AND typtype = 'p')
     UNION SELECT table_id, is_hashed, part FROM inspected_type JOIN pg_type ON type_id = pg_type.oid, LATERAL (
       SELECT typbasetype WHERE typtype = 'd'
       UNION ALL SELECT typelem WHERE typtype = 'b' AND typcategory = 'A'

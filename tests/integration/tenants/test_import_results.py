@@ -168,6 +168,7 @@ def test_online_import_names_what_it_could_not_follow(shared_cluster, create_sou
         CREATE TYPE region_range AS RANGE (subtype = region);
         CREATE TABLE tour (regions region_range[] PRIMARY KEY) PARTITION BY HASH (regions);
         CREATE TABLE shelf (id int, aisle int GENERATED ALWAYS AS (id / 9) STORED, PRIMARY KEY (id, aisle));
+        CREATE TABLE leg (region region) PARTITION BY HASH ((ARRAY[region]));
         CREATE DOMAIN district AS region;
         CREATE TABLE zone (district district PRIMARY KEY) PARTITION BY HASH (district)"""
     )
@@ -180,6 +181,7 @@ def test_online_import_names_what_it_could_not_follow(shared_cluster, create_sou
         "public.scan needs a primary key, because the type xml",
         "public.keyed_event needs a primary key, because the type point",
         "public.tour is partitioned by the hash of an enum",
+        "public.leg is partitioned by the hash of an enum",
         "public.shelf has the generated column aisle",
         "public.zone is partitioned by the hash of an enum",
     ]:
@@ -351,10 +353,11 @@ def test_cutover_stores_no_fallback_of_a_function_that_catches_errors(shared_clu
         schema += f"CREATE MATERIALIZED VIEW total_{index} AS SELECT read_total('total_{index + 1}') + 1 AS v;"
     source_url = create_source(schema + "CREATE MATERIALIZED VIEW total_4 AS SELECT count(*) FROM parcel")
     import_database(shared_cluster, source_url, "--follow", "--jobs=1")
+    url = shared_cluster.get_url("depot", admin=True)
+    assert execute_on(url, "SELECT v, read_total FROM total_0, noise") == [(4, 4)]
+
     execute_on(source_url, "INSERT INTO parcel VALUES (1)")
     shared_cluster.run("tenant", "cutover", "depot", "--from", source_url)
-
-    url = shared_cluster.get_url("depot", admin=True)
     assert execute_on(url, "SELECT v, read_total FROM total_0, noise") == [(5, 5)]
 
 

@@ -1,0 +1,97 @@
+#include "cli/import_views.h"
+
+#include "cli/import_stream.h"
+#include "cli/tenant_access.h"
+
+namespace baton::cli {
+namespace {
+
+constexpr const char* kPopulatedViewsQuery =
+    "SELECT ARRAY(SELECT oid::regclass FROM pg_class WHERE relkind = 'm' AND relispopulated)";
+
+/// Runs on the tenant with an array of materialized views.
+/// Returns statements that set `views`, in which each follows its recorded dependencies, and `opaque_views`,
+/// which call a function whose body is a string and has no recorded dependencies. Views can form a cycle.
+constexpr const char* kRefreshOrderQuery = R"(
+  WITH RECURSIVE input(view_id, catalog, id, depth) AS (
+    SELECT id, 'pg_class'::regclass::oid, id::oid, 0 FROM unnest($1::regclass[]) AS id
+    UNION SELECT view_id, refclassid, refobjid, depth + 1 FROM input, LATERAL (
+        SELECT tableoid, oid FROM pg_rewrite WHERE catalog = 'pg_class'::regclass AND ev_class = id AND ev_type = '1'
+        UNION ALL SELECT catalog, id WHERE catalog IN ('pg_proc'::regclass, 'pg_operator'::regclass)
+      ) AS body(body_catalog, body_id) JOIN pg_depend ON (classid, objid) = (body_catalog, body_id)
+      WHERE (refclassid, refobjid) <> (catalog, id) AND depth < 1000),
+  view AS (
+    SELECT view_id, max(depth) AS depth, count(lanname) > 0 AS is_opaque FROM input
+      LEFT JOIN pg_proc p ON (p.tableoid, p.oid) = (catalog, id) AND prosqlbody IS NULL
+      LEFT JOIN pg_language l ON prolang = l.oid AND lanname NOT IN ('c', 'internal')
+    GROUP BY view_id)
+  SELECT format('SET baton_import.views = %L; SET baton_import.opaque_views = %L',
+                ARRAY(SELECT view_id FROM view ORDER BY is_opaque, depth, view_id),
+                ARRAY(SELECT view_id FROM view WHERE is_opaque ORDER BY depth, view_id)))";
+
+/// All views are emptied first, so that a refresh which reads an outdated one fails and can be repeated
+/// later.
+constexpr std::string_view kRefreshStatement = R"(
+  DO $$ DECLARE
+    pending_ids regclass[] = current_setting('baton_import.views'); view_id regclass; failure_count int = 0;
+  BEGIN
+    FOREACH view_id IN ARRAY pending_ids LOOP
+      EXECUTE format('REFRESH MATERIALIZED VIEW %s WITH NO DATA', view_id);
+    END LOOP;
+    WHILE cardinality(pending_ids) > 0 LOOP
+      view_id = pending_ids[1];
+      pending_ids = pending_ids[2:];
+      BEGIN
+        EXECUTE format('REFRESH MATERIALIZED VIEW %s', view_id);
+        failure_count = 0;
+      EXCEPTION WHEN OTHERS THEN
+        failure_count = failure_count + 1;
+        pending_ids = pending_ids || view_id;
+        IF failure_count >= cardinality(pending_ids) THEN RAISE; END IF;
+      END;
+    END LOOP;
+  END $$;)";
+
+/// A function can catch the error of an empty view, so the opaque views are refreshed until their digests are
+/// stable. Each pass corrects at least one more. If two passes change the same views, a volatile function is
+/// the cause.
+constexpr std::string_view kConvergeStatement = R"(
+  DO $$ DECLARE
+    opaque_ids regclass[] = current_setting('baton_import.opaque_views');
+    digest_query text = 'SELECT sum(hashtextextended(ROW(v.*)::text COLLATE "C", 0)) FROM %s AS v';
+    view_id regclass; changed_ids regclass[]; previous_changed_ids regclass[]; old_digest numeric; new_digest numeric;
+  BEGIN
+    FOR pass_number IN 1 .. cardinality(opaque_ids) LOOP
+      changed_ids = '{}';
+      FOREACH view_id IN ARRAY opaque_ids LOOP
+        EXECUTE format(digest_query, view_id) INTO old_digest;
+        EXECUTE format('REFRESH MATERIALIZED VIEW %s', view_id);
+        EXECUTE format(digest_query, view_id) INTO new_digest;
+        IF new_digest IS DISTINCT FROM old_digest THEN changed_ids = changed_ids || view_id; END IF;
+      END LOOP;
+      EXIT WHEN changed_ids = '{}' OR changed_ids = previous_changed_ids;
+      previous_changed_ids = changed_ids;
+    END LOOP;
+  END $$;)";
+
+Status run_with_views(const std::string& refresh_url, const std::string& view_names,
+                      std::string_view statements) {
+  ASSIGN_OR_RETURN(const std::string settings, run_query(refresh_url, kRefreshOrderQuery, {view_names}));
+  return add_context(run_query(refresh_url, fmt::format("{}; {}", settings, statements)).status(),
+                     "cannot refresh the materialized views");
+}
+
+}  // namespace
+
+Status refresh_materialized_views(const std::string& tenant_url, const std::string& source_url) {
+  ASSIGN_OR_RETURN(const std::string view_names, run_query(source_url, kPopulatedViewsQuery));
+  ASSIGN_OR_RETURN(const std::string refresh_url, make_refresh_url(tenant_url, source_url));
+  return run_with_views(refresh_url, view_names, fmt::format("{}{}", kRefreshStatement, kConvergeStatement));
+}
+
+Status correct_restored_views(const std::string& refresh_url) {
+  ASSIGN_OR_RETURN(const std::string view_names, run_query(refresh_url, kPopulatedViewsQuery));
+  return run_with_views(refresh_url, view_names, kConvergeStatement);
+}
+
+}  // namespace baton::cli
