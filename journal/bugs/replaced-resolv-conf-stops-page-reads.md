@@ -29,4 +29,4 @@ failed without the fix.
 ## What remains
 
 Until their next swap, a tenant's own outgoing connections do not see the content of a replaced `/etc/resolv.conf` or
-`/etc/hosts`. A grant on the directory would expose the nodes' secrets.
+`/etc/hosts`. A grant on the directory would expose the nodes' secrets. `tests/known_issues/test_open_name_bugs.py` shows it.
