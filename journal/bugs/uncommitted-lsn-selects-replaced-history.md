@@ -15,3 +15,4 @@ be told from a position of a former one, so it still selects the latter.
 
 **Test.** `test_uncommitted_insert_position_selects_the_current_timeline` in `tests/integration/tenants/test_restore.py`. It failed
 without the fix.
+The discarded position is an expected failure in `tests/known_issues/test_open_tenant_bugs.py`.

@@ -17,16 +17,19 @@ def test_late_uploads_are_deleted_after_a_restart_and_a_branch_keeps_its_layers(
     def list_keys():
         return {entry["Key"] for entry in client.list_objects_v2(Bucket="baton", Prefix=timeline).get("Contents", [])}
 
-    wal_key = next(key for key in list_keys() if "/shard-" not in key)
+    earlier_keys = list_keys()
+    wal_key = next(key for key in earlier_keys if "/shard-" not in key)
     cluster.run("tenant", "delete", "purged", "--purge")
     wait_until(lambda: not list_etcd_keys(cluster, "/baton/v1/deletions/"), "the end of the deletion")
-    inherited_keys = list_keys()
+    # An upload of a keeper or a page server may also have arrived after the deletion.
+    inherited_keys = {key for key in earlier_keys & list_keys() if "/shard-" in key}
     for node in cluster.list_nodes("pageserver"):
         cluster.kill_node(node["id"])
     layer_key = min(inherited_keys)
-    for key in (wal_key, layer_key.replace("/shard-0-1/", "/shard-0-2/")):
+    late_keys = {wal_key, layer_key.replace("/shard-0-1/", "/shard-0-2/")}
+    for key in late_keys:
         client.put_object(Bucket="baton", Key=key, Body=b"late")
-    assert len(list_keys()) == len(inherited_keys) + 2
+    assert len(list_keys() & (inherited_keys | late_keys)) == len(inherited_keys) + 2
     for node in cluster.list_nodes("pageserver"):
         cluster.start_node(node["id"])
 

@@ -1,0 +1,120 @@
+"""The open bugs of restores, deletions, upgrades and `tenant set`."""
+
+import contextlib
+import subprocess
+import time
+
+import psutil
+import psycopg
+
+from support.cluster import run_program
+from support.control_plane import list_etcd_keys, list_stored_timelines, make_s3_client
+from support.items import create_item_tenant, insert_item, list_items, run_sql
+from support.known_issues import expect_bug, mark_open_bug
+from support.processes import freeze_tree, kill_trees, resume_processes
+from support.releases import RELEASE_COMMITS, get_released_program
+from support.waiting import wait_until
+
+COMMAND_TIMEOUT_SECONDS = 10
+
+
+def run_within_timeout(cluster, *arguments):
+    try:
+        cluster.run(*arguments, timeout=COMMAND_TIMEOUT_SECONDS)
+    except subprocess.TimeoutExpired as error:
+        raise AssertionError(error) from error
+
+
+@mark_open_bug(is_timing_dependent=True)
+def test_lsn_that_a_crash_discarded_selects_no_replaced_history(cluster):
+    url = create_item_tenant(cluster, "depot")
+    restore_time = insert_item(url, 1)
+    for _ in range(3):
+        insert_item(url, -1)
+        run_sql(cluster.get_url("depot", admin=True), "SELECT pg_switch_wal()")
+    cluster.run("tenant", "restore", "depot", "--at", restore_time)
+    insert_item(url, 2)
+    tenant = cluster.wait_for_primary("depot")
+    primary = psutil.Process(tenant["primary"]["pid"])
+    with contextlib.closing(psycopg.connect(url)) as open_transaction:
+        open_transaction.execute("SELECT")
+        (wal_writer,) = (child for child in primary.children() if "walwriter" in " ".join(child.cmdline()))
+        wal_writer.suspend()
+        open_transaction.execute("INSERT INTO item SELECT generate_series(3, 200)")
+        (lsn,) = open_transaction.execute("SELECT pg_current_wal_insert_lsn()::text").fetchone()
+        kill_trees([primary.pid])
+    cluster.wait_for_primary("depot", above_term=tenant["term"])
+    result = cluster.run("tenant", "branch", "depot", "copy", "--at", lsn, check=False)
+    items = list_items(cluster.get_url("copy")) if result.returncode == 0 else None
+    with expect_bug():
+        assert items in (None, [1, 2])
+
+
+@mark_open_bug()
+def test_late_upload_is_deleted_after_the_page_servers_lost_their_disks(cluster):
+    create_item_tenant(cluster, "purged")
+    cluster.run("tenant", "flush", "purged")
+    timeline = cluster.get_tenant("purged")["timeline"]
+    client = make_s3_client(cluster)
+    key = client.list_objects_v2(Bucket="baton", Prefix=timeline)["Contents"][0]["Key"]
+    cluster.run("tenant", "delete", "purged", "--purge")
+    wait_until(lambda: not list_etcd_keys(cluster, "/baton/v1/deletions/"), "the end of the deletion")
+    # This removes the record of the deletion, which otherwise expires after 34 minutes.
+    pageservers = cluster.list_nodes("pageserver")
+    for node in pageservers:
+        cluster.kill_node(node["id"], wipe=True)
+    client.put_object(Bucket="baton", Key=key, Body=b"late")
+    for node in pageservers:
+        cluster.start_node(node["id"])
+    with expect_bug():
+        wait_until(lambda: timeline not in list_stored_timelines(cluster), "the deletion of the object", timeout=10)
+
+
+@mark_open_bug()
+def test_paused_page_server_of_the_first_release_ingests_saved_unlogged_tables(new_cluster):
+    cluster = new_cluster
+    options = ["--dir", cluster.directory, "up", "--host", cluster.host, "--base-port", cluster.base_port]
+    url = run_program(get_released_program(RELEASE_COMMITS[0]), *options).stdout.strip()
+    for node_id in ("agent-1", "agent-2", "pageserver-1", "controller-1"):
+        cluster.stop_node(node_id)
+        cluster.start_node(node_id)
+        cluster.wait_until_up(node_id)
+    run_sql(url, "CREATE UNLOGGED TABLE item AS SELECT 1 AS id")
+    processes = freeze_tree(cluster.get_node("pageserver-2")["pid"])
+    try:
+        cluster.swap()
+    finally:
+        resume_processes(processes)
+    deadline = time.monotonic() + 60
+    with expect_bug():
+        while time.monotonic() < deadline:
+            assert "ingest failed" not in cluster.read_log("pageserver-2")
+            time.sleep(0.1)
+
+
+@mark_open_bug()
+def test_keeper_can_be_drained_after_a_restore_without_a_quorum(new_cluster):
+    cluster = new_cluster
+    url = cluster.start("--keepers=4", node_options={"controller.balance": "false"})
+    run_sql(url, "CREATE TABLE item (id int)")
+    restore_time = insert_item(url, 1)
+    insert_item(url, 2)
+    cluster.run("tenant", "flush", "main")
+    *lost_ids, surviving_id = cluster.get_tenant()["keepers"]
+    for node_id in lost_ids:
+        cluster.kill_node(node_id, wipe=True)
+    for node_id in lost_ids:
+        cluster.start_node(node_id)
+    restore_command = ["tenant", "restore", "main", "--at", restore_time]
+    wait_until(lambda: cluster.run(*restore_command, check=False).returncode == 0, "the restore")
+    wait_until(lambda: cluster.get_tenant()["health"] == "ok", "every keeper to be up")
+    with expect_bug():
+        run_within_timeout(cluster, "node", "drain", surviving_id)
+
+
+@mark_open_bug()
+def test_setting_needs_no_reply_of_an_idle_candidate(cluster):
+    (idle_agent_id,) = {"agent-1", "agent-2"} - {cluster.wait_for_primary()["primary"]["agent"]}
+    cluster.kill_node(idle_agent_id)
+    with expect_bug():
+        run_within_timeout(cluster, "tenant", "set", "main", "work_mem=9MB")
