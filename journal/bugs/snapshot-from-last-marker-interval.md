@@ -1,13 +1,13 @@
 # A keeper's snapshot from its last marker interval passes as current
 
-**Found by** a model's review of the documented limits. The bug is open: no design keeps both P1 and P4 here.
+**Found by** a model's review of the documented limits. The bug is open. No design keeps both P1 and P4 while etcd and the third keeper are cut off; outside such a period, a design that was not built could close it.
 
 **Symptom.** Keepers A and B acknowledge a commit while C lags. B's machine stops within 100 ms, and boots from a block-level copy that lacks
 the commit. While A is unreachable, B and C elect a log without it.
 
 **Cause.** B's markers reach etcd and its peers after the acknowledgement, and the reboot clears the one in shared memory.
 
-**Why no fix exists.** Take a period in which only A, B, one page server and the compute's machine reach each other. P4 requires a commit there to be
+**Why no complete fix exists.** Take a period in which only A, B, one page server and the compute's machine reach each other. P4 requires a commit there to be
 acknowledged, so nothing outside those nodes can know of it. Then the page server and the compute are lost, A becomes unreachable, B reboots, and C and etcd return.
 
 | Run | Before that | B boots from | Required |
