@@ -31,3 +31,6 @@ A driver that waits between Bind and Execute gets `40001` if a crash falls there
 
 `test_bound_cursor_gets_no_second_snapshot` in `tests/integration/proxy/test_interrupted_sessions.py`, which failed without the
 fix.
+
+An independent tester (a model), in the area `follow-up fixes`, found that an empty query behind the Bind still hid the portal.
+`RecoveryTest.EmptyQueryDoesNotCloseABoundPortal` covers that.

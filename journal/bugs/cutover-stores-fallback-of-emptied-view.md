@@ -17,7 +17,8 @@ that function caught.
 ## Fix
 
 Views that call a function whose body is a string are refreshed last, and then again until a pass changes none of their digests.
-The passes also end if two of them change the same views, which only a volatile function causes.
+At first the passes also ended if two of them changed the same views. An independent tester (a model), in the area `follow-up fixes`, showed
+that this leaves fallback values in views with volatile columns. Such a view now causes one pass for each view that calls a function with a string body.
 
 `pg_restore` can store such a fallback too, so an import runs the same passes after its copy (`src/cli/import_views.cc`).
 

@@ -53,13 +53,13 @@ constexpr std::string_view kRefreshStatement = R"(
   END $$;)";
 
 /// A function can catch the error of an empty view, so the opaque views are refreshed until their digests are
-/// stable. Each pass corrects at least one more. If two passes change the same views, a volatile function is
-/// the cause.
+/// stable. Each pass corrects at least one more. With a volatile function, which changes a view in every
+/// pass, the number of views therefore bounds the passes.
 constexpr std::string_view kConvergeStatement = R"(
   DO $$ DECLARE
     opaque_ids regclass[] = current_setting('baton_import.opaque_views');
     digest_query text = 'SELECT sum(hashtextextended(ROW(v.*)::text COLLATE "C", 0)) FROM %s AS v';
-    view_id regclass; changed_ids regclass[]; previous_changed_ids regclass[]; old_digest numeric; new_digest numeric;
+    view_id regclass; changed_ids regclass[]; old_digest numeric; new_digest numeric;
   BEGIN
     FOR pass_number IN 1 .. cardinality(opaque_ids) LOOP
       changed_ids = '{}';
@@ -69,8 +69,7 @@ constexpr std::string_view kConvergeStatement = R"(
         EXECUTE format(digest_query, view_id) INTO new_digest;
         IF new_digest IS DISTINCT FROM old_digest THEN changed_ids = changed_ids || view_id; END IF;
       END LOOP;
-      EXIT WHEN changed_ids = '{}' OR changed_ids = previous_changed_ids;
-      previous_changed_ids = changed_ids;
+      EXIT WHEN changed_ids = '{}';
     END LOOP;
   END $$;)";
 

@@ -269,6 +269,14 @@ TEST_F(RecoveryTest, QueryDoesNotCloseABoundPortal) {
   EXPECT_EQ(move_session(), kFailTransaction);
 }
 
+TEST_F(RecoveryTest, EmptyQueryDoesNotCloseABoundPortal) {
+  run_request("Q:begin", "C:BEGIN Z:T");
+  run_request("B Q:;", "2 I Z:T");
+  crash_compute();
+  send_request("E S");
+  EXPECT_EQ(move_session(), kFailTransaction);
+}
+
 TEST_F(RecoveryTest, FlushedBindOfRunningStatementIsRepeated) {
   run_request("Q:begin", "C:BEGIN Z:T");
   run_request("B H E H S", "2");

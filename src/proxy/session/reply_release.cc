@@ -162,6 +162,13 @@ size_t ClientSession::forward_messages(std::string_view bytes) {
 
 void ClientSession::forward_message(std::string_view message) {
   const std::string_view body = message.substr(kMessageHeaderBytes);
+  if (message[0] == backend::kCommandComplete || message[0] == backend::kEmptyQueryResponse) {
+    // The completion of a Query leaves the portal of a preceding Bind open.
+    if (const RequestQueue::Request* request = requests_.find_current_request();
+        request != nullptr && request->terminator == frontend::kQuery) {
+      view_.finish_messages();
+    }
+  }
   switch (message[0]) {
     case backend::kParameterStatus:
       return forward_parameter_status(message);
@@ -178,11 +185,6 @@ void ClientSession::forward_message(std::string_view message) {
       if (has_unreported_rollback_ && setup_step_ == SetupStep::kDone) return send_lost_transaction_error();
       break;
     case backend::kCommandComplete:
-      // The completion of a Query leaves the portal of a preceding Bind open.
-      if (const RequestQueue::Request* request = requests_.find_current_request();
-          request != nullptr && request->terminator == frontend::kQuery) {
-        view_.finish_messages();
-      }
       // In a failed transaction, only its rollback completes.
       has_unreported_rollback_ &= setup_step_ != SetupStep::kDone;
       has_reported_loss_ &= setup_step_ != SetupStep::kDone;

@@ -340,7 +340,8 @@ def test_cutover_refreshes_a_view_after_those_that_its_functions_read(shared_clu
     assert read_all_relations(shared_cluster.get_url("depot", admin=True)) == read_all_relations(source_url)
 
 
-def test_cutover_stores_no_fallback_of_a_function_that_catches_errors(shared_cluster, create_source):
+@pytest.mark.parametrize("extra_column", ["0", "clock_timestamp()"])
+def test_cutover_stores_no_fallback_of_a_function_that_catches_errors(shared_cluster, create_source, extra_column):
     """Each view reads the one that was created after it, which is the reverse of the order of the refreshes."""
     schema = """
         CREATE TABLE parcel (id int PRIMARY KEY);
@@ -350,7 +351,8 @@ def test_cutover_stores_no_fallback_of_a_function_that_catches_errors(shared_clu
             EXCEPTION WHEN OTHERS THEN RETURN -100; END $$;
         CREATE MATERIALIZED VIEW noise AS SELECT random(), read_total('total_0');"""
     for index in range(4):
-        schema += f"CREATE MATERIALIZED VIEW total_{index} AS SELECT read_total('total_{index + 1}') + 1 AS v;"
+        columns = f"read_total('total_{index + 1}') + 1 AS v, {extra_column}"
+        schema += f"CREATE MATERIALIZED VIEW total_{index} AS SELECT {columns};"
     source_url = create_source(schema + "CREATE MATERIALIZED VIEW total_4 AS SELECT count(*) FROM parcel")
     import_database(shared_cluster, source_url, "--follow", "--jobs=1")
     url = shared_cluster.get_url("depot", admin=True)
