@@ -5,12 +5,22 @@ import resource
 import ssl
 from concurrent.futures import ThreadPoolExecutor
 
+import psutil
+
 from support import wire
 from support.cluster import run_program
 from support.monitoring import get_http_addresses, scrape_metrics
 from support.processes import list_process_tree
 
 SSL_REQUEST_CODE = 80877103
+
+
+def read_memory_bytes(process):
+    """A backend can exit after its process tree was listed."""
+    try:
+        return process.memory_full_info().pss
+    except psutil.NoSuchProcess:
+        return 0
 
 
 def test_ten_thousand_idle_tls_connections_take_under_100_kb_each(cluster):
@@ -20,7 +30,7 @@ def test_ten_thousand_idle_tls_connections_take_under_100_kb_each(cluster):
     pids = [cluster.get_node("proxy-1")["pid"], cluster.wait_for_primary()["primary"]["pid"]]
 
     def measure_memory_bytes():
-        return [sum(process.memory_full_info().pss for process in list_process_tree(pid)) for pid in pids]
+        return [sum(map(read_memory_bytes, list_process_tree(pid))) for pid in pids]
 
     def run_query(client):
         client.sendall(wire.encode_message(b"Q", b"SELECT 1\0"))
