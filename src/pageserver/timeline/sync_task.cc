@@ -57,6 +57,7 @@ class SyncTask {
       release_manifest();
       co_await sleep_for(kRetryDelay);
     }
+    for (const CompactionResult& result : timeline_->compaction.results) result.step.run->discard_files();
     if (timeline_->phase == Timeline::Phase::kDiscarded && owner_.was_acquired()) {
       log_.record_result(co_await run_remote(
           [this] { return remove_late_uploads(*context_.objects, owner_.get_family(), key_); }));
@@ -193,6 +194,8 @@ class SyncTask {
     if (auto manifest = owner_.propose_compaction(result.generation, run->encode(), result.start_key,
                                                   result.step.next_key, get_unix_time_us())) {
       CO_RETURN_IF_ERROR(co_await commit(*std::move(manifest)));
+      // A stopped timeline has not adopted the manifest, so nothing else would release these files.
+      if (!timeline_->is_running()) run->discard_files();
     } else {
       run->discard_files();
     }
