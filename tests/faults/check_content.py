@@ -51,6 +51,8 @@ def check_write_results(history, transactions):
                 yield Violation("P1.lost_commit", transaction.describe())
         elif transaction.must_have_no_effect() and transaction.is_committed:
             yield Violation("P5.failed_write_applied", transaction.describe())
+        if transaction.write.violates_constraint and transaction.is_committed:
+            yield Violation("P1.content", f"a write that violates a constraint is applied: {transaction.describe()}")
 
 
 def check_read_results(history, transactions):
@@ -118,6 +120,6 @@ def check_uniqueness(history, transactions):
         yield Violation("P2.two_computes", f"two postmasters answered in term={term}")
     for xid in find_duplicates(request.xid for request in requests if request.xid):
         yield Violation("P5.reused_xid", " and ".join(request.describe() for request in requests if request.xid == xid))
-    fetched_values = [request.value for request in requests if request.kind == "nextval" and request.value]
+    fetched_values = [r.value for r in requests if r.kind in ("nextval", "cached_nextval") and r.value]
     for value in find_duplicates(fetched_values + [entry[4] for entry in history.final["entries"]]):
         yield Violation("sequence.reused_value", f"value={value} was returned or committed twice")

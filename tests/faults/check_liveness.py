@@ -43,7 +43,11 @@ def may_have_lost_transaction(request, history):
 def is_expected_error(request, history, transactions):
     if request.error == "53100":
         quota_faults = [fault for fault in history.faults if history.tenant in fault.over_quota_tenants]
+        if "temporary_table" in (request.state or ()):
+            quota_faults = [f for f in history.faults if f in quota_faults or f.fills_agent_disk]
         return request.kind not in ("read", "audit") and get_overlap(request, quota_faults) > 0
+    if request.error == "23514":
+        return request.kind in ("write", "commit") and transactions[request.token].write.violates_constraint
     if request.kind == "reuse_token" and request.error in ("23505", "55000"):
         return True
     if request.error == "55006":  # The consumer's previous connection still has the slot.

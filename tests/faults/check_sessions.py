@@ -22,6 +22,8 @@ def apply_state_change(allowed_values, request, transactions):
         )
     else:
         is_applied = not request.error
+    if request.kind == "cached_nextval":
+        allowed_values["cached_currval"] = None if request.error else {request.value}
     for name, value in (request.state or {}).items():
         if is_applied:
             allowed_values[name] = {value}

@@ -46,6 +46,7 @@ class Request:
     value: object = None
     state: dict = None  # The session state that the request sets. A write sets it if it commits.
     notifies: bool = False  # A write that sends its token as a notification.
+    violates_constraint: bool = False  # A write whose commit must fail at a deferred constraint.
 
     def get_versions(self):
         return {row[0]: row[1] for row in self.rows or ()}

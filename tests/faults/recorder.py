@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import gc
+import itertools
 import json
 import multiprocessing
 import random
@@ -15,9 +16,10 @@ from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from faults import schema
 from faults.clients import BulkClient, IdleClient, LoadClient, MixedClient, ProbeClient, ReplicaClient, SharedState
+from faults.commit_clients import DeferredClient, IdlePipelineClient, TemporaryTableClient
 from faults.history import RecordWriter, Request, read_requests
 from faults.session import KEEPALIVE_OPTIONS
-from faults.session_clients import ObserverClient, PinnedClient, PortableClient
+from faults.session_clients import CachedSequenceClient, ObserverClient, PinnedClient, PortableClient
 from faults.slot import SlotClient, create_slot, record_remaining_changes
 
 FINAL_READ_TIMEOUT_SECONDS = 120
@@ -26,6 +28,8 @@ KEYS_PER_RANGE, PARALLEL_RANGE_COUNT = 1000, 12
 PAUSE_RANGE_SECONDS = (3, 6)  # Around the moment of suspension, so that some reconnects race with it.
 CLIENT_TYPES = [ProbeClient, MixedClient, MixedClient, IdleClient, IdleClient, IdleClient]
 CLIENT_TYPES += [PortableClient, PinnedClient, ObserverClient]
+# One of each per process, through alternating proxies.
+SINGLE_CLIENT_TYPES = [DeferredClient, TemporaryTableClient, IdlePipelineClient, CachedSequenceClient]
 LOAD_PARTITION_COUNT, LOAD_CLIENTS_PER_PROXY = 16, 4
 
 
@@ -86,7 +90,9 @@ def list_placements(target, seed):
         placements.append((SlotClient, placements[-1][1]))
     if target.replica_url:
         placements += [(ReplicaClient, proxy) for proxy in split_url(target.replica_url)]
-    return placements
+    proxies = split_url(target.url)
+    random.Random(f"{seed}-{target.get_tenant()}").shuffle(proxies)
+    return placements + list(zip(SINGLE_CLIENT_TYPES, itertools.cycle(proxies)))
 
 
 def run_clients(target, directory, process_index, seed, think_seconds, stop_connection):

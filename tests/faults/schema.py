@@ -104,6 +104,25 @@ BEGIN
   IF notifies THEN PERFORM pg_notify('writes', new_token); END IF;
   RETURN result;
 END $$;
+-- The commit of a deferred write checks a constraint for delay_seconds, and then fails unless is_valid.
+CREATE TABLE deferred_check (delay_seconds float, is_valid bool);
+CREATE FUNCTION check_deferred_row() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pg_sleep(NEW.delay_seconds);
+  IF NOT NEW.is_valid THEN RAISE check_violation; END IF;
+  RETURN NULL;
+END $$;
+CREATE CONSTRAINT TRIGGER check_deferred_row AFTER INSERT ON deferred_check INITIALLY DEFERRED
+  FOR EACH ROW EXECUTE FUNCTION check_deferred_row();
+CREATE FUNCTION apply_deferred_write(new_token text, keys int[], delay_seconds float, is_valid bool, is_staged bool)
+RETURNS json LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO deferred_check VALUES (delay_seconds, is_valid);
+  IF is_staged THEN UPDATE pg_temp.scratch SET token = new_token; END IF;
+  RETURN apply_write(new_token, keys);
+END $$;
+-- Its values never equal those of counter.
+CREATE SEQUENCE cached_counter START 1000000000000 CACHE 50;
 CREATE FUNCTION try_query(statement text, OUT result text) LANGUAGE plpgsql AS $$
 BEGIN
   EXECUTE statement INTO result;
@@ -113,6 +132,7 @@ CREATE FUNCTION get_session_state() RETURNS json LANGUAGE sql RETURN json_build_
   'setting', nullif(current_setting('history.setting', true), ''),
   'statement', (SELECT statement FROM pg_prepared_statements WHERE name = 'marker'),
   'currval', try_query('SELECT currval(''counter'')')::bigint,
+  'cached_currval', try_query('SELECT currval(''cached_counter'')')::bigint,
   'temporary_table', try_query('TABLE pg_temp.scratch'),
   'advisory_lock', (SELECT min(objid::text) FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()),
   'cursor', (SELECT min(name) FROM pg_cursors WHERE is_holdable),
@@ -149,6 +169,10 @@ def format_write(token, keys, generator):
         return f"SELECT apply_bulk_write('{token}', '{generator.choice(BULK_METHODS)}')"
     function = "apply_nested_write" if generator.random() < 0.2 else "apply_write"
     return f"SELECT {function}('{token}', {format_keys(keys)})"
+
+
+def format_deferred_write(token, keys, delay_seconds, is_valid, is_staged):
+    return f"SELECT apply_deferred_write('{token}', {format_keys(keys)}, {delay_seconds:.3f}, {is_valid}, {is_staged})"
 
 
 def format_read(keys, is_replica):

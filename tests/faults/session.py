@@ -132,6 +132,35 @@ class Session:
                 self.record(request)
             raise
 
+    def execute_idle_pipeline(self, write, statement, pause):
+        """Reads the result of `statement` after a Flush, calls `pause`, and records the Sync as the write's commit."""
+        request = write
+        try:
+            with self.translate_errors():
+                self.pgconn.enter_pipeline_mode()
+                self.pgconn.send_query_params(statement.encode(), None)
+                self.pgconn.send_flush_request()
+                while result := self.read_result(write):
+                    self.store_result(write, result)
+                if self.pgconn.status != ConnStatus.OK:
+                    raise SessionClosed()
+                self.record(write)
+                pause()
+                request = self.make_request("rollback" if write.error else "commit", token=write.token)
+                request.is_in_transaction = True
+                self.pgconn.pipeline_sync()
+                while not (result := self.read_result(request)) or result.status != ExecStatus.PIPELINE_SYNC:
+                    if result:
+                        self.store_result(request, result)
+                    elif self.pgconn.status != ConnStatus.OK:
+                        raise SessionClosed()
+                self.pgconn.exit_pipeline_mode()
+        except SessionClosed as closed:
+            request.error, request.message = closed.error, closed.message
+            raise
+        finally:
+            self.record(request)
+
     @contextlib.contextmanager
     def translate_errors(self):
         try:

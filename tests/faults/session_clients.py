@@ -112,3 +112,15 @@ class ObserverClient(Client):
             f"INSERT INTO receipt VALUES ('{token}') RETURNING 1 / (length(token) * 0)",
         ]
         self.session.execute("observe", self.random.choice(statements), token=token)
+
+
+class CachedSequenceClient(PortableClient):
+    """Takes values from a range that its session has reserved, also in transactions that it rolls back."""
+
+    def use_session(self):
+        self.session.is_portable = True
+        self.repeat_actions({self.fetch_cached_value: 4, self.get_state: 1}, self.random.choice([20, 1000]))
+
+    def fetch_cached_value(self):
+        if self.random.random() < 0.5 or self.begin():
+            self.session.execute("cached_nextval", schema.format_value_query("nextval('cached_counter')"))

@@ -172,6 +172,29 @@ def test_currval_must_be_that_of_the_last_write(history, offset, expected):
     assert history.get_rules() == expected
 
 
+@pytest.mark.parametrize("value, expected", [(1001, set()), (1000, {"session.wrong_state"})])
+def test_currval_of_a_cached_sequence_must_be_its_last_value(history, value, expected):
+    history.add("cached_nextval", 3, "session", value=1000)
+    history.add("cached_nextval", 3.1, "session", value=1001)
+    history.add("get_state", 4, "session", value={"cached_currval": value})
+    assert history.get_rules() == expected
+
+
+def test_reports_reused_value_of_a_cached_sequence(history):
+    history.add("cached_nextval", 3, value=1000)
+    history.add("cached_nextval", 4, value=1000)
+    assert history.get_rules() == {"sequence.reused_value"}
+
+
+@pytest.mark.parametrize(
+    "violates_constraint, error, expected",
+    [(True, "23514", set()), (False, "23514", {"errors.undocumented"}), (True, None, {"P1.content"})],
+)
+def test_write_fails_exactly_if_it_violates_a_deferred_constraint(history, violates_constraint, error, expected):
+    history.write(3, "c", {0: 3}, is_applied=not error, error=error, violates_constraint=violates_constraint)
+    assert history.get_rules() == expected
+
+
 @pytest.mark.parametrize("count", [0, 1, 2])
 def test_listener_must_receive_a_notification_once(history, count):
     history.add("set_state", 3, "listener", state={"channel": "writes"})
