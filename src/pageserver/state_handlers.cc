@@ -16,8 +16,8 @@ proto::TimelineStatus get_status(const Timeline& timeline) {
   status.set_uploaded_lsn(timeline.layers.get_uploaded_lsn().value);
   status.set_is_owner(timeline.get_role() == Role::kOwner);
   status.set_ingest_error(std::string(timeline.ingest_error.message()));
-  status.set_read_lsn(timeline.read_lsn.value);
-  status.set_read_term(timeline.read_term.value);
+  status.set_read_lsn(timeline.read_position.lsn());
+  status.set_read_term(timeline.read_position.term());
   return status;
 }
 

@@ -70,10 +70,7 @@ Task<StatusOr<SurvivingPages>> find_surviving_pages(Cluster* cluster, TenantReco
       source.set_lsn(status->ingested_lsn());
       source.set_remark(fmt::format("committed; shard {}", index));
       shard.uploaded_lsn = std::max(shard.uploaded_lsn, Lsn(status->uploaded_lsn()));
-      if (status->read_term() != 0 && Lsn(status->read_lsn()) > pages.read_lsn) {
-        pages.read_lsn = Lsn(status->read_lsn());
-        pages.read_term = Term(status->read_term());
-      }
+      if (status->read_term() != 0) pages.read_terms[Lsn(status->read_lsn())] = Term(status->read_term());
       if (Lsn(status->ingested_lsn()) <= shard.ingested_lsn) continue;
       shard.ingested_lsn = Lsn(status->ingested_lsn());
       shard.pageserver_id = node_id;

@@ -22,9 +22,8 @@ struct SurvivingPages {
 
   std::vector<Shard> shards;
   std::vector<proto::TenantRecovery::Source> sources;
-  /// The highest position that a page server has read with a known term, and the term of the byte before it.
-  Lsn read_lsn;
-  Term read_term;
+  /// For each position up to which a page server has read with a known term: the term of the byte before it.
+  std::map<Lsn, Term> read_terms;
 };
 
 /// Asks every page server of each shard. Fails unless one of each shard answers, and every live one.

@@ -183,12 +183,49 @@ class WalSearch {
     co_return absl::IsOutOfRange(status) ? OkStatus() : status;
   }
 
+  /// Returns the highest committed position whose last byte has the same term in the donor's log. Two logs in
+  /// which one term wrote the same position are equal up to it.
+  [[nodiscard]] Lsn find_matching_lsn() const {
+    std::map<Lsn, Term> committed_terms = pages_.read_terms;
+    for (const auto& [address, state] : states_by_address_) {
+      if (state.commit_lsn() <= donor_.commit_lsn()) continue;
+      committed_terms.emplace(Lsn(state.commit_lsn()),
+                              consensus::find_writer_term(state.history(), Lsn(state.commit_lsn() - 1)));
+    }
+    Lsn matching_lsn(donor_.commit_lsn());
+    for (const auto& [lsn, term] : committed_terms) {
+      if (term != Term() && consensus::find_writer_term(donor_.history(), Lsn(lsn.value - 1)) == term)
+        matching_lsn = std::max(matching_lsn, lsn);
+    }
+    return matching_lsn;
+  }
+
+  /// Returns whether the donor and object storage have the same WAL from `lsn` to committed_lsn. Fails with a
+  /// status that is not retryable if one of them lacks a part of it.
+  Task<StatusOr<bool>> matches_archive(Lsn lsn) {
+    const log_client::WalArchive archive(cluster_.node.object_store, TimelineId(tenant_.timeline()));
+    std::string archived_wal;
+    while (lsn < result_.committed_lsn) {
+      if (archived_wal.empty()) {
+        CO_ASSIGN_OR_RETURN(archived_wal, co_await run_blocking(cluster_.node.blocking_executor,
+                                                                [&] { return archive.read_from(lsn); }));
+      }
+      CO_ASSIGN_OR_RETURN(const auto response, co_await fetch_wal(donor_address_, lsn));
+      const size_t size_bytes =
+          std::min({archived_wal.size(), response.payload.size(), result_.committed_lsn - lsn});
+      if (std::string_view(response.payload).substr(0, size_bytes) != archived_wal.substr(0, size_bytes))
+        co_return false;
+      archived_wal.erase(0, size_bytes);
+      lsn = lsn + size_bytes;
+    }
+    co_return true;
+  }
+
   /// Returns whether the donor's WAL is known to equal the committed WAL up to committed_lsn.
   Task<StatusOr<bool>> is_donor_consistent() {
-    // Two logs in which one term wrote the same position are equal up to it.
-    if (pages_.read_term != Term() && pages_.read_lsn >= result_.committed_lsn &&
-        consensus::find_writer_term(donor_.history(), Lsn(pages_.read_lsn.value - 1)) == pages_.read_term)
-      co_return true;
+    const StatusOr<bool> is_equal = co_await matches_archive(find_matching_lsn());
+    if (is_equal.ok() || is_retryable(is_equal.status())) co_return is_equal;
+    // Page servers of earlier releases report no terms, and can be ahead of object storage.
     // The donor's WAL beyond its commit position diverges only if a term began there in its log or in the
     // committed one, and every term begins with a checkpoint.
     const Lsn commit_lsn(donor_.commit_lsn());

@@ -124,8 +124,10 @@ class IngestTask {
     if (chunk.wal.empty()) co_return OkStatus();
     if (timeline_.get_role() != Role::kUnassigned) timeline_.last_activity_time = Clock::now();
     schedule_next_read(chunk.wal.size());
-    timeline_.read_lsn = lsn + chunk.wal.size();
-    timeline_.read_term = chunk.end_term;
+    proto::CommittedPosition position;
+    position.set_lsn(lsn.value + chunk.wal.size());
+    position.set_term(chunk.end_term.value);
+    timeline_.advance_read_position(position);
     // Only this task creates an ingester, so one that still exists is still at `lsn`.
     for (size_t offset = 0; offset < chunk.wal.size() && timeline_.ingester && timeline_.is_running();) {
       CO_RETURN_IF_ERROR(ingest_slice(std::string_view(chunk.wal).substr(offset, kSliceBytes)));

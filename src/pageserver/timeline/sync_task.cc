@@ -230,8 +230,10 @@ class SyncTask {
       }
       uploaded_runs.Add(run.encode());
     }
-    co_return co_await commit(
-        owner_.propose_runs(uploaded_runs, get_unix_time_us(), get_retention_us(*timeline_->tenant)));
+    proto::Manifest manifest =
+        owner_.propose_runs(uploaded_runs, get_unix_time_us(), get_retention_us(*timeline_->tenant));
+    *manifest.mutable_read_position() = timeline_->read_position;
+    co_return co_await commit(std::move(manifest));
   }
 
   /// Returns the lowest position that a running replica reads at or a new one would start from.

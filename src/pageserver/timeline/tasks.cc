@@ -25,6 +25,7 @@ Task<Status> load_layers(TimelinePtr timeline) {
     co_return co_await timeline->refresh_manifest();
   }
   timeline->layers.load(stored);
+  timeline->advance_read_position(stored.read_position());
   if (timeline->phase == Timeline::Phase::kDiscarded) timeline->layers.release_files();
   timeline->restart_lsn = timeline->layers.get_sealed_lsn();
   timeline->publish_layers();
@@ -118,6 +119,7 @@ Task<> run_persistence(TimelinePtr timeline) {
     }
     proto::LocalTimeline stored = timeline->layers.encode();
     stored.set_next_maintenance_us(timeline->get_next_maintenance_us());
+    *stored.mutable_read_position() = timeline->read_position;
     RunList runs = timeline->layers.get_all_runs();
     const Status status = co_await timeline->context.seal_pool.run(
         timeline->key.timeline, [&] { return write_message_file(path, stored); });

@@ -131,6 +131,10 @@ void Timeline::publish_ingested_lsn() {
   gate.publish_lsn(std::max(ingested_lsn, layers.get_sealed_lsn()));
 }
 
+void Timeline::advance_read_position(const proto::CommittedPosition& position) {
+  if (position.term() != 0 && position.lsn() > read_position.lsn()) read_position = position;
+}
+
 void Timeline::add_local_run(const RunPtr& run) {
   if (!is_running()) return run->discard_files();
   layers.add_local_run(run);
@@ -153,6 +157,7 @@ void Timeline::finish_compaction(const RunList& inputs) {
 
 void Timeline::adopt_manifest(const proto::Manifest& manifest) {
   if (!is_running() || !layers.adopt_manifest(manifest)) return;
+  advance_read_position(manifest.read_position());
   if (ingester) {
     const Lsn lsn = ingester->get_record_end_lsn();
     // Restoring skips WAL that the manifest covers, and which may no longer exist.

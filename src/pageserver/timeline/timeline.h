@@ -115,6 +115,8 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
   /// Makes a change of `layers` visible to readers and tasks.
   void publish_layers();
   void publish_ingested_lsn();
+  /// Ignores a `position` without a term, or below read_position.
+  void advance_read_position(const proto::CommittedPosition& position);
   void add_local_run(const RunPtr& run);
   void adopt_manifest(const proto::Manifest& manifest);
   /// Leaves the repair of a rollback to the sync task, and returns its error.
@@ -163,9 +165,8 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
   Status ingest_error;
   /// The position that `ingester` reached without an error.
   Lsn ingested_lsn;
-  /// As in TimelineStatus.
-  Lsn read_lsn;
-  Term read_term;
+  /// Stored with the runs, so that a forced recovery can tell whether a keeper's WAL continues them.
+  proto::CommittedPosition read_position;
   /// False while no keeper answers. Ingest may still advance from object storage, but seconds behind the log.
   bool has_keeper_access = true;
 

@@ -274,6 +274,46 @@ def test_recovery_keeps_the_wal_beyond_a_keepers_stored_commit_position(cluster,
     assert list_items(url) == list(range(200))
 
 
+@pytest.mark.parametrize("source", ["local_pages", "uploaded_pages", "uploaded_wal"])
+def test_recovery_keeps_the_wal_after_a_checkpoint_although_the_page_servers_restarted(new_cluster, source):
+    """Only `source` has committed WAL beyond the surviving keeper's stored commit position."""
+    cluster = new_cluster
+    if source == "uploaded_wal":
+        cluster.start(node_options={"keeper.upload_size": "1kB"})
+    else:
+        cluster.start(node_options={"keeper.upload_age": "1h", "pageserver.seal_interval": "1ms"})
+    url = cluster.get_url(admin=True)
+    run_sql(url, "CREATE TABLE item (id int)")
+    # Afterwards every quorum includes keeper-3.
+    cluster.stop_node("keeper-1")
+    keeper_pids = [cluster.get_node(keeper_id)["pid"] for keeper_id in KEEPER_IDS[1:]]
+    pageservers = cluster.list_nodes("pageserver")
+    (blob_service,) = (psutil.Process(node["pid"]) for node in cluster.list_nodes("blob"))
+    if source == "local_pages":
+        cluster.run("blob", "fault", "--outage")
+    with psycopg.connect(url, autocommit=True) as connection, contextlib.ExitStack() as stack:
+        # A keeper stores its commit position every 250 ms, so `source` is probably beyond it.
+        for item in range(200):
+            connection.execute("INSERT INTO item VALUES (%s)", (item,))
+            if item in range(100, 190):
+                connection.execute("CHECKPOINT")
+            if item == 196:
+                for node in pageservers:
+                    psutil.Process(node["pid"]).suspend()
+                blob_service.suspend()
+                stack.callback(blob_service.resume)
+        for pid in keeper_pids:
+            psutil.Process(pid).suspend()
+        kill_trees(keeper_pids + [node["pid"] for node in pageservers])
+    cluster.run("blob", "fault", "--clear")
+    for node in pageservers:
+        if source != "local_pages":
+            shutil.rmtree(node["data_dir"])
+        cluster.start_node(node["id"])
+    recover_from_last_keeper(cluster)
+    assert list_items(url) == list(range(200))
+
+
 def test_recovery_omits_the_wal_of_a_replaced_term(cluster):
     url = cluster.get_url()
     run_sql(url, "CREATE TABLE item (id int)")
