@@ -166,6 +166,9 @@ Status TenantSupervisor::check_options_applied(const proto::CheckOptionsAppliedR
     for (const auto& replica : replicas_)
       RETURN_IF_ERROR(replica->check_settings_applied(request.options_version()));
   }
+  if (request.checks_settings() && running_ && absl::IsDataLoss(last_start_error_) &&
+      !running_->check_options_applied(request).ok())
+    return make_error(StatusCode::kUnavailable, "the restart is postponed: {}", last_start_error_.message());
   if (starting_ && (request.checks_settings() || request.credentials_version() > 0))
     return absl::UnavailableError("a primary is starting");
   return running_ ? running_->check_options_applied(request) : OkStatus();

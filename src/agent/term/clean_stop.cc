@@ -13,6 +13,22 @@ constexpr Duration kResumeRetryDelay = 100ms;
 constexpr consensus::DrainOptions kSuspensionDrain{.timeout = 100ms, .is_optional = true};
 /// Clients wait while unlogged relations are copied into the WAL.
 constexpr uint64_t kMaxOptionalUnloggedBytes = 256 * kMiB;
+constexpr Duration kProcessExitTimeout = 5s;
+constexpr Duration kProcessCheckInterval = 250ms;
+constexpr const char* kUninterruptibleProcessMessage =
+    "a process has not ended, and replacing the primary now would empty its unlogged tables";
+
+/// Waits for a process that made the previous stop fail, while the primary still serves its sessions.
+Task<StatusOr<proto::ControlStatus>> measure_stoppable_compute(SqlConnection* connection) {
+  for (const TimePoint deadline = Clock::now() + kProcessExitTimeout;;) {
+    CO_ASSIGN_OR_RETURN(proto::ControlStatus measurement,
+                        co_await connection->run_control_command(proto::MEASURE_UNLOGGED_RELATIONS));
+    if (!measurement.has_unlogged_relations() || !measurement.has_uninterruptible_process())
+      co_return measurement;
+    if (Clock::now() >= deadline) co_return absl::DataLossError(kUninterruptibleProcessMessage);
+    co_await sleep_for(kProcessCheckInterval);
+  }
+}
 
 }  // namespace
 
@@ -55,7 +71,7 @@ Task<> CleanStop::run_attempt(std::shared_ptr<CleanStop> self) {
 
 Task<StatusOr<Lsn>> CleanStop::stop_compute(Mode mode) {
   CO_ASSIGN_OR_RETURN(const proto::ControlStatus measurement,
-                      co_await connection_.run_control_command(proto::MEASURE_UNLOGGED_RELATIONS));
+                      co_await measure_stoppable_compute(&connection_));
   if (measurement.unlogged_bytes() > kMaxOptionalUnloggedBytes && (!mode || mode->is_optional)) {
     co_return make_error(StatusCode::kResourceExhausted, "the unlogged relations in use exceed {} MiB",
                          kMaxOptionalUnloggedBytes / kMiB);
@@ -78,9 +94,12 @@ Task<StatusOr<Lsn>> CleanStop::stop_compute(Mode mode) {
   CO_ASSIGN_OR_RETURN(
       const proto::ControlStatus status,
       co_await connection_.run_control_command(mode ? proto::STOP_CLEANLY : proto::STOP_CLEANLY_IF_IDLE));
-  if (!status.is_stopped() && mode && measurement.has_unlogged_relations()) {
-    co_return absl::DataLossError(
-        "a process has not ended, and replacing the primary now would empty its unlogged tables");
+  if (!status.is_stopped() && mode) {
+    // A session may have created the first unlogged relation during the drain.
+    CO_ASSIGN_OR_RETURN(const proto::ControlStatus final_measurement,
+                        co_await connection_.run_control_command(proto::MEASURE_UNLOGGED_RELATIONS));
+    if (final_measurement.has_unlogged_relations())
+      co_return absl::DataLossError(kUninterruptibleProcessMessage);
   }
   if (!status.is_stopped()) co_return absl::FailedPreconditionError("the compute is not idle");
   co_return Lsn(status.flush_lsn());

@@ -50,6 +50,8 @@ struct StopState {
   std::atomic<bool> omits_record;
   std::atomic<bool> has_inherited_state;
   std::atomic<uint32_t> direct_client_count;
+  /// Of the last stop; 0 before the first one.
+  std::atomic<uint64_t> barrier_generation;
 };
 
 StopState* state = nullptr;
@@ -94,6 +96,7 @@ bool terminate_processes() {
   stop_wal_senders();
   report_command_progress();
   const uint64 generation = EmitProcSignalBarrier(PROCSIGNAL_BARRIER_EXTENSION);
+  state->barrier_generation = generation;
   const TimePoint deadline = Clock::now() + kBarrierTimeout;
   for (TimePoint termination_time; !IsProcSignalBarrierAbsorbed(generation); sleep_in_worker(1ms)) {
     if (Clock::now() >= deadline) return false;
@@ -219,6 +222,8 @@ void resume_after_stop() {
   state->omits_record = false;
   state->is_stopped = false;
 }
+
+bool has_uninterruptible_process() { return !IsProcSignalBarrierAbsorbed(state->barrier_generation); }
 
 bool is_stopped_cleanly() { return state->is_stopped; }
 

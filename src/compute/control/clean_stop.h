@@ -25,6 +25,8 @@ void stop_cleanly_if_idle();
 void omit_stop_record();
 /// Commits the revocation and admits transactions again. Also call it after a stop has failed.
 void resume_after_stop();
+/// Returns whether a process has checked for no interrupt since the last stop began.
+bool has_uninterruptible_process();
 bool is_stopped_cleanly();
 
 }  // namespace baton::compute

@@ -139,7 +139,10 @@ std::string run_command(proto::ControlCommand command) {
   if (command == proto::STOP_CLEANLY) stop_cleanly();
   if (command == proto::STOP_CLEANLY_IF_IDLE) stop_cleanly_if_idle();
   if (command == proto::RESUME_AFTER_STOP) resume_after_stop();
-  if (command == proto::MEASURE_UNLOGGED_RELATIONS) measure_unlogged_relations(status);
+  if (command == proto::MEASURE_UNLOGGED_RELATIONS) {
+    measure_unlogged_relations(status);
+    status.set_has_uninterruptible_process(has_uninterruptible_process());
+  }
   if (command == proto::MARK_LOG_POSITION) mark_log_position(*status.mutable_log_position());
   collect_status(status);
   return status.SerializeAsString();

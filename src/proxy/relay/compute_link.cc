@@ -204,6 +204,7 @@ Status ComputeLink::handle_session_message(ClientConnection& connection, const l
 }
 
 void ComputeLink::handle_handover(const proto::link::Handover& handover) {
+  handle_->is_handed_over = true;
   close(absl::AbortedError("the compute has handed over"));
   const absl::flat_hash_set<uint64_t> interrupted_keys(handover.interrupted_session_keys().begin(),
                                                        handover.interrupted_session_keys().end());

@@ -32,6 +32,8 @@ struct LinkHandle {
   ComputeAddress compute;
   /// Once false, the link takes no further session.
   std::atomic<bool> is_open = true;
+  /// The compute has sent a Handover on the link.
+  std::atomic<bool> is_handed_over = false;
   /// The sessions that sent a request during the loop's last tick.
   std::atomic<size_t> active_session_count = 0;
 };

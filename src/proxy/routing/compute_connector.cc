@@ -112,19 +112,24 @@ Task<Status> ComputeConnector::wait_for_primary(catalog::TenantPtr tenant, Prima
 }
 
 std::shared_ptr<AbandonSignal> ComputeConnector::start_attempt(const catalog::TenantPtr& tenant,
-                                                               const proto::Writer& writer) {
+                                                               const proto::Writer& writer,
+                                                               std::optional<ComputeAddress> probed_compute) {
   auto signal = std::make_shared<AbandonSignal>();
-  spawn(node_.executor, supervise_attempt(tenant, writer, signal));
+  spawn(node_.executor, supervise_attempt(tenant, writer, std::move(probed_compute), signal));
   return signal;
 }
 
 Task<> ComputeConnector::supervise_attempt(catalog::TenantPtr tenant, proto::Writer writer,
+                                           std::optional<ComputeAddress> probed_compute,
                                            std::shared_ptr<AbandonSignal> signal) {
   const TimelineId timeline(tenant->timeline());
   const TimePoint start_time = Clock::now();
   while (!signal->is_abandoned() && !partition_monitor_.should_refuse_clients() &&
          !primaries_.is_replaced(timeline, Term(writer.term()))) {
-    if (Clock::now() >= start_time + kSlowAttemptTime) primaries_.report_failure(tenant, writer, start_time);
+    if (Clock::now() >= start_time + kSlowAttemptTime) {
+      probed_compute ? spawn(node_.executor, probe_gateway(tenant, writer, *probed_compute))
+                     : primaries_.report_failure(tenant, writer, start_time);
+    }
     co_await primaries_.wait_for_change(timeline, Clock::now() + kSlowAttemptTime);
   }
   signal->abandon();
@@ -243,7 +248,10 @@ Task<StatusOr<TermOutcome>> ComputeConnector::resolve_link(LinkPtr link, Outcome
     Status error;
     if (location.unavailable_reason.empty()) {
       const TimePoint attempt_time = Clock::now();
-      const auto signal = start_attempt(tenant, location.writer);
+      // A primary resumes after a handover if a backend does not end and a swap would lose unlogged rows.
+      // That backend also delays the retirement, which therefore must not cause a swap.
+      const auto signal = start_attempt(tenant, location.writer,
+                                        link->is_handed_over ? std::optional(link->compute) : std::nullopt);
       const StatusOr<Lsn> end_lsn = co_await links_.retire_link(link, {query.deadline, signal});
       signal->abandon();
       if (end_lsn.ok()) {

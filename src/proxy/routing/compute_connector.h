@@ -48,9 +48,12 @@ class ComputeConnector final : public ComputeFinder {
   Task<StatusOr<TermOutcome>> resolve_link(LinkPtr link, OutcomeQuery query);
 
   /// Returns a signal that is abandoned when the primary is replaced. Until the caller abandons it, the
-  /// attempt counts toward a swap once it is slow.
-  std::shared_ptr<AbandonSignal> start_attempt(const catalog::TenantPtr& tenant, const proto::Writer& writer);
+  /// attempt counts toward a swap once it is slow. With `probed_compute`, a slow attempt only starts
+  /// probe_gateway.
+  std::shared_ptr<AbandonSignal> start_attempt(const catalog::TenantPtr& tenant, const proto::Writer& writer,
+                                               std::optional<ComputeAddress> probed_compute = std::nullopt);
   Task<> supervise_attempt(catalog::TenantPtr tenant, proto::Writer writer,
+                           std::optional<ComputeAddress> probed_compute,
                            std::shared_ptr<AbandonSignal> signal);
   /// Counts toward a swap only if the gateway is silent: a login also waits for locks, pages and drains.
   Task<> probe_gateway(catalog::TenantPtr tenant, proto::Writer writer, ComputeAddress compute);
