@@ -69,6 +69,8 @@ void init_gateway() {
   }
   init_connection_routing();
   session::set_signal_sender(send_session_signal);
+  // A smart shutdown would refuse new pooled backends, and wait for those that never exit by themselves.
+  pqsignal(SIGTERM, [](int /*signal_number*/) { kill(getpid(), SIGINT); });
   BackgroundWorker worker = {
       .bgw_name = "baton gateway",
       .bgw_type = "baton gateway",
