@@ -34,6 +34,15 @@ inline constexpr std::string_view kOutsideEffectKey = "!";
 /// alone looks like a part of the compute's shutdown, after which the proxy would continue the session.
 inline constexpr std::string_view kTerminationKey = "#";
 
+/// The request number of a record that says the same in the WAL, in case the link loses that StateUpdate.
+inline constexpr uint64_t kTerminationRequestNumber = UINT64_MAX;
+
+/// A session's first attachment has a random key, and each later one has the next number.
+inline bool is_later_attachment(uint64_t session_key, uint64_t other_key) {
+  constexpr uint64_t kMaxDistance = uint64_t{1} << 20;
+  return session_key != other_key && session_key - other_key < kMaxDistance;
+}
+
 /// A swap usually follows this fatal error, and the proxy then continues the session on the successor.
 inline constexpr char kFullDiskMessage[] =
     "terminating connection because the disk of the compute's machine is full";

@@ -11,7 +11,9 @@ from support.cluster import run_program
 from support.computes import crash_primary
 from support.known_issues import expect_bug, mark_open_bug
 from support.libpq_requests import read_error, send_query
+from support.links import connect_through, drop_link_replies
 from support.monitoring import get_http_addresses
+from support.namespaces import needs_namespaces, run_in_namespaces
 from support.processes import kill_trees
 from support.rpc import derive_token
 from support.storage import get_value
@@ -97,3 +99,17 @@ def test_begin_that_waits_for_a_backend_can_be_canceled(cluster):
         waiter.cancel()
         with expect_bug():
             assert read_error(waiter, timeout=5)[0] == "57014"
+
+
+@needs_namespaces
+@mark_open_bug()
+def test_terminated_idle_session_does_not_return_after_a_cut_link_and_a_swap():
+    with run_in_namespaces() as cluster, contextlib.ExitStack() as stack:
+        cluster.create_tenant("main")
+        victim, administrator = (stack.enter_context(connect_through(cluster, f"proxy-{n}", "main")) for n in (1, 2))
+        reset_links = drop_link_replies(cluster)
+        assert get_value(administrator, "SELECT pg_terminate_backend(%s, 60000)", [victim.info.backend_pid])
+        crash_primary(cluster)
+        reset_links()
+        with expect_bug():
+            assert victim.pgconn.exec_(b"SELECT 1").error_message

@@ -38,7 +38,8 @@ std::string state_changes;
 std::string retained_changes;
 bool has_all_retained_changes = true;
 std::string commit_trailer;
-std::string no_repeat_record;
+std::string standalone_record;
+bool has_no_repeat_record = false;
 bool is_outside_effect_announced = false;
 void (*previous_send_hook)() = nullptr;
 
@@ -90,10 +91,10 @@ void build_commit_trailer() {
 }
 
 Lsn insert_standalone_record(const wal::RequestRecord& record) {
-  no_repeat_record.clear();
-  wal::append_request_record(record, no_repeat_record);
+  standalone_record.clear();
+  wal::append_request_record(record, standalone_record);
   XLogBeginInsert();
-  XLogRegisterData(no_repeat_record.data(), no_repeat_record.size());
+  XLogRegisterData(standalone_record.data(), standalone_record.size());
   return Lsn(XLogInsert(RM_XLOG_ID, XLOG_NOOP));
 }
 
@@ -120,8 +121,7 @@ void init_request_log() {
 
 void begin_request(const RequestContext& context) {
   request = context;
-  no_repeat_record.clear();
-  is_outside_effect_announced = false;
+  has_no_repeat_record = is_outside_effect_announced = false;
   retained_changes.clear();
   has_all_retained_changes = true;
   reset_reply_dependency();
@@ -137,7 +137,7 @@ void register_request_record() {
 }
 
 void log_no_repeat_record() {
-  if (!request || !no_repeat_record.empty()) return;
+  if (!request || has_no_repeat_record) return;
   if (RecoveryInProgress()) {
     if (request->request_number == 0 || is_outside_effect_announced) return;
     if (request->request_number >= kFirstNewReplicaRequestNumber) {
@@ -149,7 +149,14 @@ void log_no_repeat_record() {
         FATAL, errcode(ERRCODE_TRANSACTION_RESOLUTION_UNKNOWN),
         errmsg("a replica was lost during this request, which may have had an effect outside the database"));
   }
+  has_no_repeat_record = true;
   add_reply_dependency(insert_standalone_record(make_record()));
+}
+
+void log_termination_record(uint64_t session_key) {
+  if (RecoveryInProgress()) return;
+  add_reply_dependency(
+      insert_standalone_record({.session_key = session_key, .request_number = kTerminationRequestNumber}));
 }
 
 }  // namespace baton::compute

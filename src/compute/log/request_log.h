@@ -37,4 +37,8 @@ void register_request_record();
 /// Records that the current request must not be repeated. Does not flush the record.
 void log_no_repeat_record();
 
+/// Records that another session is terminated. The caller's next output waits until the record is durable.
+/// Does nothing on a replica.
+void log_termination_record(uint64_t session_key);
+
 }  // namespace baton::compute

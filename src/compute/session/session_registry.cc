@@ -1,11 +1,14 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <csignal>
 
 #include "common/crypto.h"
+#include "common/lost_transaction.h"
 #include "common/units.h"
+#include "compute/log/request_log.h"
 #include "compute/shared_memory.h"
 #include "compute/spec.h"
 
@@ -34,6 +37,9 @@ constexpr Duration kNextArrivalTimeout = 500ms;
 constexpr Duration kOpenTimeout = 2s;
 constexpr Duration kMaxWaitTime = 10s;
 
+/// Process ids are consecutive, so sessions that exist together rarely share a slot.
+constexpr size_t kTerminationSlotCount = 16'384;
+
 struct Registry {
   std::atomic<uint64_t> last_session_id;
   /// Until then, further sessions may move here. Only the gateway writes it.
@@ -43,6 +49,9 @@ struct Registry {
   LWLock lock;
   int last_pid;
   SharedMap<int, StoredSession*> sessions_by_pid;
+  /// By process id: the start time of the last session that was terminated. Its proxy tries to open it again
+  /// if their link has lost that news.
+  std::array<TimestampTz, kTerminationSlotCount> terminated_start_times;
 };
 
 struct [[gnu::packed]] IdentityEntry {
@@ -91,19 +100,34 @@ std::optional<SessionIdentity> find_identity(int pid) {
   return identity;
 }
 
-/// After a broken link, a session can return before this compute has ended its previous attachment.
+TimestampTz& get_terminated_start_time(int pid) {
+  return registry->terminated_start_times[static_cast<size_t>(pid) % kTerminationSlotCount];
+}
+
+/// Returns the session's identity. No later attachment of that session can open on this compute.
+std::optional<SessionIdentity> mark_terminated(int pid) {
+  std::optional<SessionIdentity> identity;
+  LWLockAcquire(&registry->lock, LW_EXCLUSIVE);
+  if (const auto found = registry->sessions_by_pid.find(pid); found != registry->sessions_by_pid.end()) {
+    identity = found->second->identity;
+    get_terminated_start_time(pid) = identity->start_time;
+  }
+  LWLockRelease(&registry->lock);
+  return identity;
+}
+
+/// After a broken link, a session can return before this compute has ended its previous attachment. The
+/// OpenSession of that attachment can also arrive last.
 void end_previous_attachment(const IdentityEntry& entry) {
-  const auto find_previous_key = [&]() -> std::optional<uint64_t> {
+  const uint64_t own_key = attached_session->identity.session_key;
+  uint64_t signaled_key = 0;
+  for (const TimePoint deadline = Clock::now() + kOpenTimeout; Clock::now() < deadline;) {
     const std::optional<SessionIdentity> owner = find_identity(entry.pid);
-    const bool is_previous = owner && owner->start_time == entry.start_time &&
-                             owner->session_key != attached_session->identity.session_key;
-    return is_previous ? std::optional(owner->session_key) : std::nullopt;
-  };
-  const std::optional<uint64_t> previous_key = find_previous_key();
-  if (!previous_key) return;
-  signal_sender(*previous_key, SIGTERM);
-  for (const TimePoint deadline = Clock::now() + kOpenTimeout;
-       Clock::now() < deadline && find_previous_key();) {
+    if (!owner || owner->start_time != entry.start_time || owner->session_key == own_key) return;
+    if (is_later_attachment(owner->session_key, own_key))
+      ereport(ERROR, errcode(ERRCODE_ADMIN_SHUTDOWN), errmsg("the session has moved to another link"));
+    if (std::exchange(signaled_key, owner->session_key) != owner->session_key)
+      signal_sender(signaled_key, SIGTERM);
     CHECK_FOR_INTERRUPTS();
     WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, /*timeout=*/2, PG_WAIT_EXTENSION);
     ResetLatch(MyLatch);
@@ -139,13 +163,15 @@ PGPROC* find_session(int pid) {
 
 /// Only the gateway knows whether a signal would still reach this session rather than its backend's next one.
 int signal_session(int pid, int signal_number) {
-  const std::optional<SessionIdentity> identity = find_identity(pid);
+  const std::optional<SessionIdentity> identity =
+      signal_number == SIGTERM ? mark_terminated(pid) : find_identity(pid);
   if (!identity) {
     errno = ESRCH;
     return -1;
   }
   if (pid == MyProc->sessionPid) return kill(MyProcPid, signal_number);
   if (signal_number != 0) signal_sender(identity->session_key, signal_number);
+  if (signal_number == SIGTERM) log_termination_record(identity->session_key);
   return 0;
 }
 
@@ -272,6 +298,11 @@ void register_session(std::string_view moved_entry, const ClientTls& tls) {
   }
   SessionIdentity& identity = attached_session->identity;
   LWLockAcquire(&registry->lock, LW_EXCLUSIVE);
+  if (!moved_entry.empty() && get_terminated_start_time(entry.pid) == entry.start_time) {
+    LWLockRelease(&registry->lock);
+    ereport(ERROR, errcode(ERRCODE_ADMIN_SHUTDOWN),
+            errmsg("terminating connection due to administrator command"));
+  }
   erase_session(*attached_session);
   identity = {.database = MyDatabaseId,
               .login_role = GetAuthenticatedUserId(),

@@ -15,7 +15,8 @@ uint64_t allocate_session_id();
 /// Lists a moved session under the process id in `moved_entry`, if that is free, until register_session().
 void reserve_session(StoredSession& session, std::string_view moved_entry, Oid role, Oid database);
 /// Registers the attached session. It keeps the process id and the start time in `moved_entry`, unless
-/// that is empty. Raises an error if the entry has an unknown version.
+/// that is empty. Raises an error if the entry has an unknown version, or if its session was terminated or
+/// has a later attachment.
 void register_session(std::string_view moved_entry, const ClientTls& tls);
 void unregister_session(const StoredSession& session);
 

@@ -21,6 +21,11 @@ constexpr size_t kMaxReopenCountPerTick = 200;
 /// Requests that started within this much WAL of the latest one are resolved together.
 constexpr uint64_t kYoungestGroupBytes = 4 * kMiB;
 
+/// See is_later_attachment.
+uint64_t make_next_session_key(const ClientSession& session) {
+  return session.get_session_key() != 0 ? session.get_session_key() + 1 : generate_random_id();
+}
+
 }  // namespace
 
 void SessionRouter::add_link(LinkPtr handle, link::Connection connection) {
@@ -70,7 +75,8 @@ void SessionRouter::request_compute(ClientConnection& connection) {
   const ComputeFinder::Route& route = connection.get_identity().route;
   if (const auto links = primary_links_.find(route.timeline);
       !route.is_replica && links != primary_links_.end() && !waits_.contains(connection.get_id())) {
-    attach_connection(connection, {links->second.back()->get_handle()}, generate_random_id());
+    attach_connection(connection, {links->second.back()->get_handle()},
+                      make_next_session_key(connection.get_session()));
     if (!connection.get_session().can_attach()) return;
   }
   if (std::exchange(waits_[connection.get_id()].is_listed, true)) return;
@@ -103,7 +109,7 @@ void SessionRouter::handle_destination(const ComputeFinder::Route& route,
     } else if (!destination.ok()) {
       wait.cause = std::string(destination.status().message());
     } else if ((waiting.is_in_search || !route.is_replica) && !has_expired(wait, *connection)) {
-      attach_connection(*connection, *destination, generate_random_id());
+      attach_connection(*connection, *destination, make_next_session_key(connection->get_session()));
     }
     wait.is_listed = connection->get_session().can_attach();
     return !wait.is_listed;

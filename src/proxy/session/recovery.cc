@@ -1,7 +1,6 @@
 // ClientSession: continuing after the compute is lost or has handed over.
 
 #include <algorithm>
-#include <limits>
 #include <ranges>
 
 #include "common/checksum.h"
@@ -28,11 +27,10 @@ bool has_unreported_state(const ClientView::PartialReply& reply, const RequestQu
   return reply.has_state_change || (reply.has_parse_complete && request.has_named_parse);
 }
 
-/// Returns the session's records from request `first` on.
+/// Returns the records of the session's requests from `first` on.
 auto list_records(const TermOutcome& outcome, RequestId first) {
-  return std::ranges::subrange(
-      outcome.requests.lower_bound(first),
-      outcome.requests.upper_bound({first.session_key, std::numeric_limits<uint64_t>::max()}));
+  return std::ranges::subrange(outcome.requests.lower_bound(first),
+                               outcome.requests.lower_bound({first.session_key, kTerminationRequestNumber}));
 }
 
 }  // namespace
@@ -75,6 +73,7 @@ void ClientSession::handle_compute_loss() {
 
 void ClientSession::handle_outcome(const TermOutcome& outcome) {
   if (phase_ != Phase::kUnresolved) return;
+  is_interruption_confirmed_ |= outcome.requests.contains({session_key_, kTerminationRequestNumber});
   recover(outcome, /*is_handover=*/false);
   close_if_client_is_done();
 }

@@ -589,6 +589,14 @@ TEST_F(RecoveryTest, TerminatedSessionDoesNotContinueAfterCrash) {
   EXPECT_EQ(read_client(), "F:57P01");
 }
 
+TEST_F(RecoveryTest, LoggedTerminationEndsSessionWithoutUnknownOutcome) {
+  send_request("Q:write");
+  session_.handle_compute_loss();
+  session_.handle_outcome(
+      {.end_lsn = kEndLsn, .requests = {{{session_.get_session_key(), kTerminationRequestNumber}, {}}}});
+  EXPECT_EQ(read_client(), "F:57P01");
+}
+
 TEST_F(RecoveryTest, TerminatedSessionDoesNotContinueAfterHandover) {
   session_.handle_state_change({std::string(kTerminationKey), std::nullopt});
   EXPECT_FALSE(session_.can_change_link());
