@@ -31,7 +31,7 @@ of 2 s.
 
 The first version bootstrapped when no peer answered. A review showed that an emptied member would then run under its
 former identifier, and could vote for a peer that lacks committed entries. Now it waits, and meanwhile answers on its
-peer port with an empty member list, so that the members of a new cluster recognize that a majority has no log.
+peer port with an empty member list, so that the members of a new cluster recognize that none has a log.
 
 ## A port conflict in the tests
 

@@ -92,23 +92,20 @@ StatusOr<EtcdStart> enter_cluster(http::Client& client, const std::vector<Member
 
 StatusOr<EtcdStart> consult_peers(const EmptyEtcdMember& self) {
   http::Client client({.identity = self.identity});
-  size_t empty_count = 1;
+  std::vector<std::string> unreachable_urls;
   Status refusal;
   for (const std::string& url : self.configured_urls) {
     if (url == self.peer_url) continue;
     const auto members = fetch_members(client, url);
-    if (!members.ok()) continue;
-    if (members->empty()) {
-      ++empty_count;
-      continue;
-    }
+    if (!members.ok()) unreachable_urls.push_back(url);
+    if (!members.ok() || members->empty()) continue;
     StatusOr<EtcdStart> start = enter_cluster(client, *members, url, self);
     if (start.ok()) return start;
     refusal = start.status();
   }
   RETURN_IF_ERROR(refusal);
-  if (2 * empty_count > self.configured_urls.size()) return EtcdStart::kBootstrap;
-  return absl::UnavailableError("too few of the other members answer");
+  if (unreachable_urls.empty()) return EtcdStart::kBootstrap;
+  return make_error(StatusCode::kUnavailable, "no answer from {}", fmt::join(unreachable_urls, ", "));
 }
 
 }  // namespace

@@ -23,7 +23,7 @@ enum class EtcdStart : uint8_t { kBootstrap, kJoin, kStopped };
 /// ends the wait by returning false.
 ///
 /// A member that lost its log must not vote under its former identifier. It therefore bootstraps only if a
-/// peer confirms that it has never run, or if a majority has no log; to show that, a waiting member serves an
+/// peer confirms that it has never run, or if no member has a log; to show that, a waiting member serves an
 /// empty member list. Otherwise a quorum of its peers removes that identifier and adds a new one. A new host
 /// replaces a member that is neither configured nor reachable.
 StatusOr<EtcdStart> prepare_etcd_start(const EmptyEtcdMember& self,

@@ -87,3 +87,18 @@ def test_empty_member_replaces_the_lost_one(members, has_new_host):
     # The replacement now counts toward the quorum.
     members.kill_member(members.hosts[1])
     wait_for_reply(replacement, "kv/put", {**key, "value": encode_base64("south")})
+
+
+def test_empty_members_found_no_cluster_while_another_may_have_a_log(members):
+    """That member would return into the new cluster with other keys."""
+    *hosts, absent_host = members.hosts
+    machines = list(map(members.start_empty_member, hosts))
+    for machine in machines:
+        wait_until(
+            lambda: f"no answer from https://{absent_host}:{MACHINE_BASE_PORT + 3}\n"
+            in (machine.directory / "log").read_text(),
+            f"{machine.host} to wait for only the absent member",
+        )
+    assert not any((machine.directory / "data/etcd-1/member").exists() for machine in machines)
+    for machine in [*machines, members.start_empty_member(absent_host)]:
+        wait_for_reply(machine, "kv/put", {"key": encode_base64("depot"), "value": encode_base64("north")})
