@@ -27,6 +27,7 @@ struct LogReport {
   uint64_t credentials_version = 0;
   int keeper_count = 0;
   bool is_sealed = false;
+  bool has_term = false;
 };
 
 class Restoration {
@@ -51,6 +52,7 @@ class Restoration {
     add_nodes(copy_);
     for (const auto& record : copy_.nodes()) nodes_[record.node().id()].set_is_draining(record.is_draining());
     CO_RETURN_IF_ERROR(co_await query_keepers(skips_unreachable_keepers));
+    CO_RETURN_IF_ERROR(co_await correct_successors());
     for (TenantRecord& tenant : *copy_.mutable_tenants()) co_await correct_tenant(&tenant);
     co_await select_deletions();
     for (const auto& [timeline, log] : logs_)
@@ -141,6 +143,7 @@ class Restoration {
       if (lists[index].ok()) {
         for (const proto::LogState& state : lists[index]->logs()) add_log_state(state);
       } else if (skips_unreachable_keepers) {
+        has_skipped_keeper_ = true;
         result_.add_corrections(
             fmt::format("{} was not asked: {}", keeper_ids[index], lists[index].status()));
       } else {
@@ -160,6 +163,7 @@ class Restoration {
     log.start_lsn = std::max(log.start_lsn, state.start_lsn());
     log.credentials_version = std::max(log.credentials_version, state.writer().credentials_version());
     log.is_sealed |= consensus::is_sealed(state);
+    log.has_term |= state.term() != 0;
     ++log.keeper_count;
   }
 
@@ -181,12 +185,50 @@ class Restoration {
     result_.add_corrections(fmt::format("{}: {}", tenant.name(), description));
   }
 
+  /// Returns whether the pending successor of `tenant` has nothing that its timeline, with `log`, lacks.
+  Task<StatusOr<bool>> is_successor_unfinished(const TenantRecord* tenant, LogReport log) {
+    if (tenant->state() == TenantRecord::DELETING ||
+        tenant->pending_successor().state() == TenantRecord::DELETING)
+      co_return true;
+    if (logs_.at(tenant->pending_successor().timeline()).has_term || has_skipped_keeper_ ||
+        log.keeper_count == 0 || log.is_sealed ||
+        co_await is_log_deleted(tenant->timeline(), log.configuration))
+      co_return false;
+    CO_ASSIGN_OR_RETURN(const uint32_t shard_count,
+                        co_await find_shard_count(TimelineId(tenant->timeline())));
+    co_return shard_count > 0;
+  }
+
+  /// The repairer deletes an unfinished successor. adopt_log keeps one that may have replaced the timeline.
+  Task<Status> correct_successors() {
+    std::map<uint64_t, TenantRecord> backup_successors;
+    for (const TenantRecord& tenant : backup_.tenants()) {
+      if (tenant.has_pending_successor()) backup_successors[tenant.timeline()] = tenant.pending_successor();
+    }
+    for (TenantRecord& tenant : *copy_.mutable_tenants()) {
+      const uint64_t timeline = tenant.pending_successor().timeline();
+      // This one was discarded after the backup, which therefore lacks its deletion.
+      const auto earlier = backup_successors.find(tenant.timeline());
+      if (earlier != backup_successors.end() && earlier->second.timeline() != timeline)
+        *backup_.add_deletions() = make_deletion(earlier->second);
+      if (!logs_.contains(timeline)) continue;
+      const auto entry = logs_.find(tenant.timeline());
+      CO_ASSIGN_OR_RETURN(
+          const bool is_unfinished,
+          co_await is_successor_unfinished(&tenant, entry == logs_.end() ? LogReport() : entry->second));
+      if (is_unfinished) {
+        logs_.erase(timeline);
+      } else {
+        tenant.clear_pending_successor();
+      }
+    }
+    co_return OkStatus();
+  }
+
   Task<> correct_tenant(TenantRecord* tenant) {
     const auto entry = logs_.extract(tenant->timeline());
     const LogReport log = entry ? entry.mapped() : LogReport();
     if (tenant->state() == TenantRecord::DELETING) co_return;
-    // The restore or recovery may have finished since, so adopt_log keeps its timeline.
-    if (logs_.contains(tenant->pending_successor().timeline())) tenant->clear_pending_successor();
     if (log.keeper_count == 0 && co_await is_log_deleted(tenant->timeline(), tenant->keepers())) {
       tenant->set_state(TenantRecord::DELETING);
       co_return report_correction(*tenant, "was deleted");
@@ -364,6 +406,7 @@ class Restoration {
   proto::CatalogSnapshot backup_;
   std::map<std::string, proto::NodeRecord> nodes_;
   std::set<std::string> older_node_keys_;
+  bool has_skipped_keeper_ = false;
   /// By timeline; correct_tenant removes those that have a record.
   std::map<uint64_t, LogReport> logs_;
   proto::CatalogRestoration result_;

@@ -7,8 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from support.control_plane import list_etcd_keys
-from support.items import create_item_tenant, insert_item, list_items
+from support.control_plane import list_etcd_keys, list_stored_timelines
+from support.items import create_item_tenant, insert_item, list_items, run_sql
+from support.processes import freeze_tree, kill_tree, resume_processes
 from support.rpc import call_node
 from support.waiting import wait_until
 
@@ -71,3 +72,34 @@ def test_deleted_tenant_of_an_older_backup_keeps_no_rotated_password(cluster):
     assert list_items(cluster.get_url("depot")) == [1]
     with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
         list_items(replaced_url)
+
+
+def test_unfinished_restore_becomes_no_tenant(cluster):
+    url = create_item_tenant(cluster, "depot")
+    cluster.run("tenant", "delete", "main", "--purge")
+    insert_item(url, 1)
+    lsn = run_sql(url, "SELECT pg_current_wal_insert_lsn()::text")
+    insert_item(url, 2)
+    etcd_pid = cluster.get_node("etcd-1")["pid"]
+    with ThreadPoolExecutor(1) as pool:
+        # The restore creates its timeline and its log after the loss of etcd.
+        processes = freeze_tree(cluster.get_node("blob-1")["pid"])
+        try:
+            restore = pool.submit(cluster.run, "tenant", "restore", "depot", "--at", lsn, check=False)
+            wait_until(
+                lambda: "pending_successor"
+                in call_node(cluster, "controller-1", "GetCatalogRequest", "", "CatalogSnapshot"),
+                "the reservation of the new timeline",
+            )
+            kill_tree(etcd_pid)
+        finally:
+            resume_processes(processes)
+        assert restore.result().returncode == 1
+    shutil.rmtree(cluster.directory / "data/etcd-1")
+    cluster.start_node("etcd-1")
+    wait_until(lambda: cluster.run("catalog", "restore", check=False).returncode == 0, "the restoration")
+
+    assert list_etcd_keys(cluster, "/baton/v1/catalog/tenants/") == ["/baton/v1/catalog/tenants/depot"]
+    assert list_items(url) == [1, 2]
+    wait_until(lambda: cluster.run("tenant", "delete", "depot", "--purge", check=False).returncode == 0, "the purge")
+    wait_until(lambda: not list_stored_timelines(cluster), "the deletion of every object")
