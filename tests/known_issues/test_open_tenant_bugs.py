@@ -1,17 +1,13 @@
 """The open bugs of restores, deletions, upgrades and `tenant set`."""
 
-import contextlib
 import subprocess
 import time
 
-import psutil
-import psycopg
-
 from support.cluster import run_program
 from support.control_plane import list_etcd_keys, list_stored_timelines, make_s3_client
-from support.items import create_item_tenant, insert_item, list_items, run_sql
+from support.items import create_item_tenant, insert_item, run_sql
 from support.known_issues import expect_bug, mark_open_bug
-from support.processes import freeze_tree, kill_trees, resume_processes
+from support.processes import freeze_tree, resume_processes
 from support.releases import RELEASE_COMMITS, get_released_program
 from support.waiting import wait_until
 
@@ -23,31 +19,6 @@ def run_within_timeout(cluster, *arguments):
         cluster.run(*arguments, timeout=COMMAND_TIMEOUT_SECONDS)
     except subprocess.TimeoutExpired as error:
         raise AssertionError(error) from error
-
-
-@mark_open_bug(is_timing_dependent=True)
-def test_lsn_that_a_crash_discarded_selects_no_replaced_history(cluster):
-    url = create_item_tenant(cluster, "depot")
-    restore_time = insert_item(url, 1)
-    for _ in range(3):
-        insert_item(url, -1)
-        run_sql(cluster.get_url("depot", admin=True), "SELECT pg_switch_wal()")
-    cluster.run("tenant", "restore", "depot", "--at", restore_time)
-    insert_item(url, 2)
-    tenant = cluster.wait_for_primary("depot")
-    primary = psutil.Process(tenant["primary"]["pid"])
-    with contextlib.closing(psycopg.connect(url)) as open_transaction:
-        open_transaction.execute("SELECT")
-        (wal_writer,) = (child for child in primary.children() if "walwriter" in " ".join(child.cmdline()))
-        wal_writer.suspend()
-        open_transaction.execute("INSERT INTO item SELECT generate_series(3, 200)")
-        (lsn,) = open_transaction.execute("SELECT pg_current_wal_insert_lsn()::text").fetchone()
-        kill_trees([primary.pid])
-    cluster.wait_for_primary("depot", above_term=tenant["term"])
-    result = cluster.run("tenant", "branch", "depot", "copy", "--at", lsn, check=False)
-    items = list_items(cluster.get_url("copy")) if result.returncode == 0 else None
-    with expect_bug():
-        assert items in (None, [1, 2])
 
 
 @mark_open_bug()

@@ -13,10 +13,12 @@
 extern "C" {
 #include "access/xact.h"
 #include "access/xloginsert.h"
+#include "catalog/objectaccess.h"
 #include "libpq/libpq.h"
 #include "storage/buf_internals.h"
 #include "storage/pmsignal.h"
 #include "storage/proc.h"
+#include "utils/fmgroids.h"
 #include "utils/resowner.h"
 }
 
@@ -54,6 +56,9 @@ XLogRecPtr observed_lsn = InvalidXLogRecPtr;
 Lsn pending_lsn;
 XLogRecPtr own_commit_lsn = InvalidXLogRecPtr;
 bool is_flush_request_due = false;
+/// The current transaction calls a function that returns a WAL position which may not be flushed.
+bool reports_insert_position = false;
+object_access_hook_type previous_access_hook = nullptr;
 
 void raise_lsn(std::atomic<uint64_t>& target, XLogRecPtr lsn) {
   uint64_t current_lsn = target;
@@ -134,9 +139,27 @@ void flush_pending_wal() {
   request_flush(lsn);
 }
 
+/// A client can pass such a position to `--at`. If a crash discarded it, it would denote later WAL, or that
+/// of a replaced timeline. PostgreSQL calls this hook at least once in each transaction that runs the
+/// function.
+void detect_position_function(ObjectAccessType access, Oid class_id, Oid object_id, int subobject_id,
+                              void* argument) {
+  if (previous_access_hook != nullptr)
+    previous_access_hook(access, class_id, object_id, subobject_id, argument);
+  constexpr std::array<Oid, 5> kFunctionIds = {
+      F_PG_CREATE_RESTORE_POINT, F_PG_CURRENT_WAL_INSERT_LSN, F_PG_LOG_STANDBY_SNAPSHOT,
+      F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA_BOOL, F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT_BOOL};
+  if (access == OAT_FUNCTION_EXECUTE && std::ranges::count(kFunctionIds, object_id) > 0)
+    reports_insert_position = true;
+}
+
 void prepare_send() {
   // Only a PANIC or a warning is sent in a critical section, which may hold a WAL insertion lock.
   if (CritSectionCount > 0 || MyProc == nullptr) return;
+  if (reports_insert_position) [[unlikely]] {
+    pending_lsn = std::max(pending_lsn, Lsn(GetXLogInsertEndRecPtr()));
+    reports_insert_position = IsTransactionOrTransactionBlock();
+  }
   flush_pending_wal();
   if (wait_mode == WaitMode::kInProxy) return;
   // The agent reads no tenant's rows, and its health probes must be answered without a quorum.
@@ -161,6 +184,7 @@ void init_reply_dependency() {
   register_shared_state("baton reply dependencies", &state);
   early_release_hooks = &kHooks;
   pq_send_hook = prepare_send;
+  previous_access_hook = std::exchange(object_access_hook, detect_position_function);
   RegisterResourceReleaseCallback(request_commit_flush, nullptr);
 }
 
