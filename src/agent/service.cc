@@ -61,6 +61,10 @@ class AgentService : public node::Service {
   Task<StatusOr<proto::Empty>> check_options_applied(proto::CheckOptionsAppliedRequest request);
   Task<StatusOr<proto::Empty>> check_pageserver_access(TimelineId timeline);
   Task<StatusOr<proto::Empty>> flush_wal(proto::FlushWalRequest request);
+  Task<StatusOr<proto::UnloggedRelations>> find_unlogged_relations(
+      proto::FindUnloggedRelationsRequest request);
+  /// Every error is Unavailable, so that a repeated request reaches the primary's successor.
+  Task<StatusOr<proto::ControlStatus>> run_on_primary(uint64_t timeline, proto::ControlCommand command);
   /// Returns null if this agent has no part in the tenant.
   [[nodiscard]] SupervisorPtr find_supervisor(uint64_t timeline) const;
   Task<> stop_tenant(SupervisorPtr supervisor, Status cause);
@@ -197,6 +201,8 @@ void AgentService::add_handlers(node::Node& node) {
   node.router->add_async_handler<proto::CheckOptionsAppliedRequest>(
       std::bind_front(&AgentService::check_options_applied, this));
   node.router->add_async_handler<proto::FlushWalRequest>(std::bind_front(&AgentService::flush_wal, this));
+  node.router->add_async_handler<proto::FindUnloggedRelationsRequest>(
+      std::bind_front(&AgentService::find_unlogged_relations, this));
   node.router->add_async_handler<proto::ReadPasswordsRequest>(
       [this](const proto::ReadPasswordsRequest& request) {
         const SupervisorPtr supervisor = find_supervisor(request.timeline());
@@ -329,14 +335,28 @@ Task<StatusOr<proto::Empty>> AgentService::check_options_applied(proto::CheckOpt
   co_return proto::Empty();
 }
 
-Task<StatusOr<proto::Empty>> AgentService::flush_wal(proto::FlushWalRequest request) {
-  const SupervisorPtr supervisor = find_supervisor(request.timeline());
+Task<StatusOr<proto::ControlStatus>> AgentService::run_on_primary(uint64_t timeline,
+                                                                  proto::ControlCommand command) {
+  const SupervisorPtr supervisor = find_supervisor(timeline);
   const auto primary = supervisor ? supervisor->get_primary() : nullptr;
   if (!primary || !primary->is_serving()) co_return absl::UnavailableError("the agent runs no primary");
   SqlConnection connection = primary->get_compute()->make_connection(/*database=*/"");
-  const Status status = (co_await connection.run_control_command(proto::FLUSH_WAL)).status();
-  // Unavailable makes the controller repeat the request, which then reaches the primary's successor.
-  if (!status.ok()) co_return absl::UnavailableError(status.message());
+  StatusOr<proto::ControlStatus> result = co_await connection.run_control_command(command);
+  if (!result.ok()) co_return absl::UnavailableError(result.status().message());
+  co_return result;
+}
+
+Task<StatusOr<proto::UnloggedRelations>> AgentService::find_unlogged_relations(
+    proto::FindUnloggedRelationsRequest request) {
+  CO_ASSIGN_OR_RETURN(const proto::ControlStatus status,
+                      co_await run_on_primary(request.timeline(), proto::MEASURE_UNLOGGED_RELATIONS));
+  proto::UnloggedRelations relations;
+  relations.set_exist(status.has_unlogged_relations());
+  co_return relations;
+}
+
+Task<StatusOr<proto::Empty>> AgentService::flush_wal(proto::FlushWalRequest request) {
+  CO_RETURN_IF_ERROR((co_await run_on_primary(request.timeline(), proto::FLUSH_WAL)).status());
   co_return proto::Empty();
 }
 

@@ -44,8 +44,9 @@ class Cluster {
   }
   /// Fails while etcd has no catalog, in which absence proves nothing.
   Task<Status> refresh_catalog();
-  /// As catalog::check_nodes_are_upgraded, for every registered node.
-  Task<Status> check_upgrade_is_finished(std::string action);
+  /// As catalog::check_nodes_are_upgraded, for every registered node of `roles`.
+  Task<Status> check_upgrade_is_finished(std::string action, std::vector<std::string> roles = {
+                                                                 "controller", kKeeper, kPageServer, kAgent});
 
   /// Reads from etcd, not from the cache. Returns NotFound unless the tenant is ACTIVE.
   Task<StatusOr<proto::TenantRecord>> read_active_tenant(std::string name);

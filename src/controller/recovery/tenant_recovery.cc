@@ -10,6 +10,7 @@
 #include "controller/tenant/deletion_records.h"
 #include "controller/tenant/tenant_creation.h"
 #include "controller/tenant/tenant_deletion.h"
+#include "controller/tenant/unlogged_relations.h"
 #include "protocol/pageserver.pb.h"
 
 namespace baton::controller {
@@ -112,6 +113,7 @@ Task<StatusOr<TenantRecord>> activate_successor(Cluster* cluster, TenantRecord t
                                                            replacement.stopped_ids));
   if (replacement.is_restore) {
     *successor.mutable_inherited_verifiers() = co_await read_current_passwords(cluster, tenant);
+    co_await save_unlogged_relations(cluster, tenant);
   } else if (successor.start_lsn() == tenant.start_lsn()) {
     *successor.mutable_inherited_verifiers() = tenant.inherited_verifiers();
   }
@@ -197,7 +199,8 @@ Task<StatusOr<TenantRecord>> find_replaced_history(Cluster* cluster, TenantRecor
 }  // namespace
 
 Task<StatusOr<proto::TenantRecovery>> recover_tenant(Cluster* cluster, proto::RecoverTenantRequest request) {
-  CO_RETURN_IF_ERROR(co_await cluster->refresh_catalog());
+  // On a new timeline, an agent of an earlier release would revive the passwords that SQL has replaced.
+  CO_RETURN_IF_ERROR(co_await cluster->check_upgrade_is_finished("recover a tenant", {kAgent}));
   CO_ASSIGN_OR_RETURN(const TenantRecord tenant, co_await cluster->read_active_tenant(request.name()));
   Replacement replacement{.stopped_ids = {request.stopped_nodes().begin(), request.stopped_nodes().end()}};
   CO_RETURN_IF_ERROR(co_await check_nodes_are_stopped(cluster, replacement.stopped_ids));

@@ -97,6 +97,27 @@ def test_commands_that_need_upgraded_nodes_are_refused_until_the_last_one(new_cl
     assert list_items(url) == [1, 2]
 
 
+def test_recovery_needs_upgraded_agents_and_keeps_a_password_that_sql_has_set(new_cluster):
+    cluster = new_cluster
+    replaced_url = start_released_cluster(cluster, RELEASE_COMMITS[1])
+    insert_item(replaced_url, 1)
+    run_sql(replaced_url, "ALTER ROLE app PASSWORD 'changed'")
+    cluster.run("tenant", "flush", "main")
+    upgrade_role(cluster, "controller")
+    for keeper_id in ("keeper-1", "keeper-2"):
+        cluster.kill_node(keeper_id, wipe=True)
+    for keeper_id in ("keeper-1", "keeper-2"):
+        cluster.start_node(keeper_id)
+    command = ["tenant", "recover", "main", "--accept-data-loss"]
+    assert "earlier release: agent-1, agent-2" in cluster.run(*command, check=False).stderr
+
+    upgrade_role(cluster, "agent")
+    cluster.run(*command)
+    assert list_items(re.sub(":[^:]*@", ":changed@", replaced_url)) == [1]
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        list_items(replaced_url)
+
+
 @pytest.mark.parametrize("commit", RELEASE_COMMITS)
 def test_upgrade_by_the_manual_keeps_every_proxy_writing(new_cluster, commit):
     cluster = new_cluster

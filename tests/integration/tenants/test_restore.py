@@ -5,11 +5,13 @@ import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import psutil
 import psycopg
 import pytest
 
 from support.control_plane import call_etcd, disconnect_from_etcd, encode_base64, list_etcd_keys
 from support.items import create_item_tenant, insert_item, list_items, run_sql
+from support.processes import kill_trees
 from support.waiting import wait_until
 
 
@@ -205,6 +207,46 @@ def test_uncommitted_insert_position_selects_the_current_timeline(shared_cluster
         (lsn,) = open_transaction.execute("SELECT pg_current_wal_insert_lsn()::text").fetchone()
         shared_cluster.run("tenant", "branch", "unflushed", "unflushed_copy", "--at", lsn)
     assert list_items(shared_cluster.get_url("unflushed_copy")) == [1, 2]
+
+
+@pytest.mark.parametrize(
+    "name, call",
+    [("position", "pg_current_wal_insert_lsn()"), ("point", "pg_create_restore_point('point')")],
+)
+def test_position_that_was_reported_before_a_crash_selects_the_current_timeline(shared_cluster, name, call):
+    url = create_item_tenant(shared_cluster, name)
+    admin_url = shared_cluster.get_url(name, admin=True)
+    time = insert_item(url, 1)
+    for _ in range(3):
+        insert_item(url, -1)
+        run_sql(admin_url, "SELECT pg_switch_wal()")
+    shared_cluster.run("tenant", "restore", name, "--at", time)
+    insert_item(url, 2)
+    tenant = shared_cluster.wait_for_primary(name)
+    primary = psutil.Process(tenant["primary"]["pid"])
+    with contextlib.closing(psycopg.connect(admin_url)) as open_transaction:
+        open_transaction.execute("SELECT")
+        (wal_writer,) = (child for child in primary.children() if "walwriter" in " ".join(child.cmdline()))
+        wal_writer.suspend()
+        open_transaction.execute("INSERT INTO item SELECT generate_series(3, 200)")
+        (lsn,) = open_transaction.execute(f"SELECT {call}::text").fetchone()
+        kill_trees([primary.pid])
+    shared_cluster.wait_for_primary(name, above_term=tenant["term"])
+    shared_cluster.run("tenant", "branch", name, f"{name}_copy", "--at", lsn)
+    assert list_items(shared_cluster.get_url(f"{name}_copy")) == [1, 2]
+
+
+@pytest.mark.parametrize("command", ["delete", "restore"])
+def test_end_of_a_running_tenants_history_has_its_unlogged_rows(shared_cluster, command):
+    name = f"unlogged_{command}"
+    url = create_item_tenant(shared_cluster, name)
+    time = insert_item(url, 1)
+    run_sql(url, "CREATE UNLOGGED TABLE cache AS SELECT generate_series(1, 10000) AS id")
+    with contextlib.closing(psycopg.connect(url)) as open_transaction:
+        open_transaction.execute("INSERT INTO cache VALUES (-1)")
+        shared_cluster.run("tenant", command, name, *(["--at", time] if command == "restore" else []))
+    shared_cluster.run("tenant", *(["restore", name, "--undo"] if command == "restore" else ["undelete", name]))
+    assert run_sql(url, "SELECT count(*) FROM cache") == 10000
 
 
 def test_undeletion_is_no_restore_to_undo(shared_cluster):
