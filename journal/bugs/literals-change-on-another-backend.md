@@ -1,31 +1,46 @@
-# Literals such as `'now'` change their value on another backend (open for functions)
+# Literals such as `'now'` changed their value on another backend
 
-**Found by** a developer's review. An independent tester (a model), in the area `reply fixes`, found the fault of the
-failed attempt.
+**Found by** a developer's review. Independent testers (models) found the fault of the first attempt, in the area `reply fixes`, and
+the gaps of the second, in the areas `pool and login fixes` and `follow-up fixes`.
 
 **Symptom.** In a prepared statement or a function, `'now'` got a new value on each backend, and `'01/02/2003'` a new
 meaning after `SET DateStyle`. A dedicated backend keeps both until its plan is invalidated.
 
 **Cause.** A backend that lacks the plan analyzes the statement again, under the current time and settings.
 
-**Fix.** A named statement's entry ends with the values of its date and time literals as ISO text, and a fingerprint of the
-analyzed statement, its relations, its functions and the search path (`converted_literals.cc`, patch 80). Another backend
-substitutes those values, and keeps the result only if the fingerprint is equal. Otherwise it converts the literals again, so the
-result is always the original statement or one that an invalidation gives. The fingerprint omits changes that invalidate all
-plans, such as `CREATE SCHEMA`: these renew the literals only while the session stays on its backend.
+**Fix.** A session has a literal record for each named statement, its unnamed statement and each PL/pgSQL expression with a literal
+that is not known to be independent of the settings (`converted_literals.cc`, `literal_records.cc`, patch 80). The record has the
+time and eight settings of the analysis, and a fingerprint of its result, its relations, its functions and the search path. Another
+backend repeats the analysis with that time and those settings, and keeps the result only if the fingerprint is equal. Otherwise it
+converts the literals again. The result is thus always the original statement or the one that an invalidation gives, and PostgreSQL's
+own code produces every value, whatever its type. A failed analysis, or another session's `DISCARD PLANS`, no longer counts as an
+invalidation of the session's plan.
 
-PL/pgSQL functions and unnamed statements have no such record, and neither have literals of other types, such as `money`.
+**Limits.** PostgreSQL promises no value across an invalidation, which any other session or autovacuum can cause. These act like one:
 
-**Failed attempt.** It stored the time and eight settings of a statement's first analysis, and used them for every later one. It
-also overrode the analyses that PostgreSQL itself repeats, so after a change of the search path and the time zone a statement
-stored 18:00 for 09:00, and `'now'` stayed fixed across new temporary tables. Its state did not count toward the session's limit.
+- A statement of 4 MiB or more, and an analysis by a request whose reply a crash lost, leave no record.
+- The planner runs again on another backend, and so converts the literals of an inlined SQL function again.
+- A function's body is parsed with the current `standard_conforming_strings`, and an extension's type with its current settings.
 
-**Cost.** The record has 8 bytes and about 30 for each literal, and counts toward the limit. Earlier releases ignore it. Each
-analysis of such a statement computes the fingerprint, and runs twice if that has changed. Not measured.
+The fingerprint omits changes that invalidate all plans, such as `CREATE SCHEMA`: these renew the literals only while the session
+stays on its backend.
 
-**Test.** In `tests/integration/sessions/test_differential.py`, `test_literals_keep_their_meaning_on_other_backends_and_computes`,
-`test_now_keeps_the_time_of_its_analysis` and `test_literal_is_converted_again_after_a_change_on_another_backend` failed without
-the fix. `test_literals_are_converted_again_when_postgresql_does_so` failed with the attempt.
-`test_literal_of_a_function_keeps_its_meaning_on_another_backend` is expected to fail.
-`test_literal_keeps_its_value_after_a_swap` in `tests/known_issues/test_open_session_bugs.py`
-shows what remains open.
+**Failed attempts.**
+
+1. The time and the settings of a statement's first analysis were used for every later one, without a fingerprint. That also overrode
+   the analyses that PostgreSQL itself repeats: after a change of the search path and the time zone a statement stored 18:00 for 09:00.
+2. The record had the values of date and time literals as text. It covered only named statements, and no literal of another type, of
+   a composite type or of several types.
+
+Keeping the session on its backend was not tried: it cannot survive a swap, and such sessions would exhaust the pool.
+
+**Cost.** A record has about 80 bytes and counts toward the session's limit. Earlier releases ignore it. Each analysis with such a
+literal computes the fingerprint. PL/pgSQL expressions with one are not shared between sessions, and every string literal costs two
+lookups in the system cache. Not measured.
+
+**Test.** In `tests/integration/sessions/test_differential.py`, `test_literals_of_all_types_keep_their_values`,
+`test_each_expression_of_a_function_keeps_its_literal_for_each_session`, `test_function_keeps_the_time_of_its_analysis` and
+`test_literal_keeps_its_value_after_a_lock_timeout_on_another_backend` failed with the second attempt.
+`test_literals_keep_their_meaning_on_other_backends_and_computes`, `test_now_keeps_the_time_of_its_analysis` and
+`test_literal_is_converted_again_after_a_change_on_another_backend` failed without any fix, and
+`test_literals_are_converted_again_when_postgresql_does_so` with the first attempt.

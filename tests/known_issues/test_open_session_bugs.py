@@ -4,14 +4,12 @@ import contextlib
 import time
 
 import psycopg
-import pytest
 from psycopg.conninfo import conninfo_to_dict
 
 from support.computes import crash_primary
 from support.items import create_item_tenant, insert_item, run_sql
 from support.known_issues import expect_bug, mark_open_bug
 from support.processes import freeze_tree, resume_processes
-from support.protocol_client import SYNC, ProtocolClient, encode_execution, encode_parse
 from support.storage import get_value
 from support.waiting import wait_until
 
@@ -26,26 +24,6 @@ def can_log_in(cluster, name, **options):
             raise
         return False
     return True
-
-
-@mark_open_bug()
-@pytest.mark.parametrize(
-    "statement_name, expression, setting",
-    [
-        ("", "extract(day FROM '01/02/2003'::date)", "DateStyle = DMY"),
-        ("named", "('{NULL}'::text[])[1] IS NULL", "array_nulls = off"),
-    ],
-    ids=["unnamed_statement", "array_literal"],
-)
-def test_literal_keeps_its_value_after_a_swap(shared_cluster, statement_name, expression, setting):
-    with contextlib.closing(ProtocolClient(shared_cluster.get_url())) as session:
-        session.query(encode_parse(statement_name, f"SELECT {expression}") + SYNC)
-        session.query(encode_parse("change", f"SET {setting}") + encode_execution("change") + SYNC)
-        shared_cluster.swap()
-        rows = session.query(encode_execution(statement_name) + SYNC)
-    expected = shared_cluster.query(f"SELECT format('%s', {expression})")
-    with expect_bug():
-        assert rows == expected
 
 
 @mark_open_bug()

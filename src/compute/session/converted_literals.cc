@@ -1,7 +1,5 @@
 #include "compute/session/converted_literals.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include "compute/session/stored_session.h"
 
 extern "C" {
@@ -10,28 +8,82 @@ extern "C" {
 #include "access/xact.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_inherits.h"
-#include "catalog/pg_type_d.h"
+#include "catalog/pg_proc_d.h"
 #include "common/hashfn.h"
 #include "nodes/nodeFuncs.h"
 #include "optimizer/optimizer.h"
 #include "storage/lmgr.h"
 #include "tcop/tcopprot.h"
+#include "utils/fmgroids.h"
+#include "utils/guc.h"
 #include "utils/lsyscache.h"
-#include "utils/plancache.h"
+#include "utils/reanalysis_hook.h"
 #include "utils/rel.h"
 #include "utils/resowner.h"
 #include "utils/rls.h"
 #include "utils/syscache.h"
 }
 
-// A record is the fingerprint, then the location and the text of each literal.
+// A record is a RecordHeader, then the value of each setting of kSettingNames with a zero byte.
 
 namespace baton::compute::session {
 namespace {
 
-/// By the literal's location in the statement's text. It omits literals that were converted to several types.
-absl::flat_hash_map<int, const Const*> constants;
-absl::flat_hash_map<int, const char*> recorded_texts;
+/// The settings that PostgreSQL's input functions and its analysis of `= NULL` read.
+constexpr const char* kSettingNames[] = {
+    "DateStyle",   "IntervalStyle", "TimeZone",  "timezone_abbreviations",
+    "lc_monetary", "array_nulls",   "xmloption", "transform_null_equals"};
+/// A longer statement gets no record, because the text of its query tree could exceed the 1 GB of a string.
+constexpr size_t kMaxStatementBytes = 4 << 20;
+
+struct RecordHeader {
+  uint64_t fingerprint;
+  /// 0 if no literal has read the time.
+  TimestampTz time;
+};
+
+/// Lists the literals that are known to have the same value under all settings.
+bool is_independent_of_settings(Oid type, const char* text) {
+  Oid input_function = InvalidOid;
+  Oid element_type = InvalidOid;
+  getTypeInputInfo(type, &input_function, &element_type);
+  switch (input_function) {
+    case F_ENUM_IN:
+    case F_REGCLASSIN:
+    case F_REGCONFIGIN:
+      return true;
+    case F_INTERVAL_IN:
+      // IntervalStyle affects only the meaning of a minus sign.
+      return strchr(text, '-') == nullptr;
+    case F_ARRAY_IN:
+      return strcasestr(text, "null") == nullptr && is_independent_of_settings(element_type, text);
+    default:
+      return func_volatile(input_function) == PROVOLATILE_IMMUTABLE;
+  }
+}
+
+void count_literal(Oid type, const char* text) {
+  if (!is_independent_of_settings(type, text)) ++LiteralInputCount.setting_count;
+}
+
+const char* get_setting(const char* name) {
+  return GetConfigOption(name, /*missing_ok=*/false, /*restrict_privileged=*/false);
+}
+
+bool has_current_settings(EntryReader settings) {
+  for (const char* name : kSettingNames) {
+    if (strcmp(settings.read_text(), get_setting(name)) != 0) return false;
+  }
+  return true;
+}
+
+/// The changes last until the current nesting level of settings ends.
+void apply_settings(EntryReader settings) {
+  for (const char* name : kSettingNames) {
+    if (const char* value = settings.read_text(); strcmp(value, get_setting(name)) != 0)
+      set_config_option(name, value, PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, ERROR, false);
+  }
+}
 
 /// Calls `Visit` for each node of a query tree.
 template <void (*Visit)(Node*, void*)>
@@ -40,84 +92,6 @@ bool walk_queries(Node* node, void* context) {
   if (IsA(node, Query)) return query_tree_walker_impl(castNode(Query, node), walk_queries<Visit>, context, 0);
   Visit(node, context);
   return expression_tree_walker_impl(node, walk_queries<Visit>, context);
-}
-
-/// Calls `Visit` for each string literal of a raw parse tree.
-template <void (*Visit)(A_Const*, void*)>
-bool walk_literals(Node* node, void* context) {
-  if (node == nullptr) return false;
-  if (!IsA(node, A_Const)) return raw_expression_tree_walker_impl(node, walk_literals<Visit>, context);
-  if (A_Const* literal = castNode(A_Const, node); !literal->isnull && IsA(&literal->val, String))
-    Visit(literal, context);
-  return false;
-}
-
-bool is_temporal_type(Oid type) {
-  if (!OidIsValid(type)) return false;
-  switch (type = getBaseType(type)) {
-    case DATEOID:
-    case INTERVALOID:
-    case TIMEOID:
-    case TIMESTAMPOID:
-    case TIMESTAMPTZOID:
-    case TIMETZOID:
-      return true;
-    default:
-      break;
-  }
-  if (const char kind = get_typtype(type); kind == TYPTYPE_RANGE || kind == TYPTYPE_MULTIRANGE)
-    return is_temporal_type(kind == TYPTYPE_RANGE ? get_range_subtype(type) : get_multirange_range(type));
-  return is_temporal_type(get_element_type(type));
-}
-
-void add_constant(Node* node, void* /*context*/) {
-  if (!IsA(node, Const)) return;
-  const Const* constant = castNode(Const, node);
-  if (constant->location < 0 || constant->constisnull || !is_temporal_type(constant->consttype)) return;
-  constants.try_emplace(constant->location, constant);
-}
-
-void remove_ambiguous_constant(Node* node, void* /*context*/) {
-  if (!IsA(node, Const)) return;
-  const Const* constant = castNode(Const, node);
-  const auto found = constants.find(constant->location);
-  if (found != constants.end() && found->second->consttype != constant->consttype) constants.erase(found);
-}
-
-const char* format_in_iso_style(const Const& constant) {
-  Oid output_function = InvalidOid;
-  bool is_varlena = false;
-  getTypeOutputInfo(constant.consttype, &output_function, &is_varlena);
-  const int date_style = std::exchange(DateStyle, USE_ISO_DATES);
-  const int interval_style = std::exchange(IntervalStyle, INTSTYLE_ISO_8601);
-  const char* volatile text = nullptr;
-  PG_TRY();
-  {
-    text = OidOutputFunctionCall(output_function, constant.constvalue);
-  }
-  PG_FINALLY();
-  {
-    DateStyle = date_style;
-    IntervalStyle = interval_style;
-  }
-  PG_END_TRY();
-  return text;
-}
-
-void append_literal(A_Const* literal, void* record) {
-  const auto found = constants.find(literal->location);
-  if (found == constants.end()) return;
-  // IntervalStyle affects only the meaning of a minus sign.
-  if (found->second->consttype == INTERVALOID && strchr(literal->val.sval.sval, '-') == nullptr) return;
-  const char* text = format_in_iso_style(*found->second);
-  if (strcmp(text, literal->val.sval.sval) == 0) return;
-  appendBinaryStringInfo(static_cast<StringInfo>(record), &literal->location, sizeof(literal->location));
-  appendBinaryStringInfo(static_cast<StringInfo>(record), text, static_cast<int>(strlen(text)) + 1);
-}
-
-void replace_literal(A_Const* literal, void* /*context*/) {
-  if (const auto found = recorded_texts.find(literal->location); found != recorded_texts.end())
-    literal->val.sval.sval = pstrdup(found->second);
 }
 
 /// Appends the id of the transaction that wrote `row`, a row of the system cache or null, and releases it.
@@ -159,7 +133,7 @@ void append_relation_version(StringInfo description, Oid relation_id) {
 
 /// The result is equal in all processes, and changes when PostgreSQL would invalidate the plan of `queries`
 /// for their own objects or for the search path.
-uint64_t compute_fingerprint(List* queries) {
+uint64_t compute_fingerprint(List* queries, uint64_t function_version) {
   List* relation_ids = NIL;
   List* other_dependencies = NIL;
   bool depends_on_role = false;
@@ -173,13 +147,14 @@ uint64_t compute_fingerprint(List* queries) {
   for (int index = 0; index < list_length(relation_ids); ++index)
     append_relation_version(description, list_nth_oid(relation_ids, index));
   walk_queries<append_function_versions>(reinterpret_cast<Node*>(queries), description);
-  return hash_bytes_extended(reinterpret_cast<unsigned char*>(description->data), description->len, 0);
+  return hash_bytes_extended(reinterpret_cast<unsigned char*>(description->data), description->len,
+                             function_version);
 }
 
-/// Returns nothing if `statement` is invalid, as it can be when DDL has changed the type of a replaced
-/// literal.
-std::optional<List*> try_analyze_statement(RawStmt* statement, const CachedPlanSource& source,
-                                           QueryEnvironment* environment) {
+/// Analyzes the statement of `source` with `time` and `settings`. Returns nothing if it is invalid with them,
+/// as it can be when DDL has changed the type of a literal.
+std::optional<List*> try_analyze_statement(const CachedPlanSource& source, QueryEnvironment* environment,
+                                           TimestampTz time, EntryReader settings) {
   MemoryContext memory_context = CurrentMemoryContext;
   ResourceOwner resource_owner = CurrentResourceOwner;
   List* volatile queries = NIL;
@@ -188,10 +163,14 @@ std::optional<List*> try_analyze_statement(RawStmt* statement, const CachedPlanS
   MemoryContextSwitchTo(memory_context);
   // With exit_on_error, an error would be fatal instead of being caught.
   const bool exits_on_error = std::exchange(ExitOnAnyError, false);
+  const TimestampTz previous_time = std::exchange(LiteralTime, time);
   PG_TRY();
   {
-    queries = pg_analyze_and_rewrite_fixedparams(statement, source.query_string, source.param_types,
-                                                 source.num_params, environment);
+    const int nesting_level = NewGUCNestLevel();
+    apply_settings(settings);
+    queries =
+        analyze_statement(source, static_cast<RawStmt*>(copyObjectImpl(source.raw_parse_tree)), environment);
+    AtEOXact_GUC(/*isCommit=*/true, nesting_level);
     ReleaseCurrentSubTransaction();
   }
   PG_CATCH();
@@ -205,6 +184,7 @@ std::optional<List*> try_analyze_statement(RawStmt* statement, const CachedPlanS
   MemoryContextSwitchTo(memory_context);
   CurrentResourceOwner = resource_owner;
   ExitOnAnyError = exits_on_error;
+  LiteralTime = previous_time;
   if (error == nullptr) return static_cast<List*>(queries);
   // Cancellations, timeouts and deadlocks do not depend on the literals.
   const int category = ERRCODE_TO_CATEGORY(error->sqlerrcode);
@@ -214,40 +194,58 @@ std::optional<List*> try_analyze_statement(RawStmt* statement, const CachedPlanS
   ReThrowError(error);
 }
 
-}  // namespace
-
-std::string_view make_literal_record(RawStmt* statement, List* queries) {
-  // PostgreSQL can walk the raw parse trees of only these statements.
-  if (statement == nullptr || !(IsA(statement->stmt, SelectStmt) || IsA(statement->stmt, InsertStmt) ||
-                                IsA(statement->stmt, UpdateStmt) || IsA(statement->stmt, DeleteStmt) ||
-                                IsA(statement->stmt, MergeStmt)))
+/// `initial_counts` is LiteralInputCount from before the analysis that gave `queries`.
+std::string_view make_record(const CachedPlanSource& source, List* queries, LiteralInputCounts initial_counts,
+                             uint64_t function_version) {
+  if (LiteralInputCount.setting_count == initial_counts.setting_count ||
+      strnlen(source.query_string, kMaxStatementBytes) == kMaxStatementBytes)
     return {};
-  constants.clear();
-  walk_queries<add_constant>(reinterpret_cast<Node*>(queries), nullptr);
-  if (constants.empty()) return {};
-  walk_queries<remove_ambiguous_constant>(reinterpret_cast<Node*>(queries), nullptr);
+  const bool has_read_time = LiteralInputCount.time_count != initial_counts.time_count;
+  const RecordHeader header = {.fingerprint = compute_fingerprint(queries, function_version),
+                               .time = has_read_time ? GetCurrentTransactionStartTimestamp() : 0};
   StringInfo record = makeStringInfo();
-  appendStringInfoSpaces(record, sizeof(uint64_t));
-  walk_literals<append_literal>(statement->stmt, record);
-  if (record->len == sizeof(uint64_t)) return {};
-  const uint64_t fingerprint = compute_fingerprint(queries);
-  std::memcpy(record->data, &fingerprint, sizeof(fingerprint));
+  appendBinaryStringInfo(record, &header, sizeof(header));
+  for (const char* name : kSettingNames) {
+    const char* value = get_setting(name);
+    appendBinaryStringInfo(record, value, static_cast<int>(strlen(value)) + 1);
+  }
   return {record->data, static_cast<size_t>(record->len)};
 }
 
-std::optional<List*> analyze_with_literal_record(const CachedPlanSource& source, std::string_view record,
-                                                 QueryEnvironment* environment) {
-  EntryReader reader(record);
-  const auto fingerprint = reader.read_value<uint64_t>();
-  recorded_texts.clear();
-  while (!reader.is_at_end()) {
-    const int location = reader.read_value<int>();
-    recorded_texts[location] = reader.read_text();
+}  // namespace
+
+void install_literal_hook() { literal_hook = count_literal; }
+
+std::string_view make_literal_record(const CachedPlanSource& source) {
+  return make_record(source, source.query_list, source.initial_input_counts, /*function_version=*/0);
+}
+
+List* analyze_statement(const CachedPlanSource& source, RawStmt* statement, QueryEnvironment* environment) {
+  if (source.parserSetup != nullptr) {
+    return pg_analyze_and_rewrite_withcb(statement, source.query_string, source.parserSetup,
+                                         source.parserSetupArg, environment);
   }
-  auto* statement = static_cast<RawStmt*>(copyObjectImpl(source.raw_parse_tree));
-  walk_literals<replace_literal>(statement->stmt, nullptr);
-  const std::optional<List*> queries = try_analyze_statement(statement, source, environment);
-  return queries && compute_fingerprint(*queries) == fingerprint ? queries : std::nullopt;
+  return pg_analyze_and_rewrite_fixedparams(statement, source.query_string, source.param_types,
+                                            source.num_params, environment);
+}
+
+RecordedAnalysis analyze_with_literal_record(const CachedPlanSource& source, RawStmt* statement,
+                                             QueryEnvironment* environment, std::string_view record,
+                                             uint64_t function_version) {
+  if (!record.empty()) {
+    // The analysis can run a domain's check, whose statements may change the stored records.
+    record = {static_cast<char*>(memcpy(palloc(record.size()), record.data(), record.size())), record.size()};
+    EntryReader reader(record);
+    const auto header = reader.read_value<RecordHeader>();
+    if (header.time != 0 || !has_current_settings(reader)) {
+      const std::optional<List*> queries = try_analyze_statement(source, environment, header.time, reader);
+      if (queries && compute_fingerprint(*queries, function_version) == header.fingerprint)
+        return {*queries, record};
+    }
+  }
+  const LiteralInputCounts initial_counts = LiteralInputCount;
+  List* queries = analyze_statement(source, statement, environment);
+  return {queries, make_record(source, queries, initial_counts, function_version)};
 }
 
 }  // namespace baton::compute::session

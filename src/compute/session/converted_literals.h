@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <cstdint>
 #include <string_view>
 
 struct List;
@@ -9,20 +9,32 @@ struct CachedPlanSource;
 struct RawStmt;
 
 // Parse analysis converts literals such as 'now' and '01/02/2003' to constants, which a dedicated backend
-// keeps until it invalidates the plan. A literal record lets another backend do the same. It has each such
-// value as text that no setting affects, and a fingerprint of the analyzed statement and of what it depends
-// on.
+// keeps until it invalidates the plan. A literal record lets another backend do the same. It has the time
+// and the settings of the conversion, and a fingerprint of the analyzed statement and of what it depends on.
+// It is empty if no literal depends on the time or a setting.
+//
+// Returned records are valid until the current memory context is reset.
 
 namespace baton::compute::session {
 
-/// Returns the literal record of `statement`, whose analysis has just given `queries`. It is empty if no
-/// literal depends on the time or a setting, and valid until the current memory context is reset.
-std::string_view make_literal_record(RawStmt* statement, List* queries);
+void install_literal_hook();
 
-/// Analyzes and rewrites the statement of `source` with the values in `record`. Returns nothing if they are
-/// invalid or the fingerprint has changed, in which case a dedicated backend would convert the literals
-/// again.
-std::optional<List*> analyze_with_literal_record(const CachedPlanSource& source, std::string_view record,
-                                                 QueryEnvironment* environment);
+/// Returns the literal record of `source`, whose first analysis has just ended.
+std::string_view make_literal_record(const CachedPlanSource& source);
+
+/// Analyzes and rewrites `statement`, the parse tree of `source`, with the current time and settings.
+List* analyze_statement(const CachedPlanSource& source, RawStmt* statement, QueryEnvironment* environment);
+
+struct RecordedAnalysis {
+  List* queries;
+  std::string_view record;
+};
+
+/// Like analyze_statement(), but returns the result that `record` describes if its time and settings still
+/// give its fingerprint. Otherwise a dedicated backend would have invalidated the plan. The fingerprint
+/// includes `function_version`.
+RecordedAnalysis analyze_with_literal_record(const CachedPlanSource& source, RawStmt* statement,
+                                             QueryEnvironment* environment, std::string_view record,
+                                             uint64_t function_version = 0);
 
 }  // namespace baton::compute::session

@@ -14,6 +14,7 @@ inline constexpr uint8_t kEntryFormatVersion = 1;
 
 /// The first byte of an entry's key.
 enum class EntryKind : char {
+  /// With a suffix, the entry is a literal record: earlier releases ignore it, and would refuse a new kind.
   kIdentity = 'i',
   kSettings = 's',
   kLibraries = 'l',

@@ -9,7 +9,7 @@ extern "C" {
 #include "commands/prepare.h"
 #include "parser/parser.h"
 #include "tcop/tcopprot.h"
-#include "utils/reanalysis_hook.h"
+#include "utils/plancache.h"
 }
 
 namespace baton::compute::session {
@@ -82,22 +82,6 @@ void set_literal_record(std::string_view name, StoredStatement& statement, std::
   reanalyzed_names.emplace(std::string(name));
 }
 
-List* reanalyze_statement(CachedPlanSource* source, RawStmt* tree, QueryEnvironment* environment,
-                          bool was_owned) {
-  const auto is_counted = [&] { return counted_statement != nullptr && counted_source == source; };
-  // The session's own plan becomes invalid exactly when that of a dedicated backend would.
-  if (is_counted() && !was_owned && counted_statement->literal_record_hash != 0) {
-    const std::string_view record = get_literal_record(*counted_statement);
-    if (const auto queries = analyze_with_literal_record(*source, record, environment)) return *queries;
-  }
-  List* queries = pg_analyze_and_rewrite_fixedparams(tree, source->query_string, source->param_types,
-                                                     source->num_params, environment);
-  if (!is_counted()) return queries;
-  set_literal_record(counted_name, *counted_statement, make_literal_record(source->raw_parse_tree, queries));
-  update_cached_literals(*counted_statement, source);
-  return queries;
-}
-
 void store_statement(const char* name, CachedPlanSource* source, bool is_from_sql) {
   if (attached_session->statements.contains(truncate_name(name))) {
     ereport(ERROR, errcode(ERRCODE_DUPLICATE_PSTATEMENT),
@@ -111,7 +95,7 @@ void store_statement(const char* name, CachedPlanSource* source, bool is_from_sq
   append_statement_definition(entry, *source,
                               {is_from_sql, is_top_level_prepare ? had_standard_strings_at_request_start
                                                                  : standard_conforming_strings});
-  entry.append(make_literal_record(source->raw_parse_tree, source->query_list));
+  entry.append(make_literal_record(*source));
   StoredStatement statement = make_stored_statement(entry);
 
   save_counters();
@@ -182,10 +166,21 @@ void install_named_statement_hooks() {
   session_hooks.fetch_statement = fetch_statement;
   session_hooks.list_statements = list_statements;
   session_hooks.drop_statement = drop_statement;
-  reanalysis_hook = reanalyze_statement;
 }
 
-void discard_literal_records() {
+List* analyze_named_statement(CachedPlanSource* source, RawStmt* statement, QueryEnvironment* environment,
+                              bool was_owned) {
+  const auto is_counted = [&] { return counted_statement != nullptr && counted_source == source; };
+  if (!is_counted()) return analyze_statement(*source, statement, environment);
+  const auto [queries, record] = analyze_with_literal_record(
+      *source, statement, environment, was_owned ? "" : get_literal_record(*counted_statement));
+  if (!is_counted()) return queries;
+  set_literal_record(counted_name, *counted_statement, record);
+  update_cached_literals(*counted_statement, source);
+  return queries;
+}
+
+void discard_named_literal_records() {
   for (auto& [name, statement] : attached_session->statements) set_literal_record(name, statement, {});
 }
 

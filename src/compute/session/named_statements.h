@@ -1,5 +1,6 @@
 #pragma once
 
+#include "compute/session/converted_literals.h"
 #include "compute/session/stored_session.h"
 
 // The attached session's named prepared statements. They are looked up in shared memory when they are
@@ -9,8 +10,10 @@ namespace baton::compute::session {
 
 void install_named_statement_hooks();
 void restore_named_statement(std::string_view name, std::string_view entry);
-/// Makes the next analysis of each statement convert its literals again.
-void discard_literal_records();
+/// Implements reanalysis_hook. Uses a literal record only if `source` is the last fetched named statement.
+List* analyze_named_statement(CachedPlanSource* source, RawStmt* statement, QueryEnvironment* environment,
+                              bool was_owned);
+void discard_named_literal_records();
 /// Call it when the attached session's settings are installed.
 void attach_named_statements();
 void report_named_statements(ChangeVisitor visit_change, ReportMode mode);

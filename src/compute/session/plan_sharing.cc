@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "compute/session/named_statements.h"
+#include "compute/session/literal_records.h"
 #include "compute/session/session_registry.h"
 #include "compute/session/setting_records.h"
 
@@ -46,6 +46,8 @@ std::vector<Oid> private_relations;
 bool has_private_partition_key = false;
 /// A private relation has changed, so it may have partitions that private_relations lacks.
 bool may_lack_partitions = false;
+/// How often a session has discarded this backend's plans.
+uint64_t discard_count = 0;
 ProcessUtility_hook_type previous_utility_hook = nullptr;
 
 bool affects_plans(const config_generic* setting) {
@@ -151,6 +153,7 @@ void process_utility(PlannedStmt* statement, const char* text, bool is_tree_read
   if (!discards_plans || attached_session == nullptr) return;
   // PostgreSQL has discarded the plans of this backend, and attach_caches() gives up those of other backends.
   discard_literal_records();
+  attached_session->last_discard_count = ++discard_count;
 }
 
 }  // namespace
@@ -166,8 +169,10 @@ void install_plan_hooks() {
 
 void attach_caches() {
   StoredSession& session = *attached_session;
+  // Another session's DISCARD is no invalidation of its plans, so it must not convert their literals again.
+  const bool lost_plans = std::exchange(session.last_discard_count, discard_count) != discard_count;
   // Its entries here may be older than those that it has used on another backend since.
-  if (std::exchange(session.last_backend_pid, MyProcPid) != MyProcPid)
+  if (std::exchange(session.last_backend_pid, MyProcPid) != MyProcPid || lost_plans)
     session.cache_owner_id = allocate_session_id();
   if (std::exchange(CacheOwnerId, session.cache_owner_id) != session.cache_owner_id) drop_private_entries();
 }

@@ -9,6 +9,7 @@
 #include "compute/session/backend_resources.h"
 #include "compute/session/libraries.h"
 #include "compute/session/listen_channels.h"
+#include "compute/session/literal_records.h"
 #include "compute/session/named_statements.h"
 #include "compute/session/outdated_definitions.h"
 #include "compute/session/plan_sharing.h"
@@ -43,6 +44,7 @@ void prepare_backend() {
   install_definition_hooks();
   install_named_statement_hooks();
   install_unnamed_statement_hook();
+  install_literal_record_hooks();
   install_sequence_hooks();
   install_library_hooks();
   install_resource_hooks();
@@ -114,6 +116,8 @@ void restore_entry(const Entry& entry) {
       attached_session->random_state = value.read_value<std::array<uint64_t, 2>>();
       return;
     case EntryKind::kIdentity:
+      if (!key.is_at_end()) restore_literal_record(key.get_remaining(), entry.value);
+      return;
     case EntryKind::kListenChannels:
       return;
   }
@@ -160,10 +164,10 @@ void revert_partial_entry(std::string_view key, ChangeVisitor visit_change) {
   }
 }
 
-bool is_state_within_limit() {
+bool is_state_within_limit(size_t settings_bytes = attached_session->settings.size()) {
   StoredSession& session = *attached_session;
-  const size_t state_bytes = session.statement_bytes + session.settings.size() + session.channel_bytes +
-                             session.sequences.size() * kSequenceEntryBytes;
+  const size_t state_bytes = session.statement_bytes + session.literal_record_bytes + settings_bytes +
+                             session.channel_bytes + session.sequences.size() * kSequenceEntryBytes;
   session.has_unreported_state |= state_bytes > kMaxReportedStateBytes;
   return !session.has_unreported_state;
 }
@@ -174,6 +178,7 @@ void report_changes(ChangeVisitor visit_change, ReportMode mode) {
   report_settings(visit_change, mode);
   report_named_statements(visit_change, mode);
   report_unnamed_statement(visit_change, mode);
+  report_literal_records(visit_change, mode);
   report_sequence_values(visit_change, mode);
   report_random_state(visit_change, mode);
 }
@@ -278,6 +283,7 @@ void collect_partial_state_changes(ChangeVisitor visit_change) {
   }
   if (!are_settings_attached) return;
   report_committed_settings([&](std::string_view key, std::optional<std::string_view> value) {
+    if (!is_state_within_limit(value->size())) return;
     if (value != attached_session->settings || partial_entries.contains(key)) visit_once(key, value);
   });
 }
@@ -307,6 +313,7 @@ void detach_session() {
   partial_entries.clear();
   are_settings_attached = false;
   detach_named_statements();
+  detach_literal_records();
   detach_sequence_values();
   attached_session = nullptr;
   flush_statistics_within_budget();

@@ -87,6 +87,8 @@ struct StoredSession {
   /// Its CacheOwnerId, which a change of backends replaces.
   uint64_t cache_owner_id = id;
   int last_backend_pid = 0;
+  /// How often its last backend had discarded all plans.
+  uint64_t last_discard_count = 0;
   unsigned unnamed_portal_count = 0;
   /// Of the server's defaults for the settings that the client was last told in ParameterStatus messages.
   uint64_t reported_defaults_hash = 0;
@@ -104,6 +106,9 @@ struct StoredSession {
   SharedString unnamed_statement;
   /// Increases whenever the client replaces or closes the unnamed statement.
   uint64_t unnamed_statement_version = 0;
+  /// Those of the unnamed statement and of PL/pgSQL expressions. None is empty.
+  SharedMap<uint64_t, SharedString> literal_records;
+  size_t literal_record_bytes = 0;
 
   SharedMap<Oid, StoredSequence> sequences;
   Oid last_sequence = InvalidOid;

@@ -18,7 +18,7 @@ static_assert(kUnnamedStatementKey[0] == static_cast<char>(EntryKind::kUnnamedSt
 constexpr size_t kMaxReportedBytes = 256 << 10;
 
 /// Identifies the statement that `unnamed_stmt_psrc` holds, which stays for its session's return.
-uint64_t owner_session_id = 0;
+uint64_t owner_id = 0;
 uint64_t owner_version = 0;
 
 void restore_statement() {
@@ -38,11 +38,12 @@ void restore_statement() {
 void install_unnamed_statement_hook() { session_hooks.restore_unnamed_statement = restore_statement; }
 
 void attach_unnamed_statement() {
-  const bool is_current = !UnnamedStatementChanged && owner_session_id == attached_session->id &&
+  // On another backend, the session may have converted the statement's literals again.
+  const bool is_current = !UnnamedStatementChanged && owner_id == CacheOwnerId &&
                           owner_version == attached_session->unnamed_statement_version;
   if (!is_current && unnamed_stmt_psrc != nullptr) DropCachedPlan(std::exchange(unnamed_stmt_psrc, nullptr));
   UnnamedStatementChanged = false;
-  owner_session_id = attached_session->id;
+  owner_id = CacheOwnerId;
   owner_version = attached_session->unnamed_statement_version;
 }
 

@@ -11,7 +11,7 @@ from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from support.computes import crash_primary
 from support.plain_postgres import run_plain_postgres
-from support.protocol_client import SYNC, ProtocolClient, encode_describe, encode_execution, encode_parse
+from support.protocol_client import SYNC, ProtocolClient, encode_close, encode_describe, encode_execution, encode_parse
 from support.session_operations import ALL_WEIGHTS, CREATE_SCHEMA, PORTABLE_WEIGHTS, STARTUP_PARAMETERS, make_request
 from support.session_pair import SessionPair
 
@@ -202,16 +202,102 @@ def test_literal_of_another_type_is_converted_from_its_own_text(connect, conditi
         assert session.query("EXECUTE s" if protocol == "simple" else encode_execution("s") + SYNC) == [("1",)]
 
 
-@pytest.mark.xfail(strict=True, reason="a backend that lacks the compiled function converts the literal again")
-def test_literal_of_a_function_keeps_its_meaning_on_another_backend(connect):
-    session = connect()
-    session.query(
-        """CREATE FUNCTION get_day() RETURNS int LANGUAGE plpgsql
-        AS $$ BEGIN RETURN extract(day FROM '01/02/2003'::date); END $$"""
+# Each setting changes the value of its expression, or makes its literal invalid.
+LITERAL_SETTINGS = {
+    "extract(day FROM '01/02/2003'::date)": "DateStyle = DMY",
+    "extract(day FROM '02/13/2003'::date)": "DateStyle = DMY",
+    "extract(day FROM ('(1,01/02/2003)'::dated).day)": "DateStyle = DMY",
+    "'01/02/2003' BETWEEN date '2003-01-01' AND timestamp '2003-01-05'": "DateStyle = DMY",
+    "extract(epoch FROM '2003-01-02'::timestamptz)": "TimeZone = Japan",
+    "extract(epoch FROM '2003-01-02 00:00 IST'::timestamptz)": "timezone_abbreviations = 'India'",
+    "('{-1 2:00}'::interval[])[1] < '-1 day'": "IntervalStyle = sql_standard",
+    "('{NULL}'::text[])[1] IS NULL": "array_nulls = off",
+    "'text'::xml IS DOCUMENT": "xmloption = document",
+    "1 = NULL": "transform_null_equals = on",
+}
+
+
+def execute_and_keep_unnamed_statement(session, statement):
+    return session.query(encode_close("other") + encode_parse("other", statement) + encode_execution("other") + SYNC)
+
+
+@pytest.mark.parametrize("kind", ["named", "unnamed", "function", "procedure_argument"])
+def test_literals_of_all_types_keep_their_values(connect, shared_cluster, kind):
+    connect().query(
+        f"""CREATE TABLE IF NOT EXISTS dated (id int, day date);
+        CREATE PROCEDURE return_{kind}(INOUT value text) LANGUAGE sql AS 'SELECT value'"""
     )
-    session.query("SELECT get_day(); SET DateStyle = DMY")
+    statement_name, sessions = "" if kind == "unnamed" else "s", []
+    request = encode_execution(statement_name) + SYNC
+    for index, (expression, setting) in enumerate(LITERAL_SETTINGS.items()):
+        session, statement = connect(), f"SELECT {expression}"
+        if kind == "function":
+            statement = f"SELECT get_literal_{index}()"
+            session.query(
+                f"""CREATE FUNCTION get_literal_{index}() RETURNS text LANGUAGE plpgsql
+                AS $$ BEGIN RETURN {expression}; END $$"""
+            )
+        elif kind == "procedure_argument":
+            statement = f"CALL return_{kind}(({expression})::text)"
+        session.query(encode_parse(statement_name, statement) + request)
+        execute_and_keep_unnamed_statement(session, f"SET {setting}")
+        sessions.append(session)
+
+    for move in (lambda: None, lambda: crash_primary(shared_cluster)):
+        move()
+        for session in sessions:
+            connect().pooled.query("BEGIN; SELECT 1")  # It occupies the backend that was used last.
+            session.query(request)
+            execute_and_keep_unnamed_statement(
+                session, "SELECT name, setting FROM pg_settings WHERE name = 'DateStyle'"
+            )
+    for session in sessions:
+        execute_and_keep_unnamed_statement(session, "DISCARD PLANS")
+        session.execute(request)
+
+
+def test_each_expression_of_a_function_keeps_its_literal_for_each_session(connect):
+    day = "extract(day FROM '01/02/2003'::date)"
+    creation = f"""CREATE OR REPLACE FUNCTION get_day(is_first bool) RETURNS int LANGUAGE plpgsql
+        AS $$ BEGIN IF is_first THEN RETURN {day}; ELSE RETURN {day}; END IF; END $$"""
+    session, other = connect(), connect()
+    session.query(creation)
+    other.query("SELECT get_day(true), get_day(false)")
+    session.query("SELECT get_day(true); SET DateStyle = DMY; SELECT get_day(false)")
+
+    for date_style in ("MDY", "DMY"):
+        move_to_another_backend(connect, session)
+        for client, expected in [(other, ("2", "2")), (session, ("2", "1"))] * 2:
+            assert client.query(f"SET DateStyle = {date_style}; SELECT get_day(true), get_day(false)") == [expected]
+    other.query(creation)
+    assert session.query("SELECT get_day(true), get_day(false)") == [("1", "1")]
+
+
+def test_function_keeps_the_time_of_its_analysis(connect, shared_cluster):
+    session = connect().pooled
+    session.query(
+        "CREATE FUNCTION get_first_time() RETURNS timestamptz LANGUAGE plpgsql"
+        " AS $$ BEGIN RETURN 'now'::timestamptz; END $$"
+    )
+    expected = session.query("SELECT get_first_time()")
+    connect().pooled.query("SELECT get_first_time(); DISCARD PLANS")
+    assert session.query("SELECT get_first_time()") == expected
+    shared_cluster.swap()
+    assert session.query("SELECT get_first_time(), 'now'::timestamptz = now()") == [(*expected[0], "t")]
+    assert session.query("DISCARD PLANS; SELECT get_first_time() = now()") == [("t",)]
+
+
+def test_literal_keeps_its_value_after_a_lock_timeout_on_another_backend(connect):
+    session, locker = connect(), connect()
+    session.query("CREATE TABLE locked WITH (autovacuum_enabled = off) AS SELECT 1 AS id")
+    session.query("PREPARE s AS SELECT extract(day FROM '01/02/2003'::date) FROM locked; SET DateStyle = DMY")
+    locker.query("BEGIN; LOCK locked")
     move_to_another_backend(connect, session)
-    session.query("SELECT get_day()")
+
+    # The transaction block keeps the session on the backend whose analysis fails.
+    assert "lock timeout" in session.get_error("BEGIN; SAVEPOINT attempt; SET lock_timeout = 1; EXECUTE s")
+    locker.query("ROLLBACK")
+    assert session.query("ROLLBACK TO attempt; EXECUTE s") == [("2",)]
 
 
 def test_literals_are_converted_again_when_postgresql_does_so(connect):

@@ -1,6 +1,7 @@
 """One session's invalid input or large state has no effect on the others."""
 
 import contextlib
+from pathlib import Path
 
 import pytest
 
@@ -65,3 +66,21 @@ def test_channels_and_sequence_values_count_toward_the_limit(shared_cluster, sta
         shared_cluster.swap() if "LISTEN" in statement else shared_cluster.kill_primary()
         assert other.query("SELECT 1") == [("1",)]
         assert client.execute("SELECT 1")[0][:2] == ("E", "FATAL")
+
+
+def test_partial_reply_does_not_carry_settings_above_the_limit(shared_cluster):
+    def get_peak_bytes():
+        statuses = (Path(f"/proc/{proxy['pid']}/status").read_text() for proxy in shared_cluster.list_nodes("proxy"))
+        return sum(int(status.split("VmHWM:")[1].split()[0]) << 10 for status in statuses)
+
+    setting_bytes = 100 << 20
+    with connect(shared_cluster) as client:
+        for proxy in shared_cluster.list_nodes("proxy"):
+            Path(f"/proc/{proxy['pid']}/clear_refs").write_text("5")  # This resets VmHWM.
+        initial_bytes = get_peak_bytes()
+        client.query(
+            f"BEGIN; SELECT length(set_config('app.large', repeat('x', {setting_bytes}), false)); COMMIT;"
+            "SELECT repeat('y', 1000) FROM generate_series(1, 1000)"
+        )
+        assert client.query("SELECT length(current_setting('app.large'))") == [(str(setting_bytes),)]
+        assert get_peak_bytes() - initial_bytes < setting_bytes
