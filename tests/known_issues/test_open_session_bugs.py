@@ -7,7 +7,7 @@ import psycopg
 from psycopg.conninfo import conninfo_to_dict
 
 from support.computes import crash_primary
-from support.items import create_item_tenant, insert_item, run_sql
+from support.items import run_sql
 from support.known_issues import expect_bug, mark_open_bug
 from support.processes import freeze_tree, resume_processes
 from support.storage import get_value
@@ -24,23 +24,6 @@ def can_log_in(cluster, name, **options):
             raise
         return False
     return True
-
-
-@mark_open_bug()
-def test_restore_gives_a_recreated_owner_no_other_roles_password(shared_cluster):
-    create_item_tenant(shared_cluster, "recreated")
-    admin_url = shared_cluster.get_url("recreated", admin=True)
-    run_sql(
-        admin_url,
-        "CREATE ROLE successor LOGIN PASSWORD 'changed'; REASSIGN OWNED BY app TO successor; DROP OWNED BY app;"
-        "DROP ROLE app; ALTER ROLE successor RENAME TO app",
-    )
-    restore_time = insert_item(admin_url, 1)
-    run_sql(admin_url, "ALTER ROLE app RENAME TO owner; CREATE ROLE app LOGIN PASSWORD 'unprivileged'")
-    shared_cluster.run("tenant", "restore", "recreated", "--at", restore_time)
-    is_accepted = can_log_in(shared_cluster, "recreated", password="unprivileged")
-    with expect_bug():
-        assert not is_accepted
 
 
 @mark_open_bug()

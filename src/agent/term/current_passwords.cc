@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "agent/term/provisioning.h"
 #include "common/ids.h"
 
 namespace baton::agent {
@@ -11,6 +12,9 @@ namespace {
 constexpr size_t kMaxVerifierCount = 1024;
 constexpr size_t kMaxVerifierBytes = 256;
 constexpr size_t kMaxRoleNameBytes = 63;
+/// These limit LoginVerifiers.other_verifiers_by_oid, which a tenant's record keeps after a restore.
+constexpr size_t kMaxOtherRoleCount = 10'000;
+constexpr size_t kMaxOtherVerifierCount = 16;
 
 bool is_storable(const std::string& text, size_t max_bytes) {
   return text.size() <= max_bytes && remove_invalid_utf8(text) == text;
@@ -39,6 +43,42 @@ Task<StatusOr<proto::LoginVerifiers>> read_login_verifiers(SqlConnection* connec
   co_return verifiers;
 }
 
+/// Owners of databases and superusers come first, because they are the likeliest former default roles.
+Task<Status> add_other_verifiers(SqlConnection* connection, proto::LoginVerifiers* verifiers) {
+  CO_ASSIGN_OR_RETURN(
+      const auto rows,
+      co_await connection->fetch_rows(
+          fmt::format(
+              "SELECT oid, substring(rolpassword FROM '^SCRAM-SHA-256[!-~]{{1,240}}$') FROM pg_authid "
+              "WHERE oid >= 16384 AND rolname NOT IN ('{}', '{}') "
+              "ORDER BY oid IN (SELECT datdba FROM pg_database) DESC, rolsuper DESC, rolpassword IS NULL, "
+              "oid "
+              "LIMIT {}",
+              kOwnerRole, kAdminRole, kMaxOtherRoleCount),
+          2));
+  for (size_t index = 0; index < std::min(rows.size(), kMaxOtherRoleCount); ++index) {
+    const bool has_verifier =
+        index < kMaxOtherVerifierCount && is_storable(rows[index][1], kMaxVerifierBytes);
+    if (uint32_t oid = 0; absl::SimpleAtoi(rows[index][0], &oid))
+      (*verifiers->mutable_other_verifiers_by_oid())[oid] = has_verifier ? rows[index][1] : "";
+  }
+  co_return OkStatus();
+}
+
+Task<Status> add_renamed_roles(SqlConnection* connection, proto::LoginVerifiers* logins) {
+  CO_ASSIGN_OR_RETURN(const auto rows,
+                      co_await connection->fetch_rows(
+                          fmt::format("SELECT rolname, oid = 10 FROM pg_authid AS renamed WHERE {}",
+                                      make_renamed_role_condition()),
+                          2));
+  if (rows.size() > kMaxOtherVerifierCount) co_return OkStatus();
+  proto::LoginVerifiers::RotatedRoles& roles = *logins->mutable_renamed_roles();
+  for (const auto& row : rows)
+    *(row[1] == "t" ? roles.add_admin_names() : roles.add_owner_names()) =
+        row[0].substr(0, kMaxRoleNameBytes);
+  co_return OkStatus();
+}
+
 Task<StatusOr<proto::LoginVerifiers>> read_default_verifiers(SqlConnection* connection) {
   // Any other value opens no connection through a proxy, and so counts as no password.
   CO_ASSIGN_OR_RETURN(
@@ -56,6 +96,7 @@ Task<StatusOr<proto::LoginVerifiers>> read_default_verifiers(SqlConnection* conn
     if (uint32_t oid = 0; row[0] != kAgentRole && absl::SimpleAtoi(row[2], &oid))
       (*verifiers.mutable_verifiers_by_oid())[oid] = verifier;
   }
+  CO_RETURN_IF_ERROR(co_await add_other_verifiers(connection, &verifiers));
   co_return verifiers;
 }
 
@@ -78,6 +119,8 @@ Task<StatusOr<proto::LoginVerifiers>> read_final_logins(SqlConnection* connectio
       (co_await read_login_verifiers(connection)).value_or(proto::LoginVerifiers());
   *logins.mutable_default_roles() = default_verifiers.roles();
   *logins.mutable_verifiers_by_oid() = default_verifiers.verifiers_by_oid();
+  *logins.mutable_other_verifiers_by_oid() = default_verifiers.other_verifiers_by_oid();
+  CO_RETURN_IF_ERROR(co_await add_renamed_roles(connection, &logins));
   co_return logins;
 }
 

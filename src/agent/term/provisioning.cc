@@ -1,5 +1,7 @@
 #include "agent/term/provisioning.h"
 
+#include <absl/strings/numbers.h>
+
 #include "agent/term/blocking_transactions.h"
 #include "agent/term/inherited_identity.h"
 #include "common/ids.h"
@@ -26,19 +28,14 @@ StatusOr<std::string> make_password_statement(const SqlConnection& connection,
   return fmt::format("ALTER ROLE {} PASSWORD {};", role, connection.quote_literal(verifier));
 }
 
-/// Reaches a renamed role, unless another has taken its name. Only the template's roles have oids below
-/// 16384: kAdminRole has 10, and kAgentRole is a superuser without CREATEDB.
 StatusOr<std::string> make_renamed_roles_statement(const SqlConnection& connection,
                                                    const proto::TenantRecord& tenant) {
   ASSIGN_OR_RETURN(const std::string admin_verifier, connection.make_scram_verifier(tenant.admin_password()));
   ASSIGN_OR_RETURN(const std::string owner_verifier, connection.make_scram_verifier(tenant.owner_password()));
   return fmt::format(
-      "UPDATE pg_authid AS renamed SET rolpassword = CASE oid WHEN 10 THEN {0} ELSE {1} END "
-      "WHERE oid < 16384 AND rolpassword IS NOT NULL AND (oid = 10 OR rolcreatedb OR NOT rolsuper) "
-      "AND rolname NOT IN ('{2}', '{3}') AND NOT EXISTS (SELECT FROM pg_authid "
-      "WHERE rolname = CASE renamed.oid WHEN 10 THEN '{2}' ELSE '{3}' END);",
-      connection.quote_literal(admin_verifier), connection.quote_literal(owner_verifier), kAdminRole,
-      kOwnerRole);
+      "UPDATE pg_authid AS renamed SET rolpassword = CASE oid WHEN 10 THEN {} ELSE {} END WHERE {};",
+      connection.quote_literal(admin_verifier), connection.quote_literal(owner_verifier),
+      make_renamed_role_condition());
 }
 
 /// Another history may have given an oid of 16384 or more to an unrelated role.
@@ -51,6 +48,32 @@ std::string make_inheritance_script(const SqlConnection& connection, const proto
         connection.quote_literal(verifier), oid, kOwnerRole, kAdminRole);
   }
   return script;
+}
+
+/// For a restored kOwnerRole or kAdminRole that was renamed later, and must not get the password of the role
+/// that took its name. On another timeline than `restored_timeline`, its oid may denote an unrelated role. It
+/// then keeps the restored password, unless a rotation may have replaced that.
+Task<StatusOr<std::string>> make_former_roles_script(SqlConnection* connection, catalog::TenantPtr tenant,
+                                                     TimelineId restored_timeline,
+                                                     bool has_current_credentials) {
+  const proto::LoginVerifiers& inherited = tenant->inherited_verifiers();
+  if (inherited.other_verifiers_by_oid().empty()) co_return "";
+  CO_ASSIGN_OR_RETURN(const auto roles,
+                      co_await connection->fetch_rows(
+                          fmt::format("SELECT oid, rolpassword FROM pg_authid WHERE rolname IN ('{}', '{}')",
+                                      kOwnerRole, kAdminRole),
+                          2));
+  std::string script;
+  for (const auto& role : roles) {
+    uint32_t oid = 0;
+    if (!absl::SimpleAtoi(role[0], &oid) || !inherited.other_verifiers_by_oid().contains(oid)) continue;
+    std::string verifier = inherited.other_verifiers_by_oid().at(oid);
+    if (inherited.timeline() != restored_timeline.value && verifier != role[1])
+      verifier = has_current_credentials ? role[1] : "";
+    script += fmt::format("UPDATE pg_authid SET rolpassword = nullif({}, '') WHERE oid = {};",
+                          connection->quote_literal(verifier), oid);
+  }
+  co_return script;
 }
 
 /// pg_dumpall omits this comment, and only a superuser can change it.
@@ -108,8 +131,7 @@ Task<Status> apply_changes(SqlConnection* connection, catalog::TenantPtr tenant,
   for (const auto& role : roles) {
     has_agent_role |= role[0] == kAgentRole;
     if (role[0] == kAgentRole) continue;
-    // make_inheritance_script overrides this if the role's oid is recorded, which that of a dropped role is
-    // not.
+    // The later statements override this if the role's oid is recorded, which that of a dropped role is not.
     if (inherits_verifiers && inherited.roles().contains(role[0])) {
       script += fmt::format("UPDATE pg_authid SET rolpassword = nullif({}, '') WHERE rolname = '{}';",
                             connection->quote_literal(inherited.roles().at(role[0])), role[0]);
@@ -122,7 +144,12 @@ Task<Status> apply_changes(SqlConnection* connection, catalog::TenantPtr tenant,
   CO_ASSIGN_OR_RETURN(const std::string renamed_roles_statement,
                       make_renamed_roles_statement(*connection, *tenant));
   if (!has_current_credentials) script += renamed_roles_statement;
-  if (inherits_verifiers) script += make_inheritance_script(*connection, inherited);
+  if (inherits_verifiers) {
+    CO_ASSIGN_OR_RETURN(
+        const std::string former_roles_script,
+        co_await make_former_roles_script(connection, tenant, marker.timeline, has_current_credentials));
+    script += make_inheritance_script(*connection, inherited) + former_roles_script;
+  }
   if (!has_agent_role) script += fmt::format("CREATE ROLE {} LOGIN SUPERUSER;", kAgentRole);
   script += write_marker;
   // During a rolling upgrade, the next primary may read only this comment.
@@ -133,6 +160,16 @@ Task<Status> apply_changes(SqlConnection* connection, catalog::TenantPtr tenant,
 }
 
 }  // namespace
+
+std::string make_renamed_role_condition() {
+  // Only the template's roles have oids below 16384: kAdminRole has 10, and kAgentRole is a superuser without
+  // CREATEDB.
+  return fmt::format(
+      "oid < 16384 AND rolpassword IS NOT NULL AND (oid = 10 OR rolcreatedb OR NOT rolsuper) "
+      "AND rolname NOT IN ('{0}', '{1}') AND NOT EXISTS (SELECT FROM pg_authid "
+      "WHERE rolname = CASE renamed.oid WHEN 10 THEN '{0}' ELSE '{1}' END)",
+      kAdminRole, kOwnerRole);
+}
 
 Task<Status> Provisioner::provision_tenant() {
   const catalog::TenantPtr tenant = compute_->get_tenant();

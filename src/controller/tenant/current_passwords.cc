@@ -24,6 +24,8 @@ Task<StatusOr<proto::LoginVerifiers>> read_verifiers(Cluster* cluster, proto::Te
     verifiers.set_credentials_version(writer->logins().credentials_version());
     *verifiers.mutable_roles() = writer->logins().default_roles();
     *verifiers.mutable_verifiers_by_oid() = writer->logins().verifiers_by_oid();
+    *verifiers.mutable_other_verifiers_by_oid() = writer->logins().other_verifiers_by_oid();
+    verifiers.set_timeline(tenant.timeline());
     // Agents of earlier releases have stored only these.
     for (const auto& [role, verifier] : writer->logins().roles()) {
       if (role == kOwnerRole || role == kAdminRole) (*verifiers.mutable_roles())[role] = verifier;
@@ -32,7 +34,10 @@ Task<StatusOr<proto::LoginVerifiers>> read_verifiers(Cluster* cluster, proto::Te
   }
   proto::ReadPasswordsRequest request;
   request.set_timeline(tenant.timeline());
-  co_return co_await cluster->call_node<proto::LoginVerifiers>(writer->agent_id(), request, kRequestTimeout);
+  CO_ASSIGN_OR_RETURN(auto verifiers, co_await cluster->call_node<proto::LoginVerifiers>(
+                                          writer->agent_id(), request, kRequestTimeout));
+  verifiers.set_timeline(tenant.timeline());
+  co_return verifiers;
 }
 
 }  // namespace

@@ -37,7 +37,11 @@ std::optional<ExpectedCredential> predict_credential(const proto::TenantRecord& 
   if (logins.credentials_version() < tenant.credentials_version()) {
     if (is_default_role) return generated;
     // The rotation also reaches a default role that was renamed.
-    if (logins.default_roles().size() < 2) return std::nullopt;
+    if (std::ranges::count(logins.renamed_roles().owner_names(), role) != 0)
+      return ExpectedCredential{.password = tenant.owner_password()};
+    if (std::ranges::count(logins.renamed_roles().admin_names(), role) != 0)
+      return ExpectedCredential{.password = tenant.admin_password()};
+    if (logins.default_roles().size() < 2 && !logins.has_renamed_roles()) return std::nullopt;
   }
   if (logins.roles().empty() && (!is_default_role || logins.default_roles().empty())) return std::nullopt;
   const auto& verifiers = logins.roles().empty() ? logins.default_roles() : logins.roles();

@@ -72,9 +72,11 @@ def test_rotation_while_suspended(shared_cluster, user):
 def test_rotation_while_suspended_reaches_a_renamed_role(shared_cluster):
     shared_cluster.create_tenant("renamed", settings=SETTINGS)
     shared_cluster.query("ALTER ROLE app RENAME TO shop", name="renamed", admin=True)
+    old_password = conninfo_to_dict(shared_cluster.get_url("renamed"))["password"]
     wait_for_suspension(shared_cluster, "renamed")
     rotate_passwords(shared_cluster, "renamed")
 
+    check_refused_without_start(shared_cluster, "renamed", ("shop", old_password), ("absent", "wrong"))
     assert shared_cluster.query("SELECT current_user", name="renamed", user="shop") == [("shop",)]
 
 

@@ -8,6 +8,11 @@ import pytest
 from support.items import create_item_tenant, insert_item, list_items, run_sql
 from support.waiting import wait_until
 
+RECREATE_OWNER = (
+    "CREATE ROLE successor LOGIN PASSWORD 'changed'; REASSIGN OWNED BY app TO successor; DROP OWNED BY app;"
+    "DROP ROLE app; ALTER ROLE successor RENAME TO app"
+)
+
 
 def change_password(url, password):
     """Returns the URL with the new password."""
@@ -104,12 +109,29 @@ def test_restore_gives_the_owner_its_own_password_after_another_role_took_its_na
 def test_restore_keeps_the_password_of_a_role_that_was_created_again(shared_cluster):
     old_url = create_item_tenant(shared_cluster, "recreated")
     time = insert_item(old_url, 1)
-    run_sql(
-        shared_cluster.get_url("recreated", admin=True),
-        "CREATE ROLE successor LOGIN PASSWORD 'changed'; REASSIGN OWNED BY app TO successor; DROP OWNED BY app;"
-        "DROP ROLE app; ALTER ROLE successor RENAME TO app",
-    )
+    run_sql(shared_cluster.get_url("recreated", admin=True), RECREATE_OWNER)
     shared_cluster.run("tenant", "restore", "recreated", "--at", time)
 
     assert list_items(re.sub(":[^:]*@", ":changed@", old_url)) == [1]
     check_is_refused(old_url)
+
+
+@pytest.mark.parametrize("state", ["running", "suspended", "restored"])
+def test_restore_gives_a_recreated_owner_no_other_roles_password(shared_cluster, state):
+    name = f"recreated_{state}"
+    url = create_item_tenant(shared_cluster, name)
+    admin_url = shared_cluster.get_url(name, admin=True)
+    run_sql(admin_url, RECREATE_OWNER)
+    time = insert_item(admin_url, 1)
+    run_sql(admin_url, "ALTER ROLE app RENAME TO owner; CREATE ROLE app LOGIN PASSWORD 'unprivileged'")
+    if state == "restored":
+        shared_cluster.run("tenant", "restore", name, "--at", insert_item(admin_url, 2))
+    else:
+        run_sql(admin_url, "ALTER ROLE owner PASSWORD 'latest'")
+    if state == "suspended":
+        shared_cluster.run("tenant", "set", name, "--suspend-after=1s")
+        wait_until(lambda: shared_cluster.get_tenant(name)["state"] == "suspended", "the suspension")
+    shared_cluster.run("tenant", "restore", name, "--at", time)
+
+    check_is_refused(re.sub(":[^:]*@", ":unprivileged@", url))
+    assert list_items(re.sub(":[^:]*@", ":changed@" if state == "restored" else ":latest@", url)) == [1]
