@@ -1,5 +1,7 @@
 #include "compute/gateway/request_boundary.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <arpa/inet.h>
 
 #include <algorithm>
@@ -39,6 +41,13 @@ std::optional<size_t> scan_cancelable_request(std::string_view input) {
   return find_request_size(input, "QFPB", "PBDECHS");
 }
 
+bool consume_keyword(absl::string_view& sql, absl::string_view keyword) {
+  sql = absl::StripLeadingAsciiWhitespace(sql);
+  if (!absl::StartsWithIgnoreCase(sql, keyword)) return false;
+  sql.remove_prefix(keyword.size());
+  return true;
+}
+
 }  // namespace
 
 std::optional<size_t> find_cancelable_request_size(std::string_view input) {
@@ -71,6 +80,14 @@ size_t RequestSkipper::skip_bytes(std::string_view bytes) {
 
 bool starts_with_definition_request(std::string_view input) {
   return find_request_size(input, "PDC", "PDCS").value_or(kIncompleteRequest) != kIncompleteRequest;
+}
+
+bool starts_with_two_phase_end(std::string_view input) {
+  if (find_request_size(input, "QP", "BDES").value_or(kIncompleteRequest) == kIncompleteRequest) return false;
+  absl::string_view sql(input.data() + kHeaderBytes, input.size() - kHeaderBytes);
+  if (input[0] == 'P') sql.remove_prefix(sql.find('\0') + 1);
+  return (consume_keyword(sql, "commit") || consume_keyword(sql, "rollback")) &&
+         consume_keyword(sql, "prepared");
 }
 
 bool drops_unnamed_statement(std::string_view request) {

@@ -31,6 +31,10 @@ class RequestSkipper {
 /// Returns whether `input` starts with a complete request that only parses, describes or closes statements.
 bool starts_with_definition_request(std::string_view input);
 
+/// Returns whether `input` starts with a complete request whose statement is COMMIT PREPARED or ROLLBACK
+/// PREPARED.
+bool starts_with_two_phase_end(std::string_view input);
+
 /// Returns whether `request` starts with a Query or with a Parse of the unnamed statement.
 bool drops_unnamed_statement(std::string_view request);
 

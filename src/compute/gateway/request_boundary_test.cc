@@ -41,6 +41,19 @@ TEST(RequestBoundaryTest, DefinitionRequestExecutesNothing) {
     EXPECT_FALSE(starts_with_definition_request(make_messages(types)));
 }
 
+TEST(RequestBoundaryTest, RecognizesEndOfPreparedTransaction) {
+  const auto make_message = [](char type, const std::string& body) {
+    return std::string{type, 0, 0, 0, static_cast<char>(4 + body.size())} + body;
+  };
+  const std::string parse = make_message('P', std::string("name") + '\0' + "ROLLBACK PREPARED 'a'");
+  EXPECT_TRUE(starts_with_two_phase_end(make_message('Q', " commit\nprepared 'a'")));
+  EXPECT_TRUE(starts_with_two_phase_end(parse + make_messages("BDES")));
+  for (const std::string& input :
+       {make_message('Q', "COMMIT"), make_message('Q', "ROLLBACK TO prepared"), parse + make_messages("BE"),
+        parse + make_messages("BEPBES"), make_messages("Q"), make_messages("PS")})
+    EXPECT_FALSE(starts_with_two_phase_end(input)) << input;
+}
+
 TEST(RequestBoundaryTest, RejectsIncompleteAndUnusualRequests) {
   for (const char* types : {"", "PBEH", "S", "CS", "dQ", "PXS", "PQS"}) {
     EXPECT_EQ(find_cancelable_request_size(make_messages(types)), std::nullopt) << types;

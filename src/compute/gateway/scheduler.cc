@@ -174,7 +174,7 @@ void Scheduler::move_definition_requests(Pool& pool) {
     const bool is_new = !std::exchange(session.is_inspected, true) && slot.task == SessionTask::kServe;
     input.resize(is_new ? slot.input.get_size() : 0);
     slot.input.peek_bytes(input);
-    if (!starts_with_definition_request(input)) {
+    if (!starts_with_definition_request(input) && !starts_with_two_phase_end(input)) {
       pool.queue.push_back(session);
       continue;
     }

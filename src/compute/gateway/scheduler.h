@@ -16,9 +16,9 @@ struct PoolKey {
   std::string role_name;
   uint32_t role_oid = 0;
   uint32_t database_oid = 0;
-  /// While the pool without this flag is exhausted, this one serves its requests that only define statements.
-  /// Their clients may hold the open transactions. One backend of all such pools may use a reserved
-  /// connection.
+  /// While the pool without this flag is exhausted, this one serves its requests that only define statements
+  /// or end a prepared transaction. The busy backends may be waiting for these. One backend of all such pools
+  /// may use a reserved connection.
   bool is_for_definitions = false;
 
   auto operator<=>(const PoolKey&) const = default;

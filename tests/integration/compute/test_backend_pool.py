@@ -105,6 +105,23 @@ def test_statement_is_prepared_while_transactions_hold_every_backend(shared_clus
         assert preparing.pgconn.exec_prepared(b"first", None).get_value(0, 0) == b"7"
 
 
+@pytest.mark.parametrize("command, is_extended", [("COMMIT", False), ("ROLLBACK", True)])
+def test_prepared_transaction_ends_while_its_waiters_hold_every_backend(shared_cluster, command, is_extended):
+    name = f"prepared_{command.lower()}"
+    shared_cluster.create_tenant(name, settings={"max_connections": BACKEND_LIMIT, "max_prepared_transactions": 1})
+    with open_sessions(shared_cluster, BACKEND_LIMIT + 3, name) as (coordinator, *waiters):
+        coordinator.execute("CREATE TABLE stock AS SELECT 0 AS quantity")
+        coordinator.execute("BEGIN; UPDATE stock SET quantity = 100; PREPARE TRANSACTION 'order'")
+        for waiter in waiters:
+            waiter.pgconn.send_query(b"UPDATE stock SET quantity = quantity + 1")
+        wait_until(lambda: "remaining connection slots" in shared_cluster.read_tenant_log(name), "the limit")
+
+        coordinator.execute(f"{command} PREPARED 'order'", binary=is_extended)
+        assert [waiter.pgconn.get_result().command_status for waiter in waiters] == [b"UPDATE 1"] * len(waiters)
+        expected = len(waiters) + (100 if command == "COMMIT" else 0)
+        assert coordinator.execute("SELECT quantity FROM stock").fetchone() == (expected,)
+
+
 def test_blocked_definitions_leave_a_connection_for_a_superuser(shared_cluster):
     shared_cluster.create_tenant("locked", settings={"max_connections": BACKEND_LIMIT})
     with open_sessions(shared_cluster, BACKEND_LIMIT + 10, "locked") as (holder, *waiters):
