@@ -16,4 +16,5 @@ the connection, and error messages are shortened and reduced to valid UTF-8.
 **Test.** `test_agent_survives_malformed_query_results` answers the queries with NULL, no rows, 40 MB and invalid UTF-8. It
 is in `tests/integration/security/test_agent_queries.py`. It failed without the fix.
 `test_agent_survives_malformed_catalogs_in_branches_and_suspensions` does the same for the queries of the marker, the roles, the
-database's oid and the passwords. Those of the agent's schema, of the saved size and of blocking transactions have no such test.
+database's oid and the passwords. `test_agent_survives_malformed_results_about_its_saved_state_and_blockers` covers those of the agent's schema,
+of the saved size and of blocking transactions.

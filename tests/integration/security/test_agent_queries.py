@@ -35,6 +35,32 @@ CATALOG_VIEWS = [
     ("pg_database", "value AS oid, value AS datname", "SELECT oid FROM pg_database"),
     ("pg_shdescription", "1664 AS objoid, 1213::oid AS classoid, value AS description", "SELECT description"),
 ]
+# An UPDATE returns no row if a trigger skips it. The agent updates only a value that differs from its own.
+REPLACE_SAVED_SIZE = """
+LOCK baton_agent.saved_state;
+ALTER FUNCTION pg_catalog.pg_column_size RENAME TO replaced_size;
+CREATE FUNCTION pg_catalog.pg_column_size(bytea) RETURNS text RETURN (SELECT public.get_values());
+UPDATE baton_agent.saved_state SET value = 'outdated' WHERE name = 'counters';
+CREATE FUNCTION filter_row() RETURNS trigger LANGUAGE plpgsql
+  AS $$ BEGIN RETURN CASE WHEN EXISTS (SELECT FROM public.get_values()) THEN NEW END; END $$;
+CREATE TRIGGER filter_row BEFORE UPDATE ON baton_agent.saved_state FOR EACH ROW EXECUTE FUNCTION filter_row();
+ALTER TABLE baton_agent.saved_state ENABLE ALWAYS TRIGGER filter_row;
+"""
+REPLACE_BLOCKERS = """
+SET allow_system_table_mods = on;
+ALTER VIEW pg_catalog.pg_prepared_xacts RENAME TO replaced_xacts;
+CREATE VIEW pg_catalog.pg_prepared_xacts
+  AS SELECT transaction, value AS gid, value AS database FROM replaced_xacts, public.get_values() AS value;
+"""
+# The check of the agent's schema casts its result from bool to int4, whose name this gives to the type text.
+REPLACE_SCHEMA_CHECK = """
+CREATE FUNCTION get_value(bool) RETURNS text RETURN (SELECT public.get_values());
+UPDATE pg_cast SET castfunc = 'get_value'::regproc WHERE castsource = 'bool'::regtype AND casttarget = 'text'::regtype;
+ALTER TABLE pg_catalog.pg_namespace RENAME TO replaced_namespace;
+CREATE VIEW pg_catalog.pg_namespace AS SELECT replaced_namespace.* FROM replaced_namespace, public.get_values();
+ALTER TYPE pg_catalog.int4 RENAME TO replaced_int4;
+ALTER TYPE pg_catalog.text RENAME TO int4;
+"""
 
 
 def connect_to_database(cluster, name, database, admin=True, **options):
@@ -51,6 +77,21 @@ def wait_for_suspension(cluster, name):
     cluster.run("tenant", "set", name, "--suspend-after", "1s")
     wait_until(lambda: cluster.get_tenant(name)["state"] == "suspended", f"the suspension of {name}", 30)
     return cluster.get_tenant(name)["term"] - term
+
+
+def wait_for_query(cluster, name, query):
+    def is_answered():
+        return any("malformed result" in line and query in line for line in cluster.read_tenant_log(name).split("\n"))
+
+    wait_until(is_answered, f"the query {query!r} in {name}", 60)
+
+
+def wait_for_agent_warning(cluster, name, text):
+    def is_logged():
+        lines = (line for agent in cluster.list_nodes("agent") for line in cluster.read_log(agent["id"]).split("\n"))
+        return any(name in line and text in line for line in lines)
+
+    wait_until(is_logged, f"the warning {text!r} about {name}", 60)
 
 
 def test_agent_survives_malformed_query_results(shared_cluster):
@@ -84,14 +125,6 @@ def test_agent_survives_malformed_query_results(shared_cluster):
 def test_agent_survives_malformed_catalogs_in_branches_and_suspensions(shared_cluster):
     cluster, agent_pids = shared_cluster, get_agent_pids(shared_cluster)
 
-    def wait_for_query(name, query):
-        def is_answered():
-            return any(
-                "malformed result" in line and query in line for line in cluster.read_tenant_log(name).split("\n")
-            )
-
-        wait_until(is_answered, f"the query {query!r} in {name}", 60)
-
     def run_queries(kind):
         source = f"{kind}_source"
         cluster.create_tenant(source, settings={"shared_buffers": "16MB"})
@@ -111,9 +144,41 @@ def test_agent_survives_malformed_catalogs_in_branches_and_suspensions(shared_cl
         for catalog, _, query in CATALOG_VIEWS:
             with contextlib.suppress(psycopg.OperationalError):
                 cluster.connect(f"{kind}_{catalog}", connect_timeout=2).close()
-            wait_for_query(f"{kind}_{catalog}", query)
+            wait_for_query(cluster, f"{kind}_{catalog}", query)
             cluster.run("tenant", "delete", f"{kind}_{catalog}")
-        wait_for_query(source, "substring(rolpassword")
+        wait_for_query(cluster, source, "substring(rolpassword")
+
+    with ThreadPoolExecutor(len(RESULTS)) as executor:
+        list(executor.map(run_queries, RESULTS))
+    assert cluster.query("SELECT 1") == [(1,)]
+    assert get_agent_pids(cluster) == agent_pids
+
+
+def test_agent_survives_malformed_results_about_its_saved_state_and_blockers(shared_cluster):
+    cluster, agent_pids = shared_cluster, get_agent_pids(shared_cluster)
+
+    def run_queries(kind):
+        name, branch_name = f"{kind}_state", f"{kind}_blocked"
+        cluster.create_tenant(name, settings={"shared_buffers": "16MB", "max_prepared_transactions": "4"})
+        with connect_to_database(cluster, name, "postgres") as connection:
+            find_table = "SELECT to_regclass('baton_agent.saved_state')"
+            wait_until(lambda: connection.execute(find_table).fetchone()[0], "the agent's table")
+            connection.execute(CREATE_WILDCARD.format(body=RESULTS[kind]))
+            connection.execute(REPLACE_SAVED_SIZE + REPLACE_BLOCKERS)
+            wait_for_query(cluster, name, "RETURNING pg_column_size")
+            if kind != "empty":  # No row means that the value has not changed.
+                wait_for_agent_warning(cluster, name, "cannot save or restore its state")
+            connection.execute("BEGIN; CREATE ROLE clerk; PREPARE TRANSACTION 'blocker'")
+            cluster.run("tenant", "branch", name, branch_name, "--no-start")
+            connection.execute("ROLLBACK PREPARED 'blocker'")
+            connection.execute(REPLACE_SCHEMA_CHECK)
+        with contextlib.suppress(psycopg.OperationalError):
+            cluster.connect(branch_name, connect_timeout=2).close()
+        wait_for_query(cluster, branch_name, "SELECT DISTINCT prepared.gid")
+        cluster.run("tenant", "delete", branch_name)
+        cluster.swap(name)
+        wait_for_query(cluster, name, "WHERE nspname = 'baton_agent'")
+        assert cluster.query("SELECT 1", name=name) == [(1,)]
 
     with ThreadPoolExecutor(len(RESULTS)) as executor:
         list(executor.map(run_queries, RESULTS))
