@@ -200,3 +200,16 @@ from the workload's own calls of `pg_terminate_backend()`, and none from a fault
 The scenario `races` then reported one `session.disconnected`, 0.3 s after a partition had ended. The partition had delayed the
 previous reply by 3.2 s, and the compute's log showed the workload's own `idle_in_transaction_session_timeout` of 2 s. The rule
 was wrong: it looked for a fault only after the previous reply, and now does so from the previous request's start.
+
+## Commits apart from their statements
+
+Four further clients spend their time in a deferred constraint check, with and without a temporary table, before the Sync of an idle
+pipeline, and between the values of a cached sequence. All ten scenarios passed at their first run with them.
+
+Two generated tests were checked against the product:
+
+| Test | Check | Result |
+| --- | --- | --- |
+| `test_protocol_sequences.py`, 4 cases with a crash or swap | The fix of [idle pipelines](bugs/idle-pipeline-drops-rollback-error.md) reverted in a scratch build | All 4 failed. They passed with the fix |
+| The same | The proxy no longer turns a lost transaction's first error into `40001` | All passed, because `25P02` was allowed anywhere. A session's first error may no longer be that one, and 3 cases then failed |
+| `test_page_request_failures.py` with `BATON_PAGE_REQUEST_STEP=1` | Each page request of seven statements is withheld once | 156 errors, none of which left a change or a lock |

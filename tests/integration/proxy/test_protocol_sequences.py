@@ -94,6 +94,7 @@ def check_error_is_solicited(client, sent_messages):
 
 def check_session(client, sequence, expected_replies, count_rows, sqlstates):
     """Checks each transaction's replies against those of plain PostgreSQL and against its rows."""
+    has_seen_error = False
     for transaction, messages in enumerate(sequence):
         replies = read_replies(client, messages)
         errors = [reply[1:3] for reply in replies if reply[0] == "E"]
@@ -107,6 +108,8 @@ def check_session(client, sequence, expected_replies, count_rows, sqlstates):
             return
         if errors:
             assert set(errors) <= {("ERROR", sqlstate) for sqlstate in (*sqlstates, "25P02")}, replies
+            assert has_seen_error or errors[0][1] in sqlstates, replies
+            has_seen_error = True
             shown_count = [reply[0] for reply in replies].index("E")
             assert replies[:shown_count] == expected_replies[transaction][:shown_count]
         else:
