@@ -22,6 +22,12 @@ It never answers a queued request that may start a transaction.
 A `BEGIN` that waits for a backend cannot be canceled. A named statement without parameters is canceled only once it has a
 backend. Both waits end after the proxy's wait limit.
 
+## Why that cost stays
+
+An immediate reply would have to leave the session in some state. Outside a transaction is the bug above. A failed transaction needs a
+backend for each further request, including the `ROLLBACK`, so the client would wait just as long. PostgreSQL promises no effect of a
+cancel request, and the uncanceled `BEGIN` changes no data.
+
 ## Test
 
 `test_cancel_spares_a_begin_that_waits_for_a_backend` in `tests/integration/proxy/test_cancel_requests.py`, which failed

@@ -17,6 +17,9 @@ Messages over 32 kB were forwarded in pieces, and no error can follow half a mes
 Messages up to 2 MiB are forwarded only when complete. The bug stays open for larger ones: a row can have 1 GB, and holding it
 would let one tenant exhaust the memory of a shared proxy.
 
+Once the start of a row has been forwarded, nothing else helps. Its length is fixed, its remaining bytes are lost with the compute, and
+padding would give a client that processes rows as they arrive a wrong value. A disconnect is a result that the guarantees allow.
+
 ## Cost
 
 Up to 2 MiB more for a session that receives such rows. Not measured.

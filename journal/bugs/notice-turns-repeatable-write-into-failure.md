@@ -15,9 +15,13 @@ The proxy counts a notice as a shown result.
 
 ## Fix
 
-None yet. A notice can carry data of the lost attempt, such as a generated id, so a repetition is correct only if it sends the
-same notices. The proxy sees a difference too late, because the repeated statement can already have committed. The compute would
-have to compare its output with the shown part before it commits, which needs a new link message. That was not attempted.
+None, and no general one exists. A notice can carry data of the lost attempt, such as an id from a sequence. A repetition then commits
+another id, so its success would be a wrong answer, and `40001` is the only true reply. Holding notices until the result would end the
+progress reports of long statements.
+
+A repetition would be correct where it sends the same notices. The proxy sees a difference too late, because the repeated statement can
+already have committed. The compute would have to compare its output with the shown part before it commits. That was not attempted: the
+guarantees allow a transaction in flight to fail, and [the manual](../../docs/clients.md#swaps-and-crashes) names this case.
 
 ## Test
 

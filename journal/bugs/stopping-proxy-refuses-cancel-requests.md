@@ -20,7 +20,15 @@ None.
 
 Keeping the listeners open and refusing sessions with `57P03` passed the test. But asyncpg tries its next host only after a socket
 error, and a TCP load balancer notices only a closed port, so new connections failed during each rolling restart. That is worse,
-and was undone. Cancel requests and sessions share a port, so it cannot refuse only the latter.
+and was undone.
+
+Resetting each connection whose first packet is no cancel request does not work either. Against a mock server that did so, libpq 15 never
+tried its second host, and asyncpg tried it only with TLS.
+
+## Why no fix exists
+
+The only refusal after which every driver and load balancer uses another proxy is that of the TCP handshake. Cancel requests and sessions
+share a port, and differ only in what follows that handshake. A cancel request that reaches another proxy is still forwarded.
 
 ## Test
 
