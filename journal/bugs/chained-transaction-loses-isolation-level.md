@@ -15,14 +15,27 @@ The successor stands in for a lost transaction with a plain `BEGIN`, whose chara
 
 ## Fix
 
-`ROLLBACK AND CHAIN` of a lost transaction ends the session with `57P01`. An ordinary error would leave a retry loop either
-spinning or outside a transaction.
+A compute reports the characteristics of a transaction block whenever they change. The proxy passes them to the next compute, which
+gives them to the failed transaction. They are valid for one attachment only, so those of an earlier transaction cannot return after the
+session has been on a compute of an older release. If they are unknown, `AND CHAIN` ends the session with `57P01`.
+
+## Still open
+
+Three cases end the session with `57P01`, which is true. In each, any other reply could make later statements run in a transaction other
+than the intended one:
+
+- `COMMIT AND CHAIN` after the client has had `40001`. Success could hide the loss from a driver that ignored that error, and PostgreSQL
+  never fails this statement in a failed transaction.
+- A request that cannot be repeated has an unanswered statement that may be `BEGIN`, or has shown a `COMMIT`. Only executing it would tell
+  the transaction's status, and that would apply it twice.
+- The session's own timeout ends the query that enters the failed transaction. [Ignoring that error](unchecked-begin-on-successor.md)
+  acknowledged lost transactions.
 
 ## Cost
 
-Such a session must reconnect. Continuing it would need the transaction's characteristics in the session's portable state.
+One comparison for each reply, and a link message of 20 bytes when the characteristics change. Not measured.
 
 ## Test
 
-`test_lost_transaction_is_not_chained_with_default_isolation` in `tests/integration/proxy/test_request_outcomes.py`, which
-failed without the fix.
+`tests/integration/proxy/test_chained_transactions.py`, which failed without the fix, and
+`RecoveryTest.TransactionModeDoesNotOutlastComputeThatReportsNone`. The first open case is in `tests/known_issues/test_open_bugs.py`.

@@ -37,6 +37,11 @@ inline constexpr std::string_view kTerminationKey = "#";
 /// The request number of a record that says the same in the WAL, in case the link loses that StateUpdate.
 inline constexpr uint64_t kTerminationRequestNumber = UINT64_MAX;
 
+/// The key of a StateUpdate whose one byte has the characteristics of the open transaction block, which
+/// AND CHAIN continues. Not every compute reports it, so it is valid only until the next attachment, which
+/// gets it in OpenSession.transaction_mode instead of an entry.
+inline constexpr std::string_view kTransactionModeKey = "%";
+
 /// A session's first attachment has a random key, and each later one has the next number.
 inline bool is_later_attachment(uint64_t session_key, uint64_t other_key) {
   constexpr uint64_t kMaxDistance = uint64_t{1} << 20;

@@ -82,9 +82,10 @@ def test_session_survives_the_chaining_of_a_lost_transaction(cluster):
     with contextlib.closing(cluster.connect()) as connection:
         connection.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT 1")
         crash_primary(cluster)
+        assert connection.pgconn.exec_(b"SELECT 1").error_field(ord("C")) == b"40001"
+        connection.pgconn.exec_(b"COMMIT AND CHAIN")
         with expect_bug():
-            connection.execute("ROLLBACK AND CHAIN")
-            assert get_value(connection, "SHOW transaction_isolation") == "serializable"
+            connection.execute("ROLLBACK")
 
 
 @mark_open_bug(is_timing_dependent=True)

@@ -68,12 +68,20 @@ bool wait_for_credit(SessionSlot& session) {
   return has_credit();
 }
 
+void report_transaction_mode(SessionSlot& session) {
+  const uint8_t mode = get_transaction_mode();
+  if (mode == 0 || session.reported_transaction_mode.value_or(mode) == mode) return;
+  session.reported_transaction_mode = mode;
+  queue_state_update(kTransactionModeKey, view_bytes(mode));
+}
+
 void queue_reply(bool is_ready_for_query) {
   SessionSlot& session = *claimed_session;
   if (pq_send_hook != nullptr) pq_send_hook();
   if (ClientConnectionLost || !wait_for_credit(session)) {
     ClientConnectionLost = InterruptPending = true;
   } else {
+    report_transaction_mode(session);
     const link::Reply reply{.dependency_lsn = get_reply_dependency_lsn(),
                             .consumed_input_bytes = session.consumed_input_bytes,
                             .is_ready_for_query = is_ready_for_query,

@@ -10,6 +10,7 @@
 #include "compute/session/listen_channels.h"
 #include "compute/session/login.h"
 #include "compute/spec.h"
+#include "compute/sql/lost_transaction.h"
 
 #include "compute/postgres_api.h"
 
@@ -66,6 +67,7 @@ void handle_session_signal(int /*signal_number*/) {
 
 void start_request(uint64_t request_number) {
   is_statement_cancelable = true;
+  set_lost_transaction_mode(claimed_session->lost_transaction_mode);
   begin_reply();
   begin_request({claimed_session->key, request_number, get_retained_reply, is_next_message_sync,
                  announce_outside_effect});

@@ -143,6 +143,8 @@ Status SessionTable::open_session(Origin origin, const link::Message& message) {
   SessionSlot& slot = shared_state.sessions[session->index];
   slot.request_number = request.next_request_number();
   slot.acknowledges_outside_effects = request.acknowledges_outside_effects();
+  if (request.has_transaction_mode()) slot.reported_transaction_mode = 0;
+  slot.lost_transaction_mode = request.transaction_mode();
   schedule_session(*session);
   return OkStatus();
 }
@@ -153,6 +155,7 @@ void SessionTable::move_session(Session& session, Origin origin) {
   session.owed_credit_bytes = 0;
   slot.consumed_input_bytes = slot.received_input_bytes = 0;
   slot.canceled_request_number = kNoRequest;
+  if (slot.reported_transaction_mode) slot.reported_transaction_mode = 0;
   slot.send_limit_bytes = slot.sent_bytes + link::kWindowBytes;
   link::append_reply(
       origin.connection->get_batch(), session.key,
@@ -188,6 +191,7 @@ SessionTable::Session* SessionTable::create_session(Origin origin, const link::M
   slot.handle = handle;
   slot.consumed_input_bytes = slot.received_input_bytes = slot.sent_bytes = 0;
   slot.acknowledges_outside_effects = false;
+  slot.reported_transaction_mode.reset();
   slot.task = is_login ? SessionTask::kReadLogin : SessionTask::kOpen;
   slot.is_in_request = slot.has_input_backlog = slot.is_closed = slot.is_terminated = false;
   slot.send_limit_bytes = link::kWindowBytes;

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <atomic>
+#include <optional>
 #include <span>
 
 #include "common/units.h"
@@ -27,6 +28,10 @@ struct alignas(kCacheLineBytes) SessionSlot {
   uint64_t consumed_input_bytes;
   uint64_t sent_bytes;
   SessionTask task;
+  /// What the proxy has been told on its current link, or 0. Absent if it accepts no kTransactionModeKey.
+  std::optional<uint8_t> reported_transaction_mode;
+  /// OpenSession.transaction_mode.
+  uint8_t lost_transaction_mode;
   /// Whether a ReadyForQuery is owed for the messages that have been read.
   std::atomic<bool> is_in_request;
 

@@ -16,9 +16,16 @@ extern "C" {
 namespace baton::compute {
 namespace {
 
+/// The bits of a transaction mode; see docs/formats/link.md.
+constexpr uint8_t kIsolationLevelMask = 3;
+constexpr uint8_t kReadOnlyFlag = 4;
+constexpr uint8_t kDeferrableFlag = 8;
+constexpr uint8_t kKnownModeFlag = 16;
+
 ProcessUtility_hook_type previous_utility_hook = nullptr;
 /// Identifies the transaction, because a failed one has no id.
 TimestampTz lost_transaction_start_time = 0;
+uint8_t lost_transaction_mode = 0;
 /// The number of errors that must still be sent until the client knows that the transaction has failed.
 int unreported_error_count = 0;
 /// The transaction could have committed on the lost compute, so its COMMIT must raise an error.
@@ -44,6 +51,18 @@ bool is_last_statement(const PlannedStmt& statement, const char* query) {
          raw_parser(query + statement.stmt_location + statement.stmt_len, RAW_PARSE_DEFAULT) == NIL;
 }
 
+bool is_in_lost_transaction() { return lost_transaction_start_time == GetCurrentTransactionStartTimestamp(); }
+
+/// Unlike a SET, this outlasts the transaction's abort.
+void restore_transaction_mode() {
+  if (lost_transaction_mode == 0) return;
+  const SavedTransactionCharacteristics characteristics = {
+      .save_XactIsoLevel = lost_transaction_mode & kIsolationLevelMask,
+      .save_XactReadOnly = (lost_transaction_mode & kReadOnlyFlag) != 0,
+      .save_XactDeferrable = (lost_transaction_mode & kDeferrableFlag) != 0};
+  RestoreTransactionCharacteristics(&characteristics);
+}
+
 void check_statement(const PlannedStmt& planned_statement, const char* query) {
   const Node* node = planned_statement.utilityStmt;
   if (IsA(node, VariableSetStmt)) {
@@ -53,12 +72,10 @@ void check_statement(const PlannedStmt& planned_statement, const char* query) {
     // The proxy discards this statement's error.
     unreported_error_count = is_commit_expected && query != kReportedLossQuery ? 2 : 0;
     lost_transaction_start_time = GetCurrentTransactionStartTimestamp();
+    restore_transaction_mode();
     raise_lost_transaction_error();
   }
-  if (!IsA(node, TransactionStmt) || !IsAbortedTransactionBlockState() ||
-      lost_transaction_start_time != GetCurrentTransactionStartTimestamp()) {
-    return;
-  }
+  if (!IsA(node, TransactionStmt) || !IsAbortedTransactionBlockState() || !is_in_lost_transaction()) return;
   const auto* statement = reinterpret_cast<const TransactionStmt*>(node);
   if (statement->kind == TRANS_STMT_ROLLBACK_TO) {
     is_commit_expected = true;
@@ -66,13 +83,15 @@ void check_statement(const PlannedStmt& planned_statement, const char* query) {
   }
   const bool is_commit = statement->kind == TRANS_STMT_COMMIT || statement->kind == TRANS_STMT_PREPARE;
   const bool is_reported = unreported_error_count == 0;
-  if (statement->chain && (is_reported || !is_commit)) {
+  const bool must_fail = is_commit && is_commit_expected;
+  if (statement->chain && !must_fail && lost_transaction_mode == 0) {
     ereport(FATAL, errcode(ERRCODE_ADMIN_SHUTDOWN),
             errmsg("terminating connection because the isolation level and access mode that AND CHAIN "
                    "continues were lost in a swap"));
   }
-  if (!is_commit || !is_commit_expected) return;
-  if (is_reported && !is_last_statement(planned_statement, query)) refuse_skipped_statement();
+  if (!must_fail) return;
+  if (is_reported && (statement->chain || !is_last_statement(planned_statement, query)))
+    refuse_skipped_statement();
   is_skipping_after_commit = is_reported;
   // As after a serialization failure at commit, the session is then outside a transaction.
   UserAbortTransactionBlock(/*chain=*/false);
@@ -88,6 +107,15 @@ void process_utility(PlannedStmt* statement, const char* query, bool is_tree_rea
 }
 
 }  // namespace
+
+uint8_t get_transaction_mode() {
+  if (!IsTransactionBlock()) return 0;
+  if (is_in_lost_transaction()) return lost_transaction_mode;
+  return kKnownModeFlag | XactIsoLevel | (XactReadOnly ? kReadOnlyFlag : 0) |
+         (XactDeferrable ? kDeferrableFlag : 0);
+}
+
+void set_lost_transaction_mode(uint8_t mode) { lost_transaction_mode = mode; }
 
 void record_sent_error() {
   if (unreported_error_count > 0) --unreported_error_count;

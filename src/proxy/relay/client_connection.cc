@@ -1,6 +1,7 @@
 #include "proxy/relay/client_connection.h"
 
 #include "common/crypto.h"
+#include "common/lost_transaction.h"
 #include "proxy/relay/compute_link.h"
 
 namespace baton::proxy {
@@ -164,15 +165,20 @@ void ClientConnection::terminate(std::string_view cause) {
 void ClientConnection::send_open(uint64_t next_request_number, const PortableState::Entries& state) {
   healthy_time_ = {};
   proto::link::OpenSession request;
-  const auto copy_entries = [](const auto& source, auto& target) {
-    for (const auto& [key, value] : source) {
-      proto::link::Entry& entry = *target.Add();
-      entry.set_key(key);
-      entry.set_value(value);
-    }
+  const auto fill_entry = [](proto::link::Entry& entry, const std::string& key, const std::string& value) {
+    entry.set_key(key);
+    entry.set_value(value);
   };
-  copy_entries(identity_.packet.parameters, *request.mutable_parameters());
-  copy_entries(state, *request.mutable_state_entries());
+  for (const auto& [key, value] : identity_.packet.parameters)
+    fill_entry(*request.add_parameters(), key, value);
+  request.set_transaction_mode(0);
+  for (const auto& [key, value] : state) {
+    if (key == kTransactionModeKey) {
+      request.set_transaction_mode(static_cast<uint8_t>(value[0]));
+    } else {
+      fill_entry(*request.add_state_entries(), key, value);
+    }
+  }
   request.set_client_host(identity_.client_address.host);
   request.set_client_port(identity_.client_address.port);
   if (const SSL* tls = transport_->get_tls()) {

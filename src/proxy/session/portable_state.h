@@ -34,6 +34,8 @@ class PortableState {
     pending_changes_.clear();
   }
 
+  void erase_entry(const std::string& key) { entries_.erase(key); }
+
   [[nodiscard]] const Entries& get_entries() const { return entries_; }
 
  private:

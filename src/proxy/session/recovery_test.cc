@@ -589,6 +589,20 @@ TEST_F(RecoveryTest, TerminatedSessionDoesNotContinueAfterCrash) {
   EXPECT_EQ(read_client(), "F:57P01");
 }
 
+TEST_F(RecoveryTest, TransactionModeDoesNotOutlastComputeThatReportsNone) {
+  const std::string key(kTransactionModeKey);
+  session_.handle_state_change({key, "m"});
+  show_result_in_transaction();
+  crash_compute();
+  send_request("Q:rollback");
+  EXPECT_EQ(move_session(), kFailTransaction);
+  EXPECT_TRUE(opened_state_.contains(key));
+  answer_fail_transaction_query();
+  crash_compute();
+  move_session();
+  EXPECT_FALSE(opened_state_.contains(key));
+}
+
 TEST_F(RecoveryTest, LoggedTerminationEndsSessionWithoutUnknownOutcome) {
   send_request("Q:write");
   session_.handle_compute_loss();

@@ -140,7 +140,7 @@ def test_commit_of_a_failed_transaction_does_not_skip_the_next_begin(
     client.socket.sendall(b"".join(b"".join(map(encode_statement, request)) + SYNC for request in requests))
     if not fails_before_crash:
         assert client.execute(b"")[0][:3] == ("E", "ERROR", "40001")
-    if "BEGIN" in boundary and fails_before_crash:
+    if fails_before_crash:
         assert [client.execute(b"")[-1] for _ in range(3)] == [("Z", b"T"), ("Z", b"T"), ("Z", b"I")]
     else:
         assert client.execute(b"")[-1][:3] == ("E", "FATAL", "57P01")

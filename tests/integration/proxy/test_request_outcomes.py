@@ -158,12 +158,3 @@ def test_logged_reply_without_a_reachable_successor_ends_at_the_wait_limit():
         assert read_result(connection).command_status == b"INSERT 0 1"
         read_result(connection)
         assert time.monotonic() - start_time < 12
-
-
-def test_lost_transaction_is_not_chained_with_default_isolation(shared_cluster):
-    connection = shared_cluster.connect()
-    connection.execute("BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY; COMMIT AND CHAIN")
-    crash_primary(shared_cluster)
-    assert connection.pgconn.exec_(b"SELECT 1").error_field(ord("C")) == b"40001"
-    send_query(connection, "ROLLBACK AND CHAIN")
-    assert read_error(connection)[0] == "57P01"
