@@ -3,9 +3,9 @@
 namespace baton::proxy {
 namespace {
 
-constexpr auto kProgramNames =
-    std::to_array<std::string_view>({"psql", "pg_dump", "pg_dumpall", "pg_restore", "createdb", "dropdb",
-                                     "clusterdb", "reindexdb", "vacuumdb"});
+constexpr auto kProgramNames = std::to_array<std::string_view>(
+    {"psql", "pg_dump", "pg_dumpall", "pg_restore", "createdb", "dropdb", "clusterdb", "reindexdb",
+     "vacuumdb", "createuser", "dropuser", "pg_amcheck", "oid2name", "vacuumlo"});
 /// Twice the number of passwords that a tenant has. The excess is from rotations and deleted tenants.
 constexpr size_t kMaxVerifiersPerTenant = 4;
 

@@ -1,6 +1,8 @@
 """PostgreSQL's programs reach every database of a tenant from the tenant's URL."""
 
-from support.cluster import run_program
+from psycopg.conninfo import conninfo_to_dict
+
+from support.cluster import CLIENT_ENVIRONMENT, run_program
 
 
 def run_psql(url, *commands, **options):
@@ -19,6 +21,20 @@ def test_pg_dumpall_and_psql_copy_all_databases_to_another_tenant(cluster):
     run_program("psql", "-Xq", target_url, input=dump)
     assert run_psql(target_url, r'\c "Old Data"', "TABLE parcel").stdout == "7\n"
     assert 'database "absent" does not exist' in run_psql(target_url, r"\c absent", check=False).stderr
+
+
+def test_maintenance_programs_reach_further_databases(cluster):
+    url = cluster.get_url(admin=True)
+    environment = CLIENT_ENVIRONMENT | {f"PG{key.upper()}": value for key, value in conninfo_to_dict(url).items()}
+    # Each of these connects to the database postgres.
+    for command in (
+        ["pg_amcheck", "--all", "--install-missing", "--relation=pg_am", "--maintenance-db", url],
+        ["createuser", "clerk"],
+        ["dropuser", "clerk"],
+        ["vacuumlo", "postgres"],
+    ):
+        run_program(*command, env=environment)
+    assert "template1" in run_program("oid2name", env=environment).stdout
 
 
 def test_psql_command_reaches_a_database_with_the_name_of_another_tenant(cluster):
