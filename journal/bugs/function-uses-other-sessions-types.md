@@ -18,3 +18,5 @@ alternate on a backend. One with a `record` variable is compiled at each change 
 
 **Test.** `tests/integration/sessions/test_shared_caches.py`. Without the fix, its cases for `round_total`, `get_recipient`,
 `read_record`, `remove_digits`, `rank_open` and `get_label` failed.
+With only the search path removed from the stamp's environment, five tests failed, including
+`test_random_sessions_and_catalog_changes_get_equal_replies` on the primary and on the replica.

@@ -21,3 +21,5 @@ with a folded user-defined function is made again at each change of sessions. No
 
 **Test.** `tests/integration/sessions/test_shared_caches.py` compares replies with plain PostgreSQL's, on a primary and a replica.
 Without the fix, 22 of its 23 cases failed.
+With only the role removed from the stamp's environment, two cases of `test_result_follows_the_settings_of_its_session` failed, and the random
+test did not.
