@@ -1,12 +1,18 @@
-# An index build fails shortly after a swap with a silent replica
+# An index build failed shortly after a swap with a silent replica
 
-**Found by** an independent tester (a model), in the area `latest fixes and core`. The bug is open, and no fix was tried.
+**Found by** an independent tester (a model), in the area `latest fixes and core`.
 
-**Symptom.** For up to 5 s after a start, `CREATE INDEX` on a column with TOAST values fails with "missing chunk number 0". No data is damaged.
+**Symptom.** For up to 5 s after a start, `CREATE INDEX` or `VACUUM FULL` on a table with TOAST values failed with "missing chunk number 0". No data was damaged.
 
 **Cause.** Until a replica reports, `keep_all_row_versions` moves the horizon back to the oldest transaction id. Dead rows whose TOAST values an earlier term
-has vacuumed then count as recently dead. PostgreSQL's `hot_standby_feedback` can move the horizon back in the same way.
+has vacuumed then count as recently dead. A new slot also took that horizon for one that had always been enforced, and kept it as its `catalog_xmin`.
 
-**Possible fix.** Start from the greatest conflict horizon that ingest has seen, which needs a new field in the ingest state.
+**Fix.** The two routines that read the values of recently dead rows first wait for the replicas' feedback (patch 09), if their table has rows and a TOAST table.
+A new slot starts from the other slots' horizon only.
 
-**Test.** `tests/known_issues/index-build-after-swap-misses-toast-chunk` is expected to fail.
+**Rejected.** Leaving those rows out of the index would give an old snapshot on a replica wrong results. Starting from the greatest conflict horizon that ingest has seen needs a
+new field in a stored format.
+
+**Cost.** These commands hold their lock for up to 5 s longer right after such a swap. As in PostgreSQL, a replica that returns with an older snapshot can still move the horizon back.
+
+**Test.** `tests/integration/compute/test_horizon_after_swap.py`. Without the fix it stopped at the missing chunk. No wrong decoding was reproduced.

@@ -12,6 +12,7 @@
 extern "C" {
 #include "access/htup_details.h"
 #include "access/xact.h"
+#include "access/xlog.h"
 #include "catalog/objectaccess.h"
 #include "catalog/pg_language.h"
 #include "catalog/pg_proc.h"
@@ -54,12 +55,22 @@ constexpr std::string_view kLocalLibraries[] = {"amcheck",
 
 /// The last transaction that used a foreign-data wrapper.
 LocalTransactionId foreign_transaction_id = InvalidLocalTransactionId;
+/// The last transaction that called a function whose WAL may take effect without a commit record.
+LocalTransactionId unrepeatable_transaction_id = InvalidLocalTransactionId;
 needs_fmgr_hook_type previous_needs_function_hook = nullptr;
 fmgr_hook_type previous_function_hook = nullptr;
 object_access_hook_type previous_access_hook = nullptr;
 ProcessUtility_hook_type previous_utility_hook = nullptr;
 
+/// PostgreSQL commits a transaction without an id asynchronously.
+void handle_transaction_event(XactEvent event, void* /*argument*/) {
+  if (event == XACT_EVENT_PRE_COMMIT && MyProc->vxid.lxid == unrepeatable_transaction_id &&
+      !TransactionIdIsValid(GetTopTransactionIdIfAny()))
+    add_reply_dependency(Lsn(XactLastRecEnd));
+}
+
 void prepare_outside_effect() {
+  unrepeatable_transaction_id = MyProc->vxid.lxid;
   log_no_repeat_record();
   require_durable_observations();
 }
@@ -137,6 +148,7 @@ void handle_object_access(ObjectAccessType access, Oid class_id, Oid object_id, 
   if (access == OAT_FUNCTION_EXECUTE && changes_replication_state(object_id)) prepare_outside_effect();
   if (access == OAT_FUNCTION_EXECUTE && (object_id == F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT_BOOL ||
                                          object_id == F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA_BOOL)) {
+    unrepeatable_transaction_id = MyProc->vxid.lxid;
     log_no_repeat_record();
   }
 }
@@ -172,6 +184,7 @@ void init_outside_effects() {
   previous_utility_hook = std::exchange(ProcessUtility_hook, handle_utility);
   previous_access_hook = std::exchange(object_access_hook, handle_object_access);
   fdw_use_hook = handle_wrapper_use;
+  RegisterXactCallback(handle_transaction_event, nullptr);
 }
 
 void continue_outside_effects() {

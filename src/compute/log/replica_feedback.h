@@ -4,8 +4,8 @@
 
 namespace baton::compute {
 
-/// Makes the primary of a tenant with replicas keep all row versions until it has their feedback. Call it
-/// from _PG_init.
+/// Makes the primary of a tenant with replicas keep all row versions until it has their feedback. Until
+/// then, index builds and CLUSTER wait if their table can have TOAST values. Call it from _PG_init.
 void init_replica_feedback();
 
 // Only the proposer calls the following functions.

@@ -19,8 +19,8 @@ extern "C" {
 namespace baton::compute {
 namespace {
 
-/// The slots whose pending_reader_count includes this process.
-std::vector<ReplicationSlot*> pending_slots;
+/// The slots whose pending_reader_count includes this process, each with its creation_count.
+std::vector<std::pair<ReplicationSlot*, uint64_t>> pending_slots;
 
 std::span<ReplicationSlot> get_slots() {
   if (max_replication_slots == 0) return {};
@@ -28,11 +28,13 @@ std::span<ReplicationSlot> get_slots() {
 }
 
 void release_pending_slots(bool has_failed) {
-  for (ReplicationSlot* slot : pending_slots) {
+  for (const auto& [slot, creation_count] : pending_slots) {
     SpinLockAcquire(&slot->mutex);
     // The slot may have been dropped and its entry reused.
-    slot->pending_reader_count = std::max(slot->pending_reader_count - 1, 0);
-    slot->has_failed_reader |= has_failed;
+    if (slot->creation_count == creation_count) {
+      slot->pending_reader_count = std::max(slot->pending_reader_count - 1, 0);
+      slot->has_failed_reader |= has_failed;
+    }
     SpinLockRelease(&slot->mutex);
   }
   pending_slots.clear();
@@ -64,8 +66,9 @@ void consume_changes(uint64_t end_lsn) {
   const bool is_previous_result_delivered = slot.pending_reader_count == 0;
   SpinLockRelease(&slot.mutex);
   if (is_previous_result_delivered) LogicalConfirmReceivedLocation(start_lsn);
-  const bool is_new_reader = std::ranges::find(pending_slots, &slot) == pending_slots.end();
-  if (is_new_reader) pending_slots.push_back(&slot);
+  const std::pair<ReplicationSlot*, uint64_t> identity(&slot, slot.creation_count);
+  const bool is_new_reader = std::ranges::find(pending_slots, identity) == pending_slots.end();
+  if (is_new_reader) pending_slots.push_back(identity);
   SpinLockAcquire(&slot.mutex);
   if (XLogRecPtrIsInvalid(slot.undelivered_lsn)) {
     slot.undelivered_lsn = start_lsn;

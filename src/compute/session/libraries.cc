@@ -19,7 +19,7 @@ constexpr std::string_view kStatelessLibraries[] = {
     "fuzzystrmatch", "hstore", "insert_username", "libpqwalreceiver", "llvmjit", "lo", "ltree", "moddatetime",
     "pageinspect", "pg_buffercache", "pg_freespacemap", "pg_stat_statements", "pg_surgery", "pg_visibility",
     "pg_walinspect", "pgcrypto", "pgrowlocks", "pgstattuple", "pgxml", "seg", "sslinfo", "tablefunc", "tcn",
-    "tsm_system_rows", "tsm_system_time", "unaccent", "uuid-ossp",
+    "test_decoding", "tsm_system_rows", "tsm_system_time", "unaccent", "uuid-ossp",
     // These have state only after a call of one of kStatefulFunctions.
     "dblink", "isn"};
 /// The same, but they define settings.
@@ -63,8 +63,9 @@ Library classify_library(const std::string& name) {
       std::ranges::count(additional_names, name) != 0) {
     return {.name = name, .has_settings = true};
   }
-  // No other session may use its cached connections, but it reconnects by itself.
-  return {.name = name, .pin = name == "postgres_fdw" ? Pin::kMovable : Pin::kImmovable};
+  // No other session may use their cached connections or publications, but they rebuild those by themselves.
+  return {.name = name,
+          .pin = name == "postgres_fdw" || name == "pgoutput" ? Pin::kMovable : Pin::kImmovable};
 }
 
 Library* find_library(const char* path) {

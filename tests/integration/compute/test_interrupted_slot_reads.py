@@ -81,3 +81,34 @@ def test_planned_swap_repeats_no_delivered_change_and_the_slot_releases_wal(shar
 
     assert execute_on(url, GET_CHANGES) == []
     assert execute_on(url, f"SELECT restart_lsn > '{start_lsn}' FROM pg_replication_slots") == [(True,)]
+
+
+def test_next_term_returns_the_changes_of_a_slot_that_its_reader_has_created_again(shared_cluster):
+    url = create_slot(shared_cluster, "recreated")
+    with contextlib.closing(psycopg.connect(url, autocommit=True)) as reader:
+        reader.execute(f"BEGIN; {GET_CHANGES}; SELECT pg_drop_replication_slot('feed')")
+        reader.execute("SELECT pg_create_logical_replication_slot('feed', 'test_decoding')")
+        expected_changes = insert_row(url, 1)
+        assert reader.execute(GET_CHANGES).fetchall() == expected_changes
+        assert reader.execute(GET_CHANGES).fetchall() == []
+        execute_on(url, "CHECKPOINT")
+        crash_primary(shared_cluster, "recreated")
+
+    assert execute_on(url, GET_CHANGES) == expected_changes
+
+
+def test_sessions_that_have_read_slots_survive_a_planned_swap(shared_cluster):
+    url = create_slot(shared_cluster, "readers")
+    execute_on(url, "CREATE PUBLICATION feed FOR ALL TABLES")
+    execute_on(url, "SELECT pg_create_logical_replication_slot('binary_feed', 'pgoutput')")
+    count_inserts = """
+        SELECT count(*) FROM pg_logical_slot_get_binary_changes(
+            'binary_feed', NULL, NULL, 'proto_version', '1', 'publication_names', 'feed')
+        WHERE get_byte(data, 0) = ascii('I')"""
+    with psycopg.connect(url, autocommit=True) as text_reader, psycopg.connect(url, autocommit=True) as binary_reader:
+        for row_id in (1, 2):
+            if row_id == 2:
+                shared_cluster.swap("readers")
+            expected_changes = insert_row(url, row_id)
+            assert text_reader.execute(GET_CHANGES).fetchall() == expected_changes
+            assert binary_reader.execute(count_inserts).fetchall() == [(1,)]
