@@ -1,13 +1,14 @@
-# An import's repeated refreshes can exhaust the lock table
+# An import's refreshes exhausted the lock table
 
-**Found by** an independent tester (a model), in the area `follow-up fixes`. The bug is open, and no fix was tried. No release has it.
+**Found by** an independent tester (a model), in the area `follow-up fixes`.
 
-**Symptom.** An import fails after its copy with "out of shared memory" if the materialized views that call a function with a string body together need
-over 40,000 locks. Nothing is lost.
+**Symptom.** An import failed after its copy with "out of shared memory" if the materialized views that call a function with a string body together needed
+over 40,000 locks. A cutover had the same limit for all views. Nothing was lost.
 
-**Cause.** The [fix of fallback values](cutover-stores-fallback-of-emptied-view.md) refreshes those views again in one transaction. That fix stays, because
-its bug stored wrong values without an error.
+**Cause.** The [fix of fallback values](cutover-stores-fallback-of-emptied-view.md) refreshed those views in one transaction.
 
-**Possible fix.** Commit after each refresh, which needs the `DO` block as a query of its own.
+**Fix.** Each refresh commits.
 
-**Test.** `tests/known_issues/test_open_import_bugs.py` is expected to fail.
+**Cost.** After a failed cutover, some of the tenant's materialized views can be unpopulated until the next one.
+
+**Test.** `test_materialized_views_that_together_exceed_the_lock_table` in `tests/integration/tenants/test_import_results.py`. It failed without the fix.

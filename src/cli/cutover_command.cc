@@ -1,6 +1,7 @@
 #include <thread>
 
 #include "cli/commands.h"
+#include "cli/import_contents.h"
 #include "cli/import_schema.h"
 #include "cli/import_stream.h"
 #include "cli/import_views.h"
@@ -80,17 +81,22 @@ Status check_no_later_commits(const ImportStream& stream, const std::string& exp
       applied_lsn);
 }
 
-Status copy_final_state(const ImportStream& stream, const WriteBlock& block, Duration timeout) {
+Status copy_final_state(const ImportStream& stream, const WriteBlock& block,
+                        EquivalentDefinitions& definitions, Duration timeout) {
   const TimePoint deadline = Clock::now() + timeout;
   RETURN_IF_ERROR(block.begin(deadline));
   RETURN_IF_ERROR(check_no_subscriptions(stream.source_url));
   RETURN_IF_ERROR(stream.wait_for_commits(deadline));
   ASSIGN_OR_RETURN(const std::string applied_lsn, stream.read_applied_lsn());
-  RETURN_IF_ERROR(check_schema(stream));
-  RETURN_IF_ERROR(refresh_materialized_views(stream.tenant_url, stream.source_url));
+  RETURN_IF_ERROR(check_schema(stream, definitions));
+  RETURN_IF_ERROR(check_rewritten_tables(stream));
   ASSIGN_OR_RETURN(const std::string query, run_query(stream.source_url, kSequenceQuery));
   ASSIGN_OR_RETURN(const std::string statement, run_query(stream.source_url, query));
   RETURN_IF_ERROR(add_context(run_query(stream.tenant_url, statement).status(), "cannot copy the sequences"));
+  // A materialized view can read a sequence.
+  ASSIGN_OR_RETURN(const std::string view_names, read_populated_views(stream.source_url));
+  ASSIGN_OR_RETURN(const std::string refresh_url, make_refresh_url(stream.tenant_url, stream.source_url));
+  RETURN_IF_ERROR(refresh_materialized_views(refresh_url, view_names));
   return check_no_later_commits(stream, applied_lsn, Clock::now() + timeout);
 }
 
@@ -114,7 +120,8 @@ Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
                              {kImportSubscription}));
   if (subscribed_slot_name != stream.slot_name) return finish_killed_cutover(stream, options);
   RETURN_IF_ERROR(stream.check_source());
-  RETURN_IF_ERROR(check_schema(stream));
+  EquivalentDefinitions definitions;
+  RETURN_IF_ERROR(check_schema(stream, definitions));
   if (!options.is_check_only) RETURN_IF_ERROR(check_no_subscriptions(stream.source_url));
   RETURN_IF_ERROR(stream.wait_until_current(Clock::now() + timeout));
   fmt::print(stderr, "tenant {} is current\n", options.name);
@@ -127,7 +134,7 @@ Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
              undo_statements);
   const SignalGuard signal_guard;
   const TimePoint start_time = Clock::now();
-  Status status = run_interruptibly([&] { return copy_final_state(stream, block, timeout); });
+  Status status = run_interruptibly([&] { return copy_final_state(stream, block, definitions, timeout); });
   if (status.ok()) status = block.commit(stream.slot_name);
   if (!status.ok()) {
     const Status undo_status = block.undo();

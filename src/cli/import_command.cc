@@ -8,15 +8,18 @@
 #include <array>
 #include <csignal>
 #include <cstdio>
+#include <regex>
 #include <thread>
 
 #include "cli/commands.h"
+#include "cli/import_contents.h"
 #include "cli/import_roles.h"
 #include "cli/import_stream.h"
 #include "cli/import_views.h"
 #include "cli/interruption.h"
 #include "cli/tenant_access.h"
 #include "common/crypto.h"
+#include "common/file.h"
 #include "protocol/controller.pb.h"
 
 namespace baton::cli {
@@ -66,12 +69,9 @@ StatusOr<std::string> move_password_to_environment(const std::string& url) {
   return connection_string;
 }
 
-/// Runs a bundled client program on `url`, and prints its latest progress line about once a second.
-Status run_with_progress(const std::string& program, const std::string& url,
-                         std::vector<std::string> arguments) {
-  ASSIGN_OR_RETURN(const std::string connection_string, move_password_to_environment(url));
-  arguments.insert(arguments.begin(), {get_postgres_bin_directory() / program, "--verbose", "--no-password",
-                                       "--dbname=" + connection_string});
+/// Runs a bundled client program, and prints its latest progress line about once a second.
+Status run_client_program(const std::string& program, std::vector<std::string> arguments) {
+  arguments.insert(arguments.begin(), get_postgres_bin_directory() / program);
   std::array<int, 2> pipe_ends{};
   if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return make_errno_error(errno, "cannot create a pipe");
   const std::unique_ptr<FILE, decltype(&fclose)> output(fdopen(pipe_ends[0], "r"), fclose);
@@ -101,6 +101,13 @@ Status run_with_progress(const std::string& program, const std::string& url,
   set_interruptible_child(0);
   if (wait_for_exit(*process) == 0) return OkStatus();
   return make_error(StatusCode::kAborted, "{} failed: {}", program, errors);
+}
+
+Status run_with_progress(const std::string& program, const std::string& url,
+                         std::vector<std::string> arguments) {
+  ASSIGN_OR_RETURN(const std::string connection_string, move_password_to_environment(url));
+  arguments.insert(arguments.begin(), {"--verbose", "--no-password", "--dbname=" + connection_string});
+  return run_client_program(program, std::move(arguments));
 }
 
 /// `url` ends with its parameter `options`.
@@ -149,6 +156,18 @@ Status check_money_format(const std::string& source_url, const std::string& tena
                     user, source_sample, tenant_sample, locale);
 }
 
+/// Writes the dump's table of contents to `list_path`, without the refreshes of the materialized views.
+/// pg_restore could run one before that of a view which its function reads.
+Status write_restore_list(const std::filesystem::path& dump_directory,
+                          const std::filesystem::path& list_path) {
+  RETURN_IF_ERROR(
+      run_client_program("pg_restore", {"--list", "--file=" + list_path.string(), dump_directory}));
+  ASSIGN_OR_RETURN(const std::string list, read_file(list_path));
+  const std::regex refresh_entry("\n[0-9]+; [0-9]+ [0-9]+ MATERIALIZED VIEW DATA ");
+  return write_file_atomically(list_path, std::regex_replace(list, refresh_entry, "\n; "),
+                               Durability::kUnsynced);
+}
+
 Status restore_dump(const std::string& url, const std::string& refresh_url,
                     const std::filesystem::path& dump_directory, const std::string& jobs) {
   const auto restore_sections = [&](const std::string& target_url, std::vector<std::string> arguments) {
@@ -157,13 +176,62 @@ Status restore_dump(const std::string& url, const std::string& refresh_url,
     return run_with_progress("pg_restore", target_url, std::move(arguments));
   };
   // In a single run, a job could create a partitioned table's trigger before another one has copied its rows.
-  RETURN_IF_ERROR(restore_sections(url, {jobs, "--section=pre-data", "--section=data"}));
+  RETURN_IF_ERROR(restore_sections(url, {"--section=pre-data"}));
+  // This computes the generated columns. `refresh_url` can name a text search configuration of the dump.
+  RETURN_IF_ERROR(restore_sections(refresh_url, {jobs, "--section=data"}));
   // Jobs that attach indexes at different levels of one partitioned table can deadlock.
   ASSIGN_OR_RETURN(
       const std::string has_subpartitions,
       run_query(url, "SELECT EXISTS (SELECT FROM pg_class WHERE relkind = 'p' AND relispartition)"));
-  // This section also fills the materialized views.
-  return restore_sections(refresh_url, {has_subpartitions == "t" ? "--jobs=1" : jobs, "--section=post-data"});
+  const std::filesystem::path list_path = dump_directory / "post-data.list";
+  RETURN_IF_ERROR(write_restore_list(dump_directory, list_path));
+  return restore_sections(refresh_url, {has_subpartitions == "t" ? "--jobs=1" : jobs, "--section=post-data",
+                                        "--use-list=" + list_path.string()});
+}
+
+StatusOr<ImportStream::Snapshot> export_snapshot(const std::string& source_url) {
+  ASSIGN_OR_RETURN(const Session session, open_session(source_url, kDumpApplicationName));
+  RETURN_IF_ERROR(run_statement(session.get(), std::string(kNoTimeoutsQuery)).status());
+  ASSIGN_OR_RETURN(const std::string name,
+                   run_query(session.get(), fmt::format("{}; SELECT pg_export_snapshot()", kBeginSnapshot)));
+  return ImportStream::Snapshot{session, name};
+}
+
+/// An empty `snapshot_name` lets pg_dump take a snapshot.
+Status dump_source(const std::string& source_url, const std::string& snapshot_name,
+                   const std::filesystem::path& dump_directory, const std::string& jobs) {
+  std::vector<std::string> arguments = {jobs,
+                                        "--format=directory",
+                                        "--compress=zstd:1",
+                                        "--no-sync",
+                                        "--quote-all-identifiers",
+                                        "--exclude-extension=baton",
+                                        "--file=" + dump_directory.string()};
+  if (!snapshot_name.empty()) arguments.push_back("--snapshot=" + snapshot_name);
+  // The hash of an enum value depends on its OID. pg_dump does not look for one in an array, range or record.
+  ASSIGN_OR_RETURN(const std::string hashes_containers, run_query(source_url, R"(
+    SELECT EXISTS (SELECT FROM pg_partitioned_table JOIN pg_opclass c ON c.oid = ANY (partclass)
+                     JOIN pg_type t ON opcintype = t.oid WHERE partstrat = 'h' AND typtype = 'p'))"));
+  if (hashes_containers == "t") arguments.emplace_back("--load-via-partition-root");
+  return run_with_progress("pg_dump", source_url, std::move(arguments));
+}
+
+/// The subscription computes generated columns with the database's settings, so this stores there those of
+/// `refresh_url` that would otherwise have the tenant's default.
+Status store_source_settings(const std::string& url, const std::string& refresh_url,
+                             const proto::TenantRecord& tenant) {
+  for (const std::string name : {"timezone", "datestyle", "intervalstyle", "default_text_search_config"}) {
+    if (std::ranges::any_of(tenant.settings(),
+                            [&](const auto& setting) { return absl::EqualsIgnoreCase(setting.first, name); }))
+      continue;
+    ASSIGN_OR_RETURN(const std::string source_value, run_query(refresh_url, "SHOW " + name));
+    ASSIGN_OR_RETURN(const std::string statement, run_query(url, R"(
+      SELECT format('ALTER DATABASE %I SET %I = %L', current_database(), name, $2::text) FROM pg_settings
+      WHERE lower(name) = $1 AND setting <> $2 AND source NOT IN ('database', 'user', 'database user'))",
+                                                            {name, source_value}));
+    if (!statement.empty()) RETURN_IF_ERROR(run_query(url, statement).status());
+  }
+  return OkStatus();
 }
 
 /// With --follow, it sets `stream` before it creates anything in the source.
@@ -186,28 +254,36 @@ Status copy_database(ClusterClient& cluster, const proto::TenantRecord& tenant, 
                                                ("baton-import-" + encode_hex(generate_random_bytes(6)));
   const absl::Cleanup remove_dump = [&] { remove_tree(dump_directory).IgnoreError(); };
   const std::string jobs = fmt::format("--jobs={}", options.job_count);
-  std::vector<std::string> dump_arguments = {
-      jobs,        "--format=directory",        "--compress=zstd:1",
-      "--no-sync", "--exclude-extension=baton", "--file=" + dump_directory.string()};
+  ASSIGN_OR_RETURN(const bool has_function_columns, has_generated_function_columns(options.source_url));
   ImportStream::Snapshot snapshot;
+  std::string table_versions;
   if (options.follows_source) {
+    ASSIGN_OR_RETURN(table_versions, read_table_versions(options.source_url));
     stream = {options.source_url, url, make_import_slot_name(TimelineId(tenant.timeline()))};
     fmt::print(stderr, "creating the slot and publication {} in the source\n", stream->slot_name);
     ASSIGN_OR_RETURN(snapshot, stream->create_slot());
-    dump_arguments.push_back("--snapshot=" + snapshot.name);
+  } else if (has_function_columns) {
+    ASSIGN_OR_RETURN(snapshot, export_snapshot(options.source_url));
   }
-  RETURN_IF_ERROR(run_with_progress("pg_dump", options.source_url, dump_arguments));
+  ASSIGN_OR_RETURN(const std::string view_names, read_populated_views(options.source_url));
+  RETURN_IF_ERROR(dump_source(options.source_url, snapshot.name, dump_directory, jobs));
+  std::vector<ContentDigest> generated_digests;
+  if (has_function_columns) {
+    ASSIGN_OR_RETURN(generated_digests, read_generated_digests(options.source_url, snapshot.name));
+  }
   snapshot.connection.reset();
   RETURN_IF_ERROR(restore_dump(url, refresh_url, dump_directory, jobs));
+  RETURN_IF_ERROR(check_generated_columns(url, generated_digests));
+  RETURN_IF_ERROR(refresh_materialized_views(refresh_url, view_names));
   fmt::print(stderr, "analyzing\n");
   RETURN_IF_ERROR(run_query(url, "ANALYZE").status());
-  RETURN_IF_ERROR(correct_restored_views(refresh_url));
   for (const std::string& script : role_scripts.after_restore)
     RETURN_IF_ERROR(add_context(run_query(url, script).status(), "cannot copy privileges and settings"));
   if (stream) {
     // The copied settings apply to the subscription too.
     RETURN_IF_ERROR(check_money_format(options.source_url, url));
-    RETURN_IF_ERROR(stream->create_subscription());
+    if (has_function_columns) RETURN_IF_ERROR(store_source_settings(url, refresh_url, tenant));
+    RETURN_IF_ERROR(stream->create_subscription(table_versions));
   }
   return run_query(url, fmt::format("ALTER ROLE {} LOGIN", kOwnerRole)).status();
 }
@@ -240,6 +316,7 @@ Status import_tenant(ClusterClient& cluster, const ImportOptions& options) {
   const auto size =
       run_query(options.source_url, "SELECT pg_size_pretty(pg_database_size(current_database()))");
   RETURN_IF_ERROR(add_context(size.status(), "cannot read the source database"));
+  RETURN_IF_ERROR(check_restorable(options.source_url));
   proto::CreateTenantRequest creation;
   creation.set_name(options.name);
   *creation.mutable_options() = options.tenant_options;

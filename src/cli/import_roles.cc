@@ -67,7 +67,13 @@ constexpr std::string_view kRoleStatements = R"(
   -- A superuser's database stays with the default role, unless the source has its own use for that role.
   SELECT 3, format('ALTER DATABASE %I OWNER TO %I', $1::text, rolname)
     FROM source JOIN copied_role ON datdba = copied_role.oid
-    WHERE NOT rolsuper OR EXISTS (SELECT FROM copied_role WHERE rolname = 'app' AND NOT rolsuper))";
+    WHERE NOT rolsuper OR EXISTS (SELECT FROM copied_role WHERE rolname = 'app' AND NOT rolsuper)
+  UNION ALL
+  -- The function of a generated column or a materialized view can read a custom parameter.
+  SELECT 4, format('INSERT INTO pg_db_role_setting SELECT oid, 0, %L FROM pg_database WHERE datname = %L',
+                   array_agg(setting), $1::text)
+    FROM source JOIN pg_db_role_setting ON (setdatabase, setrole) = (source.oid, 0), unnest(setconfig) AS setting
+    WHERE setting ~ '^[^=]*[.]' AND setting !~ '^baton(_import)?[.]' HAVING count(*) > 0)";
 
 constexpr std::string_view kDatabaseStatements = R"(
   SELECT 1, format('REVOKE ALL ON DATABASE %I FROM PUBLIC', $1::text) FROM source WHERE datacl IS NOT NULL
@@ -186,24 +192,27 @@ StatusOr<RoleScripts> read_role_scripts(const std::string& source_url, const std
         "bypass privileges or row-level security: {}. Change their owner, or revoke the membership",
         dependents);
   }
+  ASSIGN_OR_RETURN(const Session source, open_session(source_url));
+  // A name can be a keyword in the tenant's version only.
+  RETURN_IF_ERROR(run_statement(source.get(), "SET quote_all_identifiers = on").status());
   RoleScripts scripts;
   ASSIGN_OR_RETURN(scripts.before_restore,
-                   run_query(source_url, make_script_query(kRoleStatements), {tenant_name}));
+                   run_query(source.get(), make_script_query(kRoleStatements), {tenant_name}));
   ASSIGN_OR_RETURN(
       const std::string limited_default_role,
-      run_query(source_url,
+      run_query(source.get(),
                 fmt::format("{} SELECT rolname FROM copied_role WHERE rolname = 'app' AND NOT rolsuper",
                             kDefinitions)));
   if (limited_default_role.empty()) scripts.after_restore.emplace_back(kDefaultRoleScript);
   ASSIGN_OR_RETURN(const std::string parameter_catalog,
-                   run_query(source_url, "SELECT to_regclass('pg_parameter_acl')"));
+                   run_query(source.get(), "SELECT to_regclass('pg_parameter_acl')"));
   if (!parameter_catalog.empty()) {
     ASSIGN_OR_RETURN(scripts.after_restore.emplace_back(),
-                     run_query(source_url, make_script_query(kParameterStatements)));
+                     run_query(source.get(), make_script_query(kParameterStatements)));
   }
   // The settings come last, because they apply to the import's later connections.
   ASSIGN_OR_RETURN(scripts.after_restore.emplace_back(),
-                   run_query(source_url, make_script_query(kDatabaseStatements), {tenant_name}));
+                   run_query(source.get(), make_script_query(kDatabaseStatements), {tenant_name}));
   return scripts;
 }
 

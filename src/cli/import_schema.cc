@@ -94,11 +94,6 @@ constexpr std::string_view kDeparsedDefinitions = R"(,
         WHERE (tableoid, oid) IN (TABLE dumped) AND oid NOT IN (SELECT aggfnoid FROM pg_aggregate)
     ) AS quoted(name, text, function_id)))";
 
-/// These affect how constants are deparsed and parsed.
-constexpr std::string_view kDeparseSettings =
-    "SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = UTC; SET extra_float_digits = 3; "
-    "SET bytea_output = hex; SET standard_conforming_strings = on; SET check_function_bodies = off;";
-
 /// Returns a text of `definition` as the tenant deparses it, or NULL if it is invalid there. It changes
 /// nothing.
 constexpr std::string_view kReparseFunction = R"(
@@ -134,15 +129,21 @@ Status check_contained(std::string_view quoted_query, const std::string& url, co
   return make_error(StatusCode::kFailedPrecondition, "{}: {}", message, missing_descriptions);
 }
 
+/// Returns the literal of a JSON object with the text of each `definition`.
+StatusOr<std::string> read_definitions(const std::string& url) {
+  return run_query(url,
+                   fmt::format("{} {} {} SELECT quote_literal(coalesce(json_object_agg(name, text ORDER BY "
+                               "name COLLATE \"C\"), '{{}}')::text) FROM definition",
+                               kDeparseSettings, kDefinitions, kDeparsedDefinitions));
+}
+
 /// Texts that differ are compared again after the tenant has parsed the source's, as it did during the
 /// import.
-Status check_definitions(const ImportStream& stream) {
-  ASSIGN_OR_RETURN(
-      const std::string source_literal,
-      run_query(stream.source_url,
-                fmt::format("{} {} {} SELECT quote_literal(coalesce(json_object_agg(name, text), "
-                            "'{{}}')::text) FROM definition",
-                            kDeparseSettings, kDefinitions, kDeparsedDefinitions)));
+Status check_definitions(const ImportStream& stream, EquivalentDefinitions& equivalent_definitions) {
+  ASSIGN_OR_RETURN(const std::string source_literal, read_definitions(stream.source_url));
+  ASSIGN_OR_RETURN(const std::string tenant_literal, read_definitions(stream.tenant_url));
+  const EquivalentDefinitions definitions = {source_literal, tenant_literal};
+  if (definitions == equivalent_definitions) return OkStatus();
   // The transaction ends with the connection, and is rolled back.
   ASSIGN_OR_RETURN(const std::string names,
                    run_query(stream.tenant_url, fmt::format(R"(
@@ -154,9 +155,11 @@ Status check_definitions(const ImportStream& stream) {
          = pg_temp.reparse_definition(text, NULL)) IS NOT TRUE END)",
                                                             kDeparseSettings, kReparseFunction, kDefinitions,
                                                             kDeparsedDefinitions, source_literal)));
-  if (names.empty()) return OkStatus();
-  return make_error(StatusCode::kFailedPrecondition, "the tenant lacks the source's definition of: {}",
-                    names);
+  if (!names.empty())
+    return make_error(StatusCode::kFailedPrecondition, "the tenant lacks the source's definition of: {}",
+                      names);
+  equivalent_definitions = definitions;
+  return OkStatus();
 }
 
 /// A subscription ignores the changes to a table that was created after it.
@@ -180,7 +183,7 @@ Status check_subscribed_tables(const ImportStream& stream) {
 
 }  // namespace
 
-Status check_schema(const ImportStream& stream) {
+Status check_schema(const ImportStream& stream, EquivalentDefinitions& equivalent_definitions) {
   const std::string &source_url = stream.source_url, &tenant_url = stream.tenant_url;
   RETURN_IF_ERROR(check_followable(source_url));
   RETURN_IF_ERROR(
@@ -189,7 +192,7 @@ Status check_schema(const ImportStream& stream) {
   RETURN_IF_ERROR(check_contained(kPartitions, tenant_url, source_url, "the source no longer has"));
   RETURN_IF_ERROR(check_contained(fmt::format("{} UNION ALL {}", kPartitions, kOtherObjects), source_url,
                                   tenant_url, "the tenant lacks these objects of the source"));
-  return check_definitions(stream);
+  return check_definitions(stream, equivalent_definitions);
 }
 
 }  // namespace baton::cli

@@ -3,6 +3,7 @@
 #include <array>
 #include <thread>
 
+#include "cli/import_contents.h"
 #include "cli/tenant_access.h"
 
 namespace baton::cli {
@@ -99,9 +100,39 @@ StatusOr<std::string> find_equivalent_time_zone(const std::string& tenant_url,
                                                           {tenant_names}));
   if (!equivalent_name.empty()) return equivalent_name;
   return make_error(StatusCode::kFailedPrecondition,
-                    "the materialized views need the source's TimeZone={}, which the tenant lacks: add "
+                    "the materialized views or generated columns need the source's TimeZone={}, which the "
+                    "tenant lacks: add "
                     "options=--TimeZone%3DNAME to the URL of --from",
                     name);
+}
+
+/// Returns the qualified name of the source's default text search configuration, or "" if the database lacks
+/// it.
+StatusOr<std::string> find_text_search_configuration(const std::string& tenant_url,
+                                                     const std::string& source_url) {
+  ASSIGN_OR_RETURN(const Session source, open_session(source_url));
+  // The parameter's name can be unqualified.
+  const StatusOr<std::string> id = run_query(
+      source.get(),
+      "SET LOCAL search_path TO DEFAULT; SELECT pg_catalog.get_current_ts_config()::pg_catalog.oid");
+  if (absl::IsInvalidArgument(id.status())) return "";
+  RETURN_IF_ERROR(id.status());
+  ASSIGN_OR_RETURN(
+      std::string name,
+      run_query(
+          source.get(),
+          "SELECT format('%s.%I', cfgnamespace::regnamespace, cfgname) FROM pg_ts_config WHERE oid = $1",
+          {*id}));
+  // The dump has those of the other schemas.
+  if (!name.starts_with("pg_catalog.")) return name;
+  Status status = run_query(tenant_url, "SELECT $1::regconfig", {name}).status();
+  if (status.ok()) return name;
+  if (!absl::IsInvalidArgument(status)) return status;
+  return make_error(
+      StatusCode::kFailedPrecondition,
+      "the materialized views or generated columns need the source's default_text_search_config={}, "
+      "which the tenant lacks: add options=--default_text_search_config%3DNAME to the URL of --from",
+      name);
 }
 
 Status subscribe(const ImportStream& stream, std::string_view options) {
@@ -123,15 +154,35 @@ StatusOr<std::string> make_refresh_url(const std::string& import_url, const std:
   ASSIGN_OR_RETURN(
       const std::string has_views,
       run_query(source_url, "SELECT EXISTS (SELECT FROM pg_class WHERE relkind = 'm' AND relispopulated)"));
-  if (has_views != "t") return import_url;
+  ASSIGN_OR_RETURN(const bool has_function_columns, has_generated_function_columns(source_url));
+  if (has_views != "t" && !has_function_columns) return import_url;
   ASSIGN_OR_RETURN(const std::string time_zone, find_equivalent_time_zone(import_url, source_url));
+  ASSIGN_OR_RETURN(const std::string configuration, find_text_search_configuration(import_url, source_url));
   ASSIGN_OR_RETURN(const std::string options, run_query(source_url, R"(
-    SELECT string_agg(regexp_replace(encode(convert_to(format(' --%s=%s', name, replace(value, ' ', '')), 'UTF8'),
-                                            'hex'), '..', E'%\\&', 'g'), '')
-    FROM pg_settings, LATERAL (SELECT CASE name WHEN 'TimeZone' THEN $1 ELSE setting END) AS chosen(value)
-    WHERE name IN ('TimeZone', 'DateStyle', 'IntervalStyle', 'default_text_search_config'))",
-                                                        {time_zone}));
+    SELECT string_agg(regexp_replace(encode(convert_to(format(' --%s=%s', name, escaped_value), 'UTF8'), 'hex'),
+                                     '..', E'%\\&', 'g'), '')
+    FROM (VALUES ('TimeZone', $1), ('default_text_search_config', $2), ('DateStyle', current_setting('DateStyle')),
+                 ('IntervalStyle', current_setting('IntervalStyle'))) AS setting(name, value),
+      regexp_replace(value, E'[\\s\\\\]', E'\\\\\\&', 'g') AS escaped_value
+    WHERE value <> '')",
+                                                        {time_zone, configuration}));
   return import_url + options;
+}
+
+Status check_restorable(const std::string& source_url) {
+  // Versions before 16 allow this.
+  ASSIGN_OR_RETURN(const std::string columns, run_query(source_url, R"(
+    SELECT string_agg(DISTINCT format('%s.%I', inhrelid::regclass, child.attname), ', ')
+    FROM pg_inherits JOIN pg_class c ON inhrelid = c.oid JOIN pg_attribute child ON attrelid = inhrelid
+      JOIN pg_attribute parent ON (parent.attrelid, parent.attname) = (inhparent, child.attname)
+    WHERE relpersistence <> 't' AND child.attnum > 0 AND NOT child.attisdropped
+      AND to_jsonb(child) -> 'attgenerated' <> to_jsonb(parent) -> 'attgenerated')"));
+  if (columns.empty()) return OkStatus();
+  return make_error(
+      StatusCode::kFailedPrecondition,
+      "since PostgreSQL 16, an inherited column is generated either in both the parent and the child or "
+      "in neither, so use ALTER TABLE ... DROP EXPRESSION for: {}",
+      columns);
 }
 
 Status check_followable(const std::string& source_url) {
@@ -161,7 +212,19 @@ StatusOr<ImportStream::Snapshot> ImportStream::create_slot() const {
   return Snapshot{connection, PQgetvalue(result->get(), 0, PQfnumber(result->get(), "snapshot_name"))};
 }
 
-Status ImportStream::create_subscription() const { return subscribe(*this, "slot_name = " + slot_name); }
+Status ImportStream::create_subscription(const std::string& table_versions) const {
+  RETURN_IF_ERROR(subscribe(*this, "slot_name = " + slot_name));
+  return run_formatted(tenant_url, fmt::format("COMMENT ON SUBSCRIPTION {} IS %L", kImportSubscription),
+                       table_versions);
+}
+
+StatusOr<std::string> ImportStream::read_initial_table_versions() const {
+  return run_query(
+      tenant_url,
+      "SELECT coalesce(max(comment), '{}') FROM pg_subscription, obj_description(oid, 'pg_subscription') "
+      "AS comment WHERE subname = $1 AND comment ^@ '{'",
+      {kImportSubscription});
+}
 
 Status ImportStream::check_source() const {
   ASSIGN_OR_RETURN(const std::string problem, run_query(source_url, R"(

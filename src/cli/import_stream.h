@@ -14,6 +14,13 @@ namespace baton::cli {
 
 inline constexpr const char* kImportSubscription = "baton_import";
 
+/// A proxy routes all sessions of this name to one replica, so that they can share a snapshot.
+inline constexpr const char* kDumpApplicationName = "pg_dump";
+inline constexpr std::string_view kBeginSnapshot = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+inline constexpr std::string_view kNoTimeoutsQuery =
+    "SELECT set_config(name, '0', false) FROM pg_settings "
+    "WHERE name IN ('statement_timeout', 'transaction_timeout', 'idle_in_transaction_session_timeout')";
+
 inline std::string make_import_slot_name(TimelineId timeline) {
   return fmt::format("{}_{}", kImportSubscription, timeline);
 }
@@ -22,8 +29,12 @@ inline std::string make_import_slot_name(TimelineId timeline) {
 /// get the imported timeouts.
 StatusOr<std::string> make_import_url(ClusterClient& cluster, const proto::TenantRecord& tenant);
 
-/// Adds to the result of make_import_url the source's settings that a materialized view's rows can depend on.
+/// Adds to the result of make_import_url the source's settings that a materialized view's rows or a generated
+/// column's values can depend on.
 StatusOr<std::string> make_refresh_url(const std::string& import_url, const std::string& source_url);
+
+/// Fails, naming each obstacle, if the tenant's version cannot restore the database's schema.
+Status check_restorable(const std::string& source_url);
 
 /// Fails, naming each obstacle, unless a subscription would get every change to the database's rows.
 Status check_followable(const std::string& source_url);
@@ -44,8 +55,10 @@ struct ImportStream {
 
   /// Creates the publication and the slot, and returns the snapshot after which the slot's changes begin.
   [[nodiscard]] StatusOr<Snapshot> create_slot() const;
-  /// The tenant has the contents of that snapshot.
-  [[nodiscard]] Status create_subscription() const;
+  /// The tenant has the contents of that snapshot. `table_versions` is from read_table_versions.
+  [[nodiscard]] Status create_subscription(const std::string& table_versions) const;
+  /// Returns that argument, or an empty array if an earlier release has created the subscription.
+  [[nodiscard]] StatusOr<std::string> read_initial_table_versions() const;
   /// Fails unless source_url names the database of the slot and the publication.
   [[nodiscard]] Status check_source() const;
   /// Waits until the tenant has every transaction that committed before the call, and prints the lag.

@@ -1,6 +1,5 @@
 #include "cli/import_views.h"
 
-#include "cli/import_stream.h"
 #include "cli/tenant_access.h"
 
 namespace baton::cli {
@@ -30,13 +29,15 @@ constexpr const char* kRefreshOrderQuery = R"(
                 ARRAY(SELECT view_id FROM view WHERE is_opaque ORDER BY depth, view_id)))";
 
 /// All views are emptied first, so that a refresh which reads an outdated one fails and can be repeated
-/// later.
-constexpr std::string_view kRefreshStatement = R"(
+/// later. Here and in kConvergeStatement, each refresh commits, because all their locks might not fit the
+/// lock table.
+constexpr const char* kRefreshStatement = R"(
   DO $$ DECLARE
     pending_ids regclass[] = current_setting('baton_import.views'); view_id regclass; failure_count int = 0;
   BEGIN
     FOREACH view_id IN ARRAY pending_ids LOOP
       EXECUTE format('REFRESH MATERIALIZED VIEW %s WITH NO DATA', view_id);
+      COMMIT;
     END LOOP;
     WHILE cardinality(pending_ids) > 0 LOOP
       view_id = pending_ids[1];
@@ -49,13 +50,14 @@ constexpr std::string_view kRefreshStatement = R"(
         pending_ids = pending_ids || view_id;
         IF failure_count >= cardinality(pending_ids) THEN RAISE; END IF;
       END;
+      COMMIT;
     END LOOP;
-  END $$;)";
+  END $$)";
 
 /// A function can catch the error of an empty view, so the opaque views are refreshed until their digests are
 /// stable. Each pass corrects at least one more. With a volatile function, which changes a view in every
 /// pass, the number of views therefore bounds the passes.
-constexpr std::string_view kConvergeStatement = R"(
+constexpr const char* kConvergeStatement = R"(
   DO $$ DECLARE
     opaque_ids regclass[] = current_setting('baton_import.opaque_views');
     digest_query text = 'SELECT sum(hashtextextended(ROW(v.*)::text COLLATE "C", 0)) FROM %s AS v';
@@ -68,29 +70,26 @@ constexpr std::string_view kConvergeStatement = R"(
         EXECUTE format('REFRESH MATERIALIZED VIEW %s', view_id);
         EXECUTE format(digest_query, view_id) INTO new_digest;
         IF new_digest IS DISTINCT FROM old_digest THEN changed_ids = changed_ids || view_id; END IF;
+        COMMIT;
       END LOOP;
       EXIT WHEN changed_ids = '{}';
     END LOOP;
-  END $$;)";
-
-Status run_with_views(const std::string& refresh_url, const std::string& view_names,
-                      std::string_view statements) {
-  ASSIGN_OR_RETURN(const std::string settings, run_query(refresh_url, kRefreshOrderQuery, {view_names}));
-  return add_context(run_query(refresh_url, fmt::format("{}; {}", settings, statements)).status(),
-                     "cannot refresh the materialized views");
-}
+  END $$)";
 
 }  // namespace
 
-Status refresh_materialized_views(const std::string& tenant_url, const std::string& source_url) {
-  ASSIGN_OR_RETURN(const std::string view_names, run_query(source_url, kPopulatedViewsQuery));
-  ASSIGN_OR_RETURN(const std::string refresh_url, make_refresh_url(tenant_url, source_url));
-  return run_with_views(refresh_url, view_names, fmt::format("{}{}", kRefreshStatement, kConvergeStatement));
+StatusOr<std::string> read_populated_views(const std::string& source_url) {
+  return run_query(source_url, kPopulatedViewsQuery);
 }
 
-Status correct_restored_views(const std::string& refresh_url) {
-  ASSIGN_OR_RETURN(const std::string view_names, run_query(refresh_url, kPopulatedViewsQuery));
-  return run_with_views(refresh_url, view_names, kConvergeStatement);
+Status refresh_materialized_views(const std::string& refresh_url, const std::string& view_names) {
+  ASSIGN_OR_RETURN(const Session session, open_session(refresh_url));
+  ASSIGN_OR_RETURN(const std::string settings, run_query(session.get(), kRefreshOrderQuery, {view_names}));
+  for (const char* statement : {settings.c_str(), kRefreshStatement, kConvergeStatement}) {
+    RETURN_IF_ERROR(add_context(run_statement(session.get(), statement).status(),
+                                "cannot refresh the materialized views"));
+  }
+  return OkStatus();
 }
 
 }  // namespace baton::cli

@@ -6,11 +6,11 @@
 
 namespace baton::cli {
 
-/// Refreshes the tenant's materialized views that are populated in the source. A subscription omits them.
-Status refresh_materialized_views(const std::string& tenant_url, const std::string& source_url);
+/// Returns an array literal with the names of the materialized views that have rows.
+StatusOr<std::string> read_populated_views(const std::string& source_url);
 
-/// Refreshes the materialized views that pg_restore may have filled before those that their functions read.
-/// `refresh_url` is from make_refresh_url.
-Status correct_restored_views(const std::string& refresh_url);
+/// Fills the tenant's `view_names`, which neither the restore nor a subscription does. `refresh_url` is from
+/// make_refresh_url. After a failure, some of them can be unpopulated.
+Status refresh_materialized_views(const std::string& refresh_url, const std::string& view_names);
 
 }  // namespace baton::cli

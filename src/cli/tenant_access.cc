@@ -83,16 +83,26 @@ StatusOr<QueryResult> run_statement(PGconn* connection, const std::string& state
   return absl::UnavailableError(absl::StripAsciiWhitespace(PQerrorMessage(connection)));
 }
 
+StatusOr<Session> open_session(const std::string& url, const char* application_name) {
+  const std::array<const char*, 4> keywords = {"connect_timeout", "fallback_application_name", "dbname",
+                                               nullptr};
+  const std::array<const char*, 4> values = {"15", application_name, url.c_str(), nullptr};
+  Session session(PQconnectdbParams(keywords.data(), values.data(), 1), PQfinish);
+  RETURN_IF_ERROR(run_statement(session.get(), kSessionSettings).status());
+  RETURN_IF_ERROR(run_statement(session.get(), kEncodingQuery).status());
+  return session;
+}
+
+StatusOr<std::string> run_query(PGconn* connection, const std::string& statement,
+                                const std::vector<std::string>& parameters) {
+  ASSIGN_OR_RETURN(const QueryResult result, run_statement(connection, statement, parameters));
+  return PQntuples(result.get()) > 0 ? PQgetvalue(result.get(), 0, 0) : "";
+}
+
 StatusOr<std::string> run_query(const std::string& url, const std::string& statement,
                                 const std::vector<std::string>& parameters) {
-  const std::array<const char*, 3> keywords = {"connect_timeout", "dbname", nullptr};
-  const std::array<const char*, 3> values = {"15", url.c_str(), nullptr};
-  const std::unique_ptr<PGconn, decltype(&PQfinish)> connection(
-      PQconnectdbParams(keywords.data(), values.data(), 1), PQfinish);
-  RETURN_IF_ERROR(run_statement(connection.get(), kSessionSettings).status());
-  RETURN_IF_ERROR(run_statement(connection.get(), kEncodingQuery).status());
-  ASSIGN_OR_RETURN(const QueryResult result, run_statement(connection.get(), statement, parameters));
-  return PQntuples(result.get()) > 0 ? PQgetvalue(result.get(), 0, 0) : "";
+  ASSIGN_OR_RETURN(const Session session, open_session(url));
+  return run_query(session.get(), statement, parameters);
 }
 
 Status wait_until_serving(ClusterClient& cluster, const proto::TenantRecord& tenant) {

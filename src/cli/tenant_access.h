@@ -19,9 +19,17 @@ using QueryResult = std::unique_ptr<PGresult, decltype(&PQclear)>;
 StatusOr<QueryResult> run_statement(PGconn* connection, const std::string& statement,
                                     const std::vector<std::string>& parameters = {});
 
-/// Runs one statement on a new connection and returns the first value of its result. A connection
-/// failure is Unavailable; an SQL error is InvalidArgument. The search path is pg_catalog, so that a
-/// superuser runs no function that another role has defined.
+using Session = std::shared_ptr<PGconn>;
+
+/// The session's search path is pg_catalog, so that a superuser runs no function that another role has
+/// defined.
+StatusOr<Session> open_session(const std::string& url, const char* application_name = nullptr);
+
+/// Runs one statement and returns the first value of its result. A connection failure is Unavailable; an SQL
+/// error is InvalidArgument.
+StatusOr<std::string> run_query(PGconn* connection, const std::string& statement,
+                                const std::vector<std::string>& parameters = {});
+/// The same in a new session.
 StatusOr<std::string> run_query(const std::string& url, const std::string& statement,
                                 const std::vector<std::string>& parameters = {});
 

@@ -14,6 +14,7 @@ from support.pgbench_tables import execute_on
 from support.plain_postgres import run_plain_postgres
 from support.waiting import wait_until
 
+COPY_PARCEL = 'COPY "public"."parcel"'
 LIST_IMPORT_OBJECTS = "SELECT slot_name FROM pg_replication_slots UNION ALL SELECT pubname FROM pg_publication"
 READ_SETTINGS = """
     SELECT datname, datconnlimit, (SELECT array_agg(setting ORDER BY setting) FROM unnest(setconfig) AS setting)
@@ -75,7 +76,7 @@ def run_cutover(cluster, source_url, **parameters):
         ("FROM pg_extension", signal.SIGINT),
         ("CREATE PUBLICATION", signal.SIGHUP),
         ("CREATE_REPLICATION_SLOT", signal.SIGTERM),
-        ("COPY public.parcel", signal.SIGINT),
+        (COPY_PARCEL, signal.SIGINT),
     ],
 )
 def test_interrupted_import_leaves_nothing(shared_cluster, source_url, tmp_path, pattern, signal_number):
@@ -99,7 +100,7 @@ def test_interrupted_import_does_not_wait_for_a_transaction_of_the_source(shared
 
 
 def test_killed_import_serves_no_application(shared_cluster, source_url, tmp_path):
-    with hold_command(shared_cluster, "import", source_url, "COPY public.parcel", "--work-dir", tmp_path) as (
+    with hold_command(shared_cluster, "import", source_url, COPY_PARCEL, "--work-dir", tmp_path) as (
         process,
         _,
     ):
@@ -110,7 +111,7 @@ def test_killed_import_serves_no_application(shared_cluster, source_url, tmp_pat
 
 
 def test_failed_import_spares_a_later_tenant_of_its_name(shared_cluster, source_url):
-    with hold_command(shared_cluster, "import", source_url, "COPY public.parcel") as (process, relay):
+    with hold_command(shared_cluster, "import", source_url, COPY_PARCEL) as (process, relay):
         shared_cluster.run("tenant", "delete", "depot")
         shared_cluster.create_tenant("depot")
         relay.release()
@@ -238,3 +239,13 @@ def test_cutover_names_the_changes_of_the_source_that_the_tenant_would_miss(shar
 
     execute_on(source_url, "ALTER SUBSCRIPTION feed DISABLE")
     assert run_cutover(shared_cluster, source_url).returncode == 0
+
+
+def test_cutover_fails_if_a_definition_changes_after_its_first_comparison(shared_cluster, source_url):
+    execute_on(source_url, "CREATE VIEW fee AS SELECT 1 AS amount")
+    shared_cluster.run(*make_arguments("import", source_url))
+    with hold_command(shared_cluster, "cutover", source_url, "pg_logical_emit_message") as (process, relay):
+        execute_on(source_url, "CREATE OR REPLACE VIEW fee AS SELECT 2 AS amount")
+        relay.release()
+
+        assert "the source's definition of: view public.fee" in wait_for_failure(process)

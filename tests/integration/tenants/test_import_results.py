@@ -481,3 +481,218 @@ def test_trigger_of_a_partitioned_table_does_not_fire_for_the_copied_rows(shared
     import_database(shared_cluster, create_source(schema), "--jobs=25")
 
     assert execute_on(shared_cluster.get_url("depot"), "TABLE ledger") == []
+
+
+@pytest.mark.parametrize("server_url", [15], indirect=True)
+def test_generated_columns_use_the_settings_of_the_source(shared_cluster, create_source):
+    database_url = create_source(
+        """ALTER DATABASE depot SET depot.label = 'north gate';
+           CREATE TEXT SEARCH CONFIGURATION "parcel search" (COPY = german);
+           CREATE FUNCTION describe_sale(timestamptz) RETURNS text IMMUTABLE LANGUAGE sql AS
+               $$ SELECT concat_ws(' ', $1::date, current_setting('depot.label'), to_tsvector('Pakete')) $$;
+           CREATE TABLE sale (
+               id serial PRIMARY KEY, sold_at timestamptz DEFAULT '2026-01-01 22:00Z',
+               description text GENERATED ALWAYS AS (describe_sale(sold_at)) STORED)"""
+    )
+    execute_on(database_url, """ALTER DATABASE depot SET default_text_search_config = 'public."parcel search"'""")
+    source_url = make_conninfo(database_url, options="--TimeZone=Asia/Tokyo")
+    execute_on(source_url, "INSERT INTO sale DEFAULT VALUES")
+    import_database(shared_cluster, source_url, "--follow")
+    execute_on(source_url, "INSERT INTO sale DEFAULT VALUES")
+    shared_cluster.run("tenant", "cutover", "depot", "--from", source_url)
+
+    descriptions = shared_cluster.query("SELECT description FROM sale", name="depot")
+    assert descriptions == [("2026-01-02 north gate 'paket':1",)] * 2
+
+
+@pytest.mark.parametrize("server_url", [17], indirect=True)
+def test_import_refuses_generated_values_of_a_replaced_function(shared_cluster, create_source):
+    source_url = create_source(
+        """CREATE FUNCTION get_fee(int) RETURNS int IMMUTABLE RETURN $1 * 2;
+           CREATE TABLE parcel (weight int, fee int GENERATED ALWAYS AS (get_fee(weight)) STORED);
+           INSERT INTO parcel VALUES (1);
+           CREATE OR REPLACE FUNCTION get_fee(int) RETURNS int IMMUTABLE RETURN $1 * 3"""
+    )
+    result = import_database(shared_cluster, source_url, check=False)
+    assert result.returncode == 1 and "column fee of table public.parcel" in result.stderr
+
+    execute_on(source_url, "UPDATE parcel SET weight = weight")
+    import_database(shared_cluster, source_url)
+    assert shared_cluster.query("TABLE parcel", name="depot") == [(1, 3)]
+
+
+@pytest.mark.parametrize("server_url", [15], indirect=True)
+def test_cutover_compares_the_rows_of_rewritten_tables(shared_cluster, create_source):
+    changes = {
+        "unlogged": "ALTER TABLE {0} SET UNLOGGED; INSERT INTO {0} VALUES (2, 'b'); ALTER TABLE {0} SET LOGGED",
+        "converted": "ALTER TABLE {0} ALTER json TYPE text USING replace(json, 'é', 'è')",
+        "replaced_column": "ALTER TABLE {0} DROP json; ALTER TABLE {0} ADD json text",
+        "vacuumed": "VACUUM FULL {0}",
+        "truncated": "TRUNCATE {0}; INSERT INTO {0} VALUES (3, 'ü')",
+    }
+    schema = "CREATE TABLE {0} (id int PRIMARY KEY, json text); INSERT INTO {0} VALUES (1, 'é');"
+    source_url = create_source("".join(map(schema.format, changes)), "ENCODING LATIN1 LOCALE_PROVIDER libc LOCALE 'C'")
+    import_database(shared_cluster, source_url, "--follow", "--ignore-locale")
+    for table, statements in changes.items():
+        execute_on(source_url, statements.format(table))
+    cutover = ("tenant", "cutover", "depot", "--from", source_url)
+    result = shared_cluster.run(*cutover, check=False)
+
+    changed_tables = ["unlogged", "converted", "replaced_column"]
+    assert result.returncode == 1
+    assert [table for table in changes if f"table public.{table}" in result.stderr] == changed_tables
+    for table in changed_tables:
+        shared_cluster.query(changes[table].format(table).replace("json", '"json"'), name="depot", admin=True)
+    shared_cluster.run(*cutover)
+    assert read_all_relations(shared_cluster.get_url("depot")) == read_all_relations(source_url)
+
+
+@pytest.mark.parametrize("server_url", [15], indirect=True)
+def test_materialized_views_read_sequences_and_later_views_through_functions(shared_cluster, create_source):
+    source_url = create_source(
+        """CREATE TABLE parcel (id serial PRIMARY KEY);
+           CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM parcel;
+           CREATE FUNCTION add_total(bigint, int) RETURNS bigint LANGUAGE sql AS 'SELECT $1 + count FROM public.total';
+           CREATE OPERATOR +# (function = add_total, leftarg = bigint, rightarg = int);
+           CREATE AGGREGATE sum_total(int) (sfunc = add_total, stype = bigint, initcond = 0);
+           CREATE MATERIALIZED VIEW operator_report AS SELECT 1::bigint +# 0 AS result;
+           CREATE MATERIALIZED VIEW aggregate_report AS SELECT sum_total(1);
+           CREATE MATERIALIZED VIEW last_id AS SELECT last_value, is_called FROM parcel_id_seq;
+           CREATE MATERIALIZED VIEW unpopulated AS SELECT 1 / 0 WITH NO DATA"""
+    )
+    source_url = make_conninfo(source_url, options="--default_text_search_config=simple")
+    import_database(shared_cluster, source_url, "--follow", "--jobs=1")
+    views = ("total", "operator_report", "aggregate_report", "last_id")
+    query = f"SELECT * FROM {', '.join(views)}"
+    assert shared_cluster.query(query, name="depot", admin=True) == [(0, 1, 0, 1, False)]
+
+    execute_on(source_url, "INSERT INTO parcel SELECT FROM generate_series(1, 3)")
+    shared_cluster.run("tenant", "cutover", "depot", "--from", source_url)
+    assert shared_cluster.query(query, name="depot", admin=True) == [(3, 4, 3, 3, True)]
+
+
+@pytest.mark.parametrize("server_url", [17], indirect=True)
+def test_materialized_views_that_together_exceed_the_lock_table(shared_cluster, create_source):
+    # The advisory locks stand for those on many partitions, which take minutes to create.
+    source_url = create_source(
+        """CREATE FUNCTION take_locks(key int) RETURNS bigint LANGUAGE plpgsql AS
+           'BEGIN RETURN (SELECT count(pg_advisory_xact_lock(key, id)) FROM generate_series(1, 5000) id); END'"""
+    )
+    for index in range(40):
+        execute_on(source_url, f"CREATE MATERIALIZED VIEW total_{index} AS SELECT take_locks({index})")
+    import_database(shared_cluster, source_url, "--follow")
+    shared_cluster.run("tenant", "cutover", "depot", "--from", source_url)
+
+    assert shared_cluster.query("TABLE total_39", name="depot", admin=True) == [(5000,)]
+
+
+def test_import_with_a_text_search_configuration_that_the_database_lacks(shared_cluster):
+    with run_plain_postgres("postgres", default_text_search_config="public.missing") as source_url:
+        execute_on(source_url, "CREATE MATERIALIZED VIEW total AS SELECT 1")
+        import_database(shared_cluster, source_url)
+
+    assert shared_cluster.query("TABLE total", name="depot") == [(1,)]
+    shared_cluster.run("tenant", "delete", "depot", "--purge")
+
+
+@pytest.mark.parametrize("server_url", [15], indirect=True)
+def test_import_routes_rows_by_the_hash_of_an_enum_array(shared_cluster, create_source):
+    schema = """
+        CREATE TYPE region AS ENUM ('north', 'south', 'east', 'west');
+        CREATE TABLE tour (regions region[]) PARTITION BY HASH (regions);"""
+    for index in range(4):
+        schema += f"CREATE TABLE tour_{index} PARTITION OF tour FOR VALUES WITH (MODULUS 4, REMAINDER {index});"
+    schema += "INSERT INTO tour SELECT ARRAY[a, b] FROM unnest(enum_range(NULL::region)) a, unnest(enum_range(a)) b"
+    import_database(shared_cluster, create_source(schema))
+
+    query = "SELECT count(*), count(*) FILTER (WHERE regions = '{north,west}') FROM tour"
+    assert shared_cluster.query(query, name="depot") == [(16, 1)]
+
+
+@pytest.mark.parametrize("server_url", [15], indirect=True)
+def test_names_that_later_became_keywords_and_a_nondeterministic_collation(shared_cluster, create_source):
+    source_url = create_source(
+        """CREATE ROLE system_user;
+           CREATE COLLATION ignore_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+           CREATE TABLE system_user (system_user text PRIMARY KEY CHECK (system_user <> ''), json int);
+           CREATE VIEW json AS SELECT system_user FROM system_user WHERE json = 1;
+           CREATE TABLE courier (name text COLLATE ignore_case);
+           CREATE TABLE depot (name text COLLATE ignore_case PRIMARY KEY, code int);
+           CREATE INDEX ON courier (name);
+           ALTER TABLE courier REPLICA IDENTITY FULL;
+           GRANT CONNECT ON DATABASE depot TO system_user;
+           INSERT INTO system_user VALUES ('ann', 1);
+           INSERT INTO courier VALUES ('Ann'), ('ann'), ('Bob'), ('bob');
+           INSERT INTO depot VALUES ('North', 1)"""
+    )
+    import_database(shared_cluster, source_url, "--follow")
+    execute_on(
+        source_url,
+        """DELETE FROM courier WHERE name COLLATE "C" = 'ann';
+           UPDATE courier SET name = 'BOB' WHERE name COLLATE "C" = 'bob';
+           UPDATE depot SET name = 'NORTH', code = 2 WHERE name = 'north'""",
+    )
+    shared_cluster.run("tenant", "cutover", "depot", "--from", source_url)
+
+    url = shared_cluster.get_url("depot", admin=True)
+    assert execute_on(url, 'TABLE "json"') == [("ann",)]
+    assert sorted(execute_on(url, "TABLE courier")) == [("Ann",), ("BOB",), ("Bob",)]
+    assert execute_on(url, "SELECT * FROM depot WHERE name = 'north'") == [("NORTH", 2)]
+
+
+@pytest.mark.parametrize("server_url", [15], indirect=True)
+def test_import_refuses_a_column_that_only_the_child_generates(shared_cluster, create_source):
+    source_url = create_source(
+        """CREATE TABLE document (id int, half int);
+           CREATE TABLE contract (half int GENERATED ALWAYS AS (id / 2) STORED) INHERITS (document)"""
+    )
+    result = import_database(shared_cluster, source_url, check=False)
+
+    assert result.returncode == 1 and "public.contract.half" in result.stderr and "importing" not in result.stderr
+
+
+def test_each_role_has_the_results_and_privileges_of_the_source(shared_cluster, create_source):
+    source_url = create_source(
+        VARIED_SCHEMA
+        + CHANGE_ROWS
+        + """
+        CREATE ROLE dispatcher; CREATE ROLE driver IN ROLE dispatcher; CREATE ROLE visitor;
+        CREATE ROLE auditor BYPASSRLS IN ROLE pg_read_all_data;
+        CREATE TABLE note (author name, body json, title text);
+        INSERT INTO note VALUES ('driver', '{}', 'Zebra'), ('dispatcher', '[]', 'Äpfel'), ('driver', '1', 'ärger');
+        CREATE TRIGGER always AFTER INSERT ON note FOR EACH ROW EXECUTE FUNCTION log_change();
+        CREATE TRIGGER replica AFTER INSERT ON note FOR EACH ROW EXECUTE FUNCTION log_change();
+        ALTER TABLE note ENABLE ALWAYS TRIGGER always, ENABLE REPLICA TRIGGER replica, ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY own_notes ON note USING (author = current_user);
+        CREATE VIEW first_title WITH (security_invoker) AS SELECT min(title) FROM note;
+        GRANT SELECT ON note, first_title, route, spaced_parcel TO dispatcher;
+        GRANT INSERT ON note, ledger TO driver;
+        GRANT SELECT (id) ON parcel TO visitor;
+        ALTER TABLE scan OWNER TO driver""",
+        "LOCALE_PROVIDER icu ICU_LOCALE 'de'",
+    )
+    import_database(shared_cluster, source_url)
+    statements = [f"SELECT t::text FROM {name} t ORDER BY 1" for name in read_all_relations(source_url)] + [
+        "SELECT id FROM parcel ORDER BY 1",
+        "INSERT INTO note VALUES (current_user) RETURNING author",
+        "INSERT INTO note VALUES ('visitor')",
+        "SELECT count(*) FROM ledger",
+        "DELETE FROM scan",
+    ]
+
+    def run_statements(url):
+        results = {}
+        with psycopg.connect(url, autocommit=True) as connection:
+            for role in ("dispatcher", "driver", "visitor", "auditor"):
+                connection.execute(f"SET ROLE {role}")
+                for statement in statements:
+                    try:
+                        cursor = connection.execute(statement)
+                        results[role, statement] = cursor.fetchall() if cursor.description else cursor.rowcount
+                    except psycopg.errors.InsufficientPrivilege:
+                        results[role, statement] = "denied"
+        # The ledger has a random key in each row that a trigger has added.
+        del results["auditor", "SELECT t::text FROM ledger t ORDER BY 1"]
+        return results
+
+    assert run_statements(shared_cluster.get_url("depot", admin=True)) == run_statements(source_url)
