@@ -148,7 +148,6 @@ void handle_object_access(ObjectAccessType access, Oid class_id, Oid object_id, 
   if (access == OAT_FUNCTION_EXECUTE && changes_replication_state(object_id)) prepare_outside_effect();
   if (access == OAT_FUNCTION_EXECUTE && (object_id == F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT_BOOL ||
                                          object_id == F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA_BOOL)) {
-    unrepeatable_transaction_id = MyProc->vxid.lxid;
     log_no_repeat_record();
   }
 }
