@@ -13,6 +13,11 @@ schema keeps it, and so its backend (patch 82). Only a quarter of `max_connectio
 
 **Cost.** Such a session counts toward `max_connections` until it ends. A swap restarts the counter and replaces the schema.
 
+**What remains.** Beyond that quarter, an empty schema's name can change. No data is affected, and the manual lists it among the differences
+that its promise excepts. Keeping every such session on its backend was tried, and exhausted the pool. A name without a backend needs other
+temporary schemas than PostgreSQL's: it derives the owner, the files' names and autovacuum's test for orphans from the number in the name. That was
+not attempted.
+
 **Test.** `tests/integration/sessions/test_session_identifiers.py`. Its first three tests failed without the fix, and the
 last one without the limit.
 `test_every_session_keeps_its_empty_temporary_schema` in `tests/known_issues/test_open_session_bugs.py`

@@ -29,4 +29,9 @@ failed without the fix.
 ## What remains
 
 Until their next swap, a tenant's own outgoing connections do not see the content of a replaced `/etc/resolv.conf` or
-`/etc/hosts`. A grant on the directory would expose the nodes' secrets. `tests/known_issues/test_open_name_bugs.py` shows it.
+`/etc/hosts`. `tests/known_issues/test_open_name_bugs.py` shows it. The manual promises current addresses only between nodes, and `tenant swap`
+ends the state. These designs were rejected without an implementation:
+
+- A grant on `/etc` would expose the nodes' secrets, and Landlock can neither except a subdirectory nor add a rule later.
+- The C library reads fixed paths, so copies in the data directory need a name service module with its own parsers of both files.
+- A swap of every tenant after each replacement would disconnect all pinned sessions.
