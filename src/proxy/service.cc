@@ -195,8 +195,8 @@ class ProxyService final : public node::Service {
       co_return make_client_error(sqlstate::kCannotConnectNow,
                                   fmt::format("cannot start a WAL sender: {}", wal_sender.status()));
     }
-    const auto should_close = [this, compute] {
-      return is_stopping_ || is_draining() || partition_monitor_->should_refuse_clients() ||
+    const auto should_close = [this, compute, tenant_name = login.identity.route.tenant_name] {
+      return is_stopping_ || is_draining() || partition_monitor_->should_refuse_clients(tenant_name) ||
              primaries_->is_replaced(compute.timeline, compute.term);
     };
     spawn(node_->executor,

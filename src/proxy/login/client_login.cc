@@ -21,9 +21,10 @@ Task<StatusOr<ClientLogin::Result>> ClientLogin::log_in(AsyncSocket* client, Sta
   // An attempt that the deadline cuts short would hide the cause of the earlier failures.
   while (error.ok() || Clock::now() + kMinAttemptTime < request.deadline) {
     // On this SQLSTATE, libpq tries the next host of its URL.
-    if (partition_monitor_.should_refuse_clients()) {
+    const std::string& tenant_name = request.identity.route.tenant_name;
+    if (partition_monitor_.should_refuse_clients(tenant_name)) {
       co_return make_client_error(sqlstate::kCannotConnectNow,
-                                  std::string(partition_monitor_.check_connectivity().message()));
+                                  std::string(partition_monitor_.check_connectivity(tenant_name).message()));
     }
     const StatusOr<Destination> destination = co_await try_login(&request);
     request.identity.login_wait_time = options_.wait_limit - (request.deadline - Clock::now());

@@ -124,7 +124,7 @@ Task<> ComputeConnector::supervise_attempt(catalog::TenantPtr tenant, proto::Wri
                                            std::shared_ptr<AbandonSignal> signal) {
   const TimelineId timeline(tenant->timeline());
   const TimePoint start_time = Clock::now();
-  while (!signal->is_abandoned() && !partition_monitor_.should_refuse_clients() &&
+  while (!signal->is_abandoned() && !partition_monitor_.should_refuse_clients(tenant->name()) &&
          !primaries_.is_replaced(timeline, Term(writer.term()))) {
     if (Clock::now() >= start_time + kSlowAttemptTime) {
       probed_compute ? spawn(node_.executor, probe_gateway(tenant, writer, *probed_compute))
@@ -213,7 +213,7 @@ Task<StatusOr<RoleLogin>> ComputeConnector::fetch_login(Destination destination,
   while (!co_await answer->arrived.wait_until([&] { return answer->login.has_value(); },
                                               std::min(deadline, Clock::now() + kSlowAttemptTime))) {
     if (Clock::now() >= deadline) answer->login = absl::DeadlineExceededError("it did not respond in time");
-    CO_RETURN_IF_ERROR(partition_monitor_.check_connectivity());
+    CO_RETURN_IF_ERROR(partition_monitor_.check_connectivity(link->tenant->name()));
     if (compute.is_replica()) continue;
     const PrimaryLocator::Location location = primaries_.locate_primary(*link->tenant);
     if (!location.unavailable_reason.empty()) co_return absl::UnavailableError(location.unavailable_reason);
