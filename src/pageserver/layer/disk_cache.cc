@@ -24,6 +24,11 @@ uint64_t get_low_watermark(uint64_t capacity_bytes) {
   return capacity_bytes - std::min(capacity_bytes / 10, kGiB);
 }
 
+/// `disk_bytes` alone would not do: it includes the blocks of extent trees and preallocation.
+uint64_t find_contiguous_bytes(int descriptor, uint64_t disk_bytes) {
+  return std::min<uint64_t>(std::max<off_t>(::lseek(descriptor, 0, SEEK_HOLE), 0), disk_bytes);
+}
+
 Status write_bytes(int descriptor, std::string_view bytes, uint64_t offset, WriteMode mode) {
   const auto file_offset = static_cast<off_t>(offset);
   // Readahead would fill the page cache with the zeros of a sparse file's holes.
@@ -70,7 +75,10 @@ Status DiskCache::load(const absl::flat_hash_set<uint64_t>& referenced_ids) {
       RETURN_IF_ERROR(remove_tree(entry.path()));
       continue;
     }
-    disk_bytes_ += get_file(id)->disk_bytes_ = attributes.st_blocks * kStatBlockBytes;
+    const FilePtr file = get_file(id);
+    disk_bytes_ += file->disk_bytes_ = attributes.st_blocks * kStatBlockBytes;
+    if (const auto descriptor = open_file(entry.path(), O_RDONLY); descriptor.ok())
+      file->contiguous_bytes_ = find_contiguous_bytes(descriptor->get(), file->disk_bytes_);
   }
   return error ? make_errno_error(error.value(), "cannot list " + directory_.string()) : OkStatus();
 }
@@ -143,6 +151,10 @@ Status DiskCache::try_write(CachedFile& file, std::string_view bytes, uint64_t o
       0) {
     const uint64_t disk_bytes = attributes.st_blocks * kStatBlockBytes;
     disk_bytes_ += disk_bytes - file.disk_bytes_.exchange(disk_bytes);
+    struct stat written_attributes{};
+    if (::fstat(descriptor->get(), &written_attributes) == 0 &&
+        written_attributes.st_ino == attributes.st_ino)
+      file.contiguous_bytes_ = find_contiguous_bytes(descriptor->get(), disk_bytes);
   }
   return status;
 }
@@ -156,6 +168,7 @@ void DiskCache::evict(CachedFile& file) {
     if (::rename(get_path(file).c_str(), path.c_str()) != 0) ::unlink(get_path(file).c_str());
     file.descriptor_.reset();
     disk_bytes_ -= file.disk_bytes_.exchange(0);
+    file.contiguous_bytes_ = 0;
   }
   remove_file_in_steps(path).IgnoreError();
 }

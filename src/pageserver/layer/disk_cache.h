@@ -46,6 +46,8 @@ class CachedFile {
 
   [[nodiscard]] bool is_obsolete() const { return is_obsolete_; }
   [[nodiscard]] uint64_t get_disk_bytes() const { return disk_bytes_; }
+  /// Returns the size of the file's first part that has no hole.
+  [[nodiscard]] uint64_t get_contiguous_bytes() const { return contiguous_bytes_; }
 
   const uint64_t id;
   /// The only copy, which is never evicted.
@@ -63,6 +65,7 @@ class CachedFile {
   DescriptorPtr descriptor_;
   IndexPtr index_;
   std::atomic<uint64_t> disk_bytes_ = 0;
+  std::atomic<uint64_t> contiguous_bytes_ = 0;
   std::atomic<uint64_t> last_use_tick_ = 0;
   /// Sweeps since the last use.
   std::atomic<uint32_t> unused_sweep_count_ = 0;

@@ -19,7 +19,7 @@ constexpr uint64_t kBulkDownloadBytes = 4 * kMiB;
 constexpr uint64_t kMaxPacedSeconds = 4;
 /// Covers a block of ordinary size that starts at the end of a chunk.
 constexpr uint64_t kChunkOverlapBytes = 16 * kKiB;
-/// LayerStore::is_downloaded counts file system blocks, so none may be written in part.
+/// LayerStore::is_downloaded sees only holes of whole file system blocks, so none may be written in part.
 constexpr uint64_t kFileSystemBlockBytes = 4 * kKiB;
 constexpr uint64_t kChunkBufferBytes = 32 * kMiB;
 constexpr uint64_t kMaxRememberedChunkCount = 500'000;
@@ -156,8 +156,11 @@ StatusOr<std::string_view> LayerStore::read_block(const Layer& layer, const Laye
 }
 
 Status LayerStore::download_range(const Layer& layer, uint64_t offset, uint64_t size_bytes, WriteMode mode) {
-  ASSIGN_OR_RETURN(const std::string bytes, read_remote(layer, offset, size_bytes));
-  return cache_.write(*layer.file, bytes, offset, mode);
+  const uint64_t begin = offset - offset % kFileSystemBlockBytes;
+  const uint64_t end = std::min(boost::alignment::align_up(offset + size_bytes, kFileSystemBlockBytes),
+                                layer.info.size_bytes());
+  ASSIGN_OR_RETURN(const std::string bytes, read_remote(layer, begin, end - begin));
+  return cache_.write(*layer.file, bytes, begin, mode);
 }
 
 Status LayerStore::download(const Layer& layer, WriteMode mode, uint64_t rate_bytes) {

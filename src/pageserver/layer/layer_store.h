@@ -47,12 +47,12 @@ class LayerStore {
   /// Reads unverified bytes from object storage, without caching them.
   StatusOr<std::string> read_remote(const Layer& layer, uint64_t offset, uint64_t size_bytes);
 
-  /// Copies a byte range into the cache.
+  /// Copies the file system blocks of a byte range into the cache.
   Status download_range(const Layer& layer, uint64_t offset, uint64_t size_bytes, WriteMode mode);
   /// Copies the whole layer into the cache. `rate_bytes` is as in `upload`.
   Status download(const Layer& layer, WriteMode mode, uint64_t rate_bytes = 0);
   [[nodiscard]] static bool is_downloaded(const Layer& layer) {
-    return layer.file->get_disk_bytes() >= layer.info.size_bytes();
+    return layer.file->get_contiguous_bytes() >= layer.info.size_bytes();
   }
 
   /// Verifies the local file, stores it as `object_key` and returns the layer with that key. The file

@@ -109,6 +109,30 @@ TEST_F(LayerStoreTest, FullCacheServesAFirstDownloadFromMemory) {
   EXPECT_LT(node.cache.get_disk_bytes(), node_.cache.get_disk_bytes() / 4);
 }
 
+TEST_F(LayerStoreTest, DownloadCompletesAFileWhoseBlocksAddUpToItsSize) {
+  write_run(20);
+  const proto::LayerInfo& info = shard_.layers.get_remote_runs().back()->layers.front()->info;
+  for (const uint64_t offset : {uint64_t{500}, 4 * kKiB}) {
+    TestNode node(bucket_);
+    const Layer layer{info, node.cache.get_file(info.id())};
+    const auto download_end = [&] {
+      return node.layers.download_range(layer, offset, info.size_bytes() - offset, WriteMode::kOnDemand);
+    };
+    ASSERT_OK(download_end());
+    // An extent tree adds such a block too.
+    const DescriptorPtr descriptor = get_value(node.cache.open_descriptor(*layer.file));
+    ASSERT_EQ(::fallocate(descriptor->get(), FALLOC_FL_KEEP_SIZE, 2 * info.size_bytes(), 4 * kKiB), 0);
+    ASSERT_OK(download_end());
+
+    ASSERT_OK(node.layers.download(layer, WriteMode::kOnDemand));
+
+    std::string content(info.size_bytes(), '\0');
+    ASSERT_OK(node.layers.read_local(layer, 0, content, IoMode::kLocal));
+    EXPECT_TRUE(content == get_value(bucket_->get(info.object_key())).content) << "offset=" << offset;
+    EXPECT_TRUE(LayerStore::is_downloaded(layer));
+  }
+}
+
 TEST(ChunkBufferTest, AdmitsAChunkOnlyIfItsEarlierDownloadIsRemembered) {
   ChunkBuffer buffer(10, 2);
   const auto add_chunk = [&](uint64_t offset) {
