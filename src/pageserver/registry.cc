@@ -139,7 +139,8 @@ Task<StatusOr<TimelinePtr>> Registry::attach_on_demand(ShardKey key) {
     return key.shard.count <= static_cast<uint32_t>(tenant.shards_size());
   };
   CO_ASSIGN_OR_RETURN(const catalog::TenantPtr tenant, co_await get_tenant(key.timeline, has_shard));
-  if (!has_shard(*tenant)) {
+  // Without etcd this node can have missed a split. The shard's manifest then decides whether it exists.
+  if (!has_shard(*tenant) && node_.catalog->is_current()) {
     co_return make_error(StatusCode::kUnavailable, "timeline {} has {} shards, not {}", key.timeline,
                          tenant->shards_size(), key.shard.count);
   }

@@ -8,7 +8,6 @@ namespace {
 
 using proto::CatalogSnapshot;
 using proto::TenantRecord;
-using SnapshotPredicate = std::function<bool(const CatalogSnapshot&)>;
 
 constexpr const char* kProxy = "proxy";
 constexpr Duration kKeeperTimeout = 3s;
@@ -18,21 +17,6 @@ Task<Status> check_catalog_copy(Cluster* cluster, std::string node_id, SnapshotP
   CO_ASSIGN_OR_RETURN(const auto snapshot, co_await cluster->call_node<CatalogSnapshot>(
                                                node_id, proto::GetCatalogRequest(), kConfirmationTimeout));
   co_return is_current(snapshot) ? OkStatus() : absl::UnavailableError("the node's catalog is outdated");
-}
-
-/// Returns those of `node_ids` whose copy of the catalog does not satisfy `is_current` in time.
-Task<NodeIds> list_unconfirmed_nodes(Cluster* cluster, NodeIds node_ids, SnapshotPredicate is_current) {
-  std::vector<Task<Status>> checks;
-  for (const std::string& node_id : node_ids) {
-    checks.push_back(retry_until(Clock::now() + kConfirmationTimeout,
-                                 std::bind_front(check_catalog_copy, cluster, node_id, is_current)));
-  }
-  const std::vector<Status> results = co_await await_all(std::move(checks));
-  NodeIds unconfirmed_ids;
-  for (size_t index = 0; index < results.size(); ++index) {
-    if (!results[index].ok()) unconfirmed_ids.push_back(node_ids[index]);
-  }
-  co_return unconfirmed_ids;
 }
 
 /// Returns the unconfirmed proxies and agents if there are some of each role, and otherwise none. Every agent
@@ -52,6 +36,20 @@ Task<NodeIds> list_possible_writers(Cluster* cluster, NodeIds stopped_ids, Snaps
 }
 
 }  // namespace
+
+Task<NodeIds> list_unconfirmed_nodes(Cluster* cluster, NodeIds node_ids, SnapshotPredicate is_current) {
+  std::vector<Task<Status>> checks;
+  for (const std::string& node_id : node_ids) {
+    checks.push_back(retry_until(Clock::now() + kConfirmationTimeout,
+                                 std::bind_front(check_catalog_copy, cluster, node_id, is_current)));
+  }
+  const std::vector<Status> results = co_await await_all(std::move(checks));
+  NodeIds unconfirmed_ids;
+  for (size_t index = 0; index < results.size(); ++index) {
+    if (!results[index].ok()) unconfirmed_ids.push_back(node_ids[index]);
+  }
+  co_return unconfirmed_ids;
+}
 
 NodeIds list_serving_nodes(const Cluster& cluster, const TenantRecord& tenant) {
   NodeIds node_ids;

@@ -6,6 +6,11 @@
 /// and a proxy all remain unaware of that.
 namespace baton::controller {
 
+using SnapshotPredicate = std::function<bool(const proto::CatalogSnapshot&)>;
+
+/// Returns those of `node_ids` whose copy of the catalog does not satisfy `is_current` in time.
+Task<NodeIds> list_unconfirmed_nodes(Cluster* cluster, NodeIds node_ids, SnapshotPredicate is_current);
+
 /// Returns the nodes through which a client could reach the tenant's computes.
 NodeIds list_serving_nodes(const Cluster& cluster, const proto::TenantRecord& tenant);
 

@@ -1,6 +1,7 @@
 #include "controller/tenant/tenant_split.h"
 
 #include "controller/placement/placement.h"
+#include "controller/recovery/serving_nodes.h"
 #include "protocol/pageserver.pb.h"
 
 namespace baton::controller {
@@ -9,6 +10,7 @@ namespace {
 using proto::TenantRecord;
 
 constexpr Duration kRequestTimeout = 60s;
+constexpr Duration kKeeperTimeout = 3s;
 /// Obsolete shards serve computes that have not yet learned of the split.
 constexpr Duration kRetirementDelay = 30s;
 
@@ -32,7 +34,32 @@ Task<StatusOr<TenantRecord>> activate_shards(Cluster* cluster, TenantRecord tena
   });
 }
 
+/// Returns Unavailable while an agent may run a compute that reads the shards of `shard_count`.
+Task<Status> check_shards_are_unused(Cluster* cluster, TenantRecord tenant, int shard_count) {
+  std::set<std::string> agent_ids(tenant.agents().begin(), tenant.agents().end());
+  agent_ids.insert(tenant.replica_agents().begin(), tenant.replica_agents().end());
+  // The repairer takes an unreachable agent out of the record while it may run the primary.
+  CO_ASSIGN_OR_RETURN(const consensus::QuorumView view,
+                      co_await cluster->read_quorum_view(tenant, kKeeperTimeout));
+  const proto::Writer* writer = consensus::find_latest_writer(view);
+  if (writer != nullptr && writer->phase() == proto::Writer::READY &&
+      cluster->node.catalog->find_node(writer->agent_id()))
+    agent_ids.insert(writer->agent_id());
+  const SnapshotPredicate has_split = [&](const proto::CatalogSnapshot& snapshot) {
+    return std::ranges::any_of(snapshot.tenants(), [&](const TenantRecord& record) {
+      return record.timeline() == tenant.timeline() && record.shards_size() > shard_count;
+    });
+  };
+  const NodeIds unconfirmed_ids =
+      co_await list_unconfirmed_nodes(cluster, NodeIds(agent_ids.begin(), agent_ids.end()), has_split);
+  if (unconfirmed_ids.empty()) co_return OkStatus();
+  co_return make_error(StatusCode::kUnavailable, "{} may still read the shards of shard_count={}",
+                       fmt::join(unconfirmed_ids, ", "), shard_count);
+}
+
 Task<StatusOr<TenantRecord>> retire_shards(Cluster* cluster, TenantRecord tenant) {
+  CO_RETURN_IF_ERROR(
+      co_await check_shards_are_unused(cluster, tenant, static_cast<int>(tenant.obsolete_shard_counts(0))));
   proto::RetireShardsRequest request;
   request.set_timeline(tenant.timeline());
   request.set_shard_count(tenant.obsolete_shard_counts(0));
