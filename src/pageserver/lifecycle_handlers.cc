@@ -1,6 +1,7 @@
 #include "pageserver/read_handlers.h"
 #include "pageserver/remote/branch.h"
 #include "pageserver/remote/family.h"
+#include "pageserver/remote/restoration.h"
 #include "pageserver/timeline_deleter.h"
 #include "pageserver/timeline_handlers.h"
 
@@ -85,6 +86,10 @@ class LifecycleHandlers {
     if (source && point.time_us && *point.time_us < source->created_at_us()) {
       co_return make_error(StatusCode::kOutOfRange, "the time is before the creation of tenant {}",
                            source->name());
+    }
+    if (source) {
+      CO_RETURN_IF_ERROR(co_await context_.upload_pool.run(
+          timeline, [&] { return restore_split_shards(*context_.objects, *source); }));
     }
     CO_ASSIGN_OR_RETURN(const Lsn start_lsn,
                         co_await create_shard({timeline, {0, shard_count}}, source, point));

@@ -1,6 +1,7 @@
 #include <boost/asio/use_future.hpp>
 
 #include "pageserver/read_handlers.h"
+#include "pageserver/remote/restoration.h"
 #include "pageserver/timeline_handlers.h"
 #include "wal/startup/startup.h"
 
@@ -51,7 +52,13 @@ Task<Status> upload_through(TimelinePtr timeline, Lsn lsn) {
                !timeline->ingester || timeline->sync.is_rolled_back;
       },
       Clock::now() + kFlushTimeout);
-  if (is_uploaded()) co_return OkStatus();
+  if (is_uploaded()) {
+    const Status status = co_await timeline->context.upload_pool.run(timeline->key.timeline, [&] {
+      return restore_missing_layers(timeline->context.layers, timeline->key);
+    });
+    // A split may have retired the shard meanwhile.
+    co_return absl::IsNotFound(status) ? make_error(StatusCode::kUnavailable, "{}", status) : status;
+  }
   co_return make_error(
       StatusCode::kUnavailable, "{} is uploaded up to {}, not {}: {}", to_string(timeline->key),
       timeline->layers.get_uploaded_lsn(), end_lsn,

@@ -289,8 +289,8 @@ Task<StatusOr<Lsn>> create_branch_shard(Context* context, rpc::Client* client, S
   co_return Lsn(stored.manifest.start_lsn());
 }
 
-Status create_split_shard(ObjectStore& objects, const ShardKey& key) {
-  const uint32_t parent_count = key.shard.count / 2;
+Status create_split_shard(ObjectStore& objects, const ShardKey& key, uint32_t split_factor) {
+  const uint32_t parent_count = key.shard.count / split_factor;
   ASSIGN_OR_RETURN(
       Inheritance inheritance,
       start_inheritance(objects, key, {key.timeline, {key.shard.index % parent_count, parent_count}}));

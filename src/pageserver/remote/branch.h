@@ -30,7 +30,8 @@ struct BranchPoint {
 Task<StatusOr<Lsn>> create_branch_shard(Context* context, rpc::Client* client, ShardKey key,
                                         catalog::TenantPtr source, BranchPoint point);
 
-/// Creates shard `key` from the shard with half its count that holds its pages, unless it exists. Blocks.
-Status create_split_shard(ObjectStore& objects, const ShardKey& key);
+/// Creates shard `key` from the shard that holds its pages and has a count `split_factor` times smaller,
+/// unless it exists. Blocks.
+Status create_split_shard(ObjectStore& objects, const ShardKey& key, uint32_t split_factor = 2);
 
 }  // namespace baton::pageserver

@@ -1,7 +1,11 @@
 #include "pageserver/remote/restoration.h"
 
-#include <algorithm>
+#include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <map>
+
+#include "pageserver/remote/branch.h"
 #include "pageserver/remote/family.h"
 #include "pageserver/remote/history.h"
 #include "pageserver/remote/manifest_edit.h"
@@ -9,11 +13,85 @@
 namespace baton::pageserver {
 namespace {
 
-/// Builds a manifest with the current runs of `known` and the history of `stored`, which ends earlier.
+/// By object key.
+using LayerInfos = std::map<std::string, proto::LayerInfo>;
+
+/// Returns the layers of the current runs, and of the pending ones, which will become current.
+LayerInfos list_required_layers(const proto::Manifest& manifest) {
+  RunInfoList runs = get_inherited_runs(manifest.runs(), get_uploaded_lsn(manifest));
+  for (const proto::PendingRun& pending : manifest.pending_runs()) *runs.Add() = pending.run();
+  LayerInfos infos;
+  for (const proto::RunInfo& run : runs) {
+    for (const proto::LayerInfo& info : run.layers()) infos.emplace(info.object_key(), info);
+  }
+  return infos;
+}
+
+/// Returns the required layers of the stored manifest of `key` that have no object.
+StatusOr<LayerInfos> find_missing_layers(ObjectStore& objects, const ShardKey& key) {
+  ASSIGN_OR_RETURN(const StoredManifest stored, read_active_manifest(objects, key));
+  LayerInfos infos = list_required_layers(stored.manifest);
+  // Names sort by LSN, so a listing that starts at the first required one skips most of the history.
+  std::map<std::string, std::string> first_keys_by_prefix;
+  for (const auto& [object_key, info] : infos)
+    first_keys_by_prefix.try_emplace(object_key.substr(0, object_key.rfind('/') + 1), object_key);
+  for (const auto& [prefix, first_key] : first_keys_by_prefix) {
+    ASSIGN_OR_RETURN(const auto listing, objects.list(prefix, first_key.substr(0, first_key.size() - 1)));
+    for (const auto& object : listing) infos.erase(object.key);
+  }
+  if (infos.empty()) return infos;
+  // The owner may have replaced and deleted them since the first read.
+  ASSIGN_OR_RETURN(const StoredManifest later, read_active_manifest(objects, key));
+  const LayerInfos later_infos = list_required_layers(later.manifest);
+  std::erase_if(infos, [&](const auto& entry) { return !later_infos.contains(entry.first); });
+  return infos;
+}
+
+/// Returns the missing layers that the disk cache lacks too. The others keep their names, under which
+/// branches may list them.
+StatusOr<LayerInfos> upload_missing_layers(LayerStore& layers, const ShardKey& key) {
+  ASSIGN_OR_RETURN(const LayerInfos missing_infos, find_missing_layers(layers.get_objects(), key));
+  LayerInfos lost_infos;
+  for (const auto& [object_key, info] : missing_infos) {
+    const Layer layer{info, layers.get_cache().get_file(info.id())};
+    if (LayerStore::is_downloaded(layer)) {
+      Status status = layers.upload(layer, object_key).status();
+      if (status.ok()) {
+        spdlog::warn("object storage lacked {}, which was uploaded again", object_key);
+        continue;
+      }
+      if (!is_local_layer_lost(status)) return status;
+    }
+    lost_infos.emplace(object_key, info);
+  }
+  return lost_infos;
+}
+
+/// Returns false if the manifest of `key` is missing or has another state.
+StatusOr<bool> has_active_manifest(ObjectStore& objects, const ShardKey& key) {
+  const Status status = read_active_manifest(objects, key).status();
+  if (!absl::IsNotFound(status)) RETURN_IF_ERROR(status);
+  return status.ok();
+}
+
+/// Returns the greatest count below that of `key` at which its pages have a shard, or 0.
+StatusOr<uint32_t> find_ancestor_count(ObjectStore& objects, const ShardKey& key) {
+  for (uint32_t count = key.shard.count / 2; count > 0; count /= 2) {
+    ASSIGN_OR_RETURN(const bool exists,
+                     has_active_manifest(objects, {key.timeline, {key.shard.index % count, count}}));
+    if (exists) return count;
+  }
+  return 0;
+}
+
+/// Builds a manifest with the current runs of `known` and the history of `stored`, which ends no later.
 class Restoration {
  public:
-  Restoration(LayerStore& layers, const ShardKey& key, const proto::Manifest& stored)
-      : layers_(layers), key_(key), stored_(stored), stored_keys_(get_layer_keys(stored.runs())) {}
+  Restoration(LayerStore& layers, const ShardKey& key, const proto::Manifest& stored,
+              const LayerInfos& lost_infos)
+      : layers_(layers), key_(key), stored_(stored), stored_keys_(get_layer_keys(stored.runs())) {
+    for (const auto& [object_key, info] : lost_infos) stored_keys_.erase(object_key);
+  }
 
   StatusOr<proto::Manifest> build_manifest(proto::Manifest known, uint64_t generation) {
     const Lsn uploaded_lsn = get_uploaded_lsn(known);
@@ -108,14 +186,55 @@ StatusOr<proto::Manifest> restore_manifest(LayerStore& layers, const ShardKey& k
   if (check_not_rolled_back(key, get_version(known), manifest).ok()) return manifest;
 
   const uint64_t generation = std::max(known.generation(), manifest.generation()) + 1;
-  if (get_uploaded_lsn(manifest) < get_uploaded_lsn(known)) {
-    ASSIGN_OR_RETURN(manifest, Restoration(layers, key, stored->manifest).build_manifest(known, generation));
+  LayerInfos lost_infos;
+  if (manifest.state() == proto::Manifest::ACTIVE) {
+    ASSIGN_OR_RETURN(lost_infos, upload_missing_layers(layers, key));
+  }
+  if (get_uploaded_lsn(manifest) < get_uploaded_lsn(known) ||
+      (get_uploaded_lsn(manifest) == get_uploaded_lsn(known) && !lost_infos.empty())) {
+    ASSIGN_OR_RETURN(
+        manifest, Restoration(layers, key, stored->manifest, lost_infos).build_manifest(known, generation));
   }
   manifest.set_generation(generation);
   manifest.set_sequence(std::max(known.sequence(), stored->manifest.sequence()));
   manifest.set_owner_epoch(std::max(known.owner_epoch(), stored->manifest.owner_epoch()));
   ASSIGN_OR_RETURN(stored, write_manifest(objects, to_string(key), std::move(manifest), etag));
   return std::move(stored->manifest);
+}
+
+Status restore_missing_layers(LayerStore& layers, const ShardKey& key) {
+  ASSIGN_OR_RETURN(const LayerInfos lost_infos, upload_missing_layers(layers, key));
+  if (lost_infos.empty()) return OkStatus();
+  return make_error(
+      StatusCode::kDataLoss,
+      "{} layers of {}, such as {}, are neither in object storage nor on this page server's disk, as "
+      "when the bucket was replaced by an incomplete copy. Restore those objects",
+      lost_infos.size(), to_string(key), lost_infos.begin()->first);
+}
+
+Status restore_split_shards(ObjectStore& objects, const proto::TenantRecord& tenant) {
+  const auto shard_count = static_cast<uint32_t>(tenant.shards_size());
+  if (shard_count < 2) return OkStatus();
+  const TimelineId timeline(tenant.timeline());
+  uint32_t max_ancestor_count = 0;
+  bool has_all_shards = true;
+  for (ShardKey key{timeline, {0, shard_count}}; key.shard.index < shard_count; ++key.shard.index) {
+    ASSIGN_OR_RETURN(const bool exists, has_active_manifest(objects, key));
+    if (exists) continue;
+    ASSIGN_OR_RETURN(const uint32_t ancestor_count, find_ancestor_count(objects, key));
+    has_all_shards &= ancestor_count != 0;
+    if (ancestor_count == 0) continue;
+    spdlog::warn("object storage lacks {}, so it starts again from shard_count={}", to_string(key),
+                 ancestor_count);
+    RETURN_IF_ERROR(create_split_shard(objects, key, shard_count / ancestor_count));
+    max_ancestor_count = std::max(max_ancestor_count, ancestor_count);
+  }
+  // Nothing else would delete them, and they hold back the expiry of layers and WAL.
+  for (uint32_t count = max_ancestor_count; has_all_shards && count > 0; count /= 2) {
+    if (std::ranges::count(tenant.obsolete_shard_counts(), count) == 0)
+      RETURN_IF_ERROR(delete_shards(objects, timeline, count));
+  }
+  return OkStatus();
 }
 
 }  // namespace baton::pageserver

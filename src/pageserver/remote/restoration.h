@@ -1,6 +1,7 @@
 #pragma once
 
 #include "pageserver/remote/manifest.h"
+#include "protocol/catalog.pb.h"
 
 namespace baton::pageserver {
 
@@ -13,5 +14,14 @@ namespace baton::pageserver {
 /// verified that the shard has not been deleted. Blocks.
 StatusOr<proto::Manifest> restore_manifest(LayerStore& layers, const ShardKey& key,
                                            const proto::Manifest& known);
+
+/// Checks that the current and pending layers of the stored manifest of `key` exist, which a copy of a bucket
+/// in use does not ensure. Uploads those that do not from the disk cache, and returns DataLoss if that lacks
+/// one. Blocks.
+Status restore_missing_layers(LayerStore& layers, const ShardKey& key);
+
+/// Creates the manifests of the shards of `tenant` again if the bucket is a copy from before their split, and
+/// then deletes the ancestors that the catalog has retired. Does nothing if no ancestor exists. Blocks.
+Status restore_split_shards(ObjectStore& objects, const proto::TenantRecord& tenant);
 
 }  // namespace baton::pageserver

@@ -7,12 +7,14 @@
 namespace baton::pageserver {
 namespace {
 
-/// Returns the position from which WAL is missing to replay from the stored manifest up to `known_lsn`.
+/// Returns the position from which WAL is missing to replay from the stored manifest up to `known_lsn`, or
+/// DataLoss if that manifest lacks a layer.
 Task<StatusOr<std::optional<Lsn>>> find_wal_gap(TimelinePtr timeline, Lsn known_lsn) {
   Context& context = timeline->context;
   const ShardKey key = timeline->key;
   const log_client::WalArchive archive(context.objects, key.timeline);
   const StatusOr<Lsn> lsn = co_await context.upload_pool.run(key.timeline, [&]() -> StatusOr<Lsn> {
+    RETURN_IF_ERROR(restore_missing_layers(context.layers, key));
     ASSIGN_OR_RETURN(const StoredManifest stored, read_active_manifest(*context.objects, key));
     return archive.find_contiguous_end(get_uploaded_lsn(stored.manifest));
   });
@@ -28,19 +30,19 @@ Task<StatusOr<std::optional<Lsn>>> find_wal_gap(TimelinePtr timeline, Lsn known_
   co_return std::nullopt;
 }
 
-/// A manifest is also missing once its tenant is deleted or its shard is split, which the catalog records
-/// first.
-Status check_shard_exists(const Context& context, const ShardKey& key) {
+}  // namespace
+
+Status restore_assigned_shard(const Context& context, const ShardKey& key) {
+  // A manifest is also missing once its tenant is deleted or its shard is split, which the catalog records
+  // first.
   RETURN_IF_ERROR(context.catalog->refresh());
   const catalog::TenantPtr tenant = context.catalog->find_tenant(key.timeline);
   if (tenant && tenant->state() == proto::TenantRecord::ACTIVE &&
       get_role(*tenant, key.shard, context.node_id) != Role::kUnassigned) {
-    return OkStatus();
+    return restore_split_shards(*context.objects, *tenant);
   }
   return make_error(StatusCode::kNotFound, "{} is no longer assigned to this node", to_string(key));
 }
-
-}  // namespace
 
 Task<Status> repair_rollback(TimelinePtr timeline, Status cause) {
   Context& context = timeline->context;
@@ -53,7 +55,7 @@ Task<Status> repair_rollback(TimelinePtr timeline, Status cause) {
     co_return OkStatus();
   }
   CO_RETURN_IF_ERROR(
-      co_await context.upload_pool.run(key.timeline, [&] { return check_shard_exists(context, key); }));
+      co_await context.upload_pool.run(key.timeline, [&] { return restore_assigned_shard(context, key); }));
   if (!std::exchange(timeline->sync.is_rolled_back, true)) {
     spdlog::error("{}", cause);
     context.rollback_counter.Increment();

@@ -14,6 +14,16 @@ constexpr Duration kRetryDelay = 500ms;
 constexpr Duration kFollowerSealDelay = 10s;
 constexpr size_t kFollowerSealBacklog = 3;
 
+Task<Status> load_stored_manifest(TimelinePtr timeline) {
+  const Status status = co_await timeline->refresh_manifest();
+  if (!absl::IsNotFound(status) || timeline->key.shard.count == 1 ||
+      timeline->get_role() == Role::kUnassigned)
+    co_return status;
+  CO_RETURN_IF_ERROR(co_await timeline->context.upload_pool.run(
+      timeline->key.timeline, [&] { return restore_assigned_shard(timeline->context, timeline->key); }));
+  co_return co_await timeline->refresh_manifest();
+}
+
 Task<Status> load_layers(TimelinePtr timeline) {
   proto::LocalTimeline stored;
   const Status status = co_await timeline->context.read_pool.run(timeline->key.timeline, [&] {
@@ -22,7 +32,7 @@ Task<Status> load_layers(TimelinePtr timeline) {
   if (!status.ok()) {
     if (!absl::IsNotFound(status))
       spdlog::warn("{}: ignoring the local state: {}", to_string(timeline->key), status);
-    co_return co_await timeline->refresh_manifest();
+    co_return co_await load_stored_manifest(timeline);
   }
   timeline->layers.load(stored);
   timeline->advance_read_position(stored.read_position());

@@ -20,6 +20,8 @@ Task<> run_compaction(TimelinePtr timeline);
 /// Downloads what a compute reads at start-up, then all current runs as far as the cache has room.
 Task<> run_warming(TimelinePtr timeline);
 
+/// Returns NotFound unless etcd assigns `key` to this node. Then runs restore_split_shards. Blocks.
+Status restore_assigned_shard(const Context& context, const ShardKey& key);
 /// Handles the is_rollback error `cause`: restores the manifest from this node's disk or, if the WAL allows,
 /// attaches the shard again from the older manifest. Otherwise returns DataLoss and keeps the local files.
 Task<Status> repair_rollback(TimelinePtr timeline, Status cause);

@@ -22,6 +22,8 @@ TENANT = "shop"
 ROLLBACK_MESSAGE = "replaced by an older copy"
 # Keepers drop WAL as soon as it is uploaded, so that it cannot replace lost layers.
 TRIMMING_OPTIONS = {"keeper.reader_retention": "0", "keeper.upload_size": "1MB"}
+# Each flush then adds one layer, which no compaction replaces.
+LARGE_LAYER_OPTIONS = {"pageserver.memtable_size": "32MB"}
 
 
 def start_with_items(cluster, node_options, *tenant_arguments):
@@ -32,11 +34,11 @@ def start_with_items(cluster, node_options, *tenant_arguments):
 
 
 @contextlib.contextmanager
-def lose_uploads(cluster):
-    """Copies the blob directory before the block and puts the copy back after it."""
+def lose_uploads(cluster, omitted_paths=()):
+    """Copies the blob directory without omitted_paths before the block, and puts the copy back after it."""
     directory, copy_directory = cluster.directory / "data/blob-1/objects", cluster.directory / "blob-copy"
     cluster.stop_node("blob-1")
-    shutil.copytree(directory, copy_directory)
+    shutil.copytree(directory, copy_directory, ignore=lambda *_: [path.name for path in omitted_paths])
     cluster.start_node("blob-1")
     yield
     cluster.stop_node("blob-1")
@@ -141,3 +143,79 @@ def test_flush_reports_data_that_exists_nowhere(new_cluster, wipes_pageservers):
 
     assert result.returncode != 0
     assert ROLLBACK_MESSAGE in result.stderr and "branch the tenant" in result.stderr
+
+
+def list_layer_paths(cluster):
+    return list(list_objects(cluster, f"{get_timeline(cluster, TENANT)}/shard-0-1/layer-").values())
+
+
+@pytest.mark.parametrize("update_count", [0, 1], ids=["current_manifest", "older_manifest"])
+def test_flush_uploads_the_layers_that_the_copy_lists_but_lacks(new_cluster, update_count):
+    cluster = new_cluster
+    start_with_items(cluster, {**TRIMMING_OPTIONS, **LARGE_LAYER_OPTIONS})
+    with lose_uploads(cluster, list_layer_paths(cluster)):
+        expected = rewrite_items(cluster, update_count) if update_count else get_digest(cluster, TENANT)
+
+    cluster.run("tenant", "flush", TENANT, timeout=60)
+
+    wipe_compute_and_pageservers(cluster, TENANT)
+    assert get_digest(cluster, TENANT) == expected
+
+
+def test_flush_reports_a_listed_layer_that_exists_nowhere(new_cluster):
+    cluster = new_cluster
+    start_with_items(cluster, LARGE_LAYER_OPTIONS)
+    layer_paths = list_layer_paths(cluster)
+    # The next layer has the state from which an empty page server ingests.
+    rewrite_items(cluster, 1)
+    with lose_uploads(cluster, layer_paths):
+        node_ids = cluster.get_tenant(TENANT)["pageservers"]
+        for node_id in node_ids:
+            cluster.kill_node(node_id, wipe=True)
+    for node_id in node_ids:
+        cluster.start_node(node_id)
+
+    result = cluster.run("tenant", "flush", TENANT, check=False, timeout=60)
+
+    assert result.returncode != 0 and "neither in object storage nor" in result.stderr
+
+
+@pytest.mark.parametrize("wipes_pageservers", [False, True])
+def test_copy_from_before_two_splits_is_usable(new_cluster, wipes_pageservers):
+    cluster = new_cluster
+    start_with_items(cluster, LARGE_LAYER_OPTIONS)
+    owner, follower = cluster.get_tenant(TENANT)["pageservers"]
+    # The keepers retain WAL for a page server that is down.
+    cluster.stop_node(follower)
+    old_digest = get_digest(cluster, TENANT)
+    old_lsn = cluster.query("SELECT pg_current_wal_flush_lsn()::text", name=TENANT)[0][0]
+    cluster.run("tenant", "flush", TENANT)
+    with lose_uploads(cluster):
+        cluster.run("tenant", "split", TENANT, "--shards", "4")
+        expected = rewrite_items(cluster, 1)
+        if wipes_pageservers:
+            cluster.kill_node(owner, wipe=True)
+    if wipes_pageservers:
+        cluster.start_node(owner)
+
+    cluster.run("tenant", "flush", TENANT, timeout=60)
+
+    cluster.start_node(follower)
+    wipe_compute_and_pageservers(cluster, TENANT)
+    assert get_digest(cluster, TENANT) == expected
+    cluster.run("tenant", "branch", TENANT, "old", "--at", old_lsn)
+    assert get_digest(cluster, "old") == old_digest
+
+
+def test_deleted_tenant_returns_from_a_copy_that_lacks_a_split_shard(new_cluster):
+    cluster = new_cluster
+    start_with_items(cluster, LARGE_LAYER_OPTIONS)
+    expected, timeline = get_digest(cluster, TENANT), get_timeline(cluster, TENANT)
+    cluster.run("tenant", "split", TENANT)
+    cluster.run("tenant", "delete", TENANT)
+    with lose_uploads(cluster, list_objects(cluster, f"{timeline}/shard-1-2/").values()):
+        pass
+
+    cluster.run("tenant", "undelete", TENANT)
+
+    assert get_digest(cluster, TENANT) == expected
