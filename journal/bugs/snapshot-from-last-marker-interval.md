@@ -1,6 +1,6 @@
 # A keeper's snapshot from its last marker interval passes as current
 
-**Found by** a model's review of the documented limits. The bug is open. No design keeps both P1 and P4 while etcd and the third keeper are cut off; outside such a period, a design that was not built could close it.
+**Found by** a model's review of the documented limits. The bug is open. No design keeps both P1 and P4 while etcd and the third keeper are cut off; outside such a period, a third design closes it but failed other tests.
 
 **Symptom.** Keepers A and B acknowledge a commit while C lags. B's machine stops within 100 ms, and boots from a block-level copy that lacks
 the commit. While A is unreachable, B and C elect a log without it.
@@ -27,8 +27,21 @@ roll back, such as a TPM's, would separate the runs; it would have to advance be
 | After a reboot without a clean stop, recover from all peers | 1.64, 1.84, 1.55 | No write in 30 s | Writes continue |
 | Confirm a batch only once etcd has its marker | 5.93, 6.38, 5.34 | A write after 2.0 s | The write fails after 16 s |
 
-Not built: waiting for etcd only while the third keeper lacks the commit, and giving up when etcd is late. That keeps P4 and narrows the bug to the period of the
-proof. Every commit would wait for the slowest keeper or for etcd, and a keeper's failure would send its peers' whole batch rate to etcd.
+The third design was built later. A position is committed once all voters have synced it, or a quorum has synced it and has its markers in etcd. While a voter lags, the others publish
+a marker after each batch. Votes and attach replies wait for their markers too, and a keeper stops waiting once etcd is 300 ms late. It passes the test below. Two runs of each build at a load average of 300:
+
+| Insert p50, ms | Healthy | One keeper dead | That, and etcd frozen |
+| --- | --- | --- | --- |
+| Unchanged | 4.9, 4.1 | 4.5, 4.3 | 3.8, 4.0; at most 20 |
+| Third design | 7.1, 6.7 | 12.3, 12.2 | 4.0, 4.6; at most 347 |
+
+The simulator then combined such copies with reboots whenever etcd had not been late. About 3,800 schedules lost no commit. The design was not adopted:
+
+- A rebuilt keeper's catch-up no longer yielded to slow commits: `RecoveryTest.RebuiltKeeperRejoinsAtOnceAndItsCatchUpYieldsToSlowCommits` copied 23 MB instead of 4 MB. Probably the waits for etcd raise the latency that counts as normal.
+- In two of those schedules, writes had not resumed after 10 s. The one that was examined had full disks; the design was not shown to be the cause.
+- By estimate, each peer of a dead keeper writes to etcd about ten times as often, and [99 keepers](../../docs/capacity.md) already use two of its cores. An etcd that falls 300 ms behind ends the protection, so a large fleet would lose it when it is needed.
+
+The first two may be repairable. The bug would remain whenever etcd is late.
 
 **Test.** `test_keeper_detects_a_snapshot_from_its_last_marker_interval` in `tests/known_issues/test_open_bugs.py` is expected to fail. The simulator and
 `spec/witnesses.pml` exclude run 2, because they check both promises.
