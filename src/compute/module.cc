@@ -17,6 +17,7 @@
 #include "compute/log/reply_dependency.h"
 #include "compute/log/request_log.h"
 #include "compute/logical/logical_replication.h"
+#include "compute/logical/undelivered_changes.h"
 #include "compute/replica/replay_progress.h"
 #include "compute/replica/wal_receiver.h"
 #include "compute/sandbox.h"
@@ -89,6 +90,7 @@ void init_compute() {
   init_commit_visibility();
   init_clean_stop();
   init_logical_replication();
+  init_undelivered_changes();
   register_proposer_worker();
   // Only a primary defines every parameter. The controller relies on this to refuse a misspelled name.
   MarkGUCPrefixReserved("baton");

@@ -174,7 +174,7 @@ void Gateway::fail_link(Link& link, Status error) {
     ereport(LOG, errmsg("closing a link: %s", std::string(error.message()).c_str()));
   link.error = std::move(error);
   if (link.phase == LinkPhase::kRetiringLinks || link.phase == LinkPhase::kOpen) {
-    sessions_.abandon_sessions(link.hello.link_id());
+    sessions_.abandon_sessions(link.hello.link_id(), /*is_handover=*/false);
   }
   // Nobody would start the successor.
   if (link.is_awaiting_drain) resume_sessions();
@@ -271,7 +271,7 @@ void Gateway::abandon_all_sessions() {
       continue;
     if (link.phase == LinkPhase::kRetiringLinks)
       fail_link(link, absl::UnavailableError("a handover has begun"));
-    const std::vector<uint64_t> keys = sessions_.abandon_sessions(link.hello.link_id());
+    const std::vector<uint64_t> keys = sessions_.abandon_sessions(link.hello.link_id(), /*is_handover=*/true);
     link.handover.emplace().mutable_interrupted_session_keys()->Assign(keys.begin(), keys.end());
     link.phase = LinkPhase::kRefused;
     link.accept_time = now_;

@@ -7,6 +7,7 @@
 #include "common/bytes.h"
 #include "common/lost_transaction.h"
 #include "compute/gateway/request_boundary.h"
+#include "compute/logical/undelivered_changes.h"
 #include "compute/session/listen_channels.h"
 #include "compute/session/login.h"
 
@@ -102,6 +103,8 @@ Status SessionTable::handle_message(Origin origin, const link::Message& message)
       break;
     }
     case MessageType::kCloseSession:
+      // An earlier release sends no number.
+      handle_lost_replies(slot, link::parse_number(message.body).value_or(kNoRequest));
       slot.is_closed = true;
       disconnect_session(session);
       break;
@@ -153,7 +156,7 @@ void SessionTable::move_session(Session& session, Origin origin) {
   SessionSlot& slot = shared_state.sessions[session.index];
   session.origin = origin;
   session.owed_credit_bytes = 0;
-  slot.consumed_input_bytes = slot.received_input_bytes = 0;
+  slot.consumed_input_bytes = slot.received_input_bytes = slot.pipelined_input_bytes = 0;
   slot.canceled_request_number = kNoRequest;
   if (slot.reported_transaction_mode) slot.reported_transaction_mode = 0;
   slot.send_limit_bytes = slot.sent_bytes + link::kWindowBytes;
@@ -194,6 +197,8 @@ SessionTable::Session* SessionTable::create_session(Origin origin, const link::M
   slot.reported_transaction_mode.reset();
   slot.task = is_login ? SessionTask::kReadLogin : SessionTask::kOpen;
   slot.is_in_request = slot.has_input_backlog = slot.is_closed = slot.is_terminated = false;
+  slot.read_slot_mask = slot.pipelined_input_bytes = 0;
+  slot.lost_request_number = kNoRequest;
   slot.send_limit_bytes = link::kWindowBytes;
   slot.canceled_request_number = kNoRequest;
   slot.input.reset_positions();
@@ -274,7 +279,7 @@ void SessionTable::resume_pinned_session(Session& session) {
 void SessionTable::cancel_request(Session& session, uint64_t request_number) {
   SessionSlot& slot = shared_state.sessions[session.index];
   slot.canceled_request_number = request_number;
-  slot.canceled_input_bytes = slot.received_input_bytes;
+  slot.canceled_input_bytes = slot.received_input_bytes.load();
   cancel_queued_request(session);
 }
 
@@ -394,7 +399,7 @@ void SessionTable::expire_session(uint32_t session_index, bool are_backends_busy
   reject_session(session_index, make_fatal_error(are_backends_busy ? "53300" : "57P03", message));
 }
 
-std::vector<uint64_t> SessionTable::abandon_sessions(uint64_t link_id) {
+std::vector<uint64_t> SessionTable::abandon_sessions(uint64_t link_id, bool is_handover) {
   std::vector<uint64_t> interrupted_keys;
   for (const std::unique_ptr<Session>& session : sessions_) {
     if (session == nullptr || session->origin.link_id != link_id) continue;
@@ -404,7 +409,11 @@ std::vector<uint64_t> SessionTable::abandon_sessions(uint64_t link_id) {
     const bool may_miss_notification =
         session->pin == Pin::kMovableAtHandover && !session->is_notification_flush_started;
     if ((is_active || may_miss_notification) && !session->is_login) interrupted_keys.push_back(session->key);
-    shared_state.sessions[session->index].is_terminated = true;
+    SessionSlot& slot = shared_state.sessions[session->index];
+    // The backend of an active session may just have finished its request.
+    if (session->origin.connection != nullptr && (is_active || !is_handover))
+      handle_lost_replies(slot, is_handover ? std::max<uint64_t>(slot.request_number, 1) - 1 : 0);
+    slot.is_terminated = true;
     disconnect_session(*session);
     interrupt_backend(*session);
     schedule_session(*session);

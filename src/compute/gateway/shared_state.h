@@ -34,6 +34,12 @@ struct alignas(kCacheLineBytes) SessionSlot {
   uint8_t lost_transaction_mode;
   /// Whether a ReadyForQuery is owed for the messages that have been read.
   std::atomic<bool> is_in_request;
+  /// The session's last request that has consumed changes of a replication slot, and a bit for each slot that
+  /// it has read. The gateway reads them at any time.
+  std::atomic<uint64_t> slot_read_request_number;
+  std::atomic<uint64_t> read_slot_mask;
+  /// The input below this offset had arrived before the reply to such a request was complete.
+  uint64_t pipelined_input_bytes;
 
   // Only the gateway writes these.
   /// The gateway has input that did not fit into `input`.
@@ -42,13 +48,15 @@ struct alignas(kCacheLineBytes) SessionSlot {
   std::atomic<bool> is_closed;
   /// The session must end at once.
   std::atomic<bool> is_terminated;
+  /// The client may never get the replies from this request on. kNoRequest while it is connected.
+  std::atomic<uint64_t> lost_request_number;
   /// The value of `sent_bytes` at which the backend waits for credit.
   std::atomic<uint64_t> send_limit_bytes;
   std::atomic<uint64_t> canceled_request_number;
   /// The cancel applies to the messages that start below this value of `consumed_input_bytes`.
   std::atomic<uint64_t> canceled_input_bytes;
   /// The value that `consumed_input_bytes` has once the input is empty.
-  uint64_t received_input_bytes;
+  std::atomic<uint64_t> received_input_bytes;
   /// Whether the proxy acknowledges kOutsideEffectKey, and how often it has done so.
   bool acknowledges_outside_effects;
   std::atomic<uint64_t> acknowledged_effect_count;

@@ -212,7 +212,8 @@ void ClientConnection::send_credit(size_t size_bytes) {
 }
 
 void ClientConnection::send_close() {
-  link::append_message(link_->get_batch(), link::MessageType::kCloseSession, session_.get_session_key());
+  link::append_number(link_->get_batch(), link::MessageType::kCloseSession, session_.get_session_key(),
+                      session_.get_unreleased_request_number());
 }
 
 }  // namespace baton::proxy

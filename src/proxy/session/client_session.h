@@ -157,6 +157,7 @@ class ClientSession {
   [[nodiscard]] uint64_t get_cancel_key() const {
     return uint64_t{process_id_} << 32 | parameters_.cancel_secret;
   }
+  [[nodiscard]] uint64_t get_unreleased_request_number() const { return request_number_; }
   [[nodiscard]] bool has_held_replies() const { return !held_chunks_.empty(); }
   [[nodiscard]] bool has_outstanding_request() const {
     return !is_established_ || requests_.get_unanswered_count() > 0 || has_withheld_output();

@@ -1,13 +1,18 @@
 """pg_logical_slot_get_changes loses no change in a swap, and repeats none that it delivered before a planned one."""
 
 import contextlib
+import os
+import select
 
 import psycopg
 import pytest
 
 from support.computes import crash_primary
+from support.libpq_requests import start_sleeping_query
 from support.pgbench_tables import execute_on
+from support.processes import freeze_tree, resume_processes
 from support.waiting import wait_until
+from support.wire import encode_message
 
 GET_CHANGES = "SELECT data FROM pg_logical_slot_get_changes('feed', NULL, NULL) WHERE data LIKE 'table%'"
 
@@ -112,3 +117,54 @@ def test_sessions_that_have_read_slots_survive_a_planned_swap(shared_cluster):
             expected_changes = insert_row(url, row_id)
             assert text_reader.execute(GET_CHANGES).fetchall() == expected_changes
             assert binary_reader.execute(count_inserts).fetchall() == [(1,)]
+
+
+def start_unfinished_read(url, *requests):
+    """Sends `requests` and then a read that never ends, all at once. Returns the connection."""
+    reader = psycopg.connect(url, autocommit=True, sslmode="disable")
+    requests += (f"{GET_CHANGES} AND pg_sleep(600 + length(data)) IS NOT NULL",)
+    os.write(reader.pgconn.socket, b"".join(encode_message(b"Q", request.encode() + b"\0") for request in requests))
+    wait_until(lambda: execute_on(url, "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'"), "the read")
+    return reader
+
+
+def test_same_term_returns_the_changes_whose_reply_a_keeper_outage_has_withheld(new_cluster):
+    cluster = new_cluster
+    cluster.start(node_options={"proxy.wait_limit": "3s"})
+    url = create_slot(cluster, "outage")
+    expected_changes = insert_row(url, 1)
+    keeper_pids = [node["pid"] for node in cluster.list_nodes("keeper")[:2]]
+    with contextlib.closing(start_unfinished_read(url)) as reader:
+        frozen_processes = [process for pid in keeper_pids for process in freeze_tree(pid)]
+        try:
+            assert select.select([reader.pgconn.socket], [], [], 60)[0]
+            assert b"08007" in os.read(reader.pgconn.socket, 4096)
+        finally:
+            resume_processes(frozen_processes)
+
+    assert wait_until(lambda: try_get_changes(url), "the repeated result", 30) == expected_changes
+
+
+def test_same_term_returns_the_changes_of_pipelined_reads_after_the_loss_of_their_link(cluster):
+    url = create_slot(cluster, "link")
+    expected_changes = insert_row(url, 1) + insert_row(url, 2)
+    with contextlib.closing(start_unfinished_read(url, GET_CHANGES.replace("NULL, NULL", "NULL, 1"))):
+        cluster.kill_node("proxy-1")
+    cluster.start_node("proxy-1")
+
+    assert wait_until(lambda: try_get_changes(url), "the repeated results", 30) == expected_changes
+    assert execute_on(url, GET_CHANGES) == []
+
+
+def test_disconnect_during_a_later_request_repeats_no_change(shared_cluster):
+    url = create_slot(shared_cluster, "disconnect")
+    with contextlib.closing(psycopg.connect(url, autocommit=True)) as reader:
+        assert insert_row(url, 1) == reader.execute(GET_CHANGES).fetchall()
+        start_sleeping_query(shared_cluster, reader, name="disconnect", admin=True)
+
+    assert insert_row(url, 2) == execute_on(url, GET_CHANGES)
+
+
+def try_get_changes(url):
+    with contextlib.suppress(psycopg.OperationalError):
+        return execute_on(url, GET_CHANGES)
