@@ -139,18 +139,29 @@ void flush_pending_wal() {
   request_flush(lsn);
 }
 
-/// A client can pass such a position to `--at`. If a crash discarded it, it would denote later WAL, or that
-/// of a replaced timeline. PostgreSQL calls this hook at least once in each transaction that runs the
-/// function.
+/// PostgreSQL calls this hook at least once in each transaction that runs a function, before the call.
 void detect_position_function(ObjectAccessType access, Oid class_id, Oid object_id, int subobject_id,
                               void* argument) {
   if (previous_access_hook != nullptr)
     previous_access_hook(access, class_id, object_id, subobject_id, argument);
-  constexpr std::array<Oid, 5> kFunctionIds = {
-      F_PG_CREATE_RESTORE_POINT, F_PG_CURRENT_WAL_INSERT_LSN, F_PG_LOG_STANDBY_SNAPSHOT,
-      F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA_BOOL, F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT_BOOL};
-  if (access == OAT_FUNCTION_EXECUTE && std::ranges::count(kFunctionIds, object_id) > 0)
-    reports_insert_position = true;
+  if (access != OAT_FUNCTION_EXECUTE) return;
+  switch (object_id) {
+    // A commit can be visible or acknowledged before this compute has learned that it is flushed.
+    case F_PG_CURRENT_WAL_FLUSH_LSN:
+    case F_PG_CURRENT_WAL_LSN:
+      return XLogFlush(get_latest_commit_lsn().value);
+    // If a crash discarded such a position, `--at` would take it for later WAL, or that of a replaced
+    // timeline.
+    case F_PG_CREATE_RESTORE_POINT:
+    case F_PG_CURRENT_WAL_INSERT_LSN:
+    case F_PG_LOG_STANDBY_SNAPSHOT:
+    case F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA_BOOL:
+    case F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT_BOOL:
+      reports_insert_position = true;
+      return;
+    default:
+      return;
+  }
 }
 
 void prepare_send() {

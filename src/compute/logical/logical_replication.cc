@@ -29,8 +29,6 @@ void flush_before_decoding(ObjectAccessType access, Oid class_id, Oid object_id,
   if (previous_access_hook != nullptr) previous_access_hook(access, class_id, object_id, sub_id, argument);
   if (access != OAT_FUNCTION_EXECUTE) return;
   switch (object_id) {
-    case F_PG_CURRENT_WAL_FLUSH_LSN:
-    case F_PG_CURRENT_WAL_LSN:
     case F_PG_LOGICAL_SLOT_GET_BINARY_CHANGES:
     case F_PG_LOGICAL_SLOT_GET_CHANGES:
     case F_PG_LOGICAL_SLOT_PEEK_BINARY_CHANGES:

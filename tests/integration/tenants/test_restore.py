@@ -249,6 +249,18 @@ def test_end_of_a_running_tenants_history_has_its_unlogged_rows(shared_cluster, 
     assert run_sql(url, "SELECT count(*) FROM cache") == 10000
 
 
+@pytest.mark.parametrize("function", ["pg_current_wal_lsn", "pg_current_wal_flush_lsn"])
+def test_current_position_includes_the_preceding_commit(shared_cluster, function):
+    url = create_item_tenant(shared_cluster, function)
+    with psycopg.connect(url, autocommit=True) as connection:
+        cursor = connection.execute(f"BEGIN; INSERT INTO item VALUES (1); COMMIT; SELECT {function}()::text")
+        while cursor.nextset():
+            pass
+        (lsn,) = cursor.fetchone()
+    shared_cluster.run("tenant", "branch", function, f"{function}_copy", "--at", lsn)
+    assert list_items(shared_cluster.get_url(f"{function}_copy")) == [1]
+
+
 def test_undeletion_is_no_restore_to_undo(shared_cluster):
     url = create_item_tenant(shared_cluster, "undeleted")
     shared_cluster.run("tenant", "delete", "undeleted")
