@@ -143,7 +143,7 @@ class Restoration {
       if (lists[index].ok()) {
         for (const proto::LogState& state : lists[index]->logs()) add_log_state(state);
       } else if (skips_unreachable_keepers) {
-        has_skipped_keeper_ = true;
+        skipped_keeper_ids_.insert(keeper_ids[index]);
         result_.add_corrections(
             fmt::format("{} was not asked: {}", keeper_ids[index], lists[index].status()));
       } else {
@@ -172,6 +172,7 @@ class Restoration {
     proto::GetLogStateRequest request;
     request.set_timeline(timeline);
     for (const proto::NodeAddress& keeper : consensus::list_keepers(configuration)) {
+      if (skipped_keeper_ids_.contains(keeper.id())) continue;
       const auto state = co_await client_.call<proto::LogState>(keeper.address(), request, kRequestTimeout);
       if (state.ok() && state->status() == proto::LogState::REMOVED &&
           consensus::is_listed(state->configuration(), keeper.id())) {
@@ -190,7 +191,7 @@ class Restoration {
     if (tenant->state() == TenantRecord::DELETING ||
         tenant->pending_successor().state() == TenantRecord::DELETING)
       co_return true;
-    if (logs_.at(tenant->pending_successor().timeline()).has_term || has_skipped_keeper_ ||
+    if (logs_.at(tenant->pending_successor().timeline()).has_term || !skipped_keeper_ids_.empty() ||
         log.keeper_count == 0 || log.is_sealed ||
         co_await is_log_deleted(tenant->timeline(), log.configuration))
       co_return false;
@@ -406,7 +407,7 @@ class Restoration {
   proto::CatalogSnapshot backup_;
   std::map<std::string, proto::NodeRecord> nodes_;
   std::set<std::string> older_node_keys_;
-  bool has_skipped_keeper_ = false;
+  std::set<std::string> skipped_keeper_ids_;
   /// By timeline; correct_tenant removes those that have a record.
   std::map<uint64_t, LogReport> logs_;
   proto::CatalogRestoration result_;

@@ -1,5 +1,6 @@
 """The records that `catalog restore` must not take from an older etcd or backup."""
 
+import contextlib
 import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -103,3 +104,16 @@ def test_unfinished_restore_becomes_no_tenant(cluster):
     assert list_items(url) == [1, 2]
     wait_until(lambda: cluster.run("tenant", "delete", "depot", "--purge", check=False).returncode == 0, "the purge")
     wait_until(lambda: not list_stored_timelines(cluster), "the deletion of every object")
+
+
+def test_restoration_asks_an_unreachable_keeper_once(cluster):
+    for index in range(8):
+        cluster.create_tenant(f"depot{index}", "--no-start")
+    with contextlib.ExitStack() as stack:
+        for keeper in cluster.list_nodes("keeper"):
+            stack.callback(resume_processes, freeze_tree(keeper["pid"]))
+        cluster.stop_node("etcd-1")
+        shutil.rmtree(cluster.directory / "data/etcd-1")
+        cluster.start_node("etcd-1")
+        # Each request to one of the three keepers times out after 5 s.
+        assert "Restored 9 tenants" in cluster.run("catalog", "restore", "--skip-unreachable", timeout=60).stdout
