@@ -2,6 +2,7 @@
 
 #include "pageserver/read_handlers.h"
 #include "pageserver/remote/restoration.h"
+#include "pageserver/timeline/log_end_check.h"
 #include "pageserver/timeline_handlers.h"
 #include "wal/startup/startup.h"
 
@@ -77,6 +78,7 @@ class StateHandlers {
     const Lsn lsn(request.lsn());
     std::shared_ptr<const wal::StartupState> state;
     CO_RETURN_IF_ERROR(co_await run_on_timeline(key, lsn, [&](TimelinePtr timeline) -> Task<Status> {
+      if (!request.is_replica()) CO_RETURN_IF_ERROR(co_await check_log_end(timeline, lsn));
       CO_RETURN_IF_ERROR(co_await wait_for_ingester(timeline, lsn));
       if (!request.is_replica() && timeline->ingested_lsn != lsn) {
         co_return make_error(StatusCode::kFailedPrecondition,

@@ -23,11 +23,31 @@ auto get_donor_rank(const proto::LogState& state) {
   return std::tuple(state.last_log_term(), state.flush_lsn(), state.commit_lsn());
 }
 
-Task<bool> has_unsealed_quorum(Cluster* cluster, proto::TenantRecord tenant) {
+/// Returns the highest position of the WAL and of the pages in object storage, as far as it can be read.
+Task<Lsn> find_stored_lsn(Cluster* cluster, proto::TenantRecord tenant) {
+  const StatusOr<SurvivingPages> pages = co_await find_surviving_pages(cluster, tenant);
+  const Lsn lsn = pages.ok() ? pages->shards[0].uploaded_lsn : Lsn();
+  if (!pages.ok() || !cluster->node.object_store) co_return lsn;
+  const log_client::WalArchive archive(cluster->node.object_store, TimelineId(tenant.timeline()));
+  const auto segments =
+      co_await run_blocking(cluster->node.blocking_executor, [&] { return archive.list_segments(lsn); });
+  co_return segments.ok() && !segments->empty() ? segments->back().end_lsn : lsn;
+}
+
+/// Returns whether the keepers form a quorum whose log has at least the committed WAL up to `min_lsn`.
+Task<bool> has_quorum_up_to(Cluster* cluster, proto::TenantRecord tenant, Lsn min_lsn) {
   const auto states = co_await log_client::read_quorum_states(
       cluster->node.client.get(), TimelineId(tenant.timeline()), tenant.keepers(), kRequestTimeout);
   // An older copy of the catalog can name a timeline whose log is sealed.
-  co_return states.ok() && std::ranges::none_of(*states, consensus::is_sealed);
+  co_return states.ok() && std::ranges::none_of(*states, consensus::is_sealed) &&
+      Lsn(std::ranges::max(*states, {}, &proto::LogState::flush_lsn).flush_lsn()) >= min_lsn;
+}
+
+/// Every quorum has all committed WAL, so one that ends before object storage was restored from a backup.
+Task<bool> has_usable_quorum(Cluster* cluster, proto::TenantRecord tenant) {
+  if (!co_await has_quorum_up_to(cluster, tenant, Lsn())) co_return false;
+  const Lsn stored_lsn = co_await find_stored_lsn(cluster, tenant);
+  co_return co_await has_quorum_up_to(cluster, tenant, stored_lsn);
 }
 
 Status make_needless_recovery_error(const proto::TenantRecord& tenant) {
@@ -280,7 +300,7 @@ class WalSearch {
 }  // namespace
 
 Task<StatusOr<SurvivingWal>> find_surviving_wal(Cluster* cluster, proto::TenantRecord tenant) {
-  const bool has_quorum = co_await has_unsealed_quorum(cluster, tenant);
+  const bool has_quorum = co_await has_usable_quorum(cluster, tenant);
   if (has_quorum && !co_await find_damaged_lsn(cluster, tenant, Lsn()))
     co_return make_needless_recovery_error(tenant);
   WalSearch search(*cluster, tenant);
@@ -295,7 +315,7 @@ Task<StatusOr<SurvivingWal>> seal_log(Cluster* cluster, proto::TenantRecord tena
 }
 
 Task<Status> check_recovery_is_needed(Cluster* cluster, proto::TenantRecord tenant, Lsn end_lsn) {
-  if (!co_await has_unsealed_quorum(cluster, tenant)) co_return OkStatus();
+  if (!co_await has_usable_quorum(cluster, tenant)) co_return OkStatus();
   if (co_await find_damaged_lsn(cluster, tenant, end_lsn) == end_lsn) co_return OkStatus();
   co_return make_needless_recovery_error(tenant);
 }

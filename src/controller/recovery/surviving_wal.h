@@ -21,14 +21,15 @@ struct SurvivingWal {
 
 /// Asks the keepers, the page servers and object storage. Its only side effect is that the most advanced page
 /// server of each shard becomes its owner and uploads what object storage lacks. Returns FailedPrecondition
-/// if the keepers form a quorum, unless committed WAL is damaged in every copy.
+/// if the keepers form a quorum, unless committed WAL is damaged in every copy or object storage has more of
+/// it.
 Task<StatusOr<SurvivingWal>> find_surviving_wal(Cluster* cluster, proto::TenantRecord tenant);
 
 /// Seals the log, and returns the WAL that an election would have adopted.
 Task<StatusOr<SurvivingWal>> seal_log(Cluster* cluster, proto::TenantRecord tenant);
 
 /// Returns FailedPrecondition if the tenant's keepers form a quorum and the log is not sealed, unless its
-/// committed WAL at `end_lsn` is damaged on all of them.
+/// committed WAL at `end_lsn` is damaged on all of them, or object storage has more of it.
 Task<Status> check_recovery_is_needed(Cluster* cluster, proto::TenantRecord tenant, Lsn end_lsn);
 
 }  // namespace baton::controller

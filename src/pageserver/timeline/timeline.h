@@ -167,6 +167,9 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
   Lsn ingested_lsn;
   /// Stored with the runs, so that a forced recovery can tell whether a keeper's WAL continues them.
   proto::CommittedPosition read_position;
+  /// Shard 0 only: the end of the WAL in object storage, as first listed after attachment_time.
+  std::optional<Lsn> archived_lsn;
+  const TimePoint attachment_time = Clock::now();
   /// False while no keeper answers. Ingest may still advance from object storage, but seconds behind the log.
   bool has_keeper_access = true;
 

@@ -1,5 +1,6 @@
 """Two committed histories, after a cluster was restored from a backup and a newer keeper disk returns."""
 
+import contextlib
 import shutil
 from pathlib import Path
 
@@ -7,6 +8,7 @@ import psycopg
 import pytest
 
 from support.monitoring import get_http_addresses, list_metric_values
+from support.rpc import call_node
 from support.waiting import wait_until
 
 STORAGE_NODE_IDS = ["keeper-1", "keeper-2", "keeper-3", "etcd-1", "pageserver-1", "pageserver-2", "blob-1"]
@@ -49,3 +51,53 @@ def test_diverged_tenant_stops_and_is_recovered_with_the_longer_history(new_clus
     assert "Two histories diverge" in cluster.run("tenant", "recover", "main", "--accept-data-loss").stdout
     rows = cluster.query("SELECT history, count(*) FROM notes GROUP BY 1 ORDER BY 1")
     assert rows == [("common", 1), (longer_history, 5000)]
+
+
+@pytest.mark.parametrize("content", ["pages", "wal"])
+def test_machines_that_are_older_than_object_storage_refuse_writes_until_a_recovery(new_cluster, tmp_path, content):
+    """Only `content` of the later commits is in object storage."""
+    cluster = new_cluster
+    node_options = {"keeper.upload_age": "1h"} if content == "pages" else {"pageserver.seal_interval": "1h"}
+    cluster.start(node_options=node_options)
+    cluster.query("CREATE TABLE notes AS SELECT 'common' AS history")
+    node_ids = [node_id for node_id in STORAGE_NODE_IDS if node_id != "blob-1"]
+    cluster.stop()
+    for node_id in node_ids:
+        shutil.copytree(
+            cluster.directory / "data" / node_id, tmp_path / node_id, ignore=shutil.ignore_patterns("*.sock")
+        )
+    cluster.start()
+    cluster.query("INSERT INTO notes SELECT 'later' FROM generate_series(1, 5000)")
+    [(lsn,)] = cluster.query("SELECT pg_current_wal_lsn() - '0/0'")
+    tenant = cluster.get_tenant()
+    request = f"timeline: 0x{tenant['timeline']} lsn: {lsn}"
+    if content == "pages":
+        call_node(
+            cluster,
+            tenant["pageservers"][0],
+            "FlushTimelineRequest",
+            f"{request} shard {{ count: 1 }}",
+            "TimelineStatus",
+        )
+    else:
+        call_node(cluster, "keeper-1", "UploadLogRequest", request, "LogState")
+    cluster.stop()
+    for node_id in node_ids:
+        shutil.rmtree(cluster.directory / "data" / node_id)
+        shutil.move(tmp_path / node_id, cluster.directory / "data" / node_id)
+    for node_id in sorted(cluster.list_local_node_ids(), key=lambda node_id: node_id.startswith("agent")):
+        cluster.start_node(node_id)
+
+    def has_failed_start():
+        with contextlib.suppress(psycopg.OperationalError):
+            cluster.connect(connect_timeout=2).close()
+            pytest.fail("a primary has started on the older log")
+        return "beyond the keepers' log" in cluster.run("tenant", "events", "main").stdout
+
+    wait_until(has_failed_start, "a failed start")
+    assert cluster.get_tenant()["health"] == "unavailable"
+    cluster.run("tenant", "recover", "main", "--accept-data-loss")
+    cluster.query("INSERT INTO notes VALUES ('new')")
+    cluster.swap()
+    rows = cluster.query("SELECT history, count(*) FROM notes GROUP BY 1 ORDER BY 1")
+    assert rows == [("common", 1), ("later", 5000), ("new", 1)]

@@ -1,0 +1,45 @@
+#include "pageserver/timeline/log_end_check.h"
+
+#include "log_client/wal_archive.h"
+
+namespace baton::pageserver {
+namespace {
+
+constexpr Duration kRetryDelay = 1s;
+/// Counts from the timeline's attachment.
+constexpr Duration kObjectStorageTimeout = 2s;
+
+}  // namespace
+
+Task<> read_archived_lsn(TimelinePtr timeline) {
+  const log_client::WalArchive archive(timeline->context.objects, timeline->key.timeline);
+  for (; timeline->is_running(); co_await sleep_for(kRetryDelay)) {
+    const Lsn lsn = timeline->layers.get_sealed_lsn();
+    const auto segments = co_await timeline->context.upload_pool.run(
+        timeline->key.timeline, [&] { return archive.list_segments(lsn); });
+    if (!segments.ok()) continue;
+    timeline->archived_lsn = segments->empty() ? lsn : segments->back().end_lsn;
+    timeline->changed.notify_all();
+    break;
+  }
+}
+
+Task<Status> check_log_end(TimelinePtr timeline, Lsn end_lsn) {
+  co_await timeline->changed.wait_until(
+      [&] {
+        return (timeline->archived_lsn && timeline->sync.is_manifest_current) ||
+               timeline->sync.is_object_storage_failing || !timeline->is_running();
+      },
+      timeline->attachment_time + kObjectStorageTimeout);
+  if (!timeline->is_running())
+    co_return make_error(StatusCode::kUnavailable, "{} was detached", to_string(timeline->key));
+  const Lsn stored_lsn =
+      std::max(timeline->archived_lsn.value_or(Lsn()), timeline->layers.get_uploaded_lsn());
+  if (stored_lsn <= end_lsn) co_return OkStatus();
+  co_return make_error(StatusCode::kFailedPrecondition,
+                       "object storage has timeline {} up to {}, beyond the keepers' log at lsn={}; if their "
+                       "disks were restored from a backup, run `baton tenant recover`",
+                       timeline->key.timeline, stored_lsn, end_lsn);
+}
+
+}  // namespace baton::pageserver
