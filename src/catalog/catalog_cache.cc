@@ -141,20 +141,6 @@ struct CatalogCache::Implementation {
                       other_id, cache_file.string(), catalog_id.load());
   }
 
-  /// Removes the identity from an etcd that was restored from an older copy. Every node and command then
-  /// treats it as one that lost its data.
-  Status reject_older_catalog(const proto::CatalogSnapshot& snapshot) const {
-    const auto remove_identity = [&](std::optional<proto::CatalogIdentity>& identity) {
-      if (identity && identity->restore_count() == snapshot.restore_count()) identity.reset();
-      return OkStatus();
-    };
-    RETURN_IF_ERROR(modify_record<proto::CatalogIdentity>(*etcd, kIdentityKey, remove_identity).status());
-    return make_error(StatusCode::kFailedPrecondition,
-                      "etcd has tenant_revision={} but {} has tenant_revision={}: etcd lost its data, "
-                      "probably to an older copy; run `baton catalog restore`",
-                      snapshot.tenant_revision(), cache_file.string(), tenant_revision.load());
-  }
-
   /// Requires refresh_mutex.
   Status load_all_records() {
     // The read is linearizable, so only a rollback makes it older than what was known before it.
@@ -162,10 +148,7 @@ struct CatalogCache::Implementation {
     const proto::CatalogSnapshot known = get_header();
     lock.unlock();
     ASSIGN_OR_RETURN(const proto::CatalogSnapshot snapshot, read_catalog(*etcd));
-    if (snapshot.catalog_id() != 0 && snapshot.catalog_id() == known.catalog_id() &&
-        get_tenant_version(snapshot) < get_tenant_version(known)) {
-      return reject_older_catalog(snapshot);
-    }
+    RETURN_IF_ERROR(reject_older_catalog(*etcd, snapshot, known, cache_file.string()));
     lock.lock();
     if (is_synchronized && snapshot.revision() < revision) return OkStatus();
     RETURN_IF_ERROR(check_catalog_id(snapshot.catalog_id()));

@@ -35,6 +35,22 @@ Status check_nodes_are_upgraded(const std::vector<proto::NodeRecord>& nodes, std
                     action, fmt::join(node_ids, ", "));
 }
 
+Status reject_older_catalog(EtcdClient& etcd, const proto::CatalogSnapshot& current,
+                            const proto::CatalogSnapshot& known, std::string_view location) {
+  if (current.catalog_id() == 0 || current.catalog_id() != known.catalog_id() ||
+      get_tenant_version(current) >= get_tenant_version(known))
+    return OkStatus();
+  const auto remove_identity = [&](std::optional<proto::CatalogIdentity>& identity) {
+    if (identity && identity->restore_count() == current.restore_count()) identity.reset();
+    return OkStatus();
+  };
+  RETURN_IF_ERROR(modify_record<proto::CatalogIdentity>(etcd, kIdentityKey, remove_identity).status());
+  return make_error(StatusCode::kFailedPrecondition,
+                    "etcd has tenant_revision={} but {} has tenant_revision={}: etcd lost its data, "
+                    "probably to an older copy; run `baton catalog restore`",
+                    current.tenant_revision(), location, known.tenant_revision());
+}
+
 StatusOr<proto::CatalogSnapshot> decode_catalog(const KeyRange& range) {
   proto::CatalogSnapshot snapshot;
   proto::CatalogIdentity identity;

@@ -89,6 +89,12 @@ inline Version get_version(const proto::CatalogSnapshot& snapshot) {
   return {get_tenant_version(snapshot), snapshot.revision()};
 }
 
+/// `current` must have been read from `etcd` after `known`, a copy at `location`. If it is older, etcd was
+/// restored from an older copy: this removes its identity, so that every node and command treats it as one
+/// that lost its data, and returns FailedPrecondition.
+Status reject_older_catalog(EtcdClient& etcd, const proto::CatalogSnapshot& current,
+                            const proto::CatalogSnapshot& known, std::string_view location);
+
 /// Reads the whole catalog at one revision.
 StatusOr<proto::CatalogSnapshot> read_catalog(EtcdClient& etcd);
 /// Also reads the deletions at that revision. Returns FailedPrecondition if etcd has no catalog.

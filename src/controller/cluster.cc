@@ -25,10 +25,29 @@ Inventory Cluster::make_inventory() const {
   return inventory;
 }
 
+Task<Status> Cluster::confirm_catalog() {
+  if (node.catalog->is_current() && Clock::now() >= backup_deadline_ &&
+      catalog::get_tenant_version(node.catalog->get_header()) >= catalog::get_tenant_version(backup_header_))
+    co_return OkStatus();
+  co_return co_await refresh_catalog();
+}
+
+void Cluster::set_catalog_backup(const proto::CatalogSnapshot& backup) {
+  backup_header_.set_catalog_id(backup.catalog_id());
+  backup_header_.set_restore_count(backup.restore_count());
+  backup_header_.set_tenant_revision(backup.tenant_revision());
+  backup_deadline_ = {};
+}
+
 Task<Status> Cluster::refresh_catalog() {
+  while (Clock::now() < backup_deadline_) co_await sleep_for(10ms);
   // The first controller of a new cluster creates the identity just after its start.
   for (const TimePoint deadline = Clock::now() + kIdentityTimeout;; co_await sleep_for(50ms)) {
-    CO_RETURN_IF_ERROR(co_await call_etcd([this](catalog::EtcdClient&) { return node.catalog->refresh(); }));
+    const proto::CatalogSnapshot backup = backup_header_;
+    CO_RETURN_IF_ERROR(co_await call_etcd([&](catalog::EtcdClient& etcd) -> Status {
+      RETURN_IF_ERROR(node.catalog->refresh());
+      return catalog::reject_older_catalog(etcd, node.catalog->get_header(), backup, "the catalog's backup");
+    }));
     if (node.catalog->is_loaded()) co_return OkStatus();
     if (Clock::now() >= deadline)
       co_return absl::UnavailableError(
@@ -46,7 +65,7 @@ Task<Status> Cluster::check_upgrade_is_finished(std::string action, std::vector<
 }
 
 Task<StatusOr<proto::TenantRecord>> Cluster::read_active_tenant(std::string name) {
-  if (!node.catalog->is_current()) CO_RETURN_IF_ERROR(co_await refresh_catalog());
+  CO_RETURN_IF_ERROR(co_await confirm_catalog());
   CO_ASSIGN_OR_RETURN(auto current, co_await call_etcd([&](catalog::EtcdClient& etcd) {
                         return catalog::read_record<proto::TenantRecord>(etcd, catalog::get_tenant_key(name));
                       }));
@@ -57,8 +76,7 @@ Task<StatusOr<proto::TenantRecord>> Cluster::read_active_tenant(std::string name
 
 Task<StatusOr<OptionalTenant>> Cluster::modify_tenant(std::string name,
                                                       std::function<Status(OptionalTenant&)> modify) {
-  // A write to an etcd that was rolled back would make its records look current.
-  if (!node.catalog->is_current()) CO_RETURN_IF_ERROR(co_await refresh_catalog());
+  CO_RETURN_IF_ERROR(co_await confirm_catalog());
   co_return co_await call_etcd([&](catalog::EtcdClient& etcd) {
     return catalog::modify_record<proto::TenantRecord>(etcd, catalog::get_tenant_key(name), modify);
   });

@@ -44,6 +44,11 @@ class Cluster {
   }
   /// Fails while etcd has no catalog, in which absence proves nothing.
   Task<Status> refresh_catalog();
+  /// Refreshes the catalog unless it is known to be current. A write to an etcd that was rolled back would
+  /// make its records look current.
+  Task<Status> confirm_catalog();
+  /// From now on, those two reject an etcd that is older than `backup`, which is empty if none exists.
+  void set_catalog_backup(const proto::CatalogSnapshot& backup);
   /// As catalog::check_nodes_are_upgraded, for every registered node of `roles`.
   Task<Status> check_upgrade_is_finished(std::string action, std::vector<std::string> roles = {
                                                                  "controller", kKeeper, kPageServer, kAgent});
@@ -98,6 +103,10 @@ class Cluster {
 
   [[nodiscard]] NodeIds list_live_pageservers(const proto::TenantRecord& tenant) const;
 
+  proto::CatalogSnapshot backup_header_;
+  /// The catalog is not used before set_catalog_backup or this time, because it must also change during an
+  /// outage of object storage.
+  TimePoint backup_deadline_ = Clock::now() + 3s;
   std::multiset<TimelineId> busy_timelines_;
   /// Concurrent writes share etcd's disk syncs.
   asio::thread_pool etcd_pool_{32};

@@ -60,6 +60,18 @@ Task<StatusOr<CatalogBackup>> read_catalog_backup(Cluster* cluster) {
   return run_blocking(cluster->node.blocking_executor, [cluster] { return read_backup(cluster->node); });
 }
 
+Task<> compare_etcd_with_backup(Cluster* cluster) {
+  constexpr Duration kRetryDelay = 200ms;
+  StatusOr<CatalogBackup> backup = co_await read_catalog_backup(cluster);
+  for (; is_retryable(backup.status()); backup = co_await read_catalog_backup(cluster))
+    co_await sleep_for(kRetryDelay);
+  cluster->set_catalog_backup(backup.value_or(CatalogBackup()).snapshot);
+  if (!backup.ok()) co_return;
+  Status status = co_await cluster->refresh_catalog();
+  for (; is_retryable(status); status = co_await cluster->refresh_catalog()) co_await sleep_for(kRetryDelay);
+  if (!status.ok()) spdlog::error("cannot open the catalog: {}", status);
+}
+
 Task<StatusOr<proto::Empty>> back_up_catalog_now(Cluster* cluster, proto::BackUpCatalogRequest /*request*/) {
   const node::Node& node = cluster->node;
   if (!node.object_store) co_return proto::Empty();

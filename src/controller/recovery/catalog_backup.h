@@ -17,6 +17,10 @@ struct CatalogBackup {
 /// Returns NotFound if there is no backup or this controller has no object storage.
 Task<StatusOr<CatalogBackup>> read_catalog_backup(Cluster* cluster);
 
+/// Rejects an etcd that is older than the backup, which may be the only copy that knows a later change. Runs
+/// until it has read both.
+Task<> compare_etcd_with_backup(Cluster* cluster);
+
 /// Returns once the backup is current and encrypted with this node's secret, or without object storage.
 Task<StatusOr<proto::Empty>> back_up_catalog_now(Cluster* cluster, proto::BackUpCatalogRequest request);
 

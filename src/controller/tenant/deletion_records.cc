@@ -65,8 +65,7 @@ Deletion make_deletion(TenantRecord tenant) {
 }
 
 Task<Status> store_deletions(Cluster* cluster, std::string name) {
-  // A write to an etcd that was rolled back would make its records look current.
-  if (!cluster->node.catalog->is_current()) CO_RETURN_IF_ERROR(co_await cluster->refresh_catalog());
+  CO_RETURN_IF_ERROR(co_await cluster->confirm_catalog());
   co_return co_await cluster->call_etcd([&](catalog::EtcdClient& etcd) {
     for (int attempt = 1;; ++attempt) {
       Status status = attempt_to_store_deletions(etcd, catalog::get_tenant_key(name));
@@ -84,7 +83,7 @@ Task<StatusOr<std::optional<Deletion>>> read_deletion(Cluster* cluster, TenantRe
 
 Task<StatusOr<std::optional<Deletion>>> modify_deletion(
     Cluster* cluster, TenantRecord tenant, std::function<Status(std::optional<Deletion>&)> modify) {
-  if (!cluster->node.catalog->is_current()) CO_RETURN_IF_ERROR(co_await cluster->refresh_catalog());
+  CO_RETURN_IF_ERROR(co_await cluster->confirm_catalog());
   co_return co_await cluster->call_etcd([&](catalog::EtcdClient& etcd) {
     return catalog::modify_record<Deletion>(etcd, catalog::get_deletion_key(tenant), modify);
   });

@@ -9,6 +9,7 @@ import pytest
 from support.control_plane import call_etcd, encode_base64, list_etcd_keys, make_s3_client
 from support.items import list_items, run_sql
 from support.processes import freeze_tree, resume_processes
+from support.rpc import call_node
 from support.waiting import wait_until
 
 # Exceeds the repairer's intervals.
@@ -95,3 +96,22 @@ def test_catalog_is_backed_up_before_its_first_tenant(new_cluster):
     cluster.create_tenant("depot", "--no-start")
 
     assert make_s3_client(cluster).list_objects_v2(Bucket="baton", Prefix="catalog.backup")["KeyCount"] == 1
+
+
+def test_copy_of_etcd_is_rejected_if_only_the_backup_knows_a_later_change(cluster, tmp_path):
+    cluster.stop_node("etcd-1")
+    shutil.copytree(cluster.directory / "data/etcd-1", tmp_path / "etcd-1")
+    cluster.start_node("etcd-1")
+    creation = ["tenant", "create", "late", "--if-not-exists", "--no-start"]
+    wait_until(lambda: cluster.run(*creation, check=False).returncode == 0, "the creation")
+    call_node(cluster, "controller-1", "BackUpCatalogRequest", "", "Empty")
+    cluster.stop()
+    for path in list(cluster.directory.rglob("catalog.cache")):
+        path.unlink()
+    replace_directory(cluster, "etcd-1", tmp_path / "etcd-1")
+    for node_id in sorted(cluster.list_local_node_ids(), key=lambda node_id: node_id == "controller-1"):
+        cluster.start_node(node_id)
+
+    wait_until(lambda: not list_etcd_keys(cluster, "/baton/v1/catalog/identity"), "the rejection of etcd")
+    assert "lost its data" in cluster.run("tenant", "set", "main", "--log-quota=2GB", check=False).stderr
+    assert "Restored 2 tenants" in cluster.run("catalog", "restore").stdout
