@@ -107,7 +107,7 @@ def test_unfinished_restore_becomes_no_tenant(cluster):
 
 
 def test_restoration_asks_an_unreachable_keeper_once(cluster):
-    for index in range(8):
+    for index in range(24):
         cluster.create_tenant(f"depot{index}", "--no-start")
     with contextlib.ExitStack() as stack:
         for keeper in cluster.list_nodes("keeper"):
@@ -115,5 +115,5 @@ def test_restoration_asks_an_unreachable_keeper_once(cluster):
         cluster.stop_node("etcd-1")
         shutil.rmtree(cluster.directory / "data/etcd-1")
         cluster.start_node("etcd-1")
-        # Each request to one of the three keepers times out after 5 s.
-        assert "Restored 9 tenants" in cluster.run("catalog", "restore", "--skip-unreachable", timeout=60).stdout
+        # Asking them again would take about 4 s for each tenant.
+        assert "Restored 25 tenants" in cluster.run("catalog", "restore", "--skip-unreachable", timeout=60).stdout
