@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "pageserver/remote/manifest_edit.h"
+
 namespace baton::pageserver {
 
 namespace {
@@ -56,6 +58,13 @@ void LayerSet::add_local_run(const RunPtr& run) {
 
 void LayerSet::discard_local_runs() { set_local_runs({}, local_runs_); }
 
+void LayerSet::set_replica_start_lsn(Lsn lsn) {
+  const Lsn previous_lsn = std::exchange(replica_start_lsn_, lsn);
+  if (lsn != previous_lsn &&
+      find_base_run(manifest_.runs(), lsn) != find_base_run(manifest_.runs(), previous_lsn))
+    record_file_uses();
+}
+
 void LayerSet::set_local_runs(const RunList& candidates, RunList previous_runs) {
   local_runs_.clear();
   for (RunPtr run : candidates) {
@@ -79,7 +88,7 @@ void LayerSet::set_local_runs(const RunList& candidates, RunList previous_runs) 
 
 void LayerSet::record_file_uses() const {
   const RunList runs = get_file_runs();
-  const size_t history_run_count = remote_runs_.size() - get_current_runs(remote_runs_).size();
+  const size_t history_run_count = find_base_run(manifest_.runs(), replica_start_lsn_);
   for (size_t index = 0; index < runs.size(); ++index) {
     for (const LayerPtr& layer : runs[index]->layers) {
       const bool is_history = index < history_run_count && !is_template_object(layer->info.object_key());

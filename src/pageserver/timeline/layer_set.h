@@ -29,6 +29,8 @@ class LayerSet {
   /// adds nothing or leaves a gap.
   void add_local_run(const RunPtr& run);
   void discard_local_runs();
+  /// Keeps the files that a read at `lsn` needs from being evicted as unused history.
+  void set_replica_start_lsn(Lsn lsn);
   /// Lets the cache remove the files that no other shard uses.
   void release_files() const { release_files(get_file_runs(), {}); }
 
@@ -68,6 +70,7 @@ class LayerSet {
   DiskCache& cache_;
   ShardKey key_;
   proto::Manifest manifest_;
+  Lsn replica_start_lsn_{UINT64_MAX};
   RunList remote_runs_;
   RunList pending_runs_;
   RunList local_runs_;

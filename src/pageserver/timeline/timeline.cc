@@ -15,6 +15,12 @@ constexpr uint64_t kDefaultRetentionSeconds = uint64_t{7} * 24 * 3600;
 constexpr uint64_t kMaxRetentionSeconds = uint64_t{1000} * 365 * 24 * 3600;
 constexpr Duration kMinSkipInterval = 250ms;
 
+/// A replica can have to start during an object storage outage, from a checkpoint below the last base run.
+void retain_replica_start_files(Timeline& timeline) {
+  if (!timeline.is_running() || !timeline.ingester) return;
+  timeline.layers.set_replica_start_lsn(timeline.get_replica_start_lsn(/*is_suspended=*/true));
+}
+
 }  // namespace
 
 Role get_role(const proto::TenantRecord& tenant, ShardId shard, const std::string& node_id) {
@@ -101,6 +107,7 @@ int64_t Timeline::get_next_maintenance_us() const {
 
 void Timeline::set_tenant(catalog::TenantPtr record) {
   tenant = std::move(record);
+  retain_replica_start_files(*this);
   compaction.is_cancelled = !is_running() || get_role() != Role::kOwner;
   changed.notify_all();
 }
@@ -122,12 +129,14 @@ void Timeline::stop(Phase final_phase, const Status& reason) {
 
 void Timeline::publish_layers() {
   if (!is_running()) return;
+  retain_replica_start_files(*this);
   gate.publish_view(layers.make_view(), std::max(ingester ? ingested_lsn : Lsn(), layers.get_sealed_lsn()));
   changed.notify_all();
 }
 
 void Timeline::publish_ingested_lsn() {
   ingested_lsn = ingester->get_received_lsn();
+  retain_replica_start_files(*this);
   gate.publish_lsn(std::max(ingested_lsn, layers.get_sealed_lsn()));
 }
 
