@@ -10,7 +10,10 @@
 **Fix.** A sealed log that its peers cannot complete no longer counts. It stays on the keepers, so a disk that returns still
 completes the history. Ending it at the surviving WAL was rejected, because `--undo` would then drop commits without notice.
 
-**Cost.** Those keepers still cannot be drained until the history expires or is purged.
+A drain also waited for the history's end, which is never stored. It now skips a log that a majority has lost, once object storage has
+the WAL that the drained keeper knows as committed.
 
-**Test.** `test_keepers_are_up_after_a_restore_without_a_quorum` in `tests/integration/operations/test_forced_recovery.py`. It
-failed without the fix.
+**Cost.** After the surviving keeper is drained and removed, one returning disk no longer makes `--undo` possible.
+
+**Test.** `test_keepers_are_up_after_a_restore_without_a_quorum` and `test_keepers_can_be_drained_after_a_restore_without_a_quorum` in
+`tests/integration/operations/test_forced_recovery.py`. They failed without their fixes.

@@ -68,26 +68,6 @@ def test_paused_page_server_of_the_first_release_ingests_saved_unlogged_tables(n
 
 
 @mark_open_bug()
-def test_keeper_can_be_drained_after_a_restore_without_a_quorum(new_cluster):
-    cluster = new_cluster
-    url = cluster.start("--keepers=4", node_options={"controller.balance": "false"})
-    run_sql(url, "CREATE TABLE item (id int)")
-    restore_time = insert_item(url, 1)
-    insert_item(url, 2)
-    cluster.run("tenant", "flush", "main")
-    *lost_ids, surviving_id = cluster.get_tenant()["keepers"]
-    for node_id in lost_ids:
-        cluster.kill_node(node_id, wipe=True)
-    for node_id in lost_ids:
-        cluster.start_node(node_id)
-    restore_command = ["tenant", "restore", "main", "--at", restore_time]
-    wait_until(lambda: cluster.run(*restore_command, check=False).returncode == 0, "the restore")
-    wait_until(lambda: cluster.get_tenant()["health"] == "ok", "every keeper to be up")
-    with expect_bug():
-        run_within_timeout(cluster, "node", "drain", surviving_id)
-
-
-@mark_open_bug()
 def test_setting_needs_no_reply_of_an_idle_candidate(cluster):
     (idle_agent_id,) = {"agent-1", "agent-2"} - {cluster.wait_for_primary()["primary"]["agent"]}
     cluster.kill_node(idle_agent_id)

@@ -19,6 +19,8 @@ struct HedgedCall {
   AsyncCondition changed;
   std::optional<rpc::Response<Reply>> response;
   Status error = absl::DeadlineExceededError("timeout");
+  /// A server has committed data beyond the requested end of the log, so no other's reply may be used.
+  Status refusal;
   size_t running_count = 0;
   std::vector<proto::NodeAddress> retryable_servers;
 };
@@ -36,7 +38,9 @@ Task<> call_server(rpc::Client* client, proto::NodeAddress server, Request reque
       co_await client->call_with_payload<Reply>(server.address(), request, deadline - Clock::now());
   if (is_retryable(response.status())) call->retryable_servers.push_back(server);
   const Status status = response.ok() ? check_reply(response->message) : response.status();
-  if (!status.ok()) {
+  if (absl::IsAlreadyExists(status)) {
+    call->refusal = add_context(status, server.id());
+  } else if (!status.ok()) {
     call->error = add_context(status, server.id());
   } else if (!call->response) {
     call->response = *std::move(response);
@@ -54,7 +58,7 @@ Task<StatusOr<rpc::Response<Reply>>> call_any_server(node::Node* node, catalog::
   request.mutable_shard()->set_count(tenant->shards_size());
   const proto::ShardRoute route = make_shard_routes(*node->catalog, *tenant)[shard_index];
   const auto call = std::make_shared<HedgedCall<Reply>>(node->executor);
-  const auto is_settled = [&] { return call->response || call->running_count == 0; };
+  const auto is_settled = [&] { return call->response || !call->refusal.ok() || call->running_count == 0; };
   const auto start_call = [&](const proto::NodeAddress& server) {
     ++call->running_count;
     spawn(node->executor, call_server(node->client.get(), server, request, deadline, call));
@@ -71,10 +75,11 @@ Task<StatusOr<rpc::Response<Reply>>> call_any_server(node::Node* node, catalog::
     const bool is_assigned = index < tenant->shards(shard_index).pageservers_size();
     const Duration delay = is_assigned ? kAssignedHedgeDelay : kUnassignedHedgeDelay;
     co_await wait_until_settled(std::min(deadline, Clock::now() + delay));
-    if (call->response || Clock::now() >= deadline) break;
+    if (call->response || !call->refusal.ok() || Clock::now() >= deadline) break;
     start_call(route.pageservers(index));
   }
   co_await wait_until_settled(TimePoint::max());
+  CO_RETURN_IF_ERROR(call->refusal);
   if (call->response) co_return *std::move(call->response);
   co_return add_context(call->error, fmt::format("no page server serves shard {}", shard_index));
 }

@@ -23,10 +23,10 @@ auto get_donor_rank(const proto::LogState& state) {
   return std::tuple(state.last_log_term(), state.flush_lsn(), state.commit_lsn());
 }
 
-/// Returns the highest position of the WAL and of the pages in object storage, as far as it can be read.
+/// Returns the highest position that a page server or object storage has, as far as they answer.
 Task<Lsn> find_stored_lsn(Cluster* cluster, proto::TenantRecord tenant) {
   const StatusOr<SurvivingPages> pages = co_await find_surviving_pages(cluster, tenant);
-  const Lsn lsn = pages.ok() ? pages->shards[0].uploaded_lsn : Lsn();
+  const Lsn lsn = pages.ok() ? pages->shards[0].ingested_lsn : Lsn();
   if (!pages.ok() || !cluster->node.object_store) co_return lsn;
   const log_client::WalArchive archive(cluster->node.object_store, TimelineId(tenant.timeline()));
   const auto segments =

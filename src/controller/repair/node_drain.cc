@@ -48,6 +48,23 @@ Status check_remaining_nodes(const Cluster& cluster, const proto::NodeRecord& re
   return OkStatus();
 }
 
+/// Returns whether a majority of the keepers of a retained log are unregistered, or are up without having
+/// recovered it, which they are only if their peers cannot complete it.
+Task<bool> has_lost_quorum(Cluster* cluster, proto::TenantRecord tenant) {
+  const NodeIds keeper_ids = list_ids(consensus::list_keepers(tenant.keepers()));
+  const auto statuses =
+      co_await cluster->call_live_nodes<proto::NodeStatus>(keeper_ids, proto::GetNodeStatusRequest(), 5s);
+  proto::GetLogStateRequest request;
+  request.set_timeline(tenant.timeline());
+  const auto states = co_await cluster->call_live_nodes<proto::LogState>(keeper_ids, request, 5s);
+  co_return !consensus::has_quorum(tenant.keepers(), [&](const std::string& keeper_id) {
+    const size_t index = std::ranges::find(keeper_ids, keeper_id) - keeper_ids.begin();
+    const bool has_lost_log = statuses[index].ok() && !statuses[index]->is_recovering() &&
+                              states[index].ok() && states[index]->status() == proto::LogState::RECOVERING;
+    return !has_lost_log && cluster->node.catalog->find_node(keeper_id) != nullptr;
+  });
+}
+
 /// Counts the retained histories whose end is only in their log, of which this keeper may have a copy.
 Task<StatusOr<size_t>> count_retained_logs(Cluster* cluster, std::string keeper_id) {
   CO_ASSIGN_OR_RETURN(const auto states, co_await list_deletions(cluster));
@@ -60,7 +77,12 @@ Task<StatusOr<size_t>> count_retained_logs(Cluster* cluster, std::string keeper_
     request.set_timeline(tenant.timeline());
     const auto replies =
         co_await cluster->call_live_nodes<proto::LogState>(NodeIds(1, keeper_id), request, 5s);
-    if (!replies[0].ok() || replies[0]->status() != proto::LogState::REMOVED) ++log_count;
+    const StatusOr<proto::LogState>& state = replies[0];
+    if (state.ok() && state->status() == proto::LogState::REMOVED) continue;
+    // The end of a history without a quorum is unknown, and object storage serves its earlier points.
+    const bool is_uploaded =
+        state.ok() && std::max(state->uploaded_lsn(), state->start_lsn()) >= state->commit_lsn();
+    if (!is_uploaded || !co_await has_lost_quorum(cluster, tenant)) ++log_count;
   }
   co_return log_count;
 }

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kRetryDelay = 1s;
 /// Counts from the timeline's attachment.
 constexpr Duration kObjectStorageTimeout = 2s;
+/// Lets the owner refuse first, since only it may have sealed the later WAL.
+constexpr Duration kFollowerDelay = 500ms;
 
 }  // namespace
 
@@ -25,21 +27,25 @@ Task<> read_archived_lsn(TimelinePtr timeline) {
 }
 
 Task<Status> check_log_end(TimelinePtr timeline, Lsn end_lsn) {
+  if (timeline->first_start_lsn == Lsn()) timeline->first_start_lsn = end_lsn;
+  if (timeline->get_role() != Role::kOwner && timeline->first_start_lsn == end_lsn)
+    co_await sleep_for(kFollowerDelay);
+  const auto get_stored_lsn = [&] {
+    return std::max(timeline->archived_lsn.value_or(Lsn()), timeline->layers.get_sealed_lsn());
+  };
   co_await timeline->changed.wait_until(
       [&] {
-        return (timeline->archived_lsn && timeline->sync.is_manifest_current) ||
+        return get_stored_lsn() > end_lsn || (timeline->archived_lsn && timeline->sync.is_manifest_current) ||
                timeline->sync.is_object_storage_failing || !timeline->is_running();
       },
       timeline->attachment_time + kObjectStorageTimeout);
   if (!timeline->is_running())
     co_return make_error(StatusCode::kUnavailable, "{} was detached", to_string(timeline->key));
-  const Lsn stored_lsn =
-      std::max(timeline->archived_lsn.value_or(Lsn()), timeline->layers.get_uploaded_lsn());
-  if (stored_lsn <= end_lsn) co_return OkStatus();
-  co_return make_error(StatusCode::kFailedPrecondition,
-                       "object storage has timeline {} up to {}, beyond the keepers' log at lsn={}; if their "
+  if (get_stored_lsn() <= end_lsn) co_return OkStatus();
+  co_return make_error(StatusCode::kAlreadyExists,
+                       "timeline {} is stored up to {}, beyond the keepers' log at lsn={}; if their "
                        "disks were restored from a backup, run `baton tenant recover`",
-                       timeline->key.timeline, stored_lsn, end_lsn);
+                       timeline->key.timeline, get_stored_lsn(), end_lsn);
 }
 
 }  // namespace baton::pageserver

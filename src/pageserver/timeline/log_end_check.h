@@ -9,8 +9,8 @@ namespace baton::pageserver {
 /// Sets Timeline::archived_lsn, as soon as object storage answers.
 Task<> read_archived_lsn(TimelinePtr timeline);
 
-/// Returns FailedPrecondition if object storage has WAL or pages beyond `end_lsn`, the end of the keepers'
-/// log. Waits only briefly for object storage, because a primary must also start during its outage.
+/// Returns AlreadyExists if this node or object storage has WAL or pages beyond `end_lsn`, the end of the
+/// keepers' log. Waits only briefly for object storage, because a primary must also start during its outage.
 Task<Status> check_log_end(TimelinePtr timeline, Lsn end_lsn);
 
 }  // namespace baton::pageserver

@@ -53,14 +53,15 @@ def test_diverged_tenant_stops_and_is_recovered_with_the_longer_history(new_clus
     assert rows == [("common", 1), (longer_history, 5000)]
 
 
-@pytest.mark.parametrize("content", ["pages", "wal"])
+@pytest.mark.parametrize("content", ["pages", "wal", "cache"])
 def test_machines_that_are_older_than_object_storage_refuse_writes_until_a_recovery(new_cluster, tmp_path, content):
-    """Only `content` of the later commits is in object storage."""
+    """Object storage has only the pages or the WAL of the later commits, or only the owner's cache has them."""
     cluster = new_cluster
-    node_options = {"keeper.upload_age": "1h"} if content == "pages" else {"pageserver.seal_interval": "1h"}
+    node_options = {"pageserver.seal_interval": "1h"} if content == "wal" else {"keeper.upload_age": "1h"}
     cluster.start(node_options=node_options)
     cluster.query("CREATE TABLE notes AS SELECT 'common' AS history")
-    node_ids = [node_id for node_id in STORAGE_NODE_IDS if node_id != "blob-1"]
+    current_id = cluster.get_tenant()["pageservers"][0] if content == "cache" else "blob-1"
+    node_ids = [node_id for node_id in STORAGE_NODE_IDS if node_id != current_id]
     cluster.stop()
     for node_id in node_ids:
         shutil.copytree(
@@ -71,7 +72,7 @@ def test_machines_that_are_older_than_object_storage_refuse_writes_until_a_recov
     [(lsn,)] = cluster.query("SELECT pg_current_wal_lsn() - '0/0'")
     tenant = cluster.get_tenant()
     request = f"timeline: 0x{tenant['timeline']} lsn: {lsn}"
-    if content == "pages":
+    if content != "wal":
         call_node(
             cluster,
             tenant["pageservers"][0],

@@ -229,6 +229,26 @@ def test_keepers_are_up_after_a_restore_without_a_quorum(cluster):
     assert list_items(url) == [1]
 
 
+def test_keepers_can_be_drained_after_a_restore_without_a_quorum(new_cluster):
+    cluster = new_cluster
+    url = cluster.start("--keepers=4", node_options={"controller.balance": "false"})
+    run_sql(url, "CREATE TABLE item (id int)")
+    times = [insert_item(url, item) for item in (1, 2, 3)]
+    cluster.run("tenant", "flush", "main")
+    *lost_ids, surviving_id = cluster.get_tenant()["keepers"]
+    wipe_nodes(cluster, lost_ids)
+    restore_command = ["tenant", "restore", "main", "--at", times[0]]
+    wait_until(lambda: cluster.run(*restore_command, check=False).returncode == 0, "the restore")
+    wait_until(lambda: cluster.get_tenant()["health"] == "ok", "every keeper to be up")
+
+    cluster.run("node", "drain", lost_ids[0], timeout=60)
+    cluster.run("node", "drain", lost_ids[0], "--cancel")
+    cluster.run("node", "drain", surviving_id, timeout=60)
+    cluster.kill_node(surviving_id, wipe=True)
+    cluster.run("tenant", "branch", "main", "copy", "--at", times[1])
+    assert list_items(cluster.get_url("copy")) == [1, 2]
+
+
 def restart_node(cluster, node_id):
     cluster.stop_node(node_id)
     cluster.start_node(node_id)
