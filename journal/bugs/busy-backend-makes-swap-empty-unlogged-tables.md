@@ -24,4 +24,4 @@ then, so only the start-up archive is available, and the manual promises an erro
 **Cost.** `tenant swap` fails in this case, and so does `tenant set` if the query runs for 50 s more; the change stays stored. The sessions wait once for 5 s.
 A request that the handover interrupted gets its outcome only when that backend has ended, or is disconnected at the wait limit.
 
-**Test.** `tests/integration/swaps/test_uninterruptible_backend.py`. Both tests failed without their fixes.
+**Test.** `tests/integration/swaps/test_uninterruptible_backend.py`. Both tests failed without their fixes. `node drain`, which takes two minutes, was checked once with a stopped backend and kept the rows.

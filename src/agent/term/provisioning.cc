@@ -16,8 +16,10 @@ constexpr std::string_view kRemovePasswords =
     "LOCK TABLE pg_authid IN SHARE ROW EXCLUSIVE MODE;"
     "UPDATE pg_authid SET rolpassword = NULL WHERE rolpassword IS NOT NULL;";
 
-/// An inherited subscription would consume, or drop, the slot of the source's subscription.
+/// An inherited subscription would consume, or drop, the slot of the source's subscription. The lock
+/// makes a prepared transaction that has created one a blocker.
 constexpr std::string_view kDetachSubscriptions =
+    "LOCK TABLE pg_subscription IN SHARE ROW EXCLUSIVE MODE;"
     "UPDATE pg_subscription SET subenabled = false, subslotname = NULL;";
 
 StatusOr<std::string> make_password_statement(const SqlConnection& connection,

@@ -80,6 +80,7 @@ void init_logical_replication() {
   define_sync_slot_settings();
   // DROP SUBSCRIPTION derives slot names from it at every wal_level.
   subscriber_id = get_spec().timeline();
+  init_subscription_locks();
   if (!XLogLogicalInfoActive()) return;
   replication_hooks = &kHooks;
   previous_access_hook = std::exchange(object_access_hook, flush_before_decoding);

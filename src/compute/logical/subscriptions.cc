@@ -14,9 +14,12 @@ extern "C" {
 #include "access/htup_details.h"
 #include "access/table.h"
 #include "access/xact.h"
+#include "catalog/objectaccess.h"
 #include "catalog/pg_shdescription.h"
+#include "catalog/pg_subscription_d.h"
 #include "catalog/pg_tablespace_d.h"
 #include "replication/logicalworker.h"
+#include "storage/lmgr.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/rel.h"
@@ -33,6 +36,7 @@ struct SubscriptionState {
 
 /// Null unless wal_level is logical.
 SubscriptionState* state = nullptr;
+object_access_hook_type previous_access_hook = nullptr;
 
 /// Returns the comment of the tablespace pg_global, which is the agent's ProvisioningMarker.
 const char* read_provisioning_marker() {
@@ -75,7 +79,18 @@ void admit_worker(XactEvent event, void* /*argument*/) {
       0);
 }
 
+void lock_subscription_catalog(ObjectAccessType access, Oid class_id, Oid object_id, int sub_id,
+                               void* argument) {
+  if (previous_access_hook != nullptr) previous_access_hook(access, class_id, object_id, sub_id, argument);
+  if (access == OAT_POST_CREATE && class_id == SubscriptionRelationId)
+    LockRelationOid(SubscriptionRelationId, RowExclusiveLock);
+}
+
 }  // namespace
+
+void init_subscription_locks() {
+  previous_access_hook = std::exchange(object_access_hook, lock_subscription_catalog);
+}
 
 void init_subscriptions() {
   register_shared_state("baton subscriptions", &state);

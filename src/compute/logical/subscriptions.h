@@ -2,6 +2,10 @@
 
 namespace baton::compute {
 
+/// Makes CREATE SUBSCRIPTION keep its lock on pg_subscription, so that a branch finds and rolls back a
+/// prepared transaction whose subscription it could not detach. Call it from _PG_init, at every wal_level.
+void init_subscription_locks();
+
 /// Keeps a branch from running the subscriptions that it inherits, until provisioning has disabled them.
 void init_subscriptions();
 

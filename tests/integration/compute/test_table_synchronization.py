@@ -147,6 +147,21 @@ def test_branch_drops_no_slot_of_its_source(shared_cluster, create_tenant, plain
         check_table_follows(url, plain_url)
 
 
+def test_branch_rolls_back_a_prepared_subscription(shared_cluster, create_tenant):
+    url = create_tenant("prepared")
+    execute_on(url, "BEGIN; CREATE TABLE parcel (); PREPARE TRANSACTION 'table'")
+    execute_on(
+        url,
+        "BEGIN; CREATE SUBSCRIPTION feed CONNECTION '' PUBLICATION feed WITH (connect = false); "
+        "PREPARE TRANSACTION 'subscription'",
+    )
+    shared_cluster.run("tenant", "branch", "prepared", "offshoot")
+
+    query = "SELECT gid FROM pg_prepared_xacts ORDER BY gid"
+    assert execute_on(shared_cluster.get_url("offshoot", admin=True), query) == [("table",)]
+    assert execute_on(url, query) == [("subscription",), ("table",)]
+
+
 @pytest.mark.parametrize("state", ["d", "f"])
 def test_synchronization_of_an_earlier_release_continues(create_tenant, plain_url, state):
     """Such a release has named the slot after the system identifier, and stored the state without an LSN."""
