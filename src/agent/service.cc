@@ -328,6 +328,7 @@ Task<StatusOr<proto::Empty>> AgentService::check_options_applied(proto::CheckOpt
   const SupervisorPtr known_supervisor = find_supervisor(request.timeline());
   if (!known_supervisor || known_supervisor->get_tenant()->options_version() < request.options_version()) {
     co_await refresh_catalog();
+    context_->node.catalog->adopt_tenant(request.tenant());
     update_tenant(TimelineId(request.timeline()));
   }
   if (const SupervisorPtr supervisor = find_supervisor(request.timeline()))

@@ -400,6 +400,15 @@ void CatalogCache::add_node_listener(std::function<void(NodePtr)> listener) {
   implementation_->node_listeners.push_back(std::move(listener));
 }
 
+void CatalogCache::adopt_tenant(const proto::TenantRecord& tenant) {
+  Implementation& cache = *implementation_;
+  const std::lock_guard lock(cache.update_mutex);
+  const TenantPtr known = find_record(cache.tenants_by_timeline, TimelineId(tenant.timeline()));
+  if (!known || known->options_version() >= tenant.options_version()) return;
+  cache.set_tenant(tenant.name(), std::make_shared<proto::TenantRecord>(tenant));
+  cache.finish_update(cache.revision);
+}
+
 void CatalogCache::adopt_snapshot(const proto::CatalogSnapshot& snapshot) {
   Implementation& cache = *implementation_;
   const std::lock_guard lock(cache.update_mutex);

@@ -58,6 +58,9 @@ class CatalogCache {
 
   /// Adopts another node's copy, unless this one is loaded.
   void adopt_snapshot(const proto::CatalogSnapshot& snapshot);
+  /// Adopts a record that a controller has stored in etcd, if the copy has its timeline with a lower
+  /// options_version. etcd's next change of that record, or a reconnection, replaces it.
+  void adopt_tenant(const proto::TenantRecord& tenant);
 
  private:
   struct Implementation;

@@ -35,6 +35,7 @@ Task<Status> wait_until_applied(Cluster* cluster, TenantRecord tenant, bool chec
   request.set_timeline(tenant.timeline());
   request.set_options_version(tenant.options_version());
   request.set_checks_settings(checks_settings);
+  *request.mutable_tenant() = tenant;
   if (checks_passwords) request.set_credentials_version(tenant.credentials_version());
   co_return co_await retry_until(Clock::now() + kEffectTimeout, [&]() -> Task<Status> {
     Status status;

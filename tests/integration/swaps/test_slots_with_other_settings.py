@@ -93,3 +93,10 @@ def test_agent_with_an_outdated_catalog_keeps_the_slots_until_etcd_answers(clust
         assert execute_on(url, "SELECT current_setting('wal_level'), count(*) FROM pg_replication_slots") == [
             ("replica", 0)
         ]
+
+
+def test_confirmed_setting_stays_on_a_candidate_without_etcd(cluster):
+    with relay_etcd_for_second_agent(cluster) as relay, relay.hold_all_bytes():
+        cluster.run("tenant", "set", "main", "work_mem=9MB")
+        fail_over_to_second_agent(cluster)
+        assert cluster.query("SHOW work_mem") == [("9MB",)]
