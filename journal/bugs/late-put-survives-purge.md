@@ -9,6 +9,11 @@
 **Fix.** The page server repeats the deletion at doubling intervals for 34 minutes, also after its restart. It records the
 timeline's family first, because only the deleted manifests name it, and layers that a branch needs must stay.
 
+The rest is open, and no fix was built. Object storage cannot refuse a PUT because of another key, so no bounded repetition covers every
+delay. An unbounded one needs a permanent record of each purged timeline, which the purge is meant to remove. Deleting every prefix that the
+catalog lacks would delete live tenants after a restore of an older catalog. Keeping the 34-minute record in etcd or in the bucket would
+cover only the lost disk.
+
 **Cost.** Nine more passes of a few requests for each deleted timeline. An object still remains if that page server loses its disk
 first.
 

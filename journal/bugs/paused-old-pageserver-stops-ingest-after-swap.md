@@ -10,6 +10,10 @@ clean stop record, and the tenant depended on its other page server.
 **Fix.** A page server that is not upgraded and does not answer counts as one of 0.1.0. The bug stays open for a swap that cannot be
 postponed, of a tenant with unlogged tables: omitting the record would lose their rows, also in an upgrade from the second release.
 
+No encoding of the record suits both releases: 0.1.0 accepts only an `XLOG_NOOP` record that starts with `BXID`, and the second release
+keeps unlogged tables only after one that starts with `BSTP`. Remembering a server's release would therefore only exchange this stall, which
+loses nothing and ends with that server's upgrade, for the loss of the rows.
+
 **Cost.** While such a server is down, planned swaps keep no statistics or exact sequence values, tenants with unlogged tables are
 not suspended, and settings with `wal_level=logical` are refused. This now also applies to the second release.
 

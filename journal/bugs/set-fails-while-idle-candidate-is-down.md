@@ -10,7 +10,10 @@
 primary on another agent. The bug is open for settings and options.
 
 **Failed attempts.** Skipping that agent for every change [let settings revert](setting-reverts-on-returned-candidate.md). To
-prevent that, the keepers would have to store the settings with the writer; this was not built.
+prevent that, the keepers would have to store the settings with the writer; this was not built. It would add a wait for
+the newer record to every start, and cover no suspended tenant. Fetching the record from the keepers' catalog caches only while etcd is
+known to be down would miss an agent whose connection to etcd is silently cut. A candidate that runs
+[receives the record from the controller](setting-reverts-on-candidate-without-etcd.md).
 
 **Cost.** A read of the keepers' states while a candidate is down.
 
