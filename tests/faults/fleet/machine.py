@@ -166,7 +166,7 @@ def record_slow_syncs(probe, path):
             time.sleep(0.5)
 
 
-def run_machine(site, host, steps, start_time, data_directory, output_directory):
+def run_machine(site, host, steps, start_time, data_directory, output_directory, keeps_clock):
     """Runs until it is killed. After a power loss, call it again with the same arguments."""
     origin_path = output_directory / f"origin-{open('/proc/sys/kernel/random/boot_id').read().strip()}"
     if not origin_path.exists():
@@ -182,7 +182,10 @@ def run_machine(site, host, steps, start_time, data_directory, output_directory)
             data_directory,
         )
     origin = float(origin_path.read_text())
-    set_clock(start_time + time.monotonic() - origin)  # A power loss may have interrupted shift_clock.
+    if keeps_clock:
+        steps = [step for step in steps if step.action != "shift_clock"]
+    else:
+        set_clock(start_time + time.monotonic() - origin)  # A power loss may have interrupted shift_clock.
     probe = Probe(host, site.list_hosts(), lambda: time.monotonic() - origin)
     nodes = {role: Node(site, role, probe, data_directory, output_directory) for role in site.list_roles(host)}
     for node in nodes.values():
