@@ -27,7 +27,7 @@ that they could not see. `test_compute_acknowledges_nothing_without_a_quorum` sh
 
 ## Cost
 
-A read waits for the flush of unrelated commits, and a stalled flush stalls all reads. Not measured again;
+A read waits for the flush of unrelated commits, and a stalled flush stalls all reads. [All fixes together](../cost-of-fixes.md) doubled read p50 beside writes;
 `journal/early-lock-release.md` measured this rule at a read p50 of 5.5 instead of 3.6 ms in one series, and 3.7 instead of
 3.1 ms in another. Locks are still released before the flush.
 

@@ -1,0 +1,27 @@
+# What the fixes after 57b6eab cost together
+
+Most files in [bugs/](bugs/) say that their cost was not measured. This compares 57b6eab with 4a3a71d, which has all fixes to the
+request path that were expected to cost speed. Each cell has the median and the range of three alternating runs on an otherwise
+idle 32-core virtual machine. All runs were correct.
+
+```sh
+./baton bench comparison.compare baton --rounds 1 --seconds 6 --warmup 2 --cases saturated,client_count=512,seconds=12,warmup=6 \
+  half-peak one-connection hot-row transfer job-queue wide-json large-result connect
+```
+
+| Transactions/s, unless stated | 57b6eab | 4a3a71d |
+| --- | --- | --- |
+| Saturated, 512 clients | 118,637 (116,018–119,516) | 104,581 (104,515–112,466) |
+| Read p50 at half the peak, ms | 0.64 (0.62–0.66) | 1.34 (1.30–1.42) |
+| Write p50 at half the peak, ms | 1.56 (1.50–1.58) | 1.52 (1.48–1.60) |
+| Transfers of several statements | 14,997 (14,449–16,250) | 13,186 (12,734–13,260) |
+| Commits of one connection | 964 (874–1,044) | 964 (938–1,029) |
+| One hot row | 11,479 (11,057–11,586) | 11,771 (10,900–11,954) |
+| Job queue | 10,980 (10,830–11,376) | 11,135 (10,694–11,243) |
+| Wide JSON rows | 9,978 (9,316–10,110) | 9,728 (9,500–9,760) |
+| Results of 50,000 rows | 95.3 (87.2–97.8) | 87.7 (87.3–100) |
+| A connection per transaction | 100 (100–114) | 95.5 (89.0–110) |
+
+Saturation and transfers lost 12%, and a read beside writes takes twice as long. The other ranges overlap. The likely cause is that
+[every reply now waits for the latest commit](bugs/index-only-scan-reads-unflushed-commit.md), but no fix was measured alone.
+Three zones, failures and many tenants were not measured again.
