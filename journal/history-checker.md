@@ -162,7 +162,7 @@ isolation between tenants.
 | 12 | A planned swap put a primary on a machine with 10% packet loss and 20 ms of delay. Its first write took 10.3 s, because a cold compute reads its catalog in about 400 serial round trips | Open, and a stated limit. The catalog's pages could come with the start-up archive |
 | 13 | A replica's read took 14.8 s. The first guess was a timer of the compute on the wall clock. In fact, with an older prepared transaction open, replicas kept the locks of DDL that a swap had interrupted, and a clock step disarmed the reader's `lock_timeout`. `PREPARE`, `TRUNCATE` and a swap reproduced the lock | Fixed |
 | 14 | After a power loss of all servers, writes resumed after 12 to 13 s. The keepers were up after 4 s, but the blob service took 9.3 s to listen, against 0.2 to 3.2 s in earlier starts, and the restarted page servers served no start-up archive until then | The blob service now starts without reading its objects; no run on separate machines has that change. The page servers' dependence is open |
-| 15 | After its machine's power loss, a tenant's first reads of the six hot rows took 12.0 to 12.3 s, although the term was ready in 0.3 s. On a branch of that moment, the same read fetches 705 pages one at a time, most of them for dead versions, in 2.3 s. Slower round trips while several cold computes started would explain the rest; that is not established | Open; finding 4 on a cold compute |
+| 15 | After its machine's power loss, a tenant's first reads of the six hot rows took 12.0 to 12.3 s, although the term was ready in 0.3 s. On a branch of that moment, the same read fetches 705 pages one at a time, most of them for dead versions, in 2.3 s. Slower round trips while several cold computes started would explain the rest; that is not established | [One cause](bugs/concurrent-scans-repeat-prefetches.md) is fixed |
 | 16 | One tenant got 112 `58030` errors in 11 s. The blob service's clock was an hour off, so it refused every request; one page server's disk was full; and both had lost power 17 s before. Probably neither had the pages, which is a stated limit, but the errors came at once instead of after `baton.pageserver_timeout` | Open |
 
 Changes to the checker itself:

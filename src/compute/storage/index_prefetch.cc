@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
 
 #include "compute/storage/page_reader.h"
 // clang-format off
@@ -19,6 +20,7 @@ namespace baton::compute {
 namespace {
 
 constexpr size_t kMaxDistanceBlocks = 128;
+constexpr size_t kMinBuffersPerLoadedBlock = 8;
 
 /// Only a hint: `scan` is never dereferenced, and may name a later scan at the same address.
 struct ScanProgress {
@@ -63,13 +65,24 @@ void prefetch_heap_pages(IndexScanDescData* scan) {
         &leaf.items[is_forward ? leaf.firstItem + position : leaf.lastItem - position].heapTid);
   };
   int position = is_forward ? leaf.itemIndex - leaf.firstItem : leaf.lastItem - leaf.itemIndex;
+  const ForkId fork = make_fork_id(scan->heapRelation->rd_locator, MAIN_FORKNUM);
+  // PostgreSQL also reports a page for which this backend has only awaited another's read.
+  if (get_last_read().fork != fork || get_last_read().block != get_block(position)) return;
   ScanProgress& progress = record_miss(scan, leaf, position);
   if (position < progress.prefetched_position) return;
 
-  // The distance grows with the misses, so a scan that LIMIT ends requests at most three times its pages.
-  const auto distance =
-      std::min<size_t>({2 * size_t{progress.miss_count - 1},
-                        4 * static_cast<size_t>(effective_io_concurrency), kMaxDistanceBlocks});
+  size_t passed_block_count = 0;
+  for (int index = 0; index < position; ++index)
+    passed_block_count += get_block(index) != get_block(index + 1);
+  // Other backends have read some of the leaf's pages, and may be running the same scan. A scan that the file
+  // cache serves must not wait for pages that it may not need.
+  const bool is_shared = passed_block_count >= progress.miss_count && get_last_read().is_remote;
+
+  // The distance grows with the scan, so a scan that LIMIT ends requests at most three times its pages.
+  const auto distance = std::min<size_t>(
+      {2 * std::max(size_t{progress.miss_count - 1}, passed_block_count),
+       4 * static_cast<size_t>(effective_io_concurrency),
+       is_shared ? NBuffers / kMinBuffersPerLoadedBlock : kMaxDistanceBlocks, kMaxDistanceBlocks});
   std::array<uint32_t, kMaxDistanceBlocks> blocks;
   size_t block_count = 0;
   Buffer map_buffer = InvalidBuffer;
@@ -81,8 +94,14 @@ void prefetch_heap_pages(IndexScanDescData* scan) {
   }
   if (map_buffer != InvalidBuffer) ReleaseBuffer(map_buffer);
   progress.prefetched_position = position;
-  prefetch_listed_pages(make_fork_id(scan->heapRelation->rd_locator, MAIN_FORKNUM),
-                        {blocks.data(), block_count});
+  prefetch_listed_pages(fork, {blocks.data(), block_count});
+  if (!is_shared) return;
+  // A prefetched page is private until it is read, so each backend that reached it first would request it
+  // again.
+  for (const uint32_t block : std::span(blocks.data(), block_count)) {
+    if (run_if_not_buffered(fork, block, skip_next_readahead))
+      ReleaseBuffer(ReadBuffer(scan->heapRelation, block));
+  }
 }
 
 }  // namespace

@@ -93,6 +93,8 @@ RequestQueue& get_queue() {
 }
 
 ReadaheadPlanner readahead_planner;
+LastRead last_read;
+bool skips_next_readahead = false;
 
 /// A new compute's connections have small congestion windows, and each lost packet delays a chain of reads.
 bool is_cold_start() {
@@ -255,6 +257,7 @@ void receive_page(const ForkId& fork, BlockNumber block, void* buffer) {
 /// `blocks` has at most kMaxRequestBlocks blocks.
 void read_page_batch(const ForkId& fork, BlockRange blocks, void* const* buffers) {
   std::array<bool, kMaxRequestBlocks> is_remote = {};
+  const bool skips_readahead = std::exchange(skips_next_readahead, false);
   deferred_prefetches.send_if_due(fork, blocks);
   RequestBatcher batcher(fork, false);
   for (uint32_t index = 0; index < blocks.count; ++index) {
@@ -266,8 +269,9 @@ void read_page_batch(const ForkId& fork, BlockRange blocks, void* const* buffers
   batcher.send_request();
 
   const auto remote_count = std::ranges::count(is_remote, true);
+  last_read = {fork, blocks.first, remote_count > 0};
   if (remote_count == 0) return;
-  read_ahead(fork, blocks);
+  if (!skips_readahead) read_ahead(fork, blocks);
   for (uint32_t index = 0; index < blocks.count; ++index) {
     if (is_remote[index]) receive_page(fork, blocks.first + index, buffers[index]);
   }
@@ -282,6 +286,10 @@ void read_pages(const ForkId& fork, BlockRange blocks, void* const* buffers) {
     read_page_batch(fork, batch, buffers + offset);
   }
 }
+
+void skip_next_readahead() { skips_next_readahead = true; }
+
+const LastRead& get_last_read() { return last_read; }
 
 void prefetch_pages(const ForkId& fork, BlockRange blocks) {
   if (blocks.count > MAX_IO_COMBINE_LIMIT) return announce_scan(fork, blocks);

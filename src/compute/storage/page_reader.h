@@ -16,6 +16,19 @@ inline constexpr size_t kMaxQueuedBlocks = 2048;
 /// May raise an error; the abandoned requests then remain as prefetches.
 void read_pages(const ForkId& fork, BlockRange blocks, void* const* buffers);
 
+/// For a read whose caller has requested the following pages itself.
+void skip_next_readahead();
+
+struct LastRead {
+  ForkId fork;
+  uint32_t block = 0;
+  /// Whether it needed a page server.
+  bool is_remote = false;
+};
+
+/// Returns this process's latest read.
+const LastRead& get_last_read();
+
 /// Requests `blocks` without waiting for a page server or for a WAL flush. A range beyond PostgreSQL's
 /// largest read is the chunk of a parallel scan, and only directs the readahead.
 void prefetch_pages(const ForkId& fork, BlockRange blocks);

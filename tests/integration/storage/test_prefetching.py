@@ -1,9 +1,15 @@
 """A cold compute needs few serial round trips to page servers, and prefetching changes no result."""
 
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
 import pytest
 
 from support.computes import crash_primary
 from support.storage import get_storage_statistics, get_value
+
+READER_COUNT = 32
 
 
 @pytest.fixture
@@ -57,6 +63,32 @@ def test_index_scan_prefetches_heap_pages(restart_with, direction):
 
     assert count_round_trips(connection, scan, 2000 * 1500) < 150
     assert get_storage_statistics(connection)["pages_prefetched"] < 3000
+
+
+def count_prefetches_of_concurrent_reads(connection):
+    conninfo = {**connection.info.get_parameters(), "password": connection.info.password}
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(READER_COUNT) as executor:
+        readers = [stack.enter_context(psycopg.connect(**conninfo)) for _ in range(READER_COUNT)]
+        for reader in readers:
+            reader.execute("SET enable_seqscan = off; SET enable_bitmapscan = off; SELECT FROM item WHERE id = 0")
+        previous_count = get_storage_statistics(connection)["pages_prefetched"]
+        versions = executor.map(lambda reader: get_value(reader, "SELECT version FROM item WHERE id = 1"), readers)
+        assert list(versions) == [1000] * READER_COUNT
+        return get_storage_statistics(connection)["pages_prefetched"] - previous_count
+
+
+def test_concurrent_index_scans_share_prefetched_pages(restart_with):
+    """Each of the row's 1,000 versions has a heap page of its own. The count varies with the order of the backends."""
+    connection = restart_with(
+        "CREATE TABLE item (id int PRIMARY KEY, version int, note text STORAGE PLAIN)",
+        "INSERT INTO item VALUES (1, 0, repeat('x', 5000))",
+        "DO $$ BEGIN FOR step IN 1..1000 LOOP UPDATE item SET version = step WHERE id = 1;"
+        " INSERT INTO item VALUES (-step, 0, repeat('x', 5000)); END LOOP; END $$",
+    )
+    counts = [count_prefetches_of_concurrent_reads(connection)]
+    counts += [count_prefetches_of_concurrent_reads(restart_with()) for _ in range(2)]
+
+    assert 500 < min(counts) < 4000
 
 
 @pytest.mark.parametrize("worker_count", [0, 2])
