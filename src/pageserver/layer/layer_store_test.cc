@@ -111,7 +111,10 @@ TEST_F(LayerStoreTest, FullCacheServesAFirstDownloadFromMemory) {
 
 TEST_F(LayerStoreTest, DownloadCompletesAFileWhoseBlocksAddUpToItsSize) {
   write_run(20);
-  const proto::LayerInfo& info = shard_.layers.get_remote_runs().back()->layers.front()->info;
+  const auto get_size_bytes = [](const LayerPtr& layer) { return layer->info.size_bytes(); };
+  const proto::LayerInfo info =
+      std::ranges::max(shard_.layers.get_remote_runs().back()->layers, {}, get_size_bytes)->info;
+  ASSERT_GT(info.size_bytes(), 8 * kKiB);
   for (const uint64_t offset : {uint64_t{500}, 4 * kKiB}) {
     TestNode node(bucket_);
     const Layer layer{info, node.cache.get_file(info.id())};
