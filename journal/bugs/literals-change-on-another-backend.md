@@ -19,7 +19,7 @@ invalidation of the session's plan.
 **Limits.** PostgreSQL promises no value across an invalidation, which any other session or autovacuum can cause. These act like one:
 
 - A statement of 4 MiB or more, and an analysis by a request whose reply a crash lost, leave no record.
-- The planner runs again on another backend, and so converts the literals of an inlined SQL function again.
+- The planner runs again on another backend, and so converts the literals of an inlined SQL function again. `tests/known_issues/test_open_session_bugs.py` shows that.
 - A function's body is parsed with the current `standard_conforming_strings`, and an extension's type with its current settings.
 
 The fingerprint omits changes that invalidate all plans, such as `CREATE SCHEMA`: these renew the literals only while the session

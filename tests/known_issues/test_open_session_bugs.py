@@ -82,3 +82,16 @@ def test_every_session_keeps_its_empty_temporary_schema(shared_cluster):
             stack.enter_context(shared_cluster.connect("small")).execute("BEGIN; SELECT 1")  # Takes an idle backend.
         with expect_bug():
             assert len(schema_oids) == 1
+
+
+@mark_open_bug()
+def test_literal_of_an_inlined_function_keeps_its_value_after_a_swap(shared_cluster):
+    shared_cluster.create_tenant("inlined", settings=SETTINGS)
+    with shared_cluster.connect("inlined") as session:
+        session.execute("CREATE FUNCTION get_start() RETURNS timestamp LANGUAGE sql AS $$ SELECT timestamp 'now' $$")
+        session.execute("PREPARE read_start AS SELECT get_start()")
+        first_value = get_value(session, "EXECUTE read_start")
+        shared_cluster.run("tenant", "swap", "inlined")
+        later_value = get_value(session, "EXECUTE read_start")
+        with expect_bug():
+            assert later_value == first_value
