@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+from concurrent.futures import ThreadPoolExecutor
 
 from support.cluster import BUILD_DIRECTORY
 from support.computes import crash_primary
@@ -48,6 +49,19 @@ def relay_etcd_for_second_agent(cluster):
         yield relay
 
 
+def set_without_second_agent(cluster, setting):
+    """Also sets work_mem, which shows who has the change. The controller stops before it can inform agent-2."""
+    cluster.kill_node("agent-2")
+    with ThreadPoolExecutor() as executor:
+        executor.submit(cluster.run, "tenant", "set", "main", setting, "work_mem=7MB", check=False)
+        name, value = setting.split("=")
+        query = f"SELECT current_setting('{name}'), current_setting('work_mem')"
+        wait_until(lambda: cluster.query(query) == [(value, "7MB")], "the primary to apply the settings")
+        cluster.kill_node("controller-1")
+    for node_id in ("controller-1", "agent-2"):
+        cluster.start_node(node_id)
+
+
 def fail_over_to_second_agent(cluster):
     term = cluster.get_tenant()["term"]
     cluster.kill_node("agent-1")
@@ -66,9 +80,10 @@ def test_agent_with_an_outdated_catalog_applies_no_wal_limit_until_etcd_answers(
 
     with relay_etcd_for_second_agent(cluster) as relay:
         with relay.hold_all_bytes():
-            cluster.run("tenant", "set", "main", "max_slot_wal_keep_size=1GB")
+            set_without_second_agent(cluster, "max_slot_wal_keep_size=1GB")
             create_slot_with_change(url)
             fail_over_to_second_agent(cluster)
+            assert cluster.query("SHOW work_mem") != [("7MB",)]
             assert get_slot_status_after_checkpoint() != "lost"
             assert execute_on(url, READ_SLOT) == EXPECTED_CHANGES
 
@@ -81,9 +96,10 @@ def test_agent_with_an_outdated_catalog_keeps_the_slots_until_etcd_answers(clust
     url = cluster.get_url(admin=True)
     with relay_etcd_for_second_agent(cluster) as relay:
         with relay.hold_all_bytes():
-            cluster.run("tenant", "set", "main", "wal_level=logical")
+            set_without_second_agent(cluster, "wal_level=logical")
             create_slot_with_change(url)
             fail_over_to_second_agent(cluster)
+            assert cluster.query("SHOW work_mem") != [("7MB",)]
             assert execute_on(url, READ_SLOT) == EXPECTED_CHANGES
 
         cluster.start_node("agent-1")

@@ -253,12 +253,13 @@ def test_end_of_a_running_tenants_history_has_its_unlogged_rows(shared_cluster, 
 def test_current_position_includes_the_preceding_commit(shared_cluster, function):
     url = create_item_tenant(shared_cluster, function)
     with psycopg.connect(url, autocommit=True) as connection:
-        cursor = connection.execute(f"BEGIN; INSERT INTO item VALUES (1); COMMIT; SELECT {function}()::text")
-        while cursor.nextset():
-            pass
-        (lsn,) = cursor.fetchone()
+        for item in range(1, 21):  # A cold backend is slower than the flush.
+            cursor = connection.execute(f"BEGIN; INSERT INTO item VALUES ({item}); COMMIT; SELECT {function}()::text")
+            while cursor.nextset():
+                pass
+            (lsn,) = cursor.fetchone()
     shared_cluster.run("tenant", "branch", function, f"{function}_copy", "--at", lsn)
-    assert list_items(shared_cluster.get_url(f"{function}_copy")) == [1]
+    assert list_items(shared_cluster.get_url(f"{function}_copy")) == list(range(1, 21))
 
 
 def test_undeletion_is_no_restore_to_undo(shared_cluster):
