@@ -111,3 +111,15 @@ commands; the faults left no keeper majority, page server, agent or proxy for 22
 | 1 | `P4.refused_connection` | A replica connection got `57P03` 24 ms before the wait limit |
 
 The upgrade from 0.1.0 to that commit passed, with 36,886 commits and a longest write gap of 0.5 s.
+
+## Runs on one machine
+
+`./baton check-faults --seconds 1800 --seed 7` ran on 4a3a71d, while other work kept the 32 cores at a load average of 200 to 390. It had 183
+faults, 1.25 million requests and 253,422 commits in 406 terms. **It violated no rule about data or sessions, but did not pass.**
+
+| Reports | Rule | Event |
+| --- | --- | --- |
+| 3 | `P4.needless_swap` | Three primaries were silent for 1.2 s when a delay of 20 ms began. The process that delays the packets probably started late |
+| 2 | `P4.unavailable` | One of them then answered no read or write for 11.9 s, [probably because its readers repeated each other's prefetches](bugs/concurrent-scans-repeat-prefetches.md) |
+| 3 | `status.slow` | One `baton status` took 3.6 s, at the highest load |
+| 1 | `run.no_effect` | `freeze_replicas` found no replica to freeze |

@@ -6,8 +6,8 @@ The history checker, in long runs: finding 15 of [its journal](../history-checke
 
 ## Symptom
 
-After a swap, a tenant answered no read or write of its six hot rows for 11.8 s, although its term was ready in 0.4 s.
-Its agents had 20 ms of delay, and the rows had dead versions on hundreds of pages.
+After a swap, a tenant answered no read or write of its six hot rows for 11.9 s, although its term was ready in 0.4 s.
+Its agents had 20 ms of delay. That run recorded no page counts; the figures below are from a reproduction with dead versions on 640 pages.
 
 ## Cause
 
