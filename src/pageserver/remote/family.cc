@@ -137,6 +137,8 @@ class DeletionCandidates {
     return true;
   }
 
+  [[nodiscard]] const std::set<std::string>& get_keys() const { return keys_; }
+
   /// History objects go last, so that a repetition finds their layers again.
   Status remove_objects() {
     std::array<std::vector<std::string>, 2> batches;
@@ -235,6 +237,22 @@ Status remove_unreferenced_objects(ObjectStore& objects, TimelineId family,
   if (candidates.restore_withdrawn_layers())
     RETURN_IF_ERROR(visit_member_manifests(objects, family, {}, cutoff_time_us, withdraw_references));
   return candidates.remove_objects();
+}
+
+StatusOr<std::set<std::string>> find_unlisted_layers(ObjectStore& objects, TimelineId family,
+                                                     const std::vector<std::string>& layer_keys) {
+  DeletionCandidates candidates(objects);
+  for (const std::string& key : layer_keys) {
+    if (!is_template_object(key)) RETURN_IF_ERROR(candidates.add_object(key));
+  }
+  ASSIGN_OR_RETURN(const std::set<ShardKey> members, list_members(objects, family, {}));
+  for (const ShardKey& member : members) {
+    const StatusOr<StoredManifest> stored = read_active_manifest(objects, member);
+    if (absl::IsNotFound(stored.status())) continue;
+    RETURN_IF_ERROR(stored.status());
+    RETURN_IF_ERROR(candidates.withdraw_references(stored->manifest));
+  }
+  return candidates.get_keys();
 }
 
 Status remove_late_uploads(ObjectStore& objects, TimelineId family, const ShardKey& member) {

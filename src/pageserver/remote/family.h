@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "pageserver/remote/manifest.h"
 
 /// A family is a timeline with all its branches, in all their shards. Its members share layer objects.
@@ -36,6 +38,11 @@ StatusOr<StoredManifest> activate_manifest(ObjectStore& objects, const ShardKey&
 Status remove_unreferenced_objects(ObjectStore& objects, TimelineId family,
                                    const std::vector<std::string>& keys,
                                    int64_t cutoff_time_us = get_creation_cutoff_time_us());
+
+/// Returns those of `layer_keys` that no ACTIVE member lists. The others are safe from deletion for a caller
+/// that had joined the family before.
+StatusOr<std::set<std::string>> find_unlisted_layers(ObjectStore& objects, TimelineId family,
+                                                     const std::vector<std::string>& layer_keys);
 
 /// Deletes the layers that `member` uploaded after its manifest was deleted.
 Status remove_late_uploads(ObjectStore& objects, TimelineId family, const ShardKey& member);

@@ -142,7 +142,8 @@ StatusOr<StoredManifest> read_active_manifest(ObjectStore& objects, const ShardK
   StatusOr<StoredManifest> result = read_manifest(objects, to_string(key));
   if (absl::IsNotFound(result.status())) RETURN_IF_ERROR(check_not_rolled_back(key, known, {}));
   ASSIGN_OR_RETURN(StoredManifest stored, std::move(result));
-  if (known.sequence != 0 && stored.manifest.state() != proto::Manifest::DELETED)
+  if (known.sequence != 0 &&
+      (stored.manifest.state() != proto::Manifest::DELETED || stored.manifest.is_creation_aborted()))
     RETURN_IF_ERROR(check_not_rolled_back(key, known, stored.manifest));
   if (stored.manifest.state() != proto::Manifest::ACTIVE) {
     return make_error(StatusCode::kNotFound, "the manifest of {} has state={}", to_string(key),

@@ -27,10 +27,8 @@ LayerInfos list_required_layers(const proto::Manifest& manifest) {
   return infos;
 }
 
-/// Returns the required layers of the stored manifest of `key` that have no object.
-StatusOr<LayerInfos> find_missing_layers(ObjectStore& objects, const ShardKey& key) {
-  ASSIGN_OR_RETURN(const StoredManifest stored, read_active_manifest(objects, key));
-  LayerInfos infos = list_required_layers(stored.manifest);
+/// Leaves those of `infos` that have no object.
+Status erase_stored_layers(ObjectStore& objects, LayerInfos& infos) {
   // Names sort by LSN, so a listing that starts at the first required one skips most of the history.
   std::map<std::string, std::string> first_keys_by_prefix;
   for (const auto& [object_key, info] : infos)
@@ -39,6 +37,14 @@ StatusOr<LayerInfos> find_missing_layers(ObjectStore& objects, const ShardKey& k
     ASSIGN_OR_RETURN(const auto listing, objects.list(prefix, first_key.substr(0, first_key.size() - 1)));
     for (const auto& object : listing) infos.erase(object.key);
   }
+  return OkStatus();
+}
+
+/// Returns the required layers of the stored manifest of `key` that have no object.
+StatusOr<LayerInfos> find_missing_layers(ObjectStore& objects, const ShardKey& key) {
+  ASSIGN_OR_RETURN(const StoredManifest stored, read_active_manifest(objects, key));
+  LayerInfos infos = list_required_layers(stored.manifest);
+  RETURN_IF_ERROR(erase_stored_layers(objects, infos));
   if (infos.empty()) return infos;
   // The owner may have replaced and deleted them since the first read.
   ASSIGN_OR_RETURN(const StoredManifest later, read_active_manifest(objects, key));
@@ -67,6 +73,24 @@ StatusOr<LayerInfos> upload_missing_layers(LayerStore& layers, const ShardKey& k
   return lost_infos;
 }
 
+/// Returns the keys of the current layers of `known` that the disk cache lacks, if all of them exist and
+/// other members of the family list them. Otherwise returns none.
+StatusOr<std::vector<std::string>> find_inherited_layers(LayerStore& layers, proto::Manifest known) {
+  known.clear_pending_runs();
+  LayerInfos infos = list_required_layers(known);
+  std::erase_if(infos, [&](const auto& entry) {
+    return LayerStore::is_downloaded({entry.second, layers.get_cache().get_file(entry.second.id())});
+  });
+  std::vector<std::string> keys;
+  for (const auto& [object_key, info] : infos) keys.push_back(object_key);
+  RETURN_IF_ERROR(erase_stored_layers(layers.get_objects(), infos));
+  if (keys.empty() || !infos.empty()) return std::vector<std::string>();
+  ASSIGN_OR_RETURN(const auto unlisted_keys,
+                   find_unlisted_layers(layers.get_objects(), TimelineId(known.family()), keys));
+  if (!unlisted_keys.empty()) keys.clear();
+  return keys;
+}
+
 /// Returns false if the manifest of `key` is missing or has another state.
 StatusOr<bool> has_active_manifest(ObjectStore& objects, const ShardKey& key) {
   const Status status = read_active_manifest(objects, key).status();
@@ -87,11 +111,10 @@ StatusOr<uint32_t> find_ancestor_count(ObjectStore& objects, const ShardKey& key
 /// Builds a manifest with the current runs of `known` and the history of `stored`, which ends no later.
 class Restoration {
  public:
+  /// `stored_keys` are the layers that need no upload.
   Restoration(LayerStore& layers, const ShardKey& key, const proto::Manifest& stored,
-              const LayerInfos& lost_infos)
-      : layers_(layers), key_(key), stored_(stored), stored_keys_(get_layer_keys(stored.runs())) {
-    for (const auto& [object_key, info] : lost_infos) stored_keys_.erase(object_key);
-  }
+              absl::flat_hash_set<std::string> stored_keys)
+      : layers_(layers), key_(key), stored_(stored), stored_keys_(std::move(stored_keys)) {}
 
   StatusOr<proto::Manifest> build_manifest(proto::Manifest known, uint64_t generation) {
     const Lsn uploaded_lsn = get_uploaded_lsn(known);
@@ -179,9 +202,20 @@ StatusOr<proto::Manifest> restore_manifest(LayerStore& layers, const ShardKey& k
     RETURN_IF_ERROR(stored.status());
     etag = stored->etag;
   }
-  proto::Manifest manifest = stored->manifest;
-  if (manifest.state() == proto::Manifest::DELETED)
+  if (stored->manifest.state() == proto::Manifest::DELETED && !stored->manifest.is_creation_aborted())
     return make_error(StatusCode::kNotFound, "{} has been deleted", to_string(key));
+  std::vector<std::string> inherited_keys;
+  if (stored->manifest.state() != proto::Manifest::ACTIVE) {
+    ASSIGN_OR_RETURN(inherited_keys, find_inherited_layers(layers, known));
+  }
+  if (!inherited_keys.empty()) {
+    // The first search only keeps a repair that cannot succeed from blocking the family's deletions.
+    ASSIGN_OR_RETURN(stored, join_family(objects, TimelineId(known.family()), key));
+    etag = stored->etag;
+    ASSIGN_OR_RETURN(inherited_keys, find_inherited_layers(layers, known));
+    if (stored->manifest.state() == proto::Manifest::ACTIVE) inherited_keys.clear();
+  }
+  proto::Manifest manifest = stored->manifest;
   // Another page server was faster.
   if (check_not_rolled_back(key, get_version(known), manifest).ok()) return manifest;
 
@@ -192,8 +226,12 @@ StatusOr<proto::Manifest> restore_manifest(LayerStore& layers, const ShardKey& k
   }
   if (get_uploaded_lsn(manifest) < get_uploaded_lsn(known) ||
       (get_uploaded_lsn(manifest) == get_uploaded_lsn(known) && !lost_infos.empty())) {
+    absl::flat_hash_set<std::string> stored_keys = get_layer_keys(manifest.runs());
+    stored_keys.insert(inherited_keys.begin(), inherited_keys.end());
+    for (const auto& [object_key, info] : lost_infos) stored_keys.erase(object_key);
     ASSIGN_OR_RETURN(
-        manifest, Restoration(layers, key, stored->manifest, lost_infos).build_manifest(known, generation));
+        manifest,
+        Restoration(layers, key, stored->manifest, std::move(stored_keys)).build_manifest(known, generation));
   }
   manifest.set_generation(generation);
   manifest.set_sequence(std::max(known.sequence(), stored->manifest.sequence()));

@@ -8,7 +8,8 @@ namespace baton::pageserver {
 /// Repairs shard `key` after its objects were replaced by an older copy. `known` is the newest manifest that
 /// this node had seen. Layers that the stored manifest lacks are uploaded from the disk cache under new
 /// names, and one conditional write commits them, so any page server may call it at any time. The stored
-/// manifest's runs remain as history.
+/// manifest's runs remain as history. Without a stored manifest, uncached layers that a relative lists stay
+/// in use.
 ///
 /// Returns the manifest to adopt, or DataLoss if a current layer is in neither place. The caller has
 /// verified that the shard has not been deleted. Blocks.

@@ -55,6 +55,53 @@ TEST_F(RestorationTest, RestoresAShardThatTheCopyLacks) {
   EXPECT_THAT(list_objects(), testing::IsEmpty());
 }
 
+class BranchRestorationTest : public RestorationTest {
+ protected:
+  /// Creates a branch that the bucket then lacks, and that `empty_node_` has no file of.
+  void lose_branch() {
+    write_run();
+    copy_bucket();
+    branch_lsn_ = shard_.lsn;
+    create_branch(kKey, kBranchKey, branch_lsn_);
+    known_ = get_value(read_active_manifest(*bucket_, kBranchKey)).manifest;
+    roll_back_bucket();
+  }
+  Status restore_branch() { return restore_manifest(empty_node_.layers, kBranchKey, known_).status(); }
+
+  TestNode empty_node_{bucket_};
+  proto::Manifest known_;
+  Lsn branch_lsn_;
+};
+
+TEST_F(BranchRestorationTest, KeepsInheritedLayersThatTheSourceLists) {
+  lose_branch();
+
+  ASSERT_OK(restore_branch());
+
+  ASSERT_OK(delete_shards(*bucket_, kKey.timeline));
+  expect_cold_content(kBranchKey, branch_lsn_);
+}
+
+TEST_F(BranchRestorationTest, ContinuesAfterItsCreationWasAborted) {
+  lose_branch();
+  ASSERT_OK(join_family(*bucket_, kKey.timeline, kBranchKey));
+  ASSERT_OK(remove_unreferenced_objects(*bucket_, kKey.timeline, {"unused"}, INT64_MAX));
+  ASSERT_TRUE(is_rollback(read_active_manifest(*bucket_, kBranchKey, get_version(known_)).status()));
+
+  ASSERT_OK(restore_branch());
+
+  expect_cold_content(kBranchKey, branch_lsn_);
+}
+
+TEST_F(BranchRestorationTest, RefusesInheritedLayersThatAreBeingDeleted) {
+  lose_branch();
+  ASSERT_OK(bucket_->remove({get_manifest_key(to_string(kKey))}));
+
+  EXPECT_EQ(restore_branch().code(), StatusCode::kDataLoss);
+
+  EXPECT_EQ(read_manifest(*bucket_, to_string(kBranchKey)).status().code(), StatusCode::kNotFound);
+}
+
 TEST_F(RestorationTest, DetectsAnOldManifestThatAnotherOwnerHasRewritten) {
   write_run();
   copy_bucket();

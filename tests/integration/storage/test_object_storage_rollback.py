@@ -11,6 +11,7 @@ from support.page_store import (
     create_items,
     get_digest,
     get_timeline,
+    list_cached_layers,
     list_objects,
     update_items,
     wait_for_log_line,
@@ -92,6 +93,31 @@ def test_idle_tenant_that_the_copy_lacks_is_restored_too(new_cluster):
     wait_until(lambda: list_objects(cluster, f"{timeline}/shard-0-1/manifest"), "the idle tenant's manifest")
     wipe_compute_and_pageservers(cluster, TENANT)
     assert get_digest(cluster, "idle") == expected
+
+
+def test_branch_that_the_copy_lacks_keeps_its_uncached_inherited_layers(new_cluster):
+    cluster = new_cluster
+    cluster.start("--pageservers", "1", node_options={**TRIMMING_OPTIONS, **LARGE_LAYER_OPTIONS})
+    cluster.create_tenant(TENANT)
+    create_items(cluster, TENANT, 5_000)
+    cluster.run("tenant", "flush", TENANT)
+    inherited_ids = {key[-16:] for key in list_objects(cluster, f"{get_timeline(cluster, TENANT)}/shard-0-1/layer-")}
+    with lose_uploads(cluster):
+        cluster.run("tenant", "branch", TENANT, "trial")
+        update_items(cluster, "trial", "id <= 10")
+        expected = get_digest(cluster, "trial")
+        cluster.run("tenant", "flush", "trial")
+        cluster.stop_node("pageserver-1")
+        evicted_paths = [path for path in list_cached_layers(cluster, "pageserver-1") if path.name in inherited_ids]
+        assert evicted_paths
+        for path in evicted_paths:
+            path.unlink()
+    cluster.start_node("pageserver-1")
+
+    cluster.run("tenant", "flush", "trial", timeout=60)
+
+    wipe_compute_and_pageservers(cluster, "trial")
+    assert get_digest(cluster, "trial") == expected
 
 
 def test_new_tenant_does_not_refer_to_a_lost_template(new_cluster):
