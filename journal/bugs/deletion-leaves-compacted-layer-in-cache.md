@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** That test, in `tests/integration/storage/test_pageserver_space.py`. It shows the bug only if the deletion meets such a result.
+**Test.** `tests/integration/storage/test_deletion_during_compaction.py` holds the manifest write of a compaction, or its reply, during the deletion. Both cases fail on release 57b6eab.

@@ -12,12 +12,13 @@ from support.addresses import reserve_loopback_host
 
 
 class HoldingRelay:
-    """Holds the first request that matches `pattern`, or with holds_reply the server's reply to it."""
+    """Holds the first request that matches `pattern` while should_hold() is true, or with holds_reply its reply."""
 
-    def __init__(self, server_url, pattern="(?!)", holds_reply=True):
+    def __init__(self, server_url, pattern="(?!)", holds_reply=True, should_hold=lambda: True):
         parameters = conninfo_to_dict(server_url)
         self._server_address = (parameters["host"], int(parameters["port"]))
         self._pattern, self._holds_reply = re.compile(pattern.encode()), holds_reply
+        self._should_hold = should_hold
         self._listener = socket.create_server((reserve_loopback_host(), 0))
         host, port = self._listener.getsockname()
         self.address = f"{host}:{port}"
@@ -60,7 +61,8 @@ class HoldingRelay:
                 for source in select.select([client, server], [], [], 0.1)[0]:
                     if not (chunk := source.recv(1 << 16)):
                         return
-                    if source is client and self._pattern.search(chunk) and self._first_match.acquire(blocking=False):
+                    is_match = source is client and self._pattern.search(chunk) and self._should_hold()
+                    if is_match and self._first_match.acquire(blocking=False):
                         held_source = server if self._holds_reply else client
                     if source is held_source:
                         held_source = None
