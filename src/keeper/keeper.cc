@@ -113,9 +113,8 @@ void Keeper::stop(std::function<void()> finish) {
 void Keeper::handle_tenant(const proto::TenantRecord& tenant) {
   const TimelineId timeline(tenant.timeline());
   // While a tenant is being created or deleted, only the controller knows whether its log should exist.
-  Log* log = tenant.state() == proto::TenantRecord::ACTIVE
-                 ? membership_.apply_configuration(timeline, tenant.keepers(), Lsn(tenant.start_lsn()))
-                 : store_.find_log(timeline);
+  Log* log = tenant.state() == proto::TenantRecord::ACTIVE ? membership_.apply_catalog_record(tenant)
+                                                           : store_.find_log(timeline);
   if (log == nullptr) return;
   log->quota_bytes = tenant.log_quota_bytes();
   ExpectedReaders& readers = log->expected_readers.emplace();

@@ -39,14 +39,24 @@ Log* Membership::apply_configuration(TimelineId timeline, const proto::Configura
     handle_change_(*log);
     return log;
   }
+  // The sender's generation 1 may be outdated: this keeper may have voted in it, left the log, and then lost
+  // its tombstone with its disk. apply_catalog_record decides whether it is a founding member.
+  const bool may_be_founding_member = log == nullptr && configuration.generation() == 1;
+  if (may_be_founding_member && (verifier_.has_all_logs() || verifier_.is_verdict_imminent())) return nullptr;
+  return &create_log(timeline, configuration, start_lsn, Verification::kNone);
+}
+
+Log* Membership::apply_catalog_record(const proto::TenantRecord& tenant) {
+  const TimelineId timeline(tenant.timeline());
+  const proto::Configuration& configuration = tenant.keepers();
+  const Lsn start_lsn(tenant.start_lsn());
   // A founding member that missed the creation has forgotten nothing: it is only behind.
-  const bool is_founding_member = log == nullptr && configuration.generation() == 1;
-  if (is_founding_member && verifier_.is_verdict_imminent()) return nullptr;
-  if (!is_founding_member || !verifier_.has_all_logs()) {
-    return &create_log(timeline, configuration, start_lsn, Verification::kNone);
-  }
-  return start_lsn == Lsn() ? nullptr
-                            : &create_log(timeline, configuration, start_lsn, Verification::kWitness);
+  const bool is_founding_member = store_.find_log(timeline) == nullptr && configuration.generation() == 1 &&
+                                  validate_configuration(configuration).ok() &&
+                                  consensus::is_listed(configuration, options_.keeper_id);
+  if (is_founding_member && verifier_.has_all_logs() && start_lsn != Lsn())
+    return &create_log(timeline, configuration, start_lsn, Verification::kWitness);
+  return apply_configuration(timeline, configuration, start_lsn);
 }
 
 void Membership::remove_log(TimelineId timeline, const proto::Configuration& configuration, bool is_deleted) {

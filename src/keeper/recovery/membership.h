@@ -23,6 +23,9 @@ class Membership {
   /// Adopts a configuration that a node of the cluster reported: joins the log, or leaves it if this
   /// keeper is not listed. `start_lsn` is 0 if it is not known. Returns null if the log is still unknown.
   Log* apply_configuration(TimelineId timeline, const proto::Configuration& configuration, Lsn start_lsn);
+  /// As apply_configuration, for the record of an ACTIVE tenant in this keeper's catalog. Only that record
+  /// lets a founding member that missed the creation of the log become active without recovery.
+  Log* apply_catalog_record(const proto::TenantRecord& tenant);
 
   /// Leaves a tombstone, for an unknown log too.
   void remove_log(TimelineId timeline, const proto::Configuration& configuration, bool is_deleted);

@@ -117,6 +117,52 @@ TEST_F(MembershipTest, ArchiveHasNoGapAfterAllKeepersAreReplaced) {
   EXPECT_TRUE(has_committed_wal(0, writer));
 }
 
+TEST_F(MembershipTest, FormerMembersWithEmptyDisksDoNotReviveFirstConfiguration) {
+  SimulatedWriter& writer = elect_writer();
+  ASSERT_TRUE(commit_frames(writer, 10));
+  const proto::Configuration first_configuration = make_configuration(1, {0, 1, 2});
+  const proto::Configuration last_configuration = make_configuration(4, {3, 4});
+  for (const size_t index : {0, 1}) hosts[index].kill();
+  *cluster.catalog[kTimeline].mutable_keepers() = last_configuration;
+  hosts[2].set_isolated(true);
+  for (const size_t index : {0, 1}) {
+    hosts[index].wipe();
+    hosts[index].start();
+  }
+  cluster.run_for(5s);
+
+  // A keeper that missed every later configuration sends this request.
+  proto::PollPeerRequest request;
+  request.set_keeper_id("keeper-2");
+  proto::PollPeerRequest::Log& entry = *request.add_logs();
+  entry.set_timeline(kTimeline.value);
+  entry.set_start_lsn(kStartLsn.value);
+  *entry.mutable_configuration() = first_configuration;
+  for (const size_t index : {0, 1}) ASSERT_OK(cluster.call(index, &Keeper::handle_poll_peer, request));
+  writer.stop();
+  cluster.run_for(5s);
+
+  proto::VoteRequest vote = make_vote(1, 11);
+  for (const size_t index : {0, 1}) {
+    EXPECT_NE(get_state(index).status(), proto::LogState::ACTIVE);
+    EXPECT_FALSE(cluster.call(index, &Keeper::handle_vote, vote).value().is_granted());
+  }
+}
+
+TEST_F(MembershipTest, IsolatedFoundingMemberJoinsOnceCatalogListsLog) {
+  const TimelineId timeline(77);
+  hosts[2].set_isolated(true);
+  create_log(timeline);
+  SimulatedWriter& writer = elect_writer(timeline);
+  ASSERT_TRUE(commit_frames(writer, 10));
+  hosts[1].kill();
+  hosts[2].set_isolated(false);
+  cluster.run_for(1s);
+  hosts[2].get_keeper().handle_tenant(cluster.catalog[timeline]);
+  EXPECT_TRUE(commit_frames(writer, 1));
+  EXPECT_TRUE(has_committed_wal(2, writer));
+}
+
 TEST_F(MembershipTest, LearnerAndOlderGenerationGetNoVote) {
   const proto::Configuration configuration = make_configuration(2, {0, 1, 2}, {}, {3});
   set_configuration(configuration, {0, 1, 2, 3});
