@@ -3,6 +3,7 @@
 #include <netdb.h>
 
 #include "compute/gateway/backend_io.h"
+#include "compute/log/outside_effects.h"
 #include "compute/log/reply_dependency.h"
 #include "compute/log/request_log.h"
 #include "compute/logical/undelivered_changes.h"
@@ -269,6 +270,7 @@ bool prepare_command() {
 /// A cancel request may have waited for a backend or for a swap. PostgreSQL would have ignored it, so clients
 /// that pipeline a transaction rely on the success of the statements that control it.
 void start_statement(int tag) {
+  continue_outside_effects();
   is_statement_cancelable = tag != CMDTAG_BEGIN && tag != CMDTAG_START_TRANSACTION &&
                             tag != CMDTAG_SAVEPOINT && tag != CMDTAG_RELEASE && tag != CMDTAG_ROLLBACK;
   cancelable_offset.store(is_statement_cancelable ? command_offset : UINT64_MAX, std::memory_order_relaxed);

@@ -6,8 +6,8 @@ namespace baton::compute {
 /// can have an effect outside the database. Call it from _PG_init.
 void init_outside_effects();
 
-/// Call it at the start of a request. In a transaction that has used a foreign table, any request can reach
-/// the remote server, by a FETCH or a COMMIT.
+/// Call it at the start of a statement. In a transaction that has used a foreign table, any statement can
+/// reach the remote server, as FETCH and COMMIT do. A proxy finds no record that precedes its request.
 void continue_outside_effects();
 
 }  // namespace baton::compute

@@ -7,7 +7,6 @@
 
 #include "common/bytes.h"
 #include "common/lost_transaction.h"
-#include "compute/log/outside_effects.h"
 #include "compute/log/reply_dependency.h"
 #include "compute/session/session_state.h"
 #include "wal/request_record.h"
@@ -125,7 +124,6 @@ void begin_request(const RequestContext& context) {
   retained_changes.clear();
   has_all_retained_changes = true;
   reset_reply_dependency();
-  continue_outside_effects();
 }
 
 void retain_state_change(std::string_view key, std::optional<std::string_view> value) {

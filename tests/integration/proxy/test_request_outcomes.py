@@ -79,22 +79,31 @@ def test_fatal_error_with_long_context_reports_partial_commit(shared_cluster, ob
     assert get_value(observer, "SELECT count(*) FROM item") == 1
 
 
-def test_remote_commit_after_failed_subtransaction_has_unknown_outcome(shared_cluster):
+@pytest.mark.parametrize(
+    "name, last_statements, final_request",
+    [
+        ("remote_plain", "SELECT 1", "COMMIT"),
+        ("remote_nested", "SAVEPOINT attempt; SELECT 1 / 0", "ROLLBACK TO attempt; COMMIT"),
+    ],
+)
+def test_remote_commit_has_unknown_outcome(shared_cluster, name, last_statements, final_request):
     cluster = shared_cluster
-    cluster.create_tenant("remote")
-    remote = cluster.connect("remote").execute(CREATE_ITEM_TABLE).connection
+    cluster.create_tenant(name)
+    remote = cluster.connect(name).execute(CREATE_ITEM_TABLE).connection
     remote.execute("SELECT pg_advisory_lock(0)")
-    password = conninfo_to_dict(cluster.get_url("remote"))["password"]
+    password = conninfo_to_dict(cluster.get_url(name))["password"]
     connection = cluster.connect(admin=True)
     connection.execute(
-        f"""CREATE EXTENSION postgres_fdw;
-            CREATE SERVER remote FOREIGN DATA WRAPPER postgres_fdw
-              OPTIONS (host '{cluster.host}', port '{cluster.base_port}', dbname 'remote');
-            CREATE USER MAPPING FOR CURRENT_USER SERVER remote OPTIONS (user 'app', password '{password}');
-            CREATE FOREIGN TABLE remote_item (id int) SERVER remote OPTIONS (table_name 'item')"""
+        f"""CREATE EXTENSION IF NOT EXISTS postgres_fdw;
+            CREATE SERVER {name} FOREIGN DATA WRAPPER postgres_fdw
+              OPTIONS (host '{cluster.host}', port '{cluster.base_port}', dbname '{name}');
+            CREATE USER MAPPING FOR CURRENT_USER SERVER {name} OPTIONS (user 'app', password '{password}');
+            CREATE FOREIGN TABLE {name} (id int) SERVER {name} OPTIONS (table_name 'item')"""
     )
-    connection.pgconn.exec_(b"BEGIN; INSERT INTO remote_item VALUES (1); SAVEPOINT attempt; SELECT 1 / 0")
-    send_query(connection, "ROLLBACK TO attempt; COMMIT")
+    connection.pgconn.exec_(f"BEGIN; INSERT INTO {name} VALUES (1); {last_statements}".encode())
+    for index in range(5):  # The proxy then knows a position beyond all WAL of the idle transaction.
+        cluster.query(f"CREATE TABLE {name}_{index} ()")
+    send_query(connection, final_request)
     wait_until(lambda: get_value(remote, "SELECT count(*) FROM pg_locks WHERE NOT granted"), "the remote commit")
     crash_primary(cluster)
     remote.execute("SELECT pg_advisory_unlock(0)")
