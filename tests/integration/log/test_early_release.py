@@ -146,7 +146,9 @@ def test_updates_of_one_row_do_not_wait_for_each_others_flush(shared_cluster, co
             start_commit(
                 postmaster_pid, writer, observer, xid, "UPDATE items SET value = value + 1 WHERE id = 1; COMMIT"
             )
-        wait_for_condition(postmaster_pid, reader, "baton.get_session_lsn() > pg_current_wal_flush_lsn()")
+        # pg_current_wal_flush_lsn() would wait for these commits.
+        durable_lsn = shared_cluster.get_tenant()["commit_lsn"]
+        wait_for_condition(postmaster_pid, reader, f"baton.get_session_lsn() > '{durable_lsn}'")
         assert not any(has_result(connection, HOLD_TIME) for connection in [reader, *writers])
     for writer in writers:
         assert [read_result(writer).command_status for _ in range(2)] == [b"UPDATE 1", b"COMMIT"]
