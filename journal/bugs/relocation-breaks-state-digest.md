@@ -11,4 +11,4 @@ the log. Replay does not, so no later batch's digest matched until that log's ne
 
 **Cost.** None.
 
-**Test.** `RecoveryTest.DamagedWalAfterRelocationMakesNoLogStale` in `keeper_test`. It failed without the fix.
+**Test.** `RecoveryTest.DamagedWalAfterRelocationMakesNoLogStale` in `keeper_test`. It failed without the fix. The simulator finds it as the planted bug `relocation_changes_digest`.

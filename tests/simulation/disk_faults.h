@@ -26,8 +26,11 @@ class DiskFaults {
   void restore_snapshot(SimulatedHost& host);
   /// Flips a bit or overwrites sectors, without telling a running keeper; or stops it and removes a segment.
   void corrupt_journal(SimulatedHost& host);
+  /// Records damage that the caller has caused, which allows the keeper of `host` to exit.
+  void mark_corrupt(SimulatedHost& host) { corrupt_hosts_.insert(&host); }
 
   [[nodiscard]] bool is_corrupt(const SimulatedHost& host) const { return corrupt_hosts_.contains(&host); }
+  [[nodiscard]] bool has_corrupt_disk() const { return !corrupt_hosts_.empty(); }
   /// Whether the schedule must have no outage of the witness.
   [[nodiscard]] bool needs_witness() const { return needs_witness_; }
   /// Whether two keepers were lost at the same time, after which the log may refuse writes forever.

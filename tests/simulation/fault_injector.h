@@ -11,6 +11,7 @@ class FaultInjector {
   FaultInjector(World& world, Nodes& nodes, TimePoint end_time, SimulatedHost* single_keeper);
 
   [[nodiscard]] bool has_lost_majority() const { return disks_.has_lost_majority(); }
+  DiskFaults& get_disks() { return disks_; }
   [[nodiscard]] bool is_witness_updated() const { return disks_.is_witness_updated(); }
 
  private:

@@ -1,6 +1,19 @@
 #include "simulation/lasting_faults.h"
 
+#include "keeper/testing/cluster_fixture.h"
+
 namespace baton::simulation {
+namespace {
+
+constexpr TimelineId kIdleTimeline{77};
+
+/// Returns the segment that holds the idle log's first byte, or 0 without one.
+uint64_t find_first_segment_id(SimulatedHost& host) {
+  const keeper::WalRun* run = host.get_keeper().find_log(kIdleTimeline)->index.find_run(kStartLsn);
+  return run != nullptr ? run->span.segment_id : 0;
+}
+
+}  // namespace
 
 void LastingFaults::crash_compute_beside_faulty_donor() {
   SimulatedHost& donor = pick_member();
@@ -64,6 +77,65 @@ void LastingFaults::check_copy_count() {
   if (2 * copy_count > members.size()) return;
   world_.checker.report_violation(fmt::format(
       "P1: after a membership change, {} members have the WAL up to {}", copy_count, change_lsn_));
+}
+
+void LastingFaults::damage_wal_after_relocation(DiskFaults& disks) {
+  const auto& members = world_.get_tenant().keepers().members();
+  const auto first_index = static_cast<int>(world_.pick_index(members.size()));
+  const std::array hosts{&world_.find_host(members[first_index].id()),
+                         &world_.find_host(members[(first_index + 1) % members.size()].id())};
+  proto::CreateLogRequest request;
+  request.set_timeline(kIdleTimeline.value);
+  request.set_start_lsn(kStartLsn.value);
+  request.set_is_new(true);
+  *request.mutable_configuration() = keeper::ClusterFixture::make_configuration(
+      1, {hosts[0]->get_machine_index(), hosts[1]->get_machine_index()});
+  for (const SimulatedHost* host : hosts) {
+    if (!world_.call(host->get_machine_index(), &Keeper::handle_create_log, request).ok()) return;
+  }
+  world_.object_store->has_outage = true;
+  write_idle_log(request.configuration(), 48 * kKiB);
+  const std::array segment_ids{find_first_segment_id(*hosts[0]), find_first_segment_id(*hosts[1])};
+  // The idle log's end and checkpoint are then in a later segment, which stays.
+  write_small_frames(3s, [] { return false; });
+  write_idle_log(request.configuration(), 48 * kKiB);
+  const auto has_relocated = [&] {
+    return find_first_segment_id(*hosts[0]) > segment_ids[0] &&
+           find_first_segment_id(*hosts[1]) > segment_ids[1];
+  };
+  if (!write_small_frames(kDuration, has_relocated)) return;
+
+  const Lsn start_lsn = world_.checker.get_commit_lsn();
+  write_wal(32 * kKiB);
+  write_small_frames(100ms, [] { return false; });
+  for (SimulatedHost* host : hosts) {
+    const Lsn lsn = start_lsn + (host == hosts[0] ? 0 : 16 * kKiB) + world_.pick_index(15 * kKiB);
+    host->cut_power();
+    disks.mark_corrupt(*host);
+    if (host->storage.corrupt(keeper::make_wal(world_.checker.get_latest_term(), {lsn, lsn + 32})) > 0)
+      world_.record_event("fault_damage_after_relocation", host->get_machine_index());
+    host->start();
+  }
+}
+
+void LastingFaults::write_idle_log(const proto::Configuration& configuration, uint64_t size_bytes) {
+  keeper::SimulatedWriter& writer = idle_writers_.emplace_back(world_, kIdleTimeline, configuration);
+  if (world_.run_until([&] { return writer.is_elected(); })) {
+    writer.write(size_bytes);
+    std::ignore = world_.run_until([&] { return writer.is_committed(); });
+  }
+  writer.stop();
+}
+
+bool LastingFaults::write_small_frames(Duration timeout, const std::function<bool()>& predicate) {
+  const TimePoint deadline = world_.get_time() + timeout;
+  while (!predicate()) {
+    if (world_.get_time() >= deadline) return false;
+    for (Compute* compute : nodes_.list_computes())
+      compute->schedule({}, [compute] { compute->append_wal(100); });
+    world_.run_for(20ms);
+  }
+  return true;
 }
 
 SimulatedHost& LastingFaults::pick_member() {

@@ -1,5 +1,9 @@
 #pragma once
 
+#include <list>
+
+#include "keeper/testing/simulated_writer.h"
+#include "simulation/disk_faults.h"
 #include "simulation/nodes.h"
 
 namespace baton::simulation {
@@ -21,16 +25,24 @@ class LastingFaults {
   void change_members_beside_skipping_keeper();
   /// Reports a violation unless a majority of the members can serve all WAL that preceded that change.
   void check_copy_count();
+  /// Object storage fails, and two members relocate the WAL of an idle log. Both then lose power, and each
+  /// gets a flipped bit in different WAL of the main log. Requires disks without earlier damage.
+  void damage_wal_after_relocation(DiskFaults& disks);
 
  private:
   SimulatedHost& pick_member();
   void write_wal(uint64_t size_bytes);
+  /// Commits `size_bytes` to the idle log in a new term, and then stops its writer.
+  void write_idle_log(const proto::Configuration& configuration, uint64_t size_bytes);
+  /// Writes small frames, which leave most of each segment unused, until `predicate` holds or `timeout` ends.
+  bool write_small_frames(Duration timeout, const std::function<bool()>& predicate);
   void crash_compute();
   void block_links(size_t machine_index, bool is_outgoing, size_t end_index, Duration duration);
 
   World& world_;
   Nodes& nodes_;
   Lsn change_lsn_;
+  std::list<keeper::SimulatedWriter> idle_writers_;
 };
 
 }  // namespace baton::simulation

@@ -36,8 +36,8 @@ class Schedule {
       world_.run_for(500ms);
     }
     const Term initial_term = world_.checker.get_latest_term();
-    const FaultInjector injector(world_, nodes_, world_.get_time() + fault_duration,
-                                 has_single_target ? &world_.hosts[world_.pick_index(3)] : nullptr);
+    FaultInjector injector(world_, nodes_, world_.get_time() + fault_duration,
+                           has_single_target ? &world_.hosts[world_.pick_index(3)] : nullptr);
     std::ignore = world_.run_until([&] { return has_failed(); }, fault_duration);
     world_.record_event("end_of_faults");
     Duration recovery_time{};
@@ -53,7 +53,13 @@ class Schedule {
                  [&] { return injector.is_witness_updated(); });
     }
     if (has_single_target) check_term_unchanged(initial_term);
-    if (!has_failed() && !injector.has_lost_majority() && world_.pick_event(4)) run_lasting_fault();
+    if (!has_failed() && !injector.has_lost_majority()) {
+      if (world_.pick_event(4)) {
+        run_lasting_fault();
+      } else if (!injector.get_disks().has_corrupt_disk() && world_.pick_event(16)) {
+        run_relocation_fault(injector.get_disks());
+      }
+    }
     if (has_failed()) log_keeper_states();
     return {world_.checker.get_violation(), world_.trace_hash ^ world_.random(), world_.counters,
             recovery_time};
@@ -141,6 +147,14 @@ class Schedule {
       lasting_faults_.crash_compute_beside_faulty_donor();
     }
     wait_for_primary();
+  }
+
+  void run_relocation_fault(DiskFaults& disks) {
+    wait_for_primary();
+    lasting_faults_.damage_wal_after_relocation(disks);
+    wait_for_primary();
+    world_.object_store->has_outage = false;
+    check_repair();
   }
 
   void check_term_unchanged(Term initial_term) {
