@@ -17,3 +17,4 @@ which makes up to four times as many, smaller layers.
 and only stopping writes whenever one server and object storage are down would bound it.
 
 **Test.** `test_lag_of_a_slow_page_server_stops_growing_during_an_object_storage_outage` in `tests/integration/swaps/test_pageserver_lag.py`. It failed without the fix.
+`test_uploads_of_every_shard_stay_below_the_replay_limit_that_throttles_writers` covers the seal distance, and fails on release 57b6eab.

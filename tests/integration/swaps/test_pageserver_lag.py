@@ -8,12 +8,15 @@ import psycopg
 import pytest
 
 from support.monitoring import get_http_addresses, list_metric_values
+from support.page_store import get_timeline, list_objects
 from support.storage import freeze_pageservers, get_value, slow_down_pageservers
 from support.waiting import wait_until
 
 RECOVERY_LIMIT_SECONDS = 10
 # What a page server at 5 MiB/s ingests within that limit.
 MAX_BACKLOG_MIB = 50
+# kMaxReplayBytes of compute/log/write_rate.cc.
+MAX_REPLAY_MIB = 64
 LOAD = "INSERT INTO item SELECT id, 'parcel' FROM (SELECT generate_series(1, %s) AS id)"
 
 
@@ -81,6 +84,25 @@ def test_sudden_stall_of_page_servers_leaves_a_bounded_backlog(cluster):
                 assert get_position_mib(observer) - start_mib < MAX_BACKLOG_MIB
 
 
+def test_uploads_of_every_shard_stay_below_the_replay_limit_that_throttles_writers(new_cluster):
+    cluster = new_cluster
+    cluster.start(node_options={"pageserver.seal_interval": "3600s"})
+    cluster.create_tenant("wide", "--shards", "4")
+    timeline = get_timeline(cluster, "wide")
+    with cluster.connect("wide", admin=True) as connection:
+        # No shard stores these 96 MiB, so only the WAL distance seals their memtables.
+        connection.execute(
+            "SELECT pg_logical_emit_message(true, 'p', repeat(md5('x'), 4096)) FROM generate_series(1, 768)"
+        )
+        min_uploaded_mib = get_position_mib(connection) - MAX_REPLAY_MIB
+
+    def get_uploaded_mib(shard_index):
+        keys = list_objects(cluster, f"{timeline}/shard-{shard_index}-4/layer-")
+        return max((int(key.split("-")[-3], 16) for key in keys), default=0) / 2**20
+
+    wait_until(lambda: min(map(get_uploaded_mib, range(4))) > min_uploaded_mib, "the uploads of all shards")
+
+
 def test_lag_of_a_slow_page_server_stops_growing_during_an_object_storage_outage(cluster):
     slow_node_id = cluster.get_tenant()["pageservers"][1]
     address = get_http_addresses(cluster)[slow_node_id]
@@ -89,7 +111,12 @@ def test_lag_of_a_slow_page_server_stops_growing_during_an_object_storage_outage
         lags_mib = []
 
         def has_lag_stopped_growing():
-            ingested_mib = sum(list_metric_values([address], "baton_pageserver_ingested_bytes_total")) / 2**20
+            try:
+                ingested_mib = sum(list_metric_values([address], "baton_pageserver_ingested_bytes_total")) / 2**20
+            except AssertionError as error:
+                # A page server that runs 2% of the time can exceed the timeout of its own /metrics handler.
+                assert "the event loop gave no result" in str(error)
+                return False
             lags_mib.append(float(get_position_mib(observer)) - ingested_mib)
             assert lags_mib[-1] < 1500
             return len(lags_mib) > 3 and lags_mib[-1] < lags_mib[-3] + 8
