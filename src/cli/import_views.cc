@@ -8,17 +8,25 @@ namespace {
 constexpr const char* kPopulatedViewsQuery =
     "SELECT ARRAY(SELECT oid::regclass FROM pg_class WHERE relkind = 'm' AND relispopulated)";
 
-/// Runs on the tenant with an array of materialized views.
-/// Returns statements that set `views`, in which each follows its recorded dependencies, and `opaque_views`,
-/// which call a function whose body is a string and has no recorded dependencies. Views can form a cycle.
-constexpr const char* kRefreshOrderQuery = R"(
+/// Defines `input`, the recorded dependencies of an array of materialized views. Views can form a cycle.
+constexpr std::string_view kInputClause = R"(
   WITH RECURSIVE input(view_id, catalog, id, depth) AS (
     SELECT id, 'pg_class'::regclass::oid, id::oid, 0 FROM unnest($1::regclass[]) AS id
     UNION SELECT view_id, refclassid, refobjid, depth + 1 FROM input, LATERAL (
         SELECT tableoid, oid FROM pg_rewrite WHERE catalog = 'pg_class'::regclass AND ev_class = id AND ev_type = '1'
         UNION ALL SELECT catalog, id WHERE catalog IN ('pg_proc'::regclass, 'pg_operator'::regclass)
       ) AS body(body_catalog, body_id) JOIN pg_depend ON (classid, objid) = (body_catalog, body_id)
-      WHERE (refclassid, refobjid) <> (catalog, id) AND depth < 1000),
+      WHERE (refclassid, refobjid) <> (catalog, id) AND depth < 1000))";
+
+/// Follows kInputClause on the source.
+constexpr const char* kUnpopulatedInputQuery = R"(
+  SELECT coalesce(min(format('%s reads %s', view_id, id::regclass)), '') FROM input
+    JOIN pg_class c ON (c.tableoid, c.oid) = (catalog, id) WHERE NOT relispopulated)";
+
+/// Follows kInputClause on the tenant.
+/// Returns statements that set `views`, in which each follows its recorded dependencies, and `opaque_views`,
+/// which call a function whose body is a string and has no recorded dependencies.
+constexpr const char* kRefreshOrderQuery = R"(,
   view AS (
     SELECT view_id, max(depth) AS depth, count(lanname) > 0 AS is_opaque FROM input
       LEFT JOIN pg_proc p ON (p.tableoid, p.oid) = (catalog, id) AND prosqlbody IS NULL
@@ -79,12 +87,20 @@ constexpr const char* kConvergeStatement = R"(
 }  // namespace
 
 StatusOr<std::string> read_populated_views(const std::string& source_url) {
-  return run_query(source_url, kPopulatedViewsQuery);
+  ASSIGN_OR_RETURN(std::string view_names, run_query(source_url, kPopulatedViewsQuery));
+  ASSIGN_OR_RETURN(const std::string dependency,
+                   run_query(source_url, std::string(kInputClause) + kUnpopulatedInputQuery, {view_names}));
+  if (dependency.empty()) return view_names;
+  return make_error(StatusCode::kFailedPrecondition,
+                    "the materialized view {}, which is not populated; refresh the latter in the source, or "
+                    "the former WITH NO DATA",
+                    dependency);
 }
 
 Status refresh_materialized_views(const std::string& refresh_url, const std::string& view_names) {
   ASSIGN_OR_RETURN(const Session session, open_session(refresh_url));
-  ASSIGN_OR_RETURN(const std::string settings, run_query(session.get(), kRefreshOrderQuery, {view_names}));
+  ASSIGN_OR_RETURN(const std::string settings,
+                   run_query(session.get(), std::string(kInputClause) + kRefreshOrderQuery, {view_names}));
   for (const char* statement : {settings.c_str(), kRefreshStatement, kConvergeStatement}) {
     RETURN_IF_ERROR(add_context(run_statement(session.get(), statement).status(),
                                 "cannot refresh the materialized views"));

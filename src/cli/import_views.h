@@ -6,7 +6,8 @@
 
 namespace baton::cli {
 
-/// Returns an array literal with the names of the materialized views that have rows.
+/// Returns an array literal with the names of the materialized views that have rows. Fails if one of them
+/// reads an unpopulated one, because no refresh could give it those rows.
 StatusOr<std::string> read_populated_views(const std::string& source_url);
 
 /// Fills the tenant's `view_names`, which neither the restore nor a subscription does. `refresh_url` is from

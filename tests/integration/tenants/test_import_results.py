@@ -506,6 +506,19 @@ def test_generated_columns_use_the_settings_of_the_source(shared_cluster, create
 
 
 @pytest.mark.parametrize("server_url", [17], indirect=True)
+def test_import_refuses_a_view_of_an_unpopulated_view_before_the_copy(shared_cluster, create_source):
+    source_url = create_source(
+        """CREATE MATERIALIZED VIEW staging AS SELECT 1 AS id; CREATE VIEW staged AS TABLE staging;
+           CREATE MATERIALIZED VIEW report AS TABLE staged; REFRESH MATERIALIZED VIEW staging WITH NO DATA"""
+    )
+    result = import_database(shared_cluster, source_url, check=False)
+    assert result.returncode == 1 and "report reads" in result.stderr and "staging, which is not" in result.stderr
+
+    execute_on(source_url, "REFRESH MATERIALIZED VIEW staging")
+    import_database(shared_cluster, source_url)
+    assert shared_cluster.query("TABLE report", name="depot") == [(1,)]
+
+
 def test_import_refuses_generated_values_of_a_replaced_function(shared_cluster, create_source):
     source_url = create_source(
         """CREATE FUNCTION get_fee(int) RETURNS int IMMUTABLE RETURN $1 * 2;
