@@ -28,6 +28,8 @@ bool ClientSession::can_accept_input() const {
 void ClientSession::handle_client_bytes(std::string_view bytes) {
   if (phase_ == Phase::kClosed) return;
   requests_.append_bytes(bytes);
+  if (requests_.has_terminate_message() && !first_unread_request_number_)
+    first_unread_request_number_ = request_number_;
   if (is_discarding_request_) {
     discard_failed_request();
   } else if (phase_ == Phase::kDetached) {

@@ -157,7 +157,9 @@ class ClientSession {
   [[nodiscard]] uint64_t get_cancel_key() const {
     return uint64_t{process_id_} << 32 | parameters_.cancel_secret;
   }
-  [[nodiscard]] uint64_t get_unreleased_request_number() const { return request_number_; }
+  [[nodiscard]] uint64_t get_unreleased_request_number() const {
+    return first_unread_request_number_.value_or(request_number_);
+  }
   [[nodiscard]] bool has_held_replies() const { return !held_chunks_.empty(); }
   [[nodiscard]] bool has_outstanding_request() const {
     return !is_established_ || requests_.get_unanswered_count() > 0 || has_withheld_output();
@@ -261,6 +263,8 @@ class ClientSession {
   absl::btree_map<std::string, std::string> reported_parameters_;
   /// The number of the oldest request whose reply is not yet released.
   uint64_t request_number_ = 1;
+  /// Set by a Terminate message. The requests before it still run, but their replies may have no reader.
+  std::optional<uint64_t> first_unread_request_number_;
   /// The client has the replies to its input below this offset.
   uint64_t answered_offset_ = 0;
   /// In a drain, the requests that start from this offset on are held back.

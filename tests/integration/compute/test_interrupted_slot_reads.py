@@ -165,6 +165,20 @@ def test_disconnect_during_a_later_request_repeats_no_change(shared_cluster):
     assert insert_row(url, 2) == execute_on(url, GET_CHANGES)
 
 
+def test_next_call_returns_the_changes_of_a_client_that_terminated_before_the_reply(shared_cluster):
+    url = create_slot(shared_cluster, "terminate")
+    expected_changes = insert_row(url, 1)
+    with psycopg.connect(url, autocommit=True, sslmode="disable", application_name="reader") as reader:
+        os.write(reader.pgconn.socket, encode_message(b"Q", GET_CHANGES.encode() + b"\0") + encode_message(b"X", b""))
+        while select.select([reader.pgconn.socket], [], [], 60)[0] and os.read(reader.pgconn.socket, 4096):
+            pass
+    list_readers = "SELECT 1 FROM pg_stat_activity WHERE application_name = 'reader'"
+    wait_until(lambda: not execute_on(url, list_readers), "the end of the session")
+
+    assert execute_on(url, GET_CHANGES) == expected_changes
+    assert execute_on(url, GET_CHANGES) == []
+
+
 def try_get_changes(url):
     with contextlib.suppress(psycopg.OperationalError):
         return execute_on(url, GET_CHANGES)
