@@ -63,6 +63,9 @@ constexpr std::string_view kOtherObjects = R"(
     WHERE relrowsecurity
   UNION ALL SELECT format('value %L of %s', enumlabel, enumtypid::regtype) FROM pg_enum
     WHERE ('pg_type'::regclass, enumtypid) IN (TABLE dumped)
+  -- Renaming can exchange two labels.
+  UNION ALL SELECT format('the order %L of %s', array_agg(enumlabel ORDER BY enumsortorder), enumtypid::regtype)
+    FROM pg_enum WHERE ('pg_type'::regclass, enumtypid) IN (TABLE dumped) GROUP BY enumtypid
   -- The two databases can have different encodings.
   UNION ALL SELECT format('function %s with body digest %s', oid::regprocedure,
                           left(md5(regexp_replace(prosrc COLLATE "C", '[^ -~]', '', 'g')), 8))

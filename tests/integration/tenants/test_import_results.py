@@ -466,6 +466,26 @@ def test_materialized_views_have_the_rows_of_the_source(shared_cluster, create_s
     assert read_all_relations(url) == read_all_relations(source_url)
 
 
+def test_cutover_refuses_exchanged_enum_labels(shared_cluster, create_source):
+    source_url = create_source(
+        """CREATE TYPE state AS ENUM ('lost', 'found'); CREATE TABLE parcel (state state PRIMARY KEY);
+           INSERT INTO parcel VALUES ('lost')"""
+    )
+    import_database(shared_cluster, source_url, "--follow")
+    url = shared_cluster.get_url("depot", admin=True)
+    exchange_labels = ";".join(
+        f"ALTER TYPE state RENAME VALUE '{old}' TO '{new}'"
+        for old, new in [("lost", "other"), ("found", "lost"), ("other", "found")]
+    )
+    execute_on(source_url, exchange_labels)
+    result = shared_cluster.run("tenant", "cutover", "depot", "--from", source_url, check=False)
+    assert result.returncode == 1 and "the order '{found,lost}'" in result.stderr
+
+    execute_on(url, exchange_labels)
+    shared_cluster.run("tenant", "cutover", "depot", "--from", source_url)
+    assert execute_on(url, "TABLE parcel") == [("found",)]
+
+
 def test_trigger_of_a_partitioned_table_does_not_fire_for_the_copied_rows(shared_cluster, create_source):
     """A dump does not make such a trigger depend on the partitions' rows, so a parallel job could create it first."""
     schema = """
