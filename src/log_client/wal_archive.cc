@@ -110,6 +110,19 @@ StatusOr<Lsn> WalArchive::find_contiguous_end(Lsn lsn) const {
   return lsn;
 }
 
+StatusOr<Lsn> WalArchive::find_intact_end(Lsn lsn) const {
+  ASSIGN_OR_RETURN(const Lsn end_lsn, find_contiguous_end(lsn));
+  while (lsn < end_lsn) {
+    StatusOr<std::string> wal = read_from(lsn);
+    // The damage may have happened in transit.
+    if (absl::IsDataLoss(wal.status())) wal = read_from(lsn);
+    if (absl::IsDataLoss(wal.status())) break;
+    RETURN_IF_ERROR(wal.status());
+    lsn = lsn + wal->size();
+  }
+  return lsn;
+}
+
 Status WalArchive::remove_below(Lsn lsn) const {
   while (true) {
     ASSIGN_OR_RETURN(const auto segments, list_segments(Lsn(), kListPageCount));

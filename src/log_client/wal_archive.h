@@ -40,6 +40,8 @@ class WalArchive {
 
   /// Returns the end of the gapless run of objects that starts at or below `lsn`, or `lsn` without one.
   StatusOr<Lsn> find_contiguous_end(Lsn lsn) const;
+  /// As find_contiguous_end, but reads the objects, and stops at a position that only damaged ones have.
+  StatusOr<Lsn> find_intact_end(Lsn lsn) const;
 
   /// Deletes the objects that end at or below `lsn`.
   Status remove_below(Lsn lsn) const;

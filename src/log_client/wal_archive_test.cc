@@ -32,6 +32,17 @@ TEST_F(WalArchiveTest, DamagedObjectIsAnError) {
   EXPECT_EQ(archive_.read_from(Lsn(10)).status().code(), StatusCode::kDataLoss);
 }
 
+TEST_F(WalArchiveTest, IntactEndPrecedesADamagedObjectUnlessAnotherOneHasItsWal) {
+  ASSERT_OK(archive_.upload(Lsn(10), "ab"));
+  ASSERT_OK(archive_.upload(Lsn(12), "cd"));
+  ASSERT_OK(archive_.upload(Lsn(14), "ef"));
+  EXPECT_EQ(*archive_.find_intact_end(Lsn(11)), Lsn(16));
+  ASSERT_OK(store_->put(store_->list("")->at(1).key, "damaged"));
+  EXPECT_EQ(*archive_.find_intact_end(Lsn(11)), Lsn(12));
+  ASSERT_OK(archive_.upload(Lsn(12), "cde"));
+  EXPECT_EQ(*archive_.find_intact_end(Lsn(11)), Lsn(16));
+}
+
 TEST_F(WalArchiveTest, RemovalKeepsTheObjectThatContainsTheCutoff) {
   ASSERT_OK(archive_.upload(Lsn(10), "ab"));
   ASSERT_OK(archive_.upload(Lsn(12), "cd"));

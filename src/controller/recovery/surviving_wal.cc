@@ -63,7 +63,8 @@ class WalSearch {
   Task<StatusOr<SurvivingWal>> run(bool has_quorum) {
     CO_ASSIGN_OR_RETURN(pages_, co_await find_surviving_pages(&cluster_, tenant_));
     CO_RETURN_IF_ERROR(co_await extend_by_archive());
-    add_source("object storage", result_.committed_lsn.value, "committed");
+    add_source("object storage", result_.committed_lsn.value,
+               is_next_object_damaged_ ? "committed; the next WAL object is damaged" : "committed");
     result_.sources.insert(result_.sources.end(), pages_.sources.begin(), pages_.sources.end());
     std::optional<Lsn> damaged_lsn;
     if (has_quorum) {
@@ -117,17 +118,19 @@ class WalSearch {
     source.set_remark(remark);
   }
 
-  /// Advances committed_lsn over the uploaded pages and the WAL objects that follow without a gap. Keepers
-  /// upload several objects at once, so later ones can exist.
+  /// Advances committed_lsn over the uploaded pages and the intact WAL objects that follow without a gap.
+  /// Keepers upload several objects at once, so later ones can exist.
   Task<Status> extend_by_archive() {
     if (!cluster_.node.object_store)
       co_return absl::FailedPreconditionError("a recovery needs a controller with object_store settings");
     const log_client::WalArchive archive(cluster_.node.object_store, TimelineId(tenant_.timeline()));
     const Lsn start_lsn = std::max(result_.committed_lsn, Lsn(pages_.get_sealed_position().lsn()));
-    CO_ASSIGN_OR_RETURN(result_.committed_lsn, co_await run_blocking(cluster_.node.blocking_executor, [&] {
-                          return archive.find_contiguous_end(start_lsn);
-                        }));
-    co_return OkStatus();
+    co_return co_await run_blocking(cluster_.node.blocking_executor, [&]() -> Status {
+      ASSIGN_OR_RETURN(const Lsn listed_lsn, archive.find_contiguous_end(start_lsn));
+      ASSIGN_OR_RETURN(result_.committed_lsn, archive.find_intact_end(start_lsn));
+      is_next_object_damaged_ = result_.committed_lsn < listed_lsn;
+      return OkStatus();
+    });
   }
 
   Task<StatusOr<rpc::Response<proto::FetchWalReply>>> fetch_wal(std::string address, Lsn lsn) {
@@ -291,6 +294,7 @@ class WalSearch {
   const proto::TenantRecord& tenant_;
   SurvivingWal result_;
   SurvivingPages pages_;
+  bool is_next_object_damaged_ = false;
   /// The keeper that an election would copy from.
   proto::LogState donor_;
   std::string donor_address_;
