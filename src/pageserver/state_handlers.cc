@@ -66,6 +66,18 @@ Task<Status> upload_through(TimelinePtr timeline, Lsn lsn) {
       timeline->get_role() == Role::kOwner ? "the upload is pending" : "this node is not its owner");
 }
 
+/// Returns false if the stored manifest is unreadable or current, or if this node has failed to restore it.
+Task<bool> start_rollback_repair(TimelinePtr timeline) {
+  // refresh_manifest alone would make a follower adopt a newer manifest before it has downloaded the layers.
+  const ManifestVersion known = get_version(timeline->layers.get_manifest());
+  const Status status = co_await timeline->context.download_pool.run(timeline->key.timeline, [&] {
+    return read_active_manifest(*timeline->context.objects, timeline->key, known).status();
+  });
+  if (!is_rollback(status)) co_return false;
+  (co_await timeline->refresh_manifest()).IgnoreError();
+  co_return !absl::IsDataLoss(timeline->sync.error);
+}
+
 class StateHandlers {
  public:
   StateHandlers(Context& context, Registry& registry) : context_(context), registry_(registry) {}
@@ -123,6 +135,8 @@ class StateHandlers {
     proto::TimelineStatus status;
     CO_RETURN_IF_ERROR(co_await run_on_timeline(key, Lsn(), [&](TimelinePtr timeline) -> Task<Status> {
       status = get_status(*timeline);
+      if (request.checks_manifest())
+        status.set_is_repairing_rollback(co_await start_rollback_repair(timeline));
       if (!request.requires_wal_access()) co_return OkStatus();
       CO_RETURN_IF_ERROR(timeline->gate.get_error());
       co_return timeline->has_keeper_access ? OkStatus() : absl::UnavailableError("no keeper answers");

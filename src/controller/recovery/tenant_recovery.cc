@@ -10,6 +10,7 @@
 #include "controller/tenant/deletion_records.h"
 #include "controller/tenant/tenant_creation.h"
 #include "controller/tenant/tenant_deletion.h"
+#include "controller/tenant/tenant_flush.h"
 #include "controller/tenant/unlogged_relations.h"
 #include "protocol/pageserver.pb.h"
 
@@ -237,6 +238,7 @@ Task<StatusOr<proto::TenantRecovery>> restore_tenant(Cluster* cluster, proto::Re
   if (!point.has_source_lsn() && !point.has_source_time_us()) {
     CO_ASSIGN_OR_RETURN(history, co_await find_replaced_history(cluster, tenant));
   }
+  CO_RETURN_IF_ERROR(co_await repair_unnoticed_rollback(cluster, tenant));
   Replacement replacement{.is_restore = true};
   CO_ASSIGN_OR_RETURN(replacement.source, co_await select_branch_point(cluster, history, point));
   proto::TenantRecovery recovery;

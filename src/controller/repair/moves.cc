@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "controller/repair/keeper_change.h"
+#include "controller/tenant/tenant_flush.h"
 #include "log_client/log_reader.h"
 #include "protocol/agent.pb.h"
 #include "protocol/pageserver.pb.h"
@@ -39,6 +40,10 @@ Task<Status> wait_for_pageservers(Cluster* cluster, Group group, Move move) {
   const bool drops_live_node = std::ranges::any_of(move.old_nodes, [&](const std::string& id) {
     return cluster->is_live(id) && std::ranges::count(move.new_nodes, id) == 0;
   });
+  if (drops_live_node) {
+    CO_RETURN_IF_ERROR(
+        (co_await wait_for_rollback_repair(cluster, *group.tenant, group.shard_index)).status());
+  }
   const TimePoint deadline = Clock::now() + kCatchUpTimeout;
   for (const std::string& node_id : move.new_nodes) {
     const bool is_new_owner = node_id == move.new_nodes.front() && node_id != move.old_nodes.front();

@@ -6,6 +6,7 @@
 #include "controller/tenant/current_passwords.h"
 #include "controller/tenant/deletion_records.h"
 #include "controller/tenant/history_end.h"
+#include "controller/tenant/tenant_flush.h"
 #include "controller/tenant/unlogged_relations.h"
 #include "log_client/log_reader.h"
 #include "protocol/pageserver.pb.h"
@@ -139,7 +140,12 @@ Task<Status> delete_and_retain(Cluster* cluster, proto::DeleteTenantRequest requ
   const proto::LoginVerifiers verifiers = co_await read_current_passwords(cluster, tenant);
   if (!is_requested_tenant(request, tenant)) co_return make_missing_tenant_error(request.name());
   request.set_expected_timeline(tenant.timeline());
-  if (tenant.retention_seconds() != 0) co_await save_unlogged_relations(cluster, tenant);
+  if (tenant.retention_seconds() != 0) {
+    // As in mark_deleted, NotFound means that another request has replaced or deleted the timeline.
+    const Status status = co_await repair_unnoticed_rollback(cluster, tenant);
+    if (!absl::IsNotFound(status)) CO_RETURN_IF_ERROR(status);
+    co_await save_unlogged_relations(cluster, tenant);
+  }
   const StatusOr<TenantRecord> marked =
       co_await mark_deleted(cluster, request.name(), /*purges_history=*/false,
                             std::bind_front(is_requested_tenant, request), verifiers);

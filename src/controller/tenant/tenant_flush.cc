@@ -1,5 +1,8 @@
 #include "controller/tenant/tenant_flush.h"
 
+#include <algorithm>
+#include <set>
+
 #include "log_client/log_reader.h"
 #include "protocol/pageserver.pb.h"
 
@@ -10,15 +13,20 @@ constexpr Duration kCommitTimeout = 20s;
 constexpr Duration kFlushTimeout = 30min;
 /// Each attempt rereads the placement, so a flush follows a failover.
 constexpr Duration kAttemptTimeout = 15s;
+/// An outage of object storage delays a move, a split, a restore and a deletion by these.
+constexpr Duration kManifestCheckTimeout = 5s;
+constexpr Duration kOptionalUploadTimeout = 10s;
+constexpr Duration kRollbackRepairTimeout = 20s;
 
-Task<Status> upload_shard(Cluster* cluster, proto::TenantRecord tenant, int shard_index, Lsn lsn) {
+Task<Status> upload_shard(Cluster* cluster, proto::TenantRecord tenant, int shard_index, Lsn lsn,
+                          Duration timeout) {
   proto::FlushTimelineRequest request;
   request.set_timeline(tenant.timeline());
   request.mutable_shard()->set_index(shard_index);
   request.mutable_shard()->set_count(tenant.shards_size());
   request.set_lsn(lsn.value);
   const auto reply = co_await cluster->call_node<proto::TimelineStatus>(
-      tenant.shards(shard_index).pageservers(0), request, kAttemptTimeout);
+      tenant.shards(shard_index).pageservers(0), request, timeout);
   co_return reply.status();
 }
 
@@ -29,12 +37,72 @@ Task<Status> attempt_flush(Cluster* cluster, proto::TenantRecord original, Lsn l
   std::vector<Task<Status>> uploads;
   uploads.push_back(upload_log(cluster, tenant, lsn));
   for (int index = 0; index < tenant.shards_size(); ++index)
-    uploads.push_back(upload_shard(cluster, tenant, index, lsn));
+    uploads.push_back(upload_shard(cluster, tenant, index, lsn, kAttemptTimeout));
   for (const Status& status : co_await await_all(std::move(uploads))) CO_RETURN_IF_ERROR(status);
   co_return OkStatus();
 }
 
+Task<Status> flush_within(Cluster* cluster, proto::TenantRecord tenant, Duration timeout) {
+  CO_ASSIGN_OR_RETURN(const Lsn commit_lsn, co_await log_client::find_current_commit_lsn(
+                                                cluster->node.client.get(), TimelineId(tenant.timeline()),
+                                                tenant.keepers(), kCommitTimeout));
+  co_return co_await retry_until(Clock::now() + timeout,
+                                 [&] { return attempt_flush(cluster, tenant, commit_lsn); });
+}
+
 }  // namespace
+
+Task<StatusOr<ShardCheck>> wait_for_rollback_repair(Cluster* cluster, proto::TenantRecord tenant,
+                                                    int shard_index) {
+  proto::GetTimelineStatusRequest request;
+  request.set_timeline(tenant.timeline());
+  request.mutable_shard()->set_index(shard_index);
+  request.mutable_shard()->set_count(tenant.shards_size());
+  request.set_checks_manifest(true);
+  const auto& pageservers = tenant.shards(shard_index).pageservers();
+  const NodeIds node_ids(pageservers.begin(), pageservers.end());
+  std::set<std::string> repairing_ids;
+  ShardCheck check;
+  CO_RETURN_IF_ERROR(co_await retry_until(Clock::now() + kRollbackRepairTimeout, [&]() -> Task<Status> {
+    const auto statuses =
+        co_await cluster->call_live_nodes<proto::TimelineStatus>(node_ids, request, kManifestCheckTimeout);
+    for (size_t index = 0; index < node_ids.size(); ++index) {
+      if (!statuses[index].ok()) continue;
+      if (index == 0) check.owner_ingested_lsn = Lsn(statuses[index]->ingested_lsn());
+      repairing_ids.erase(node_ids[index]);
+      if (statuses[index]->is_repairing_rollback()) repairing_ids.insert(node_ids[index]);
+    }
+    if (repairing_ids.empty()) co_return OkStatus();
+    check.has_found_rollback = true;
+    co_return make_error(StatusCode::kUnavailable,
+                         "object storage was replaced by an older copy, and {} must first upload shard {} of "
+                         "tenant {:?} again; repeat the request later",
+                         fmt::join(repairing_ids, " or "), shard_index, tenant.name());
+  }));
+  co_return check;
+}
+
+Task<Status> repair_unnoticed_rollback(Cluster* cluster, proto::TenantRecord tenant) {
+  std::vector<Task<StatusOr<ShardCheck>>> repairs;
+  repairs.reserve(tenant.shards_size());
+  for (int index = 0; index < tenant.shards_size(); ++index)
+    repairs.push_back(wait_for_rollback_repair(cluster, tenant, index));
+  const std::vector<StatusOr<ShardCheck>> checks = co_await await_all(std::move(repairs));
+  for (const StatusOr<ShardCheck>& check : checks) CO_RETURN_IF_ERROR(check.status());
+  if (std::ranges::none_of(checks, [](const auto& check) { return check->has_found_rollback; })) {
+    // A copy with the current manifests can still lack the WAL objects that follow their layers.
+    std::vector<Task<Status>> uploads;
+    for (int index = 0; index < tenant.shards_size(); ++index) {
+      if (const std::optional<Lsn> lsn = checks[index]->owner_ingested_lsn)
+        uploads.push_back(upload_shard(cluster, tenant, index, *lsn, kOptionalUploadTimeout));
+    }
+    co_await await_all(std::move(uploads));
+    co_return OkStatus();
+  }
+  const Status status = co_await flush_within(cluster, tenant, kRollbackRepairTimeout);
+  // A tenant that cannot be repaired must remain restorable and deletable.
+  co_return absl::IsDataLoss(status) ? OkStatus() : status;
+}
 
 Task<Status> upload_log(Cluster* cluster, proto::TenantRecord tenant, Lsn lsn) {
   proto::UploadLogRequest request;
@@ -51,11 +119,7 @@ Task<Status> upload_log(Cluster* cluster, proto::TenantRecord tenant, Lsn lsn) {
 
 Task<StatusOr<proto::Empty>> flush_tenant(Cluster* cluster, proto::FlushTenantRequest request) {
   CO_ASSIGN_OR_RETURN(const proto::TenantRecord tenant, co_await cluster->read_active_tenant(request.name()));
-  CO_ASSIGN_OR_RETURN(const Lsn commit_lsn, co_await log_client::find_current_commit_lsn(
-                                                cluster->node.client.get(), TimelineId(tenant.timeline()),
-                                                tenant.keepers(), kCommitTimeout));
-  CO_RETURN_IF_ERROR(co_await retry_until(Clock::now() + kFlushTimeout,
-                                          [&] { return attempt_flush(cluster, tenant, commit_lsn); }));
+  CO_RETURN_IF_ERROR(co_await flush_within(cluster, tenant, kFlushTimeout));
   co_return proto::Empty();
 }
 

@@ -8,6 +8,21 @@ namespace baton::controller {
 /// Returns once everything that was committed before the call is in object storage, as WAL and as pages.
 Task<StatusOr<proto::Empty>> flush_tenant(Cluster* cluster, proto::FlushTenantRequest request);
 
+struct ShardCheck {
+  bool has_found_rollback = false;
+  /// Not set if the owner did not answer.
+  std::optional<Lsn> owner_ingested_lsn;
+};
+
+/// Has the live page servers of a shard compare its stored manifest with their own, and waits while one of
+/// them repairs a rollback of the bucket. Servers that do not answer are skipped.
+Task<StatusOr<ShardCheck>> wait_for_rollback_repair(Cluster* cluster, proto::TenantRecord tenant,
+                                                    int shard_index);
+
+/// Must precede a change that makes the page servers discard all shards of `tenant`, because they may have
+/// the only copy. Has them upload what they have ingested, and fails only if they have found a rollback.
+Task<Status> repair_unnoticed_rollback(Cluster* cluster, proto::TenantRecord tenant);
+
 /// One upload up to `lsn` suffices. All keepers are asked so that each learns at once that it may trim.
 Task<Status> upload_log(Cluster* cluster, proto::TenantRecord tenant, Lsn lsn);
 

@@ -77,6 +77,66 @@ def test_pageservers_restore_the_lost_layers(new_cluster):
     assert get_digest(cluster, "old") == old_digest
 
 
+@pytest.mark.parametrize("operation", ["drain", "split", "restore", "delete"])
+def test_pageservers_repair_an_unnoticed_rollback_before_they_discard_a_shard(new_cluster, operation):
+    cluster = new_cluster
+    cluster.start("--pageservers", "4", node_options={**TRIMMING_OPTIONS, "controller.balance": "false"})
+    cluster.create_tenant(TENANT, settings=SMALL_CACHE_SETTINGS)
+    create_items(cluster, TENANT, 3_000)
+    old_lsn = cluster.query("SELECT pg_current_wal_flush_lsn()::text", name=TENANT)[0][0]
+    cluster.run("tenant", "flush", TENANT)
+    with lose_uploads(cluster):
+        expected = rewrite_items(cluster, 2)
+
+    commands_by_operation = {
+        "drain": [["node", "drain", node_id] for node_id in cluster.get_tenant(TENANT)["pageservers"]],
+        "split": [["tenant", "split", TENANT]],
+        "restore": [["tenant", "restore", TENANT, "--at", old_lsn], ["tenant", "restore", TENANT, "--undo"]],
+        "delete": [["tenant", "delete", TENANT], ["tenant", "undelete", TENANT]],
+    }
+    for command in commands_by_operation[operation]:
+        cluster.run(*command)
+
+    assert has_logged_rollback(cluster)
+    cluster.run("tenant", "flush", TENANT, timeout=60)
+    assert get_digest(cluster, TENANT) == expected
+
+
+def test_deleted_tenant_survives_a_rollback_that_lost_only_wal_objects(new_cluster):
+    cluster = new_cluster
+    cluster.start("--pageservers", "1", node_options={**TRIMMING_OPTIONS, "pageserver.seal_interval": "1h"})
+    cluster.create_tenant(TENANT)
+    cluster.query("CREATE TABLE earlier ()", name=TENANT)
+    cluster.run("tenant", "flush", TENANT)
+    prefix = f"{get_timeline(cluster, TENANT)}/wal/"
+    with lose_uploads(cluster):
+        object_count = len(list_objects(cluster, prefix))
+        create_items(cluster, TENANT, 3_000)
+        expected = get_digest(cluster, TENANT)
+        wait_until(lambda: len(list_objects(cluster, prefix)) >= object_count + 2, "two more WAL objects")
+        # A new compute starts only once the page server has ingested all WAL.
+        cluster.wait_for_primary(TENANT, above_term=cluster.kill_primary(TENANT))
+
+    cluster.run("tenant", "delete", TENANT)
+    cluster.run("tenant", "undelete", TENANT)
+
+    assert get_digest(cluster, TENANT) == expected
+
+
+def test_tenant_whose_rollback_cannot_be_repaired_can_be_restored(new_cluster):
+    cluster = new_cluster
+    start_with_items(cluster, {**TRIMMING_OPTIONS, "pageserver.cache_size": "4MB"})
+    expected = get_digest(cluster, TENANT)
+    old_lsn = cluster.query("SELECT pg_current_wal_flush_lsn()::text", name=TENANT)[0][0]
+    cluster.run("tenant", "flush", TENANT)
+    with lose_uploads(cluster):
+        rewrite_items(cluster, 10)
+
+    cluster.run("tenant", "restore", TENANT, "--at", old_lsn)
+
+    assert get_digest(cluster, TENANT) == expected
+
+
 def test_idle_tenant_that_the_copy_lacks_is_restored_too(new_cluster):
     cluster = new_cluster
     start_with_items(cluster, {**TRIMMING_OPTIONS, "pageserver.idle_timeout": "500ms"})
