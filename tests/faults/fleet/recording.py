@@ -6,6 +6,7 @@ import contextlib
 import copy
 import json
 import random
+import re
 import subprocess
 import threading
 import time
@@ -94,7 +95,7 @@ class Operator:
         self.site.run_command("tenant", "split", tenant)
 
     def drain_keeper(self, tenant):
-        node_id = f"keeper-{self.random.choice(self.site.hosts['keeper'])}"
+        node_id = "keeper-" + re.sub("[.:]", "-", self.random.choice(self.site.hosts["keeper"]))
         try:
             self.site.run_command("node", "drain", node_id)
         finally:
