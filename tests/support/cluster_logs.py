@@ -17,7 +17,8 @@ def keep_logs(cluster):
     finally:
         running_clusters.remove(cluster)
         if log_directory := os.environ.get("BATON_TEST_LOG_DIRECTORY"):
-            cluster.copy_logs(Path(log_directory) / cluster.host)
+            # The clusters of one fixture have the same host.
+            cluster.copy_logs(Path(log_directory) / f"{cluster.host}-{cluster.directory.parent.name}")
 
 
 def list_log_tails():
