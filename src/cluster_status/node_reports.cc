@@ -17,15 +17,27 @@ Task<StatusOr<proto::LogStateList>> list_logs(rpc::Client* client, std::string a
   co_return list;
 }
 
-/// Fills in what the keepers know. A term is reported once its history is on a quorum.
-void describe_log(const proto::TenantRecord& record, const NodeReports& reports, Json& tenant) {
+consensus::QuorumView make_quorum_view(const proto::TenantRecord& record, const NodeReports& reports) {
   consensus::QuorumView view(record.keepers());
-  const auto [first, last] = reports.log_states.equal_range(record.timeline());
-  uint64_t commit_lsn = 0;
-  for (auto entry = first; entry != last; ++entry) {
+  for (auto [entry, last] = reports.log_states.equal_range(record.timeline()); entry != last; ++entry)
     view.update_state(entry->second);
-    commit_lsn = std::max(commit_lsn, entry->second.commit_lsn());
-  }
+  return view;
+}
+
+/// Returns whether a later term than `term` can be on a quorum that includes keepers without an eligible
+/// state.
+bool may_be_fenced(const consensus::QuorumView& view, uint64_t term) {
+  return consensus::has_quorum(view.get_configuration(), [&](const std::string& keeper_id) {
+    const proto::LogState* state = view.find_eligible_state(keeper_id);
+    return state == nullptr || state->last_log_term() > term;
+  });
+}
+
+/// Fills in what the keepers know. A term is reported once its history is on a quorum.
+void describe_log(const consensus::QuorumView& view, const NodeReports& reports, Json& tenant) {
+  const auto& states = view.get_states();
+  uint64_t commit_lsn = 0;
+  for (const auto& [keeper_id, state] : states) commit_lsn = std::max(commit_lsn, state.commit_lsn());
   if (commit_lsn != 0) tenant["commit_lsn"] = to_string(Lsn(commit_lsn));
   for (const auto& keeper : view.get_configuration().members()) tenant["keepers"].push_back(keeper.id());
 
@@ -34,8 +46,8 @@ void describe_log(const proto::TenantRecord& record, const NodeReports& reports,
     return state == nullptr ? std::nullopt : std::optional(state->last_log_term());
   });
   tenant["state"] = term ? "no primary" : "no quorum";
-  if (std::any_of(first, last,
-                  [](const auto& entry) { return entry.second.status() == proto::LogState::DIVERGED; })) {
+  if (std::ranges::any_of(
+          states, [](const auto& entry) { return entry.second.status() == proto::LogState::DIVERGED; })) {
     tenant["state"] = "diverged";
     return;
   }
@@ -45,7 +57,7 @@ void describe_log(const proto::TenantRecord& record, const NodeReports& reports,
   const proto::Writer::Phase phase = consensus::find_latest_writer(view)->phase();
   if (phase != proto::Writer::READY)
     tenant["state"] = phase == proto::Writer::STARTING ? "starting" : "suspended";
-  for (const auto& [keeper_id, state] : view.get_states()) {
+  for (const auto& [keeper_id, state] : states) {
     const proto::Writer& writer = state.writer();
     // An agent that answered is the better source: it knows at once that its compute has died.
     if (writer.term() == *term && writer.phase() == proto::Writer::READY &&
@@ -146,7 +158,8 @@ Json describe_tenant(const proto::TenantRecord& record, const NodeReports& repor
                  {"commit_lsn", nullptr},        {"primary", nullptr},
                  {"replicas", Json::array()},    {"keepers", Json::array()},
                  {"pageservers", Json::array()}, {"timeline", to_string(TimelineId(record.timeline()))}};
-  describe_log(record, reports, tenant);
+  const consensus::QuorumView view = make_quorum_view(record, reports);
+  describe_log(view, reports, tenant);
   uint64_t primary_term = tenant["term"].is_null() ? 0 : tenant["term"].get<uint64_t>();
   const auto [first, last] = reports.computes.equal_range(record.timeline());
   for (auto entry = first; entry != last; ++entry) {
@@ -165,6 +178,7 @@ Json describe_tenant(const proto::TenantRecord& record, const NodeReports& repor
       if (!tenant["term"].is_null()) tenant["term"] = primary_term;
     }
   }
+  if (may_be_fenced(view, primary_term)) tenant["term"] = nullptr;
   if (!tenant["primary"].is_null() && !tenant["term"].is_null()) tenant["state"] = "running";
   Json& pageservers = tenant["pageservers"];
   for (const auto& shard : record.shards()) {
