@@ -123,3 +123,13 @@ faults, 1.25 million requests and 253,422 commits in 406 terms. **It violated no
 | 2 | `P4.unavailable` | One of them then answered no read or write for 11.9 s, [probably because its readers repeated each other's prefetches](bugs/concurrent-scans-repeat-prefetches.md) |
 | 3 | `status.slow` | One `baton status` took 3.6 s, at the highest load |
 | 1 | `run.no_effect` | `freeze_replicas` found no replica to freeze |
+
+The fleet's check ran on 92a3166 in network namespaces, with `python3 -m faults.fleet local --seed 7 --seconds 1800`, at a load average
+of 40 to 100. It had 600 faults and 7.1 million commits, and its longest write gap was 9.3 s. One machine cannot inject clock shifts, slow disks or
+the loss of unsynced writes. **It violated no rule about data or sessions, but did not pass.**
+
+| Reports | Event |
+| --- | --- |
+| 2 | `baton status` [showed a fenced term](bugs/status-reports-fenced-term.md) |
+| 5 | Requests took 12 to 20 s. They were not analyzed |
+| 1 | No read succeeded for 10.0 s. That was not analyzed |
