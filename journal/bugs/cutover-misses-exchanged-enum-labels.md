@@ -7,8 +7,8 @@ tenant's earlier rows had the other label.
 
 **Cause.** The cutover compared only the sets of labels.
 
-**Fix.** It also compares their order. If the tenant repeats the exchange, rows that were replicated in between get the other label; the
-manual forbids schema changes during an import, and the cutover does not compare those rows.
+**Fix.** It also compares their order. If the tenant repeats the exchange, rows that were replicated in between get the other label; a
+[later fix](cutover-misses-values-changed-without-rewrite.md) compares those rows.
 
 **Cost.** A cutover also fails if only the tenant has a further label.
 

@@ -11,8 +11,8 @@ was replaced after its rows were stored. A function that reads a custom paramete
 those four also become the database's settings where the tenant's defaults differ, so that the subscription uses them. The import then compares a digest of each such
 column with the source's, and fails if it differs. This applies only to columns that call a function of neither PostgreSQL nor an extension.
 
-**Rejected.** Evaluating the expression in the source would refuse before the copy, but would run any role's function as the source's superuser. The cutover does not
-repeat the comparison, because that would scan these tables while writes are stopped; a function that breaks its declaration in a further way can differ for later rows.
+**Rejected.** Evaluating the expression in the source would refuse before the copy, but would run any role's function as the source's superuser. At first the cutover did not
+repeat the comparison, because that scans these tables while writes are stopped; it [now does](cutover-misses-values-changed-without-rewrite.md).
 
 **Cost.** One more scan of each such column in both databases; not measured. The refusal comes after the copy.
 

@@ -90,12 +90,15 @@ Status copy_final_state(const ImportStream& stream, const WriteBlock& block,
   ASSIGN_OR_RETURN(const std::string applied_lsn, stream.read_applied_lsn());
   RETURN_IF_ERROR(check_schema(stream, definitions));
   RETURN_IF_ERROR(check_rewritten_tables(stream));
+  ASSIGN_OR_RETURN(const bool has_tokens, has_token_table(stream.source_url));
+  if (has_tokens) RETURN_IF_ERROR(copy_tokens(stream.source_url, /*snapshot_name=*/"", stream.tenant_url));
   ASSIGN_OR_RETURN(const std::string query, run_query(stream.source_url, kSequenceQuery));
   ASSIGN_OR_RETURN(const std::string statement, run_query(stream.source_url, query));
   RETURN_IF_ERROR(add_context(run_query(stream.tenant_url, statement).status(), "cannot copy the sequences"));
   // A materialized view can read a sequence.
   ASSIGN_OR_RETURN(const std::string view_names, read_populated_views(stream.source_url));
   ASSIGN_OR_RETURN(const std::string refresh_url, make_refresh_url(stream.tenant_url, stream.source_url));
+  RETURN_IF_ERROR(clear_unpopulated_views(stream.source_url, stream.tenant_url));
   RETURN_IF_ERROR(refresh_materialized_views(refresh_url, view_names));
   return check_no_later_commits(stream, applied_lsn, Clock::now() + timeout);
 }
@@ -122,6 +125,7 @@ Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
   RETURN_IF_ERROR(stream.check_source());
   EquivalentDefinitions definitions;
   RETURN_IF_ERROR(check_schema(stream, definitions));
+  RETURN_IF_ERROR(read_populated_views(stream.source_url).status());
   if (!options.is_check_only) RETURN_IF_ERROR(check_no_subscriptions(stream.source_url));
   RETURN_IF_ERROR(stream.wait_until_current(Clock::now() + timeout));
   fmt::print(stderr, "tenant {} is current\n", options.name);

@@ -255,6 +255,7 @@ Status copy_database(ClusterClient& cluster, const proto::TenantRecord& tenant, 
   const absl::Cleanup remove_dump = [&] { remove_tree(dump_directory).IgnoreError(); };
   const std::string jobs = fmt::format("--jobs={}", options.job_count);
   ASSIGN_OR_RETURN(const bool has_function_columns, has_generated_function_columns(options.source_url));
+  ASSIGN_OR_RETURN(const bool has_tokens, has_token_table(options.source_url));
   ImportStream::Snapshot snapshot;
   std::string table_versions;
   if (options.follows_source) {
@@ -262,10 +263,11 @@ Status copy_database(ClusterClient& cluster, const proto::TenantRecord& tenant, 
     stream = {options.source_url, url, make_import_slot_name(TimelineId(tenant.timeline()))};
     fmt::print(stderr, "creating the slot and publication {} in the source\n", stream->slot_name);
     ASSIGN_OR_RETURN(snapshot, stream->create_slot());
-  } else if (has_function_columns) {
+  } else if (has_function_columns || has_tokens) {
     ASSIGN_OR_RETURN(snapshot, export_snapshot(options.source_url));
   }
   ASSIGN_OR_RETURN(const std::string view_names, read_populated_views(options.source_url));
+  if (has_tokens) RETURN_IF_ERROR(copy_tokens(options.source_url, snapshot.name, url));
   RETURN_IF_ERROR(dump_source(options.source_url, snapshot.name, dump_directory, jobs));
   std::vector<ContentDigest> generated_digests;
   if (has_function_columns) {

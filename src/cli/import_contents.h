@@ -5,7 +5,7 @@
 
 #include "cli/import_stream.h"
 
-// Compares the values that neither a dump nor a subscription copies.
+// Compares or copies the values that neither a dump nor a subscription copies.
 
 namespace baton::cli {
 
@@ -27,12 +27,20 @@ StatusOr<std::vector<ContentDigest>> read_generated_digests(const std::string& s
 /// Fails unless the restore has computed the values of read_generated_digests.
 Status check_generated_columns(const std::string& tenant_url, const std::vector<ContentDigest>& digests);
 
-/// Returns an array literal that identifies the file and the columns of each table. Call it before the slot
-/// is created.
+/// Returns an array literal that identifies the file and the definition of each table. Call it before the
+/// slot is created.
 StatusOr<std::string> read_table_versions(const std::string& source_url);
 
-/// Fails if the tenant has other rows in a table whose file or columns have changed since
+/// Fails if the tenant has other rows in a table whose file or definition may have changed since
 /// read_table_versions. Both databases must be free of writers.
 Status check_rewritten_tables(const ImportStream& stream);
+
+/// Returns whether the source has baton.tokens, as a database of a tenant does.
+StatusOr<bool> has_token_table(const std::string& source_url);
+
+/// Replaces the tenant's rows of that table with the source's, as of the exported snapshot `snapshot_name`,
+/// or of now if it is empty.
+Status copy_tokens(const std::string& source_url, const std::string& snapshot_name,
+                   const std::string& tenant_url);
 
 }  // namespace baton::cli

@@ -5,8 +5,8 @@
 namespace baton::cli {
 namespace {
 
-constexpr const char* kPopulatedViewsQuery =
-    "SELECT ARRAY(SELECT oid::regclass FROM pg_class WHERE relkind = 'm' AND relispopulated)";
+constexpr const char* kViewsQuery =
+    "SELECT ARRAY(SELECT oid::regclass FROM pg_class WHERE relkind = 'm' AND relispopulated = $1)";
 
 /// Defines `input`, the recorded dependencies of an array of materialized views. Views can form a cycle.
 constexpr std::string_view kInputClause = R"(
@@ -87,7 +87,7 @@ constexpr const char* kConvergeStatement = R"(
 }  // namespace
 
 StatusOr<std::string> read_populated_views(const std::string& source_url) {
-  ASSIGN_OR_RETURN(std::string view_names, run_query(source_url, kPopulatedViewsQuery));
+  ASSIGN_OR_RETURN(std::string view_names, run_query(source_url, kViewsQuery, {"true"}));
   ASSIGN_OR_RETURN(const std::string dependency,
                    run_query(source_url, std::string(kInputClause) + kUnpopulatedInputQuery, {view_names}));
   if (dependency.empty()) return view_names;
@@ -95,6 +95,19 @@ StatusOr<std::string> read_populated_views(const std::string& source_url) {
                     "the materialized view {}, which is not populated; refresh the latter in the source, or "
                     "the former WITH NO DATA",
                     dependency);
+}
+
+Status clear_unpopulated_views(const std::string& source_url, const std::string& tenant_url) {
+  ASSIGN_OR_RETURN(const std::string view_names, run_query(source_url, kViewsQuery, {"false"}));
+  if (view_names == "{}") return OkStatus();
+  ASSIGN_OR_RETURN(const Session tenant, open_session(tenant_url));
+  ASSIGN_OR_RETURN(const QueryResult statements, run_statement(tenant.get(), R"(
+    SELECT format('REFRESH MATERIALIZED VIEW %s WITH NO DATA', oid::regclass)
+    FROM unnest($1::text[]) AS name JOIN pg_class ON oid = to_regclass(name) WHERE relispopulated)",
+                                                               {view_names}));
+  for (int row = 0; row < PQntuples(statements.get()); ++row)
+    RETURN_IF_ERROR(run_statement(tenant.get(), PQgetvalue(statements.get(), row, 0)).status());
+  return OkStatus();
 }
 
 Status refresh_materialized_views(const std::string& refresh_url, const std::string& view_names) {
