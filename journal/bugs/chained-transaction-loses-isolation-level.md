@@ -38,4 +38,4 @@ One comparison for each reply, and a link message of 20 bytes when the character
 ## Test
 
 `tests/integration/proxy/test_chained_transactions.py`, which failed without the fix, and
-`RecoveryTest.TransactionModeDoesNotOutlastComputeThatReportsNone`. The first open case is in `tests/known_issues/test_open_bugs.py`.
+`RecoveryTest.TransactionModeDoesNotOutlastComputeThatReportsNone`. The first open case [was fixed later](lost-commit-ends-chain.md).

@@ -293,8 +293,10 @@ void start_command(int type) {
     case PqMsg_FunctionCall:
       start_statement(CMDTAG_SELECT);
       break;
-    case PqMsg_Describe:
     case PqMsg_Sync:
+      finish_failed_commit();
+      [[fallthrough]];
+    case PqMsg_Describe:
       if (is_statement_cancelable) cancelable_offset.store(command_offset, std::memory_order_relaxed);
       break;
     default:

@@ -30,25 +30,31 @@ uint8_t lost_transaction_mode = 0;
 int unreported_error_count = 0;
 /// The transaction could have committed on the lost compute, so its COMMIT must raise an error.
 bool is_commit_expected = false;
-/// The current request has had that error, although PostgreSQL would have continued after a failed
-/// transaction.
+/// The current request has had that error where PostgreSQL would have continued. The failed block stays open
+/// until the request's end shows that the error has skipped no BEGIN.
 bool is_skipping_after_commit = false;
+/// Later requests expect a transaction block, and must not run in autocommit mode.
+bool may_have_skipped_begin = false;
+/// Of the client's latest message.
+char message_type = 0;
 
 [[noreturn]] void raise_lost_transaction_error() {
   ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE), errmsg("%s", kLostTransactionMessage));
   pg_unreachable();
 }
 
-/// A skipped BEGIN would leave later requests in autocommit mode.
-void refuse_skipped_statement() {
-  ereport(FATAL, errcode(ERRCODE_ADMIN_SHUTDOWN),
-          errmsg("terminating connection because statements follow the COMMIT of a transaction that a swap "
-                 "rolled back"));
-}
-
-bool is_last_statement(const PlannedStmt& statement, const char* query) {
-  return statement.stmt_len == 0 ||
-         raw_parser(query + statement.stmt_location + statement.stmt_len, RAW_PARSE_DEFAULT) == NIL;
+/// Returns whether a BEGIN or START TRANSACTION follows `statement` in `query`.
+bool has_later_begin(const PlannedStmt& statement, const char* query) {
+  if (statement.stmt_len == 0) return false;
+  const List* statements =
+      raw_parser(query + statement.stmt_location + statement.stmt_len, RAW_PARSE_DEFAULT);
+  for (int index = 0; index < list_length(statements); ++index) {
+    const Node* node = list_nth_node(RawStmt, statements, index)->stmt;
+    if (!IsA(node, TransactionStmt)) continue;
+    const TransactionStmtKind kind = reinterpret_cast<const TransactionStmt*>(node)->kind;
+    if (kind == TRANS_STMT_BEGIN || kind == TRANS_STMT_START) return true;
+  }
+  return false;
 }
 
 bool is_in_lost_transaction() { return lost_transaction_start_time == GetCurrentTransactionStartTimestamp(); }
@@ -90,11 +96,13 @@ void check_statement(const PlannedStmt& planned_statement, const char* query) {
                    "continues were lost in a swap"));
   }
   if (!must_fail) return;
-  if (is_reported && (statement->chain || !is_last_statement(planned_statement, query)))
-    refuse_skipped_statement();
-  is_skipping_after_commit = is_reported;
+  is_commit_expected = false;
+  // A client need not expect an error from the COMMIT of a failed or read-only transaction.
+  is_skipping_after_commit = is_reported || (lost_transaction_mode & kReadOnlyFlag) != 0;
+  may_have_skipped_begin = statement->chain || has_later_begin(planned_statement, query);
   // As after a serialization failure at commit, the session is then outside a transaction.
-  UserAbortTransactionBlock(/*chain=*/false);
+  if (!is_skipping_after_commit || (!may_have_skipped_begin && message_type == PqMsg_Query))
+    UserAbortTransactionBlock(/*chain=*/false);
   raise_lost_transaction_error();
 }
 
@@ -124,7 +132,24 @@ void record_sent_error() {
 void record_sent_ready_for_query() { is_skipping_after_commit = false; }
 
 void check_received_message(char type) {
-  if (is_skipping_after_commit && (type == PqMsg_Execute || type == PqMsg_Query)) refuse_skipped_statement();
+  message_type = type;
+  if (!is_skipping_after_commit) return;
+  may_have_skipped_begin |= type == PqMsg_Execute;
+  // The client would wait forever for the ReadyForQuery of a skipped Query.
+  if (type == PqMsg_Query) {
+    ereport(
+        FATAL, errcode(ERRCODE_ADMIN_SHUTDOWN),
+        errmsg(
+            "terminating connection because a Query message without a preceding Sync follows the COMMIT of a "
+            "transaction that a swap rolled back"));
+  }
+}
+
+void finish_failed_commit() {
+  if (!is_skipping_after_commit || may_have_skipped_begin) return;
+  const MemoryContext caller_context = CurrentMemoryContext;
+  AbortOutOfAnyTransaction();
+  MemoryContextSwitchTo(caller_context);
 }
 
 void init_lost_transactions() { previous_utility_hook = std::exchange(ProcessUtility_hook, process_utility); }

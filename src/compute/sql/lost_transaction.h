@@ -16,7 +16,9 @@ void set_lost_transaction_mode(uint8_t mode);
 /// A pooled backend calls these for each such message.
 void record_sent_error();
 void record_sent_ready_for_query();
-/// Ends the session if the error of a lost transaction's COMMIT would skip a statement.
+/// Records which messages the error of a lost transaction's COMMIT skips. A skipped Query ends the session.
 void check_received_message(char type);
+/// Call it before a Sync is executed. Ends the failed block unless that error may have skipped a BEGIN.
+void finish_failed_commit();
 
 }  // namespace baton::compute

@@ -56,6 +56,7 @@ def test_commit_and_chain_never_hides_the_loss_of_a_transaction(shared_cluster):
 
         reply = uninformed_client.execute("COMMIT AND CHAIN")
         assert reply[0][:3] == ("E", "ERROR", "40001") and reply[-1] == ("Z", b"I")
-        assert informed_client.execute("COMMIT AND CHAIN")[-1][:3] == ("E", "FATAL", "57P01")
+        reply = informed_client.execute("COMMIT AND CHAIN")
+        assert [message[:3] for message in reply] == [("E", "ERROR", "40001"), ("Z", b"E")]
         assert failed_client.execute("COMMIT AND CHAIN") == [("C", b"ROLLBACK\0"), ("Z", b"T")]
         assert failed_client.query(SELECT_MODE) == [("serializable", "off", "off")]

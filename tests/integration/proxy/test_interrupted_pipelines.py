@@ -143,7 +143,11 @@ def test_commit_of_a_failed_transaction_does_not_skip_the_next_begin(
     if fails_before_crash:
         assert [client.execute(b"")[-1] for _ in range(3)] == [("Z", b"T"), ("Z", b"T"), ("Z", b"I")]
     else:
-        assert client.execute(b"")[-1][:3] == ("E", "FATAL", "57P01")
+        assert [[message[:3] for message in client.execute(b"")[-2:]] for _ in range(3)] == [
+            [("E", "ERROR", "40001"), ("Z", b"E")],
+            [("E", "ERROR", "25P02"), ("Z", b"E")],
+            [("C", b"ROLLBACK\0"), ("Z", b"I")],
+        ]
     assert get_value(observer, "SELECT count(*) FROM item") == 0
 
 

@@ -91,7 +91,10 @@ def test_statement_behind_the_commit_of_a_lost_transaction_is_not_skipped(shared
         crash_primary(shared_cluster)
         client.execute("SELECT 1")
 
-        assert client.execute("COMMIT; BEGIN")[-1][:3] == ("E", "FATAL", "57P01")
+        reply = client.execute("COMMIT; BEGIN")
+
+        assert [message[:3] for message in reply] == [("E", "ERROR", "40001"), ("Z", b"E")]
+        assert client.execute("SELECT 1")[0][:3] == ("E", "ERROR", "25P02")
 
 
 def test_close_of_a_lost_portal_ends_the_session(shared_cluster):
