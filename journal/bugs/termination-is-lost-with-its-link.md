@@ -32,4 +32,4 @@ About 60 bytes of WAL and one flush for each call, and 128 kB of shared memory. 
 ## Test
 
 `test_terminated_*` in `tests/integration/proxy/test_lost_link_messages.py`, which failed without the fix, and
-`RecoveryTest.LoggedTerminationEndsSessionWithoutUnknownOutcome`. The open case is in `tests/known_issues/test_open_bugs.py`.
+`RecoveryTest.LoggedTerminationEndsSessionWithoutUnknownOutcome`. The open case [was fixed later](idle-session-outlives-termination.md).

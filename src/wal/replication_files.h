@@ -22,6 +22,8 @@ inline constexpr std::string_view kSlotFilePrefix = "baton_replication_slot_";
 inline constexpr std::string_view kMappingFilePrefix = "baton_replication_mapping_";
 /// Precedes the origin's decimal id. The file has the 8 bytes of its remote LSN.
 inline constexpr std::string_view kOriginFilePrefix = "baton_replication_origin_";
+/// Precedes the decimal index of a part of the table of terminated sessions.
+inline constexpr std::string_view kTerminationFilePrefix = "baton_replication_terminated_";
 
 struct StoredSlotHeader {
   /// The slot does not exist in any other timeline that inherits the file.

@@ -168,4 +168,8 @@ void remove_mapping(const char* name) {
   log_file(wal::kMappingFilePrefix, name, "");
 }
 
+void save_termination_file(size_t file_index, std::string_view content) {
+  log_file(wal::kTerminationFilePrefix, std::to_string(file_index), content);
+}
+
 }  // namespace baton::compute

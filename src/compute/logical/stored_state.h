@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <string_view>
 
 struct ReplicationSlotPersistentData;
 
@@ -19,5 +20,8 @@ void save_all_slots();
 
 void save_mapping(const char* path);
 void remove_mapping(const char* name);
+
+/// Does not flush the WAL.
+void save_termination_file(size_t file_index, std::string_view content);
 
 }  // namespace baton::compute

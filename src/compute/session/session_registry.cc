@@ -1,7 +1,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
-#include <array>
 #include <atomic>
 #include <csignal>
 
@@ -9,6 +8,7 @@
 #include "common/lost_transaction.h"
 #include "common/units.h"
 #include "compute/log/request_log.h"
+#include "compute/session/terminated_sessions.h"
 #include "compute/shared_memory.h"
 #include "compute/spec.h"
 
@@ -37,9 +37,6 @@ constexpr Duration kNextArrivalTimeout = 500ms;
 constexpr Duration kOpenTimeout = 2s;
 constexpr Duration kMaxWaitTime = 10s;
 
-/// Process ids are consecutive, so sessions that exist together rarely share a slot.
-constexpr size_t kTerminationSlotCount = 16'384;
-
 struct Registry {
   std::atomic<uint64_t> last_session_id;
   /// Until then, further sessions may move here. Only the gateway writes it.
@@ -49,9 +46,6 @@ struct Registry {
   LWLock lock;
   int last_pid;
   SharedMap<int, StoredSession*> sessions_by_pid;
-  /// By process id: the start time of the last session that was terminated. Its proxy tries to open it again
-  /// if their link has lost that news.
-  std::array<TimestampTz, kTerminationSlotCount> terminated_start_times;
 };
 
 struct [[gnu::packed]] IdentityEntry {
@@ -100,17 +94,13 @@ std::optional<SessionIdentity> find_identity(int pid) {
   return identity;
 }
 
-TimestampTz& get_terminated_start_time(int pid) {
-  return registry->terminated_start_times[static_cast<size_t>(pid) % kTerminationSlotCount];
-}
-
 /// Returns the session's identity. No later attachment of that session can open on this compute.
 std::optional<SessionIdentity> mark_terminated(int pid) {
   std::optional<SessionIdentity> identity;
   LWLockAcquire(&registry->lock, LW_EXCLUSIVE);
   if (const auto found = registry->sessions_by_pid.find(pid); found != registry->sessions_by_pid.end()) {
     identity = found->second->identity;
-    get_terminated_start_time(pid) = identity->start_time;
+    add_terminated_session(pid, identity->start_time);
   }
   LWLockRelease(&registry->lock);
   return identity;
@@ -171,7 +161,11 @@ int signal_session(int pid, int signal_number) {
   }
   if (pid == MyProc->sessionPid) return kill(MyProcPid, signal_number);
   if (signal_number != 0) signal_sender(identity->session_key, signal_number);
-  if (signal_number == SIGTERM) log_termination_record(identity->session_key);
+  if (signal_number == SIGTERM) {
+    save_terminated_session(pid);
+    // The caller's reply waits for this record, and so for both.
+    log_termination_record(identity->session_key);
+  }
   return 0;
 }
 
@@ -252,6 +246,7 @@ void copy_text(char* target, size_t capacity_bytes, const char* source) {
 
 void init_session_registry() {
   register_shared_memory(kRegistryName, [] { return sizeof(Registry); }, create_registry);
+  init_terminated_sessions();
   session_hooks.list_sessions = list_sessions;
   session_hooks.find_session = find_session;
   session_hooks.signal_session = signal_session;
@@ -298,7 +293,7 @@ void register_session(std::string_view moved_entry, const ClientTls& tls) {
   }
   SessionIdentity& identity = attached_session->identity;
   LWLockAcquire(&registry->lock, LW_EXCLUSIVE);
-  if (!moved_entry.empty() && get_terminated_start_time(entry.pid) == entry.start_time) {
+  if (!moved_entry.empty() && is_session_terminated(entry.pid, entry.start_time)) {
     LWLockRelease(&registry->lock);
     ereport(ERROR, errcode(ERRCODE_ADMIN_SHUTDOWN),
             errmsg("terminating connection due to administrator command"));
