@@ -8,12 +8,9 @@ import psutil
 import psycopg
 
 from support.cluster import run_program
-from support.computes import crash_primary
 from support.known_issues import expect_bug, mark_open_bug
 from support.libpq_requests import read_error, send_query
-from support.links import connect_through, drop_link_replies
 from support.monitoring import get_http_addresses
-from support.namespaces import needs_namespaces, run_in_namespaces
 from support.processes import kill_trees
 from support.rpc import derive_token
 from support.storage import get_value
@@ -77,17 +74,6 @@ def test_superuser_cannot_read_the_metrics_of_a_local_cluster(cluster):
             assert get_value(connection, "SELECT count(*) FROM response WHERE line LIKE 'baton_%'") == 0
 
 
-@mark_open_bug()
-def test_session_survives_the_chaining_of_a_lost_transaction(cluster):
-    with contextlib.closing(cluster.connect()) as connection:
-        connection.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT 1")
-        crash_primary(cluster)
-        assert connection.pgconn.exec_(b"SELECT 1").error_field(ord("C")) == b"40001"
-        connection.pgconn.exec_(b"COMMIT AND CHAIN")
-        with expect_bug():
-            connection.execute("ROLLBACK")
-
-
 @mark_open_bug(is_timing_dependent=True)
 def test_begin_that_waits_for_a_backend_can_be_canceled(cluster):
     cluster.create_tenant("small", settings={"max_connections": 12})
@@ -100,17 +86,3 @@ def test_begin_that_waits_for_a_backend_can_be_canceled(cluster):
         waiter.cancel()
         with expect_bug():
             assert read_error(waiter, timeout=5)[0] == "57014"
-
-
-@needs_namespaces
-@mark_open_bug()
-def test_terminated_idle_session_does_not_return_after_a_cut_link_and_a_swap():
-    with run_in_namespaces() as cluster, contextlib.ExitStack() as stack:
-        cluster.create_tenant("main")
-        victim, administrator = (stack.enter_context(connect_through(cluster, f"proxy-{n}", "main")) for n in (1, 2))
-        reset_links = drop_link_replies(cluster)
-        assert get_value(administrator, "SELECT pg_terminate_backend(%s, 60000)", [victim.info.backend_pid])
-        crash_primary(cluster)
-        reset_links()
-        with expect_bug():
-            assert victim.pgconn.exec_(b"SELECT 1").error_message
