@@ -15,7 +15,6 @@ tester (a model) of the area `replication and import fixes` found that. They now
 
 **Cost.** After a lost link, a slot repeats its last result also if the client had it. A proxy of an earlier release sends no number, so the outage still loses the changes until it is upgraded.
 
-**What remains.** A call from another session, or one that arrives just after the previous result was complete, still confirms a result that is on its way to the client. So does the first call
-after each full window of an endless pipeline, which would otherwise retain WAL without limit. Losing that result then takes a further fault; PostgreSQL loses it with any broken connection.
+**What remained.** An overlapping call still confirmed a result that was on its way to the client, until a [later fix](overlapping-slot-read-confirms-unsent-result.md).
 
 **Test.** The two tests `test_same_term_returns_*` in `tests/integration/compute/test_interrupted_slot_reads.py` failed without the fix, and `test_next_call_returns_the_changes_of_a_client_that_terminated_before_the_reply` with the first attempt. No test covers an abandoned handover.

@@ -30,6 +30,11 @@ inline constexpr std::string_view kOmittedDefinition = "?";
 /// is lost.
 inline constexpr std::string_view kOutsideEffectKey = "!";
 
+/// The key of a StateUpdate that is no entry: the next reply of a primary ends a request or transaction that
+/// has consumed changes of a replication slot. The proxy sends a credit of 0 bytes when it releases that
+/// reply.
+inline constexpr std::string_view kSlotResultKey = "^";
+
 /// The key of a StateUpdate that is no entry: pg_terminate_backend has signaled the session. Its fatal error
 /// alone looks like a part of the compute's shutdown, after which the proxy would continue the session.
 inline constexpr std::string_view kTerminationKey = "#";

@@ -97,7 +97,10 @@ Status SessionTable::handle_message(Origin origin, const link::Message& message)
     case MessageType::kCredit: {
       ASSIGN_OR_RETURN(const uint64_t credit_bytes, link::parse_number(message.body));
       slot.send_limit_bytes += credit_bytes;
-      if (credit_bytes == 0) ++slot.acknowledged_effect_count;
+      if (credit_bytes == 0) {
+        ++slot.acknowledged_effect_count;
+        handle_delivered_reply(slot);
+      }
       // An idle listener may be waiting to send a notification.
       if (session.backend_index) BackendTable::request_wakeup(*session.backend_index);
       break;
@@ -146,6 +149,7 @@ Status SessionTable::open_session(Origin origin, const link::Message& message) {
   SessionSlot& slot = shared_state.sessions[session->index];
   slot.request_number = request.next_request_number();
   slot.acknowledges_outside_effects = request.acknowledges_outside_effects();
+  slot.acknowledges_slot_results = request.acknowledges_slot_results();
   if (request.has_transaction_mode()) slot.reported_transaction_mode = 0;
   slot.lost_transaction_mode = request.transaction_mode();
   schedule_session(*session);
@@ -154,6 +158,8 @@ Status SessionTable::open_session(Origin origin, const link::Message& message) {
 
 void SessionTable::move_session(Session& session, Origin origin) {
   SessionSlot& slot = shared_state.sessions[session.index];
+  // Only a session whose replies have all been released moves.
+  cancel_acknowledgements(slot);
   session.origin = origin;
   session.owed_credit_bytes = 0;
   slot.consumed_input_bytes = slot.received_input_bytes = slot.pipelined_input_bytes = 0;
@@ -193,7 +199,7 @@ SessionTable::Session* SessionTable::create_session(Origin origin, const link::M
   slot.key = message.session_key;
   slot.handle = handle;
   slot.consumed_input_bytes = slot.received_input_bytes = slot.sent_bytes = 0;
-  slot.acknowledges_outside_effects = false;
+  slot.acknowledges_outside_effects = slot.acknowledges_slot_results = false;
   slot.reported_transaction_mode.reset();
   slot.task = is_login ? SessionTask::kReadLogin : SessionTask::kOpen;
   slot.is_in_request = slot.has_input_backlog = slot.is_closed = slot.is_terminated = false;
@@ -362,16 +368,21 @@ void SessionTable::signal_session(uint64_t session_key, int signal_number) {
 void SessionTable::report_session_end(Session& session, std::string_view error_response) {
   if (session.origin.connection == nullptr) return;
   send_session_end(session.origin, session.key, session.is_login, error_response);
+  SessionSlot& slot = shared_state.sessions[session.index];
+  if (slot.unacknowledged_reply_count > 0) handle_lost_replies(slot, 0);
   disconnect_session(session);
 }
 
 void SessionTable::disconnect_session(Session& session) {
+  cancel_acknowledgements(shared_state.sessions[session.index]);
   if (std::exchange(session.origin.connection, nullptr) != nullptr && !session.is_login) {
     sessions_by_key_.erase(session.key);
   }
 }
 
 void SessionTable::destroy_session(Session& session) {
+  // The backend may have finished a request since the session was disconnected.
+  cancel_acknowledgements(shared_state.sessions[session.index]);
   if (!session.is_login) session::free_session(shared_state.sessions[session.index].handle);
   scheduler_.release_pool(session.pool_index);
   session_allocator_.free_index(session.index);

@@ -60,6 +60,14 @@ struct alignas(kCacheLineBytes) SessionSlot {
   /// Whether the proxy acknowledges kOutsideEffectKey, and how often it has done so.
   bool acknowledges_outside_effects;
   std::atomic<uint64_t> acknowledged_effect_count;
+  /// Whether the proxy acknowledges kSlotResultKey.
+  bool acknowledges_slot_results;
+
+  /// The replies with kSlotResultKey. The backend increments it, and the gateway decrements it.
+  std::atomic<uint64_t> unacknowledged_reply_count;
+  /// By the index of a replication slot, whose mutex protects the element: its creation_count, if its
+  /// pending_reader_count includes this session.
+  std::array<std::optional<uint64_t>, 32> pending_creation_counts;
 
   ByteRing<64 * kKiB> input;
 };

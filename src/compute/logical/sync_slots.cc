@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/units.h"
+#include "compute/logical/undelivered_changes.h"
 
 #include "compute/postgres_api.h"
 
@@ -100,6 +101,7 @@ void define_sync_slot_settings() {
 }
 
 void start_streaming() {
+  rewind_streamed_slot();
   streamed_name = MyReplicationSlot->data.name;
   if (is_marked(MyReplicationSlot->data)) save_mark(InvalidXLogRecPtr);
 }

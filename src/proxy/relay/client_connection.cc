@@ -189,6 +189,7 @@ void ClientConnection::send_open(uint64_t next_request_number, const PortableSta
   request.set_role_oid(identity_.role_oid);
   request.set_database_oid(identity_.database_oid);
   request.set_acknowledges_outside_effects(true);
+  request.set_acknowledges_slot_results(true);
   request.set_next_request_number(next_request_number);
   request.set_backend_timeout_ms(to_milliseconds(identity_.wait_limit + kBackendTimeoutMargin));
   const Destination& destination = link_->get_destination();

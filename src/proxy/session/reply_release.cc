@@ -111,6 +111,10 @@ void ClientSession::release_first_chunk() {
   // Until a compute has restored the session, its reports do not cover the session's state.
   portability_ =
       setup_step_ == SetupStep::kDone ? chunk.portability : std::max(portability_, chunk.portability);
+  const bool has_slot_result = std::erase_if(chunk.state_changes, [](const StateChange& change) {
+                                 return change.first == kSlotResultKey;
+                               }) > 0;
+  if (has_slot_result && phase_ == Phase::kAttached && !first_unread_request_number_) output_.send_credit(0);
   if (!chunk.state_changes.empty()) view_.mark_state_reported();
   for (StateChange& change : chunk.state_changes) state_.add_change(std::move(change));
 
