@@ -421,9 +421,10 @@ std::vector<uint64_t> SessionTable::abandon_sessions(uint64_t link_id, bool is_h
         session->pin == Pin::kMovableAtHandover && !session->is_notification_flush_started;
     if ((is_active || may_miss_notification) && !session->is_login) interrupted_keys.push_back(session->key);
     SessionSlot& slot = shared_state.sessions[session->index];
+    const bool may_lose_any_reply = !is_handover || slot.unacknowledged_reply_count > 0;
     // The backend of an active session may just have finished its request.
-    if (session->origin.connection != nullptr && (is_active || !is_handover))
-      handle_lost_replies(slot, is_handover ? std::max<uint64_t>(slot.request_number, 1) - 1 : 0);
+    if (session->origin.connection != nullptr && (is_active || may_lose_any_reply))
+      handle_lost_replies(slot, may_lose_any_reply ? 0 : std::max<uint64_t>(slot.request_number, 1) - 1);
     slot.is_terminated = true;
     disconnect_session(*session);
     interrupt_backend(*session);
@@ -454,7 +455,9 @@ Drain::Activity SessionTable::sample_activity() {
         BackendTable::is_waiting_for_lock(session->backend_index.value())) {
       activity.has_lock_waiter = true;
       session->run_time_clock.record_lock_wait(now_);
-    } else if (session->phase == Phase::kActive) {
+    } else if (session->phase == Phase::kActive ||
+               shared_state.sessions[session->index].unacknowledged_reply_count > 0) {
+      // The next term would repeat an unacknowledged result of a replication slot.
       activity.add_running_transaction(session->run_time_clock.sample_run_time(now_));
     } else if (session->phase == Phase::kQueued && !scheduler_.is_withdrawn(session->index)) {
       activity.add_running_transaction(0ms);

@@ -79,30 +79,44 @@ def test_idle_reader_with_a_delivered_result_lets_the_slot_release_wal(shared_cl
         wait_until(read_next_change, f"a restart_lsn after {delivered_lsn}")
 
 
+@contextlib.contextmanager
+def withhold_result(cluster, last_statement):
+    """Finishes a read whose proxy is frozen, and kills that at the exit. Yields another proxy's URL and the change."""
+    cluster.start("--proxies=2")
+    tenant_url = create_slot(cluster, "depot")
+    first_port, second_port = sorted(map(int, str(conninfo_to_dict(tenant_url)["port"]).split(",")))
+    url = make_conninfo(tenant_url, host=cluster.host, port=first_port)
+    lost_change = insert_row(url, 1)
+    with (
+        psycopg.connect(url, autocommit=True) as lock_holder,
+        contextlib.closing(psycopg.connect(url, port=second_port, application_name="reader")) as reader,
+    ):
+        lock_holder.execute("SELECT pg_advisory_lock(1)")
+        reader.pgconn.send_query(f"SELECT pg_advisory_xact_lock(1); {GET_CHANGES}; {last_statement}".encode())
+        wait_for_event(lock_holder, reader, "advisory")
+        freeze_tree(cluster.get_node("proxy-2")["pid"])
+        lock_holder.execute("SELECT pg_advisory_unlock(1)")
+        wait_until(lambda: execute_on(url, LIST_READER_STATES) != [("active",)], "the end of the request")
+        yield url, lost_change
+        cluster.kill_node("proxy-2")
+    wait_until(lambda: not execute_on(url, LIST_READER_STATES), "the end of the session")
+    wait_until(lambda: execute_on(url, "SELECT 1 FROM pg_replication_slots WHERE NOT active"), "an inactive slot")
+
+
 @pytest.mark.parametrize(
     "read_changes, last_statement",
     [(get_changes, "SELECT"), (get_changes, "SELECT 1 / 0"), (stream_changes, "SELECT")],
 )
 def test_overlapping_reader_confirms_no_result_that_a_proxy_has_not_sent(new_cluster, read_changes, last_statement):
-    new_cluster.start("--proxies=2")
-    tenant_url = create_slot(new_cluster, "overlap")
-    first_port, second_port = sorted(map(int, str(conninfo_to_dict(tenant_url)["port"]).split(",")))
-    url = make_conninfo(tenant_url, host=new_cluster.host, port=second_port)
-    lost_change = insert_row(url, 1)
-    with (
-        psycopg.connect(url, autocommit=True) as lock_holder,
-        contextlib.closing(psycopg.connect(url, port=first_port, application_name="reader")) as reader,
-    ):
-        lock_holder.execute("SELECT pg_advisory_lock(1)")
-        reader.pgconn.send_query(f"SELECT pg_advisory_xact_lock(1); {GET_CHANGES}; {last_statement}".encode())
-        wait_for_event(lock_holder, reader, "advisory")
-        freeze_tree(new_cluster.get_node("proxy-1")["pid"])
-        lock_holder.execute("SELECT pg_advisory_unlock(1)")
-        wait_until(lambda: execute_on(url, LIST_READER_STATES) != [("active",)], "the end of the request")
+    with withhold_result(new_cluster, last_statement) as (url, lost_change):
         later_change = insert_row(url, 2)
         changes = read_changes(url)
-        new_cluster.kill_node("proxy-1")
-    wait_until(lambda: not execute_on(url, LIST_READER_STATES), "the end of the session")
-    wait_until(lambda: execute_on(url, "SELECT 1 FROM pg_replication_slots WHERE NOT active"), "an inactive slot")
 
     assert set(changes + get_changes(url)) == {lost_change, later_change}
+
+
+def test_planned_swap_confirms_no_result_that_a_proxy_has_not_sent(new_cluster):
+    with withhold_result(new_cluster, "SELECT") as (url, lost_change):
+        new_cluster.swap("depot")
+
+    assert get_changes(url) == [lost_change]
