@@ -146,6 +146,14 @@ struct EtcdClient::Implementation {
     return error;
   }
 
+  StatusOr<KeyRange> read_at_revision(Json request, int64_t revision) {
+    request["revision"] = revision;
+    const StatusOr<Json> reply = call("kv/range", request);
+    if (is_compaction_error(reply.status())) return absl::OutOfRangeError(reply.status().message());
+    RETURN_IF_ERROR(reply.status());
+    return parse_range(*reply);
+  }
+
   StatusOr<std::vector<Json>> list_space_alarms() {
     ASSIGN_OR_RETURN(const Json reply, call("maintenance/alarm", {{"action", "GET"}}));
     std::vector<Json> alarms;
@@ -205,13 +213,15 @@ StatusOr<KeyRange> EtcdClient::get_prefix(const std::string& prefix, int64_t min
   return parse_range(reply);
 }
 
+StatusOr<KeyRange> EtcdClient::get_prefix_at_revision(const std::string& prefix, int64_t revision) {
+  return implementation_->read_at_revision(select_prefix(prefix), revision);
+}
+
 StatusOr<size_t> EtcdClient::count_keys(const std::string& prefix, int64_t revision) {
   Json request = select_prefix(prefix);
-  request.update({{"revision", revision}, {"count_only", true}});
-  const StatusOr<Json> reply = implementation_->call("kv/range", request);
-  if (is_compaction_error(reply.status())) return absl::OutOfRangeError(reply.status().message());
-  RETURN_IF_ERROR(reply.status());
-  return parse_range(*reply).key_count;
+  request["count_only"] = true;
+  ASSIGN_OR_RETURN(const KeyRange range, implementation_->read_at_revision(request, revision));
+  return range.key_count;
 }
 
 StatusOr<int64_t> EtcdClient::put(const std::string& key, const std::string& value,

@@ -1,5 +1,7 @@
 #include "controller/recovery/catalog_backup.h"
 
+#include <google/protobuf/util/message_differencer.h>
+
 #include "common/crypto.h"
 #include "runtime/metrics.h"
 
@@ -33,25 +35,56 @@ StatusOr<CatalogBackup> read_backup(const node::Node& node) {
                     kBackupKey);
 }
 
-Status write_backup(const node::Node& node) {
-  ASSIGN_OR_RETURN(proto::CatalogSnapshot snapshot, catalog::read_catalog_with_deletions(*node.etcd));
-  const StatusOr<CatalogBackup> stored = read_backup(node);
-  if (!absl::IsNotFound(stored.status())) {
-    RETURN_IF_ERROR(stored.status());
-    if (stored->snapshot.catalog_id() != snapshot.catalog_id())
-      return make_error(StatusCode::kFailedPrecondition, "object {} holds another catalog", kBackupKey);
-    if (catalog::get_version(stored->snapshot) >= catalog::get_version(snapshot)) {
-      if (!stored->has_second_secret) return OkStatus();
-      snapshot = stored->snapshot;
-    }
-  }
+Status store_backup(const node::Node& node, const proto::CatalogSnapshot& snapshot,
+                    const std::optional<std::string>& expected_etag) {
   const std::string content = std::string(kFormatHeader) + encrypt_bytes(get_encryption_secret(node.secret),
                                                                          encode_stored_message(snapshot));
-  const auto etag = node.object_store->put_conditionally(
-      kBackupKey, content, stored.ok() ? std::optional(stored->etag) : std::nullopt);
+  const auto etag = node.object_store->put_conditionally(kBackupKey, content, expected_etag);
   if (absl::IsFailedPrecondition(etag.status()))
     return make_error(StatusCode::kAborted, "object {} was replaced concurrently", kBackupKey);
   return etag.status();
+}
+
+/// Returns whether etcd's history proves that `current` does not descend from `backup`, although its
+/// tenant_revision is no lower: etcd was restored from an older copy, and a tenant was changed since.
+StatusOr<bool> has_etcd_diverged(catalog::EtcdClient& etcd, const proto::CatalogSnapshot& current,
+                                 const proto::CatalogSnapshot& backup) {
+  if (current.restore_count() != backup.restore_count() || backup.tenant_revision() == 0 ||
+      current.tenant_revision() < backup.tenant_revision())
+    return false;
+  // Controllers of release 0.1.0 change tenants without advancing tenant_revision, so either may match.
+  for (const int64_t revision : {std::min(backup.revision(), current.revision()), backup.tenant_revision()}) {
+    const StatusOr<catalog::KeyRange> range = etcd.get_prefix_at_revision(catalog::kCatalogPrefix, revision);
+    if (absl::IsOutOfRange(range.status())) return false;
+    RETURN_IF_ERROR(range.status());
+    ASSIGN_OR_RETURN(const proto::CatalogSnapshot earlier, catalog::decode_catalog(*range));
+    if (earlier.tenant_revision() == backup.tenant_revision() &&
+        std::ranges::equal(earlier.tenants(), backup.tenants(),
+                           google::protobuf::util::MessageDifferencer::Equals))
+      return false;
+  }
+  return true;
+}
+
+Status write_backup(const node::Node& node) {
+  // The comparisons require that etcd is read after the backup.
+  StatusOr<CatalogBackup> stored = read_backup(node);
+  ASSIGN_OR_RETURN(const proto::CatalogSnapshot snapshot, catalog::read_catalog_with_deletions(*node.etcd));
+  if (absl::IsNotFound(stored.status())) return store_backup(node, snapshot, std::nullopt);
+  RETURN_IF_ERROR(stored.status());
+  proto::CatalogSnapshot& backup = stored->snapshot;
+  if (backup.catalog_id() != snapshot.catalog_id())
+    return make_error(StatusCode::kFailedPrecondition, "object {} holds another catalog", kBackupKey);
+  ASSIGN_OR_RETURN(const bool has_diverged, has_etcd_diverged(*node.etcd, snapshot, backup));
+  if (has_diverged) {
+    // The backup then has a higher version than this etcd and the nodes' copies of it.
+    backup.set_restore_count(backup.restore_count() + 1);
+    RETURN_IF_ERROR(store_backup(node, backup, stored->etag));
+  }
+  RETURN_IF_ERROR(catalog::reject_older_catalog(*node.etcd, snapshot, backup, "the catalog's backup"));
+  if (catalog::get_version(backup) < catalog::get_version(snapshot))
+    return store_backup(node, snapshot, stored->etag);
+  return stored->has_second_secret ? store_backup(node, backup, stored->etag) : OkStatus();
 }
 
 }  // namespace
