@@ -137,6 +137,11 @@ class StateHandlers {
       status = get_status(*timeline);
       if (request.checks_manifest())
         status.set_is_repairing_rollback(co_await start_rollback_repair(timeline));
+      if (request.finds_stored_lsn()) {
+        co_await wait_for_stored_lsn(timeline);
+        status.set_stored_lsn(get_stored_lsn(*timeline).value);
+        status.set_is_stored_lsn_incomplete(!has_read_object_storage(*timeline));
+      }
       if (!request.requires_wal_access()) co_return OkStatus();
       CO_RETURN_IF_ERROR(timeline->gate.get_error());
       co_return timeline->has_keeper_access ? OkStatus() : absl::UnavailableError("no keeper answers");

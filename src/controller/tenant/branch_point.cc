@@ -5,6 +5,7 @@
 #include "consensus/swap_policy.h"
 #include "controller/tenant/deletion_records.h"
 #include "controller/tenant/history_end.h"
+#include "controller/tenant/outdated_log.h"
 #include "log_client/log_reader.h"
 #include "protocol/agent.pb.h"
 #include "wal/segment.h"
@@ -16,6 +17,8 @@ using proto::TenantRecord;
 
 constexpr Duration kCommitTimeout = 10s;
 constexpr Duration kOptionalCommitTimeout = 3s;
+constexpr Duration kLogCheckTimeout = 20s;
+constexpr Lsn kUnknownEndLsn(UINT64_MAX);
 
 /// The tenant's own record and the retained records of its former timelines.
 using RecordsByTimeline = std::map<uint64_t, TenantRecord>;
@@ -45,7 +48,7 @@ Task<StatusOr<SurvivingWal>> find_end(Cluster* cluster, TenantRecord tenant, Dur
 /// source's keeper quorum nor a writer that commits its tail, and an end that is unknown sets no limit.
 Task<Source> make_source(Cluster* cluster, TenantRecord record) {
   const StatusOr<SurvivingWal> end = co_await find_end(cluster, record, kOptionalCommitTimeout);
-  co_return Source{std::move(record), end.value_or(SurvivingWal{.committed_lsn = Lsn(UINT64_MAX)})};
+  co_return Source{std::move(record), end.value_or(SurvivingWal{.committed_lsn = kUnknownEndLsn})};
 }
 
 /// Has a live primary of `tenant` commit the WAL of its open transactions.
@@ -154,11 +157,39 @@ Task<StatusOr<Source>> select_source(Cluster* cluster, TenantRecord tenant,
   co_return co_await select_by_lsn(cluster, tenant, records, Lsn(request.source_lsn()));
 }
 
+/// Each attempt rereads the placement. A timeline that was replaced meanwhile has been checked by that
+/// request.
+Task<Status> check_source_log(Cluster* cluster, TenantRecord tenant) {
+  co_return co_await retry_until(Clock::now() + kLogCheckTimeout, [&]() -> Task<Status> {
+    const StatusOr<TenantRecord> current = co_await cluster->read_active_tenant(tenant.name());
+    if (!current.ok()) co_return absl::IsNotFound(current.status()) ? OkStatus() : current.status();
+    if (current->timeline() != tenant.timeline()) co_return OkStatus();
+    co_return co_await check_log_is_current(cluster, *current);
+  });
+}
+
+/// Returns whether a longer log of the active `tenant` could have changed the point of `request`.
+bool depends_on_log_end(const TenantRecord& tenant, const proto::CreateTenantRequest& request,
+                        const Source& source) {
+  if (tenant.has_history_end()) return false;
+  if (source.record.timeline() != tenant.timeline())
+    return request.has_source_lsn() && request.source_lsn() >= tenant.start_lsn();
+  return !request.has_source_lsn() && source.end.committed_lsn != kUnknownEndLsn;
+}
+
 }  // namespace
 
 Task<StatusOr<proto::CreateTimelineRequest>> select_branch_point(Cluster* cluster, TenantRecord tenant,
                                                                  proto::CreateTenantRequest request) {
-  CO_ASSIGN_OR_RETURN(const Source source, co_await select_source(cluster, std::move(tenant), request));
+  CO_ASSIGN_OR_RETURN(Source source, co_await select_source(cluster, tenant, request));
+  if (depends_on_log_end(tenant, request, source)) {
+    const Status status = co_await check_source_log(cluster, tenant);
+    if (absl::IsFailedPrecondition(status) && request.has_source_time_us()) {
+      source.end.committed_lsn = kUnknownEndLsn;
+    } else {
+      CO_RETURN_IF_ERROR(status);
+    }
+  }
   proto::CreateTimelineRequest result;
   result.set_source_timeline(source.record.timeline());
   const Lsn point_lsn = request.has_source_lsn() ? Lsn(request.source_lsn()) : source.get_end_lsn();

@@ -3,6 +3,7 @@
 #include "common/crypto.h"
 #include "controller/tenant/deletion_records.h"
 #include "controller/tenant/tenant_flush.h"
+#include "log_client/wal_archive.h"
 
 namespace baton::controller {
 namespace {
@@ -39,11 +40,27 @@ Task<Status> upload_tail(Cluster* cluster, TimelineId timeline, proto::HistoryEn
   co_return OkStatus();
 }
 
+/// Returns the end of the archived WAL if that exceeds the sealed log's `wal`: its keepers were restored from
+/// a backup, which the deletion could not detect during an outage.
+Task<StatusOr<SurvivingWal>> include_archived_wal(Cluster* cluster, TimelineId timeline, SurvivingWal wal) {
+  if (!cluster->node.object_store) co_return wal;
+  const log_client::WalArchive archive(cluster->node.object_store, timeline);
+  CO_RETURN_IF_ERROR(co_await run_blocking(cluster->node.blocking_executor, [&]() -> Status {
+    ASSIGN_OR_RETURN(const auto segments, archive.list_segments(wal.committed_lsn + wal.tail.size(), 1));
+    if (segments.empty()) return OkStatus();
+    ASSIGN_OR_RETURN(wal.committed_lsn, archive.find_contiguous_end(segments.front().end_lsn));
+    wal.tail.clear();
+    return OkStatus();
+  }));
+  co_return wal;
+}
+
 }  // namespace
 
 Task<Status> store_history_end(Cluster* cluster, TenantRecord tenant) {
   CO_ASSIGN_OR_RETURN(SurvivingWal wal, co_await seal_log(cluster, tenant));
   CO_RETURN_IF_ERROR(co_await upload_log(cluster, tenant, wal.committed_lsn));
+  CO_ASSIGN_OR_RETURN(wal, co_await include_archived_wal(cluster, TimelineId(tenant.timeline()), wal));
   proto::HistoryEnd end = tenant.history_end();
   end.set_lsn(wal.committed_lsn.value);
   end.set_tail_wal(std::move(wal.tail));
@@ -66,7 +83,7 @@ Task<StatusOr<SurvivingWal>> read_history_end(Cluster* cluster, TenantRecord ten
   proto::HistoryEnd end = tenant.history_end();
   if (end.lsn() == 0) {
     StatusOr<SurvivingWal> wal = co_await seal_log(cluster, tenant);
-    if (wal.ok()) co_return wal;
+    if (wal.ok()) co_return co_await include_archived_wal(cluster, TimelineId(tenant.timeline()), *wal);
     // Another request may have stored the end and deleted the log.
     CO_ASSIGN_OR_RETURN(const auto deletion, co_await read_deletion(cluster, tenant));
     if (deletion) end = deletion->tenant().history_end();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "controller/tenant/outdated_log.h"
 #include "log_client/log_reader.h"
 #include "protocol/pageserver.pb.h"
 
@@ -39,7 +40,7 @@ Task<Status> attempt_flush(Cluster* cluster, proto::TenantRecord original, Lsn l
   for (int index = 0; index < tenant.shards_size(); ++index)
     uploads.push_back(upload_shard(cluster, tenant, index, lsn, kAttemptTimeout));
   for (const Status& status : co_await await_all(std::move(uploads))) CO_RETURN_IF_ERROR(status);
-  co_return OkStatus();
+  co_return co_await check_log_is_current(cluster, tenant);
 }
 
 Task<Status> flush_within(Cluster* cluster, proto::TenantRecord tenant, Duration timeout) {
@@ -89,6 +90,9 @@ Task<Status> repair_unnoticed_rollback(Cluster* cluster, proto::TenantRecord ten
     repairs.push_back(wait_for_rollback_repair(cluster, tenant, index));
   const std::vector<StatusOr<ShardCheck>> checks = co_await await_all(std::move(repairs));
   for (const StatusOr<ShardCheck>& check : checks) CO_RETURN_IF_ERROR(check.status());
+  // These operations must also work during an outage, in which the result is Unavailable.
+  const Status log_status = co_await check_log_is_current(cluster, tenant);
+  if (absl::IsFailedPrecondition(log_status)) co_return log_status;
   if (std::ranges::none_of(checks, [](const auto& check) { return check->has_found_rollback; })) {
     // A copy with the current manifests can still lack the WAL objects that follow their layers.
     std::vector<Task<Status>> uploads;

@@ -20,7 +20,8 @@ Task<StatusOr<ShardCheck>> wait_for_rollback_repair(Cluster* cluster, proto::Ten
                                                     int shard_index);
 
 /// Must precede a change that makes the page servers discard all shards of `tenant`, because they may have
-/// the only copy. Has them upload what they have ingested, and fails only if they have found a rollback.
+/// the only copy. Has them upload what they have ingested, and fails only if they have found a rollback
+/// of the bucket or of the keepers.
 Task<Status> repair_unnoticed_rollback(Cluster* cluster, proto::TenantRecord tenant);
 
 /// One upload up to `lsn` suffices. All keepers are asked so that each learns at once that it may trim.

@@ -26,26 +26,36 @@ Task<> read_archived_lsn(TimelinePtr timeline) {
   }
 }
 
+Lsn get_stored_lsn(const Timeline& timeline) {
+  return std::max(
+      {timeline.archived_lsn.value_or(Lsn()), timeline.layers.get_sealed_lsn(), timeline.ingested_lsn});
+}
+
+bool has_read_object_storage(const Timeline& timeline) {
+  return timeline.archived_lsn && (timeline.sync.is_manifest_current || timeline.sync.is_rolled_back);
+}
+
+Task<> wait_for_stored_lsn(TimelinePtr timeline, Lsn end_lsn) {
+  co_await timeline->changed.wait_until(
+      [&] {
+        return get_stored_lsn(*timeline) > end_lsn || has_read_object_storage(*timeline) ||
+               timeline->sync.is_object_storage_failing || !timeline->is_running();
+      },
+      timeline->attachment_time + kObjectStorageTimeout);
+}
+
 Task<Status> check_log_end(TimelinePtr timeline, Lsn end_lsn) {
   if (timeline->first_start_lsn == Lsn()) timeline->first_start_lsn = end_lsn;
   if (timeline->get_role() != Role::kOwner && timeline->first_start_lsn == end_lsn)
     co_await sleep_for(kFollowerDelay);
-  const auto get_stored_lsn = [&] {
-    return std::max(timeline->archived_lsn.value_or(Lsn()), timeline->layers.get_sealed_lsn());
-  };
-  co_await timeline->changed.wait_until(
-      [&] {
-        return get_stored_lsn() > end_lsn || (timeline->archived_lsn && timeline->sync.is_manifest_current) ||
-               timeline->sync.is_object_storage_failing || !timeline->is_running();
-      },
-      timeline->attachment_time + kObjectStorageTimeout);
+  co_await wait_for_stored_lsn(timeline, end_lsn);
   if (!timeline->is_running())
     co_return make_error(StatusCode::kUnavailable, "{} was detached", to_string(timeline->key));
-  if (get_stored_lsn() <= end_lsn) co_return OkStatus();
+  if (get_stored_lsn(*timeline) <= end_lsn) co_return OkStatus();
   co_return make_error(StatusCode::kAlreadyExists,
                        "timeline {} is stored up to {}, beyond the keepers' log at lsn={}; if their "
                        "disks were restored from a backup, run `baton tenant recover`",
-                       timeline->key.timeline, get_stored_lsn(), end_lsn);
+                       timeline->key.timeline, get_stored_lsn(*timeline), end_lsn);
 }
 
 }  // namespace baton::pageserver

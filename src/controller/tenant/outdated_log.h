@@ -1,0 +1,11 @@
+#pragma once
+
+#include "controller/cluster.h"
+
+namespace baton::controller {
+
+/// Returns FailedPrecondition if a page server or object storage has commits beyond the log of the active
+/// `tenant`, as after all its keepers were restored from a backup. Returns Unavailable if that is unknown.
+Task<Status> check_log_is_current(Cluster* cluster, proto::TenantRecord tenant);
+
+}  // namespace baton::controller

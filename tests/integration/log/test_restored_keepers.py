@@ -1,0 +1,120 @@
+"""Tenant commands and starts after every keeper was restored from a backup that lacks later commits."""
+
+import contextlib
+import shutil
+
+import psycopg
+import pytest
+
+from support.items import insert_item, list_items, run_sql
+from support.rpc import call_node
+from support.waiting import wait_until
+
+REFUSAL = "beyond the keepers' log"
+
+
+def copy_disks(cluster, node_ids, output_directory):
+    for node_id in node_ids:
+        shutil.copytree(
+            cluster.directory / "data" / node_id, output_directory / node_id, ignore=shutil.ignore_patterns("*.sock")
+        )
+
+
+def restore_disks(cluster, node_ids, input_directory):
+    for node_id in node_ids:
+        shutil.rmtree(cluster.directory / "data" / node_id)
+        shutil.move(input_directory / node_id, cluster.directory / "data" / node_id)
+
+
+def start_nodes(cluster, node_ids):
+    for node_id in node_ids:
+        cluster.start_node(node_id)
+
+
+def wait_for_keepers(cluster, timeline):
+    def is_active(keeper_id):
+        return "status: ACTIVE" in call_node(
+            cluster, keeper_id, "GetLogStateRequest", f"timeline: 0x{timeline}", "LogState"
+        )
+
+    wait_until(lambda: all(map(is_active, ["keeper-1", "keeper-2", "keeper-3"])), "three active keepers")
+
+
+def restore_machines(cluster, backup_directory, stopped_roles=("agent",)):
+    """Commits item 1 after a backup of all nodes but the bucket, restores it, and returns a time between items 1 and 2."""
+    url = cluster.get_url()
+    timeline = cluster.get_tenant()["timeline"]
+    run_sql(url, "CREATE TABLE item (id int)")
+    node_ids = [node_id for node_id in cluster.list_local_node_ids() if node_id != "blob-1"]
+    cluster.stop()
+    copy_disks(cluster, node_ids, backup_directory)
+    cluster.start()
+    insert_item(url, 1)
+    [(time_text,)] = cluster.query("SELECT to_json(clock_timestamp())")
+    insert_item(url, 2)
+    cluster.run("tenant", "flush", "main")
+    cluster.stop()
+    restore_disks(cluster, node_ids, backup_directory)
+    started_ids = [node_id for node_id in cluster.list_local_node_ids() if not node_id.startswith(stopped_roles)]
+    start_nodes(cluster, sorted(started_ids, key=lambda node_id: node_id == "controller-1"))
+    wait_for_keepers(cluster, timeline)
+    return time_text
+
+
+def test_commands_do_not_take_the_restored_log_for_the_whole_history(cluster, tmp_path):
+    time_text = restore_machines(cluster, tmp_path)
+    cluster.run("tenant", "branch", "main", "past", "--at", time_text, "--no-start")
+    for arguments in (
+        ["branch", "main", "head", "--no-start"],
+        ["flush", "main"],
+        ["delete", "main"],
+        ["restore", "main", "--at", time_text],
+    ):
+        assert REFUSAL in cluster.run("tenant", *arguments, check=False).stderr, arguments
+    start_nodes(cluster, ["agent-1", "agent-2"])
+    cluster.run("tenant", "recover", "main", "--accept-data-loss")
+    assert list_items(cluster.get_url()) == [1, 2]
+    assert list_items(cluster.get_url("past")) == [1]
+
+
+def test_deletion_without_page_servers_retains_the_archived_commits(cluster, tmp_path):
+    restore_machines(cluster, tmp_path, stopped_roles=("agent", "pageserver"))
+    cluster.run("tenant", "delete", "main")
+    node_ids = ["pageserver-1", "pageserver-2", "agent-1", "agent-2"]
+    start_nodes(cluster, node_ids)
+    wait_until(lambda: cluster.run("tenant", "undelete", "main", check=False).returncode == 0, "the undeletion")
+    assert list_items(cluster.get_url()) == [1, 2]
+
+
+def test_start_is_refused_if_only_the_memory_of_the_owner_has_later_commits(new_cluster, tmp_path):
+    cluster = new_cluster
+    cluster.start(node_options={"pageserver.seal_interval": "1h", "keeper.upload_age": "1h"})
+    url = cluster.get_url()
+    run_sql(url, "CREATE TABLE item (id int)")
+    tenant = cluster.wait_for_primary()
+    owner_id, follower_id = tenant["pageservers"]
+    agent_ids = ["agent-1", "agent-2"]
+    restored_ids = ["keeper-1", "keeper-2", "keeper-3", follower_id, "blob-1", "etcd-1"]
+    cluster.stop_node("controller-1")
+    for node_id in agent_ids + restored_ids:
+        cluster.stop_node(node_id)
+    copy_disks(cluster, restored_ids, tmp_path)
+    start_nodes(cluster, restored_ids[::-1] + agent_ids)
+    cluster.wait_for_primary(above_term=tenant["term"])
+    insert_item(url, 1)
+    [(lsn,)] = cluster.query("SELECT pg_current_wal_lsn() - '0/0'")
+    request = f"timeline: 0x{tenant['timeline']} shard {{ count: 1 }} position {{ not_modified_since: {lsn} }}"
+    # The reply waits until the owner has ingested `lsn`.
+    call_node(cluster, owner_id, "GetDatabaseSizeRequest", request, "DatabaseSize")
+    for node_id in agent_ids + restored_ids:
+        cluster.stop_node(node_id)
+    restore_disks(cluster, restored_ids, tmp_path)
+    start_nodes(cluster, restored_ids[::-1] + agent_ids)
+
+    def has_failed_start():
+        with contextlib.suppress(psycopg.OperationalError):
+            cluster.connect(connect_timeout=2).close()
+            pytest.fail("a primary has started on the older log")
+        return any(REFUSAL in cluster.read_log(agent_id) for agent_id in agent_ids)
+
+    wait_until(has_failed_start, "a failed start")
