@@ -21,9 +21,9 @@ Task<std::vector<StatusOr<proto::TimelineStatus>>> read_stored_lsns(Cluster* clu
   const NodeIds node_ids(tenant.shards(0).pageservers().begin(), tenant.shards(0).pageservers().end());
   if (std::ranges::any_of(node_ids, std::bind_front(&Cluster::is_live, cluster)))
     co_return co_await cluster->call_live_nodes<proto::TimelineStatus>(node_ids, request, kRequestTimeout);
-  auto status =
+  const auto status =
       co_await cluster->call_any_pageserver<proto::TimelineStatus>(tenant, request, kRequestTimeout);
-  co_return std::vector(1, std::move(status));
+  co_return std::vector(1, status);
 }
 
 }  // namespace

@@ -41,7 +41,7 @@ def wait_for_keepers(cluster, timeline):
 
 
 def restore_machines(cluster, backup_directory, stopped_roles=("agent",)):
-    """Commits item 1 after a backup of all nodes but the bucket, restores it, and returns a time between items 1 and 2."""
+    """Restores all nodes but the bucket to before items 1 and 2, and returns a time between their commits."""
     url = cluster.get_url()
     timeline = cluster.get_tenant()["timeline"]
     run_sql(url, "CREATE TABLE item (id int)")

@@ -19,7 +19,7 @@ def test_up_starts_a_tenant_that_refuses_the_generated_superuser_login(cluster, 
 
 
 def create_tenant_during_command(cluster, *arguments):
-    """Runs `tenant *arguments` while the creation of tenant `shop` waits for a proxy, and returns the creation's result."""
+    """Returns the result of a creation that waits for a proxy while `tenant *arguments` runs."""
     cluster.kill_node("proxy-1")
     with ThreadPoolExecutor(1) as pool:
         creation = pool.submit(cluster.run, "tenant", "create", "shop", "--replicas=1", check=False)
