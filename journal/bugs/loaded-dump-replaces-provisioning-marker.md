@@ -10,7 +10,7 @@ create a role of that name once the original is gone.
 
 **Fix.** The marker is the comment of the tablespace `pg_global`, which `pg_dumpall` omits and only a superuser can change.
 An agent adds it to an older tenant in the first term that it runs. The role's comment is still written for agents of the
-previous release, and is read only if the marker is absent and the role is a superuser. So a restore to a time before the
+previous release, and is used only if the role is a superuser and the marker is absent or [older](upgrade-repeats-password-rotation.md). So a restore to a time before the
 upgrade still trusts a dump that had been loaded by then.
 
 **Cost.** One more connection and query in the background of each term. Not measured.

@@ -91,16 +91,26 @@ Task<StatusOr<std::string>> read_comment(SqlConnection* connection, const char* 
   co_return rows.empty() ? "" : rows[0][0];
 }
 
+/// Returns the later provisioning. An agent of an earlier release updates only `role_marker`, and a loaded
+/// dump can replace that with an older one or with that of another timeline.
+ProvisioningMarker merge_markers(ProvisioningMarker marker, const ProvisioningMarker& role_marker,
+                                 TimelineId current_timeline) {
+  if (role_marker.timeline == marker.timeline) {
+    marker.credentials_version = std::max(marker.credentials_version, role_marker.credentials_version);
+    return marker;
+  }
+  return marker.timeline.value == 0 || role_marker.timeline == current_timeline ? role_marker : marker;
+}
+
 Task<Status> apply_changes(SqlConnection* connection, catalog::TenantPtr tenant, uint64_t* applied_version) {
   const TimelineId timeline(tenant->timeline());
-  CO_ASSIGN_OR_RETURN(std::string marker_text, co_await read_comment(connection, kReadMarker));
+  CO_ASSIGN_OR_RETURN(const std::string marker_text, co_await read_comment(connection, kReadMarker));
   const std::string new_marker_text =
       ProvisioningMarker{timeline, tenant->credentials_version(), tenant->name()}.format_text();
   const bool is_marker_current = marker_text == new_marker_text;
-  if (marker_text.empty()) {
-    CO_ASSIGN_OR_RETURN(marker_text, co_await read_comment(connection, kReadRoleComment));
-  }
-  const ProvisioningMarker marker = ProvisioningMarker::parse(marker_text);
+  CO_ASSIGN_OR_RETURN(const std::string role_comment, co_await read_comment(connection, kReadRoleComment));
+  const ProvisioningMarker marker = merge_markers(ProvisioningMarker::parse(marker_text),
+                                                  ProvisioningMarker::parse(role_comment), timeline);
   if (marker.timeline == timeline) *applied_version = std::max(*applied_version, marker.credentials_version);
   const std::string write_marker =
       fmt::format("COMMENT ON TABLESPACE pg_global IS {};", connection->quote_literal(new_marker_text));

@@ -119,6 +119,30 @@ def test_recovery_needs_upgraded_agents_and_keeps_a_password_that_sql_has_set(ne
 
 
 @pytest.mark.parametrize("commit", RELEASE_COMMITS)
+def test_rotation_by_an_agent_of_a_release_is_not_repeated(new_cluster, commit):
+    cluster = new_cluster
+    url = start_released_cluster(cluster, commit)
+    upgrade_nodes(cluster, "agent-1")
+    cluster.run("tenant", "swap", "main", "--agent=agent-1")
+    wait_until(lambda: run_sql(url, "SELECT shobj_description(1664, 'pg_tablespace')"), "the provisioning marker")
+    cluster.run("tenant", "swap", "main", "--agent=agent-2")
+    cluster.run("tenant", "set", "main", "--rotate-passwords")
+    rotated_url = cluster.get_url()
+
+    def try_change_password():
+        # Release 0.1.0 may apply the rotation after the command has returned.
+        with contextlib.suppress(psycopg.OperationalError):
+            run_sql(rotated_url, "ALTER ROLE app PASSWORD 'changed'")
+            return True
+
+    wait_until(try_change_password, "the rotated password to be accepted")
+    cluster.run("tenant", "swap", "main", "--agent=agent-1")
+    assert run_sql(re.sub(":[^:]*@", ":changed@", rotated_url), "SELECT current_user") == "app"
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        list_items(rotated_url)
+
+
+@pytest.mark.parametrize("commit", RELEASE_COMMITS)
 def test_upgrade_by_the_manual_keeps_every_proxy_writing(new_cluster, commit):
     cluster = new_cluster
     url = start_released_cluster(cluster, commit, "--agents=3", "--proxies=2", "--pageservers=2")
