@@ -206,7 +206,7 @@ void AgentService::add_handlers(node::Node& node) {
   node.router->add_async_handler<proto::ReadPasswordsRequest>(
       [this](const proto::ReadPasswordsRequest& request) {
         const SupervisorPtr supervisor = find_supervisor(request.timeline());
-        return read_passwords(supervisor ? supervisor->get_primary() : nullptr);
+        return read_passwords(supervisor ? supervisor->get_primary() : nullptr, request.locks_roles());
       });
   node.router->add_async_handler<proto::CheckSettingsRequest>(
       std::bind_front(&SettingsTrial::check_settings, &*settings_trial_));

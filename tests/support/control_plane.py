@@ -10,7 +10,7 @@ import socket
 import ssl
 import threading
 import tomllib
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import boto3
 import botocore.config
@@ -118,6 +118,7 @@ class ControllerCrasher:
         self._remaining_write_count = 0
         self._interrupt_controller = None
         self._counts_reads = False
+        self._write_callbacks = []
         self.has_crashed = threading.Event()
         self._is_armed = threading.Event()
         self._is_armed.set()
@@ -151,6 +152,23 @@ class ControllerCrasher:
             finally:
                 resume_processes(processes)
 
+    def call_before_write(self, write_count, callback):
+        """Calls `callback` before etcd receives the write_count-th write from now. Returns the future of its result."""
+        result = Future()
+
+        def run_callback():
+            # A repetition of the write after a timeout waits too.
+            self._is_armed.clear()
+            try:
+                result.set_result(callback())
+            except Exception as error:
+                result.set_exception(error)
+            finally:
+                self._is_armed.set()
+
+        self._write_callbacks = [lambda: None] * (write_count - 1) + [run_callback]
+        return result
+
     def restart_controller(self, write_count=0):
         """Starts the controller. Its writes wait until it is armed with write_count."""
         self._is_armed.clear()
@@ -178,6 +196,8 @@ class ControllerCrasher:
                     return
                 if b'"success"' in request and any(prefix in request for prefix in self.KEY_PREFIXES):
                     self._is_armed.wait()
+                    if self._write_callbacks:
+                        self._write_callbacks.pop(0)()
                     is_write = True
                 is_write |= self._counts_reads and self.KEY_PREFIXES[0] in request
                 etcd.sendall(request)

@@ -15,6 +15,8 @@ constexpr size_t kMaxRoleNameBytes = 63;
 /// These limit LoginVerifiers.other_verifiers_by_oid, which a tenant's record keeps after a restore.
 constexpr size_t kMaxOtherRoleCount = 10'000;
 constexpr size_t kMaxOtherVerifierCount = 16;
+/// Covers a controller's catalog write and the fencing. It delays changes of roles only if the command fails.
+constexpr Duration kRoleLockDuration = 30s;
 
 bool is_storable(const std::string& text, size_t max_bytes) {
   return text.size() <= max_bytes && remove_invalid_utf8(text) == text;
@@ -100,15 +102,44 @@ Task<StatusOr<proto::LoginVerifiers>> read_default_verifiers(SqlConnection* conn
   co_return verifiers;
 }
 
+/// Begins a transaction that blocks every change of a role. Terminates the transactions that have made one,
+/// which would end with the timeline anyway. Fails if such a transaction is prepared.
+Task<Status> lock_roles(SqlConnection* connection) {
+  constexpr const char* kLockRoles =
+      "BEGIN; SET LOCAL lock_timeout = '400ms'; SET LOCAL idle_in_transaction_session_timeout = 0;"
+      "LOCK TABLE pg_authid IN SHARE MODE";
+  if ((co_await connection->execute(kLockRoles)).ok()) co_return OkStatus();
+  CO_RETURN_IF_ERROR(
+      (co_await connection->execute(
+           "ROLLBACK; SELECT pg_terminate_backend(pid) FROM pg_locks WHERE relation = 'pg_authid'::regclass "
+           "AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'ShareLock')"))
+          .status());
+  co_return (co_await connection->execute(kLockRoles)).status();
+}
+
+Task<> hold_role_lock(std::shared_ptr<SqlConnection> connection) {
+  (co_await connection->wait_while_open(kRoleLockDuration)).IgnoreError();
+}
+
 }  // namespace
 
-Task<StatusOr<proto::LoginVerifiers>> read_passwords(std::shared_ptr<const Primary> primary) {
+Task<StatusOr<proto::LoginVerifiers>> read_passwords(std::shared_ptr<const Primary> primary,
+                                                     bool locks_roles) {
   if (!primary || !primary->is_serving()) co_return absl::UnavailableError("the agent runs no primary");
   // It is read first, so that passwords from before a rotation never get the later version.
   const uint64_t version = primary->describe_writer().credentials_version();
-  SqlConnection connection = primary->get_compute()->make_connection("postgres");
-  CO_RETURN_IF_ERROR(co_await connection.connect());
-  CO_ASSIGN_OR_RETURN(proto::LoginVerifiers verifiers, co_await read_default_verifiers(&connection));
+  const std::shared_ptr<SqlConnection> connection(
+      new SqlConnection(primary->get_compute()->make_connection("postgres")));
+  CO_RETURN_IF_ERROR(co_await connection->connect());
+  if (locks_roles) {
+    if (const Status status = co_await lock_roles(connection.get()); !status.ok()) {
+      spdlog::warn("{}: cannot lock pg_authid: {}", primary->get_compute()->get_label(), status);
+      CO_RETURN_IF_ERROR((co_await connection->execute("ROLLBACK")).status());
+      locks_roles = false;
+    }
+  }
+  CO_ASSIGN_OR_RETURN(proto::LoginVerifiers verifiers, co_await read_default_verifiers(connection.get()));
+  if (locks_roles) spawn(co_await asio::this_coro::executor, hold_role_lock(connection));
   verifiers.set_credentials_version(version);
   co_return verifiers;
 }

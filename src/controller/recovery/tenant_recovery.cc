@@ -113,7 +113,8 @@ Task<StatusOr<TenantRecord>> activate_successor(Cluster* cluster, TenantRecord t
   CO_RETURN_IF_ERROR(co_await check_writers_can_be_stopped(cluster, tenant, TimelineId(successor.timeline()),
                                                            replacement.stopped_ids));
   if (replacement.is_restore) {
-    *successor.mutable_inherited_verifiers() = co_await read_current_passwords(cluster, tenant);
+    *successor.mutable_inherited_verifiers() =
+        co_await read_current_passwords(cluster, tenant, /*locks_roles=*/true);
     co_await save_unlogged_relations(cluster, tenant);
   } else if (successor.start_lsn() == tenant.start_lsn()) {
     *successor.mutable_inherited_verifiers() = tenant.inherited_verifiers();

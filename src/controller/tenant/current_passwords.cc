@@ -11,7 +11,8 @@ namespace {
 constexpr Duration kRetryTimeout = 5s;
 constexpr Duration kRequestTimeout = 2s;
 
-Task<StatusOr<proto::LoginVerifiers>> read_verifiers(Cluster* cluster, proto::TenantRecord tenant) {
+Task<StatusOr<proto::LoginVerifiers>> read_verifiers(Cluster* cluster, proto::TenantRecord tenant,
+                                                     bool locks_roles) {
   CO_ASSIGN_OR_RETURN(const auto states, co_await log_client::read_quorum_states(
                                              cluster->node.client.get(), TimelineId(tenant.timeline()),
                                              tenant.keepers(), kRequestTimeout));
@@ -34,6 +35,7 @@ Task<StatusOr<proto::LoginVerifiers>> read_verifiers(Cluster* cluster, proto::Te
   }
   proto::ReadPasswordsRequest request;
   request.set_timeline(tenant.timeline());
+  request.set_locks_roles(locks_roles);
   CO_ASSIGN_OR_RETURN(auto verifiers, co_await cluster->call_node<proto::LoginVerifiers>(
                                           writer->agent_id(), request, kRequestTimeout));
   verifiers.set_timeline(tenant.timeline());
@@ -42,10 +44,11 @@ Task<StatusOr<proto::LoginVerifiers>> read_verifiers(Cluster* cluster, proto::Te
 
 }  // namespace
 
-Task<proto::LoginVerifiers> read_current_passwords(Cluster* cluster, proto::TenantRecord tenant) {
+Task<proto::LoginVerifiers> read_current_passwords(Cluster* cluster, proto::TenantRecord tenant,
+                                                   bool locks_roles) {
   proto::LoginVerifiers verifiers;
   const Status status = co_await retry_until(Clock::now() + kRetryTimeout, [&]() -> Task<Status> {
-    CO_ASSIGN_OR_RETURN(verifiers, co_await read_verifiers(cluster, tenant));
+    CO_ASSIGN_OR_RETURN(verifiers, co_await read_verifiers(cluster, tenant, locks_roles));
     co_return OkStatus();
   });
   if (!status.ok()) spdlog::warn("cannot read the current passwords of tenant {}: {}", tenant.name(), status);

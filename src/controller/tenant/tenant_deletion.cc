@@ -137,13 +137,14 @@ Task<Status> check_history_can_be_retained(Cluster* cluster, TenantRecord tenant
 Task<Status> delete_and_retain(Cluster* cluster, proto::DeleteTenantRequest request) {
   CO_ASSIGN_OR_RETURN(TenantRecord tenant, co_await cluster->read_active_tenant(request.name()));
   CO_RETURN_IF_ERROR(co_await check_history_can_be_retained(cluster, tenant));
-  const proto::LoginVerifiers verifiers = co_await read_current_passwords(cluster, tenant);
   if (!is_requested_tenant(request, tenant)) co_return make_missing_tenant_error(request.name());
   request.set_expected_timeline(tenant.timeline());
+  proto::LoginVerifiers verifiers;
   if (tenant.retention_seconds() != 0) {
     // As in mark_deleted, NotFound means that another request has replaced or deleted the timeline.
     const Status status = co_await repair_unnoticed_rollback(cluster, tenant);
     if (!absl::IsNotFound(status)) CO_RETURN_IF_ERROR(status);
+    verifiers = co_await read_current_passwords(cluster, tenant, /*locks_roles=*/true);
     co_await save_unlogged_relations(cluster, tenant);
   }
   const StatusOr<TenantRecord> marked =
