@@ -18,8 +18,8 @@ invalidation of the session's plan.
 
 **Limits.** PostgreSQL promises no value across an invalidation, which any other session or autovacuum can cause. These act like one:
 
-- A statement of 4 MiB or more, and an analysis by a request whose reply a crash lost, leave no record.
-- The planner runs again on another backend, and so converts the literals of an inlined SQL function again. `tests/known_issues/test_open_session_bugs.py` shows that.
+- An analysis by a request whose reply a crash lost leaves no record.
+- An enum's label is looked up again. It is the one of [five later finds](literal-records-miss-cases.md) that is open.
 - A function's body is parsed with the current `standard_conforming_strings`, and an extension's type with its current settings.
 
 The fingerprint omits changes that invalidate all plans, such as `CREATE SCHEMA`: these renew the literals only while the session

@@ -85,13 +85,12 @@ def test_every_session_keeps_its_empty_temporary_schema(shared_cluster):
 
 
 @mark_open_bug()
-def test_literal_of_an_inlined_function_keeps_its_value_after_a_swap(shared_cluster):
-    shared_cluster.create_tenant("inlined", settings=SETTINGS)
-    with shared_cluster.connect("inlined") as session:
-        session.execute("CREATE FUNCTION get_start() RETURNS timestamp LANGUAGE sql AS $$ SELECT timestamp 'now' $$")
-        session.execute("PREPARE read_start AS SELECT get_start()")
-        first_value = get_value(session, "EXECUTE read_start")
-        shared_cluster.run("tenant", "swap", "inlined")
-        later_value = get_value(session, "EXECUTE read_start")
+def test_prepared_statement_keeps_a_renamed_enum_label_after_a_swap(shared_cluster):
+    shared_cluster.create_tenant("labels", settings=SETTINGS)
+    with shared_cluster.connect("labels") as session:
+        session.execute("CREATE TYPE state AS ENUM ('sent')")
+        session.execute("PREPARE read_state AS SELECT state 'sent'")
+        session.execute("ALTER TYPE state RENAME VALUE 'sent' TO 'shipped'; EXECUTE read_state")
+        shared_cluster.run("tenant", "swap", "labels")
         with expect_bug():
-            assert later_value == first_value
+            assert get_value(session, "EXECUTE read_state") == "shipped"

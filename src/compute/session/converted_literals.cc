@@ -1,5 +1,7 @@
 #include "compute/session/converted_literals.h"
 
+#include <absl/functional/function_ref.h>
+
 #include "compute/session/stored_session.h"
 
 extern "C" {
@@ -14,6 +16,7 @@ extern "C" {
 #include "optimizer/optimizer.h"
 #include "storage/lmgr.h"
 #include "tcop/tcopprot.h"
+#include "utils/datum.h"
 #include "utils/fmgroids.h"
 #include "utils/guc.h"
 #include "utils/lsyscache.h"
@@ -33,7 +36,7 @@ namespace {
 constexpr const char* kSettingNames[] = {
     "DateStyle",   "IntervalStyle", "TimeZone",  "timezone_abbreviations",
     "lc_monetary", "array_nulls",   "xmloption", "transform_null_equals"};
-/// A longer statement gets no record, because the text of its query tree could exceed the 1 GB of a string.
+/// The text of a longer statement's query tree could exceed the 1 GB of a string.
 constexpr size_t kMaxStatementBytes = 4 << 20;
 
 struct RecordHeader {
@@ -89,9 +92,11 @@ void apply_settings(EntryReader settings) {
 template <void (*Visit)(Node*, void*)>
 bool walk_queries(Node* node, void* context) {
   if (node == nullptr) return false;
-  if (IsA(node, Query)) return query_tree_walker_impl(castNode(Query, node), walk_queries<Visit>, context, 0);
+  if (IsA(node, Query))
+    return query_tree_walker_impl(castNode(Query, node), walk_queries<Visit>, context,
+                                  QTW_EXAMINE_RTES_BEFORE);
   Visit(node, context);
-  return expression_tree_walker_impl(node, walk_queries<Visit>, context);
+  return !IsA(node, RangeTblEntry) && expression_tree_walker_impl(node, walk_queries<Visit>, context);
 }
 
 /// Appends the id of the transaction that wrote `row`, a row of the system cache or null, and releases it.
@@ -131,30 +136,70 @@ void append_relation_version(StringInfo description, Oid relation_id) {
   relation_close(relation, NoLock);
 }
 
+void clear_transition_table_size(Node* node, void* /*context*/) {
+  if (IsA(node, RangeTblEntry)) castNode(RangeTblEntry, node)->enrtuples = 0;
+}
+
+void append_node_summary(Node* node, void* description) {
+  uint32_t summary = nodeTag(node);
+  if (IsA(node, Const)) {
+    const Const* constant = castNode(Const, node);
+    summary = constant->consttype;
+    if (!constant->constisnull)
+      summary ^= datum_image_hash(constant->constvalue, constant->constbyval, constant->constlen);
+  }
+  appendBinaryStringInfo(static_cast<StringInfo>(description), &summary, sizeof(summary));
+}
+
+void append_queries(StringInfo description, const CachedPlanSource& source, List* queries) {
+  if (strnlen(source.query_string, kMaxStatementBytes) == kMaxStatementBytes) {
+    walk_queries<append_node_summary>(reinterpret_cast<Node*>(queries), description);
+    return;
+  }
+  auto* copy = static_cast<Node*>(copyObjectImpl(queries));
+  walk_queries<clear_transition_table_size>(copy, nullptr);
+  appendStringInfoString(description, nodeToString(copy));
+}
+
+/// Omits the oid of the temporary schema, which a session releases whenever that schema is empty.
+void append_search_path(StringInfo description) {
+  const List* schema_ids = GetSearchPathMatcher(CurrentMemoryContext)->schemas;
+  for (int index = 0; index < list_length(schema_ids); ++index) {
+    if (const Oid schema_id = list_nth_oid(schema_ids, index); !isTempNamespace(schema_id))
+      appendStringInfo(description, " %u", schema_id);
+  }
+  if (SessionHadTempNamespace || OidIsValid(MyProc->tempNamespaceId)) {
+    appendStringInfo(description, " temporary %s",
+                     strcasestr(namespace_search_path, "pg_temp") != nullptr ? namespace_search_path : "");
+  }
+}
+
 /// The result is equal in all processes, and changes when PostgreSQL would invalidate the plan of `queries`
-/// for their own objects or for the search path.
-uint64_t compute_fingerprint(List* queries, uint64_t function_version) {
+/// for their own objects, for the relations of `plans` or for the search path.
+uint64_t compute_fingerprint(const CachedPlanSource& source, List* queries, List* plans, uint64_t version) {
   List* relation_ids = NIL;
   List* other_dependencies = NIL;
   bool depends_on_role = false;
   extract_query_dependencies(reinterpret_cast<Node*>(queries), &relation_ids, &other_dependencies,
                              &depends_on_role);
+  for (int index = 0; index < list_length(plans); ++index)
+    relation_ids = list_concat(relation_ids, list_nth_node(PlannedStmt, plans, index)->relationOids);
+  list_sort(relation_ids, list_oid_cmp);
+  list_deduplicate_oid(relation_ids);
   StringInfo description = makeStringInfo();
-  appendStringInfo(description, "%s %s %d", nodeToString(queries),
-                   nodeToString(GetSearchPathMatcher(CurrentMemoryContext)->schemas),
-                   SessionHadTempNamespace || OidIsValid(MyProc->tempNamespaceId));
+  append_queries(description, source, queries);
+  append_search_path(description);
   if (depends_on_role) appendStringInfo(description, " %u %d", GetUserId(), row_security);
   for (int index = 0; index < list_length(relation_ids); ++index)
     append_relation_version(description, list_nth_oid(relation_ids, index));
   walk_queries<append_function_versions>(reinterpret_cast<Node*>(queries), description);
-  return hash_bytes_extended(reinterpret_cast<unsigned char*>(description->data), description->len,
-                             function_version);
+  return hash_bytes_extended(reinterpret_cast<unsigned char*>(description->data), description->len, version);
 }
 
-/// Analyzes the statement of `source` with `time` and `settings`. Returns nothing if it is invalid with them,
+/// Calls `analyze` with `time` and `settings`. Returns nothing if the statement is invalid with them,
 /// as it can be when DDL has changed the type of a literal.
-std::optional<List*> try_analyze_statement(const CachedPlanSource& source, QueryEnvironment* environment,
-                                           TimestampTz time, EntryReader settings) {
+std::optional<List*> try_analyze_statement(absl::FunctionRef<List*()> analyze, TimestampTz time,
+                                           EntryReader settings) {
   MemoryContext memory_context = CurrentMemoryContext;
   ResourceOwner resource_owner = CurrentResourceOwner;
   List* volatile queries = NIL;
@@ -168,8 +213,7 @@ std::optional<List*> try_analyze_statement(const CachedPlanSource& source, Query
   {
     const int nesting_level = NewGUCNestLevel();
     apply_settings(settings);
-    queries =
-        analyze_statement(source, static_cast<RawStmt*>(copyObjectImpl(source.raw_parse_tree)), environment);
+    queries = analyze();
     AtEOXact_GUC(/*isCommit=*/true, nesting_level);
     ReleaseCurrentSubTransaction();
   }
@@ -194,14 +238,15 @@ std::optional<List*> try_analyze_statement(const CachedPlanSource& source, Query
   ReThrowError(error);
 }
 
+/// Takes the result of an analysis, and LiteralInputCount from before it.
+using FingerprintFunction = absl::FunctionRef<uint64_t(List*, LiteralInputCounts)>;
+
 /// `initial_counts` is LiteralInputCount from before the analysis that gave `queries`.
-std::string_view make_record(const CachedPlanSource& source, List* queries, LiteralInputCounts initial_counts,
-                             uint64_t function_version) {
-  if (LiteralInputCount.setting_count == initial_counts.setting_count ||
-      strnlen(source.query_string, kMaxStatementBytes) == kMaxStatementBytes)
-    return {};
+std::string_view make_record(List* queries, LiteralInputCounts initial_counts,
+                             FingerprintFunction get_fingerprint) {
+  if (LiteralInputCount.setting_count == initial_counts.setting_count) return {};
   const bool has_read_time = LiteralInputCount.time_count != initial_counts.time_count;
-  const RecordHeader header = {.fingerprint = compute_fingerprint(queries, function_version),
+  const RecordHeader header = {.fingerprint = get_fingerprint(queries, initial_counts),
                                .time = has_read_time ? GetCurrentTransactionStartTimestamp() : 0};
   StringInfo record = makeStringInfo();
   appendBinaryStringInfo(record, &header, sizeof(header));
@@ -212,12 +257,35 @@ std::string_view make_record(const CachedPlanSource& source, List* queries, Lite
   return {record->data, static_cast<size_t>(record->len)};
 }
 
+/// `analyze` may modify its argument, which is `input` or a copy.
+RecordedAnalysis apply_record(std::string_view record, void* input, absl::FunctionRef<List*(void*)> analyze,
+                              FingerprintFunction get_fingerprint) {
+  if (!record.empty()) {
+    // The analysis can run a domain's check, whose statements may change the stored records.
+    record = {static_cast<char*>(memcpy(palloc(record.size()), record.data(), record.size())), record.size()};
+    EntryReader reader(record);
+    const auto header = reader.read_value<RecordHeader>();
+    if (header.time != 0 || !has_current_settings(reader)) {
+      const LiteralInputCounts initial_counts = LiteralInputCount;
+      const std::optional<List*> queries =
+          try_analyze_statement([&] { return analyze(copyObjectImpl(input)); }, header.time, reader);
+      if (queries && get_fingerprint(*queries, initial_counts) == header.fingerprint)
+        return {*queries, record};
+    }
+  }
+  const LiteralInputCounts initial_counts = LiteralInputCount;
+  List* queries = analyze(input);
+  return {queries, make_record(queries, initial_counts, get_fingerprint)};
+}
+
 }  // namespace
 
 void install_literal_hook() { literal_hook = count_literal; }
 
 std::string_view make_literal_record(const CachedPlanSource& source) {
-  return make_record(source, source.query_list, source.initial_input_counts, /*function_version=*/0);
+  return make_record(source.query_list, source.initial_input_counts, [&](List* queries, LiteralInputCounts) {
+    return compute_fingerprint(source, queries, NIL, /*version=*/0);
+  });
 }
 
 List* analyze_statement(const CachedPlanSource& source, RawStmt* statement, QueryEnvironment* environment) {
@@ -232,20 +300,28 @@ List* analyze_statement(const CachedPlanSource& source, RawStmt* statement, Quer
 RecordedAnalysis analyze_with_literal_record(const CachedPlanSource& source, RawStmt* statement,
                                              QueryEnvironment* environment, std::string_view record,
                                              uint64_t function_version) {
-  if (!record.empty()) {
-    // The analysis can run a domain's check, whose statements may change the stored records.
-    record = {static_cast<char*>(memcpy(palloc(record.size()), record.data(), record.size())), record.size()};
-    EntryReader reader(record);
-    const auto header = reader.read_value<RecordHeader>();
-    if (header.time != 0 || !has_current_settings(reader)) {
-      const std::optional<List*> queries = try_analyze_statement(source, environment, header.time, reader);
-      if (queries && compute_fingerprint(*queries, function_version) == header.fingerprint)
-        return {*queries, record};
-    }
-  }
-  const LiteralInputCounts initial_counts = LiteralInputCount;
-  List* queries = analyze_statement(source, statement, environment);
-  return {queries, make_record(source, queries, initial_counts, function_version)};
+  return apply_record(
+      record, statement,
+      [&](void* input) { return analyze_statement(source, static_cast<RawStmt*>(input), environment); },
+      [&](List* queries, LiteralInputCounts) {
+        return compute_fingerprint(source, queries, NIL, function_version);
+      });
+}
+
+RecordedAnalysis plan_with_literal_record(const CachedPlanSource& source, List* queries,
+                                          std::string_view record, uint64_t statement_version) {
+  return apply_record(
+      record, queries,
+      [&](void* input) {
+        return pg_plan_queries(static_cast<List*>(input), source.query_string, source.cursor_options,
+                               nullptr);
+      },
+      [&](List* plans, LiteralInputCounts initial_counts) {
+        const uint64_t inlined_xmin_sum =
+            LiteralInputCount.inlined_xmin_sum - initial_counts.inlined_xmin_sum;
+        return compute_fingerprint(source, source.query_list, plans,
+                                   hash_combine64(statement_version, inlined_xmin_sum));
+      });
 }
 
 }  // namespace baton::compute::session

@@ -37,4 +37,9 @@ RecordedAnalysis analyze_with_literal_record(const CachedPlanSource& source, Raw
                                              QueryEnvironment* environment, std::string_view record,
                                              uint64_t function_version = 0);
 
+/// Returns the generic plan of `queries`, the analyzed statement of `source`, which the planner may modify.
+/// The literals of inlined functions follow `record`, as in analyze_with_literal_record().
+RecordedAnalysis plan_with_literal_record(const CachedPlanSource& source, List* queries,
+                                          std::string_view record, uint64_t statement_version);
+
 }  // namespace baton::compute::session

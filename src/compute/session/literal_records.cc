@@ -5,6 +5,7 @@
 #include "compute/session/named_statements.h"
 
 extern "C" {
+#include "tcop/tcopprot.h"
 #include "utils/reanalysis_hook.h"
 }
 
@@ -42,14 +43,27 @@ void update_record(uint64_t key, std::string_view record) {
 }
 
 void record_unnamed_statement(CachedPlanSource* source) {
-  if (attached_session != nullptr) update_record(kUnnamedRecordKey, make_literal_record(*source));
+  if (attached_session == nullptr) return;
+  update_record(kUnnamedRecordKey, make_literal_record(*source));
+  discard_plan_record(kUnnamedRecordKey);
+}
+
+uint64_t get_plan_key(uint64_t statement_key) { return ~statement_key; }
+
+bool identify_unnamed_source(const CachedPlanSource* source, ExpressionIdentity* identity) {
+  *identity = {.key = kUnnamedRecordKey};
+  return source == unnamed_stmt_psrc ||
+         (identify_expression_hook != nullptr && identify_expression_hook(source, identity));
+}
+
+bool identify_source(const CachedPlanSource* source, ExpressionIdentity* identity) {
+  return identify_unnamed_source(source, identity) || identify_named_statement(source, identity);
 }
 
 List* analyze_for_session(CachedPlanSource* source, RawStmt* statement, QueryEnvironment* environment,
                           bool was_owned) {
-  ExpressionIdentity identity = {.key = kUnnamedRecordKey};
-  if (source != unnamed_stmt_psrc &&
-      (identify_expression_hook == nullptr || !identify_expression_hook(source, &identity)))
+  ExpressionIdentity identity = {};
+  if (!identify_unnamed_source(source, &identity))
     return analyze_named_statement(source, statement, environment, was_owned);
   // The session's own plan becomes invalid exactly when that of a dedicated backend would.
   const auto [queries, record] = analyze_with_literal_record(
@@ -65,9 +79,23 @@ List* analyze_cached_statement(CachedPlanSource* source, RawStmt* statement, Que
   if (attached_session == nullptr) return analyze_statement(*source, statement, environment);
   // After an error, such as a lock timeout, the session still lacks its own plan.
   if (!was_owned) source->stamp.owner_id = 0;
+  if (ExpressionIdentity identity = {}; was_owned && identify_source(source, &identity))
+    discard_plan_record(identity.key);
   List* queries = analyze_for_session(source, statement, environment, was_owned);
   source->stamp.owner_id = CacheOwnerId;
   return queries;
+}
+
+List* build_generic_plan(CachedPlanSource* source, List* queries) {
+  ExpressionIdentity identity = {};
+  if (attached_session == nullptr || !identify_source(source, &identity))
+    return pg_plan_queries(queries, source->query_string, source->cursor_options, nullptr);
+  const uint64_t key = get_plan_key(identity.key);
+  const auto [plans, record] =
+      plan_with_literal_record(*source, queries, get_record(key), identity.function_version);
+  update_record(key, record);
+  if (!record.empty()) ++SessionValueCount;
+  return plans;
 }
 
 }  // namespace
@@ -75,6 +103,7 @@ List* analyze_cached_statement(CachedPlanSource* source, RawStmt* statement, Que
 void install_literal_record_hooks() {
   install_literal_hook();
   reanalysis_hook = analyze_cached_statement;
+  generic_plan_hook = build_generic_plan;
   unnamed_statement_hook = record_unnamed_statement;
 }
 
@@ -88,6 +117,8 @@ void discard_literal_records() {
   attached_session->literal_record_bytes = 0;
   discard_named_literal_records();
 }
+
+void discard_plan_record(uint64_t statement_key) { update_record(get_plan_key(statement_key), {}); }
 
 void report_literal_records(ChangeVisitor visit_change, ReportMode mode) {
   // With an outdated record, the next compute converts the literals again, so a commit record needs none.

@@ -4,6 +4,7 @@
 
 // The attached session's literal records (converted_literals.h) of its unnamed statement and of the
 // expressions of PL/pgSQL functions. The record of a named statement is part of that statement's entry.
+// The generic plan of each of these has a second record here, for the functions that it has inlined.
 
 namespace baton::compute::session {
 
@@ -12,6 +13,8 @@ void install_literal_record_hooks();
 void restore_literal_record(std::string_view key, std::string_view record);
 /// Makes the next analysis of each statement and expression convert its literals again.
 void discard_literal_records();
+/// Discards the record of the generic plan of the statement or expression with `statement_key`.
+void discard_plan_record(uint64_t statement_key);
 void report_literal_records(ChangeVisitor visit_change, ReportMode mode);
 void detach_literal_records();
 

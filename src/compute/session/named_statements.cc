@@ -1,15 +1,18 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "compute/session/converted_literals.h"
+#include "compute/session/literal_records.h"
 #include "compute/session/named_statements.h"
 #include "compute/session/plan_cache.h"
 #include "compute/session/statement_definition.h"
 
 extern "C" {
 #include "commands/prepare.h"
+#include "common/hashfn.h"
 #include "parser/parser.h"
 #include "tcop/tcopprot.h"
 #include "utils/plancache.h"
+#include "utils/reanalysis_hook.h"
 }
 
 namespace baton::compute::session {
@@ -46,6 +49,12 @@ void load_counters(const PlanCounters& counters, CachedPlanSource* source) {
 
 /// PostgreSQL ignores the rest of a longer name.
 std::string_view truncate_name(const char* name) { return {name, strnlen(name, NAMEDATALEN - 1)}; }
+
+/// The result is equal in all processes.
+uint64_t compute_statement_key(std::string_view name) {
+  return hash_bytes_extended(reinterpret_cast<const unsigned char*>(name.data()),
+                             static_cast<int>(name.size()), 0);
+}
 
 std::string_view get_definition(const StoredStatement& statement) {
   return std::string_view(statement.entry)
@@ -153,6 +162,7 @@ void drop_statement(const char* name) {
                                              : std::pair(statements.begin(), statements.end());
   for (auto stored = first; stored != last; ++stored) {
     release_cached_statement(stored->second.digest);
+    discard_plan_record(compute_statement_key(stored->first));
     attached_session->statement_bytes -= stored->second.entry.size();
     changed_names.emplace(stored->first.c_str());
   }
@@ -178,6 +188,12 @@ List* analyze_named_statement(CachedPlanSource* source, RawStmt* statement, Quer
   set_literal_record(counted_name, *counted_statement, record);
   update_cached_literals(*counted_statement, source);
   return queries;
+}
+
+bool identify_named_statement(const CachedPlanSource* source, ExpressionIdentity* identity) {
+  if (counted_statement == nullptr || counted_source != source) return false;
+  *identity = {compute_statement_key(counted_name), load_value<uint64_t>(counted_statement->entry.data())};
+  return true;
 }
 
 void discard_named_literal_records() {

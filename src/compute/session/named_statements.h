@@ -3,6 +3,8 @@
 #include "compute/session/converted_literals.h"
 #include "compute/session/stored_session.h"
 
+struct ExpressionIdentity;
+
 // The attached session's named prepared statements. They are looked up in shared memory when they are
 // used, so their number does not affect the cost of a switch between sessions.
 
@@ -13,6 +15,8 @@ void restore_named_statement(std::string_view name, std::string_view entry);
 /// Implements reanalysis_hook. Uses a literal record only if `source` is the last fetched named statement.
 List* analyze_named_statement(CachedPlanSource* source, RawStmt* statement, QueryEnvironment* environment,
                               bool was_owned);
+/// Returns false unless `source` is the last fetched named statement. Its version is its prepare time.
+bool identify_named_statement(const CachedPlanSource* source, ExpressionIdentity* identity);
 void discard_named_literal_records();
 /// Call it when the attached session's settings are installed.
 void attach_named_statements();

@@ -1,0 +1,97 @@
+"""The literal 'now' keeps its value wherever a dedicated backend would keep its plan."""
+
+import itertools
+
+import pytest
+
+from support.storage import get_value
+
+TENANT_NUMBERS = itertools.count()
+CREATE_INLINED_FUNCTION = "CREATE OR REPLACE FUNCTION {}() RETURNS timestamp LANGUAGE sql AS $$ SELECT {} $$"
+
+
+@pytest.fixture
+def tenant_name(shared_cluster):
+    """Each test has its own tenant, because another session's DDL can invalidate all plans."""
+    name = f"literals_{next(TENANT_NUMBERS)}"
+    shared_cluster.create_tenant(name, settings={"shared_buffers": "16MB"})
+    return name
+
+
+@pytest.fixture
+def session(shared_cluster, tenant_name):
+    with shared_cluster.connect(tenant_name) as connection:
+        connection.prepare_threshold = None
+        yield connection
+
+
+def test_trigger_keeps_its_literal_with_another_transition_table_size(shared_cluster, tenant_name, session):
+    session.execute(
+        """CREATE TABLE item (id int) WITH (autovacuum_enabled = off);
+        CREATE TABLE audit (change_time timestamptz) WITH (autovacuum_enabled = off);
+        CREATE FUNCTION audit_items() RETURNS trigger LANGUAGE plpgsql
+          AS $$ BEGIN INSERT INTO audit SELECT timestamptz 'now' FROM added; RETURN NULL; END $$;
+        CREATE TRIGGER audit_items AFTER INSERT ON item REFERENCING NEW TABLE AS added EXECUTE FUNCTION audit_items()"""
+    )
+    session.execute("INSERT INTO item VALUES (1)")
+    shared_cluster.swap(tenant_name)
+    session.execute("INSERT INTO item VALUES (2), (3)")
+    assert get_value(session, "SELECT count(DISTINCT change_time) FROM audit") == 1
+
+
+@pytest.mark.parametrize("search_path", ["public", "public, pg_temp"])
+def test_only_the_first_temporary_table_converts_a_literal_again(session, search_path):
+    # The lock pins the session: the creation of another backend's temporary schema would invalidate all plans.
+    session.execute(f"SET search_path = {search_path}; SELECT pg_advisory_lock(1)")
+    session.execute("PREPARE read_time AS SELECT timestamptz 'now'")
+    initial_value = get_value(session, "EXECUTE read_time")
+    create_table = "CREATE TEMP TABLE scratch () ON COMMIT DROP"
+    session.execute(create_table)
+    later_values = set()
+    for _ in range(2):
+        with session.transaction():
+            session.execute(create_table)
+            later_values.add(get_value(session, "EXECUTE read_time"))
+        later_values.add(get_value(session, "EXECUTE read_time"))
+    assert len(later_values) == 1 and initial_value not in later_values
+
+
+def test_large_statement_keeps_its_literal_until_its_table_changes(shared_cluster, tenant_name, session):
+    session.execute("CREATE TABLE item WITH (autovacuum_enabled = off) AS SELECT 'a' AS label")
+    session.execute(f"PREPARE read_time AS SELECT timestamptz 'now' FROM item WHERE label <> '{'x' * (4 << 20)}'")
+    initial_value = get_value(session, "EXECUTE read_time")
+    shared_cluster.swap(tenant_name)
+    assert get_value(session, "EXECUTE read_time") == initial_value
+
+    session.execute("ALTER TABLE item ADD weight int")
+    shared_cluster.swap(tenant_name)
+    assert get_value(session, "EXECUTE read_time") > initial_value
+
+
+@pytest.mark.parametrize("statement", ["EXECUTE read_time", "EXECUTE read_times", "SELECT read_time()"])
+def test_inlined_function_keeps_its_literal_until_an_invalidation(shared_cluster, tenant_name, session, statement):
+    create_inner_function = CREATE_INLINED_FUNCTION.format("get_inner_time", "timestamp 'now'")
+    session.execute(
+        f"""{create_inner_function}; {CREATE_INLINED_FUNCTION.format("get_time", "get_inner_time()")};
+        CREATE FUNCTION list_times() RETURNS SETOF timestamp STABLE LANGUAGE sql AS 'SELECT get_inner_time()';
+        CREATE FUNCTION read_time() RETURNS timestamp LANGUAGE plpgsql AS 'BEGIN RETURN get_time(); END'"""
+    )
+    session.execute("PREPARE read_time AS SELECT get_time(); PREPARE read_times AS SELECT * FROM list_times()")
+    value = get_value(session, statement)
+    for invalidation in (create_inner_function, "DISCARD PLANS"):
+        shared_cluster.swap(tenant_name)
+        assert get_value(session, statement) == value
+        session.execute(invalidation)
+        previous_value, value = value, get_value(session, statement)
+        assert value > previous_value
+
+
+def test_inlined_function_keeps_the_settings_of_each_prepared_statement(shared_cluster, tenant_name, session):
+    session.execute(CREATE_INLINED_FUNCTION.format("get_time", "timestamp '01/02/2003'"))
+    session.execute("PREPARE first AS SELECT get_time(); PREPARE second AS SELECT get_time()")
+    session.execute("EXECUTE first; SET DateStyle = DMY; EXECUTE second")
+    shared_cluster.swap(tenant_name)
+    assert [get_value(session, f"EXECUTE {name}").day for name in ("first", "second")] == [2, 1]
+
+    session.execute("DEALLOCATE first; PREPARE first AS SELECT get_time()")
+    assert get_value(session, "EXECUTE first").day == 1
