@@ -14,7 +14,7 @@ disk marker usually hid this, because it made both disks stale once.
 **Fix.** Only the keeper's own catalog, which was read from etcd after the disk's loss, makes it a founding member. A peer's or a writer's generation 1 for an unknown log is ignored
 once the keeper has checked its disk against the catalog; before that, it creates a log that must recover. The creation of a tenant and `catalog restore` reach a keeper as before. No message changes.
 
-**Cost.** A keeper that missed a log's creation joins it only once its catalog has the tenant, not at a peer's or a writer's first message. If it also cannot reach etcd, that log has two copies until then.
+**Cost.** A keeper that missed a log's creation joins it only once its catalog has the tenant, not at a peer's or a writer's first message. Without etcd it [gets the catalog from other nodes](keeper-without-etcd-never-joins-new-log.md).
 
 **Test.** `FormerMembersWithEmptyDisksDoNotReviveFirstConfiguration` in `src/keeper/recovery/membership_test.cc`, which failed without the fix. With the fix, the
 run on a cluster ended with `no quorum of keepers`; it takes two minutes and is not in the suite.

@@ -152,6 +152,8 @@ struct CatalogCache::Implementation {
     lock.lock();
     if (is_synchronized && snapshot.revision() < revision) return OkStatus();
     RETURN_IF_ERROR(check_catalog_id(snapshot.catalog_id()));
+    if (is_loaded && get_tenant_version(snapshot) < get_tenant_version(get_header()))
+      return absl::UnavailableError("a later copy of the catalog was adopted during the read from etcd");
     if (snapshot.catalog_id() == 0 && snapshot.tenant_revision() != 0) {
       return absl::FailedPreconditionError(
           "etcd has tenant records but no identity: etcd lost its data, probably to an older copy; run "
@@ -378,7 +380,11 @@ std::vector<NodePtr> CatalogCache::list_nodes(const std::string& role) const {
   return nodes;
 }
 
-proto::CatalogSnapshot CatalogCache::get_snapshot() const { return implementation_->get_snapshot(); }
+proto::CatalogSnapshot CatalogCache::get_snapshot() const {
+  // During an update, the header does not describe the records.
+  const std::lock_guard lock(implementation_->update_mutex);
+  return implementation_->get_snapshot();
+}
 
 bool CatalogCache::is_loaded() const { return implementation_->is_loaded; }
 
@@ -409,10 +415,16 @@ void CatalogCache::adopt_tenant(const proto::TenantRecord& tenant) {
   cache.finish_update(cache.revision);
 }
 
+bool CatalogCache::is_superseded_by(const proto::CatalogSnapshot& other) const {
+  const proto::CatalogSnapshot header = get_header();
+  return is_loaded() && !is_current() && header.catalog_id() == other.catalog_id() &&
+         get_tenant_version(header) < get_tenant_version(other);
+}
+
 void CatalogCache::adopt_snapshot(const proto::CatalogSnapshot& snapshot) {
   Implementation& cache = *implementation_;
   const std::lock_guard lock(cache.update_mutex);
-  if (cache.is_loaded || snapshot.catalog_id() == 0) return;
+  if ((cache.is_loaded && !is_superseded_by(snapshot)) || snapshot.catalog_id() == 0) return;
   // If etcd has lost its data, its revisions are not comparable with this copy's.
   cache.is_synchronized = false;
   cache.replace_records(snapshot);

@@ -56,7 +56,9 @@ class CatalogCache {
   /// Reports every known node, then each registration or change.
   void add_node_listener(std::function<void(NodePtr)> listener);
 
-  /// Adopts another node's copy, unless this one is loaded.
+  /// Whether this copy is loaded, does not follow etcd, and has older tenant records than `other`.
+  [[nodiscard]] bool is_superseded_by(const proto::CatalogSnapshot& other) const;
+  /// Adopts another node's copy if this one is not loaded or is superseded by it.
   void adopt_snapshot(const proto::CatalogSnapshot& snapshot);
   /// Adopts a record that a controller has stored in etcd, if the copy has its timeline with a lower
   /// options_version. etcd's next change of that record, or a reconnection, replaces it.

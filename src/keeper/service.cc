@@ -3,6 +3,7 @@
 #include "keeper/keeper.h"
 #include "keeper/node_environment.h"
 #include "keeper/serving/tenant_metrics.h"
+#include "node/catalog_peers.h"
 #include "runtime/metrics.h"
 
 namespace baton::keeper {
@@ -12,6 +13,7 @@ using rpc::Access;
 using rpc::Responder;
 
 constexpr Duration kMetricsInterval = 1s;
+constexpr Duration kCatalogPollInterval = 500ms;
 /// How long a request for a new log waits for a keeper that has just started.
 constexpr Duration kCreationWait = 3s;
 /// `baton down` stops etcd too, and the next start does not depend on the clean-shutdown marker.
@@ -73,6 +75,7 @@ class KeeperService : public node::Service {
       asio::post(node_->executor, [this, previous, current] { apply_tenant_change(previous, current); });
     });
     spawn(node.executor, run_ticks());
+    spawn(node.executor, poll_peer_catalogs());
     return OkStatus();
   }
 
@@ -189,6 +192,14 @@ class KeeperService : public node::Service {
       proto::DeleteLogRequest request;
       request.set_timeline(previous->timeline());
       keeper_->handle_delete_log(request, [](const StatusOr<proto::Empty>&) {});
+    }
+  }
+
+  /// Only the catalog lets this keeper join a log whose creation it missed, also while etcd is unreachable.
+  Task<> poll_peer_catalogs() {
+    while (true) {
+      co_await sleep_for(kCatalogPollInterval);
+      co_await node::adopt_later_catalog(node_);
     }
   }
 

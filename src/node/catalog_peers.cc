@@ -1,8 +1,35 @@
 #include "node/catalog_peers.h"
 
+#include <algorithm>
+#include <random>
+
 #include "catalog/records.h"
+#include "common/crypto.h"
+#include "node/node.h"
 
 namespace baton::node {
+namespace {
+
+constexpr int kSampledNodeCountPerRole = 5;
+constexpr Duration kHeaderTimeout = 500ms;
+constexpr Duration kSnapshotTimeout = 2s;
+
+/// Returns the controllers first, because sending a snapshot delays a keeper's commits.
+std::vector<std::string> sample_peer_addresses(const Node& node) {
+  std::vector<std::string> sample;
+  for (const char* role : {"controller", "keeper"}) {
+    std::vector<std::string> addresses;
+    for (const catalog::NodePtr& peer : node.catalog->list_nodes(role)) {
+      if (peer->node().id() != node.get_id() && peer->feature_level() > 0)
+        addresses.push_back(peer->node().address());
+    }
+    std::ranges::sample(addresses, std::back_inserter(sample), kSampledNodeCountPerRole,
+                        std::mt19937_64(generate_random_id()));
+  }
+  return sample;
+}
+
+}  // namespace
 
 Task<StatusOr<proto::CatalogSnapshot>> fetch_cached_catalog(rpc::Client* client,
                                                             std::vector<std::string> addresses,
@@ -22,6 +49,26 @@ Task<StatusOr<proto::CatalogSnapshot>> fetch_cached_catalog(rpc::Client* client,
       newest = std::move(snapshot);
   }
   co_return newest;
+}
+
+Task<> adopt_later_catalog(Node* node) {
+  catalog::CatalogCache& catalog = *node->catalog;
+  if (catalog.is_current()) co_return;
+  const std::vector<std::string> addresses = sample_peer_addresses(*node);
+  proto::GetCatalogRequest request;
+  request.set_omits_records(true);
+  std::vector<Task<StatusOr<proto::CatalogSnapshot>>> calls;
+  calls.reserve(addresses.size());
+  for (const std::string& address : addresses)
+    calls.push_back(node->client->call<proto::CatalogSnapshot>(address, request, kHeaderTimeout));
+  const auto headers = co_await await_all(std::move(calls));
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    if (!headers[index].ok() || !catalog.is_superseded_by(*headers[index])) continue;
+    const auto snapshot = co_await node->client->call<proto::CatalogSnapshot>(
+        addresses[index], proto::GetCatalogRequest(), kSnapshotTimeout);
+    if (!snapshot.ok()) continue;
+    co_await run_blocking(node->blocking_executor, [&] { catalog.adopt_snapshot(*snapshot); });
+  }
 }
 
 }  // namespace baton::node

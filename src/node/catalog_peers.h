@@ -8,9 +8,15 @@
 
 namespace baton::node {
 
+struct Node;
+
 /// Returns the newest cached catalog among the nodes at `addresses` that answer within `timeout`.
 Task<StatusOr<proto::CatalogSnapshot>> fetch_cached_catalog(rpc::Client* client,
                                                             std::vector<std::string> addresses,
                                                             Duration timeout);
+
+/// Unless the catalog of `node` follows etcd, replaces it by a later copy from a sample of the controllers
+/// and keepers. Runs on the node's main event loop.
+Task<> adopt_later_catalog(Node* node);
 
 }  // namespace baton::node

@@ -102,9 +102,10 @@ void add_common_handlers(Node& node, const Service& service) {
         reply.mutable_padding()->resize(std::min<size_t>(request.reply_padding_bytes(), kMiB));
         responder.reply(reply);
       });
-  node.router->add_handler<proto::GetCatalogRequest>([&node](const rpc::Responder& responder, auto&&, auto) {
+  node.router->add_handler<proto::GetCatalogRequest>([&node](const rpc::Responder& responder, auto&& request,
+                                                             auto) {
     node.catalog->is_loaded()
-        ? responder.reply(node.catalog->get_snapshot())
+        ? responder.reply(request.omits_records() ? node.catalog->get_header() : node.catalog->get_snapshot())
         : responder.fail(absl::UnavailableError("this node has no copy of the catalog yet"));
   });
 }

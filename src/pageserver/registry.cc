@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/catalog_peers.h"
 #include "pageserver/timeline/tasks.h"
 #include "runtime/metrics.h"
 
@@ -123,6 +124,10 @@ Task<StatusOr<TimelinePtr>> Registry::get_timeline(ShardKey key) {
 Task<StatusOr<catalog::TenantPtr>> Registry::get_tenant(
     TimelineId timeline, std::function<bool(const proto::TenantRecord&)> is_expected) {
   catalog::TenantPtr tenant = node_.catalog->find_tenant(timeline);
+  if (!tenant && !node_.catalog->is_current()) {
+    co_await run_on(node_.executor, fetch_peer_catalog());
+    tenant = node_.catalog->find_tenant(timeline);
+  }
   if (!tenant || !is_expected(*tenant)) {
     const Status status =
         co_await run_blocking(node_.blocking_executor, [this] { return node_.catalog->refresh(); });
@@ -131,6 +136,16 @@ Task<StatusOr<catalog::TenantPtr>> Registry::get_tenant(
   }
   if (!is_served(tenant)) co_return make_error(StatusCode::kNotFound, "timeline {} does not exist", timeline);
   co_return tenant;
+}
+
+Task<> Registry::fetch_peer_catalog() {
+  if (std::exchange(is_fetching_catalog_, true)) {
+    co_await catalog_fetched_.wait();
+    co_return;
+  }
+  co_await node::adopt_later_catalog(&node_);
+  is_fetching_catalog_ = false;
+  catalog_fetched_.notify_all();
 }
 
 Task<StatusOr<TimelinePtr>> Registry::attach_on_demand(ShardKey key) {

@@ -28,7 +28,8 @@ class Registry {
   TimelinePtr find_timeline(const ShardKey& key);
   /// Attaches the shard if necessary. Runs on any event loop.
   Task<StatusOr<TimelinePtr>> get_timeline(ShardKey key);
-  /// Asks etcd if the cached record is missing or fails `is_expected`. Runs on any event loop.
+  /// Asks etcd if the cached record is missing or fails `is_expected`. Without etcd, asks other nodes for a
+  /// missing record. Runs on any event loop.
   Task<StatusOr<catalog::TenantPtr>> get_tenant(TimelineId timeline,
                                                 std::function<bool(const proto::TenantRecord&)> is_expected);
 
@@ -51,6 +52,8 @@ class Registry {
   };
 
   Status load_local_states();
+  /// As node::adopt_later_catalog. Concurrent calls share requests.
+  Task<> fetch_peer_catalog();
   Task<StatusOr<TimelinePtr>> attach_on_demand(ShardKey key);
   void attach(const ShardKey& key, Slot& slot, catalog::TenantPtr tenant);
   void handle_stop(const ShardKey& key, IdleState idle);
@@ -68,6 +71,8 @@ class Registry {
   std::vector<std::unique_ptr<rpc::Client>> clients_;
   size_t next_client_index_ = 0;
   absl::btree_map<ShardKey, Slot> slots_;
+  bool is_fetching_catalog_ = false;
+  AsyncCondition catalog_fetched_{node_.executor};
 
   std::shared_mutex mutex_;
   absl::flat_hash_map<ShardKey, TimelinePtr> attached_timelines_;

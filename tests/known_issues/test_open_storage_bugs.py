@@ -1,33 +1,10 @@
-"""The open bugs of page servers that have lost etcd or object storage."""
+"""The open bugs of page servers that have lost object storage."""
 
 import socket
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
 
-from support.control_plane import disconnect_from_etcd
-from support.known_issues import BugOccurred, expect_bug, mark_open_bug
+from support.known_issues import BugOccurred, mark_open_bug
 from support.node_options import run_node_with_option
-from support.page_store import get_timeline
-from support.waiting import wait_until
-
-
-@mark_open_bug()
-def test_restore_keeps_a_primary_while_the_page_servers_cannot_reach_etcd(cluster):
-    cluster.query("CREATE TABLE item AS SELECT 7 AS id")
-    lsn = cluster.query("SELECT pg_current_wal_flush_lsn()::text")[0][0]
-    timeline = get_timeline(cluster, "main")
-    with disconnect_from_etcd(cluster, ["pageserver"]) as reconnect, ThreadPoolExecutor(1) as pool:
-        for node in cluster.list_nodes("pageserver"):
-            cluster.wait_until_up(node["id"])
-        restore = pool.submit(cluster.run, "tenant", "restore", "main", "--at", lsn, check=False)
-        wait_until(lambda: restore.done() or get_timeline(cluster, "main") != timeline, "the restore", timeout=60)
-        try:
-            with expect_bug():
-                cluster.wait_for_primary(timeout=10)
-        finally:
-            reconnect()
-            cluster.wait_for_primary()
-            assert cluster.query("TABLE item") == [(7,)]
 
 
 # A slow restart of the owner causes a failover.
