@@ -10,6 +10,7 @@
 #include "controller/recovery/catalog_restoration.h"
 #include "controller/recovery/tenant_recovery.h"
 #include "controller/repair/node_drain.h"
+#include "controller/repair/owner_access.h"
 #include "controller/repair/owner_lag.h"
 #include "controller/repair/repairer.h"
 #include "controller/tenant/tenant_creation.h"
@@ -95,6 +96,7 @@ class ControllerService : public node::Service {
     spawn(node.executor, back_up_catalog(cluster_.get(), election_.get()));
     spawn(node.executor, monitor_load(cluster_.get(), election_.get(), load_window_));
     spawn(node.executor, replace_lagging_owners(cluster_.get(), election_.get()));
+    spawn(node.executor, replace_owners_without_object_storage(cluster_.get(), election_.get()));
     spawn(node.executor, collect_events(cluster_.get()));
     spawn(node.executor, compact_etcd_history(cluster_.get(), election_.get(), compaction_interval_));
     spawn(node.executor, repair_full_etcd(cluster_.get()));

@@ -4,6 +4,7 @@
 #include "pageserver/remote/restoration.h"
 #include "pageserver/timeline_deleter.h"
 #include "pageserver/timeline_handlers.h"
+#include "protocol/object_access.pb.h"
 
 namespace baton::pageserver {
 namespace {
@@ -62,6 +63,27 @@ class LifecycleHandlers {
   Task<StatusOr<proto::Empty>> delete_timeline(proto::DeleteTimelineRequest request) {
     CO_RETURN_IF_ERROR(
         co_await run_on(node_.executor, deleter_.delete_timeline(TimelineId(request.timeline()))));
+    co_return proto::Empty();
+  }
+
+  Task<StatusOr<proto::FailingShards>> list_failing_shards(proto::ListFailingShardsRequest) {
+    proto::FailingShards shards;
+    for (const TimelinePtr& timeline : registry_.list_timelines()) {
+      if (!timeline->sync.is_object_storage_failing) continue;
+      proto::FailingShards::Entry& entry = *shards.add_entries();
+      entry.set_timeline(timeline->key.timeline.value);
+      entry.mutable_shard()->set_index(timeline->key.shard.index);
+      entry.mutable_shard()->set_count(timeline->key.shard.count);
+    }
+    co_return shards;
+  }
+
+  Task<StatusOr<proto::Empty>> probe_object_storage(proto::ProbeObjectStorageRequest) {
+    CO_RETURN_IF_ERROR(co_await context_.download_pool.run(TimelineId(), [&]() -> Status {
+      const std::string key = get_condition_check_key();
+      RETURN_IF_ERROR(context_.objects->put(key, context_.node_id));
+      return context_.objects->get(key).status();
+    }));
     co_return proto::Empty();
   }
 
@@ -145,6 +167,10 @@ void add_lifecycle_handlers(node::Node& node, Context& context, Registry& regist
       std::bind_front(&LifecycleHandlers::split_timeline, handlers));
   router.add_async_handler<proto::RetireShardsRequest>(
       std::bind_front(&LifecycleHandlers::retire_shards, handlers));
+  router.add_async_handler<proto::ListFailingShardsRequest>(
+      std::bind_front(&LifecycleHandlers::list_failing_shards, handlers));
+  router.add_async_handler<proto::ProbeObjectStorageRequest>(
+      std::bind_front(&LifecycleHandlers::probe_object_storage, handlers));
   router.add_async_handler<proto::DeleteTimelineRequest>(
       std::bind_front(&LifecycleHandlers::delete_timeline, handlers));
 }

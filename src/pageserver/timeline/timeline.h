@@ -54,7 +54,7 @@ struct SyncState {
   bool is_checking_manifest = false;
   /// The stored manifest is older than the one in Timeline::layers.
   bool is_rolled_back = false;
-  bool is_object_storage_failing = false;
+  std::atomic<bool> is_object_storage_failing = false;
 };
 
 struct CompactionResult {
