@@ -13,7 +13,7 @@ fails after 20 s without a change. A split, a restore and a deletion with retent
 A rollback that no page server can repair blocks nothing, so the tenant can still be restored or deleted.
 
 **Limits.** These operations must also work during an outage, so they proceed without a page server that does not answer within 5 s, and after an upload that takes over 10 s. Earlier page servers ignore the request's new field.
-In these cases only the `tenant flush` that the manual requires after a rollback protects the data.
+[A later fix](absent-page-server-discards-only-copy.md) protects the layers in these cases.
 
 **Cost.** Each of these operations attaches an idle shard and reads its manifest, and all but a move upload its memtable; not measured. An outage of object storage or a frozen page server delays them by up to the two timeouts.
 

@@ -24,6 +24,7 @@ struct Context {
   std::string node_id;
   std::string zone;
   catalog::CatalogCache* catalog = nullptr;
+  catalog::EtcdClient* etcd = nullptr;
   const std::filesystem::path timeline_directory;
   const std::shared_ptr<object_store::ObjectStore> objects;
   const std::unique_ptr<Redo> redo;

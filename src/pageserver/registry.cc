@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/catalog_peers.h"
+#include "pageserver/timeline/discarded_shard.h"
 #include "pageserver/timeline/tasks.h"
 #include "runtime/metrics.h"
 
@@ -36,15 +37,12 @@ bool is_served(const catalog::TenantPtr& tenant) {
   return tenant && tenant->state() != proto::TenantRecord::DELETING;
 }
 
-void discard_local_state(Context& context, const ShardKey& key) {
-  const std::filesystem::path path = get_local_state_path(context, key);
+void discard_local_state(Context& context, rpc::Client& client, const ShardKey& key) {
   proto::LocalTimeline stored;
-  if (read_message_file(path, stored).ok()) {
-    LayerSet layers(context.cache, key);
-    layers.load(stored);
-    layers.release_files();
-  }
-  remove_tree(path).IgnoreError();
+  LayerSet layers(context.cache, key);
+  if (read_message_file(get_local_state_path(context, key), stored).ok()) layers.load(stored);
+  discard_shard(context, client, key, layers.get_manifest());
+  layers.release_files();
 }
 
 IdleState get_idle_state(const proto::LocalTimeline& stored) {
@@ -107,6 +105,7 @@ Status Registry::load_local_states() {
     slots_[key].idle = get_idle_state(stored);
   }
   if (error) return make_errno_error(error.value(), "cannot list " + context_.timeline_directory.string());
+  RETURN_IF_ERROR(resume_discarded_shards(context_, *node_.client, layer_ids));
   return context_.cache.load(layer_ids);
 }
 
@@ -225,7 +224,7 @@ bool Registry::reconcile_slot(const ShardKey& key, Slot& slot, const catalog::Te
     return true;
   }
   if (!is_served(tenant) || get_role(*tenant, key.shard, context_.node_id) == Role::kUnassigned) {
-    discard_local_state(context_, key);
+    discard_local_state(context_, *node_.client, key);
     return false;
   }
   const bool has_new_wal = activity.commit_lsn > std::max(slot.idle.ingested_lsn, Lsn(tenant->start_lsn()));

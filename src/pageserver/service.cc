@@ -25,6 +25,7 @@ class PageServer final : public node::Service {
     context_->node_id = node.get_id();
     context_->zone = node.record.node().zone();
     context_->catalog = &*node.catalog;
+    context_->etcd = &*node.etcd;
     template_ = std::make_unique<TenantTemplate>(context_->storage, runtime, node.data_directory / "initdb");
     registry_ = std::make_unique<Registry>(*context_, node);
     RETURN_IF_ERROR(registry_->start());

@@ -84,6 +84,19 @@ Status visit_member_manifests(ObjectStore& objects, TimelineId family, const std
   return OkStatus();
 }
 
+/// Unlike visit_member_manifests, lists the members once and ignores those in state CREATING.
+Status visit_active_manifests(ObjectStore& objects, TimelineId family,
+                              absl::FunctionRef<Status(const proto::Manifest&)> visit) {
+  ASSIGN_OR_RETURN(const std::set<ShardKey> members, list_members(objects, family, {}));
+  for (const ShardKey& member : members) {
+    const StatusOr<StoredManifest> stored = read_active_manifest(objects, member);
+    if (absl::IsNotFound(stored.status())) continue;
+    RETURN_IF_ERROR(stored.status());
+    RETURN_IF_ERROR(visit(stored->manifest));
+  }
+  return OkStatus();
+}
+
 /// Lists the layers and history objects.
 StatusOr<std::vector<std::string>> list_uploads(ObjectStore& objects, const ShardKey& member) {
   ASSIGN_OR_RETURN(const auto listing, objects.list(to_string(member) + "/"));
@@ -245,14 +258,22 @@ StatusOr<std::set<std::string>> find_unlisted_layers(ObjectStore& objects, Timel
   for (const std::string& key : layer_keys) {
     if (!is_template_object(key)) RETURN_IF_ERROR(candidates.add_object(key));
   }
-  ASSIGN_OR_RETURN(const std::set<ShardKey> members, list_members(objects, family, {}));
-  for (const ShardKey& member : members) {
-    const StatusOr<StoredManifest> stored = read_active_manifest(objects, member);
-    if (absl::IsNotFound(stored.status())) continue;
-    RETURN_IF_ERROR(stored.status());
-    RETURN_IF_ERROR(candidates.withdraw_references(stored->manifest));
-  }
+  RETURN_IF_ERROR(visit_active_manifests(objects, family, [&](const proto::Manifest& manifest) {
+    return candidates.withdraw_references(manifest);
+  }));
   return candidates.get_keys();
+}
+
+StatusOr<std::map<uint64_t, std::set<std::string>>> list_layer_keys_by_id(ObjectStore& objects,
+                                                                          TimelineId family) {
+  std::map<uint64_t, std::set<std::string>> keys_by_id;
+  RETURN_IF_ERROR(visit_active_manifests(objects, family, [&](const proto::Manifest& manifest) {
+    for (const proto::RunInfo& run : manifest.runs()) {
+      for (const proto::LayerInfo& layer : run.layers()) keys_by_id[layer.id()].insert(layer.object_key());
+    }
+    return OkStatus();
+  }));
+  return keys_by_id;
 }
 
 Status remove_late_uploads(ObjectStore& objects, TimelineId family, const ShardKey& member) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "pageserver/remote/manifest.h"
@@ -43,6 +44,10 @@ Status remove_unreferenced_objects(ObjectStore& objects, TimelineId family,
 /// that had joined the family before.
 StatusOr<std::set<std::string>> find_unlisted_layers(ObjectStore& objects, TimelineId family,
                                                      const std::vector<std::string>& layer_keys);
+
+/// Returns the object keys of the layers in the runs of the ACTIVE members, by layer id.
+StatusOr<std::map<uint64_t, std::set<std::string>>> list_layer_keys_by_id(ObjectStore& objects,
+                                                                          TimelineId family);
 
 /// Deletes the layers that `member` uploaded after its manifest was deleted.
 Status remove_late_uploads(ObjectStore& objects, TimelineId family, const ShardKey& member);

@@ -73,14 +73,38 @@ StatusOr<LayerInfos> upload_missing_layers(LayerStore& layers, const ShardKey& k
   return lost_infos;
 }
 
-/// Returns the keys of the current layers of `known` that the disk cache lacks, if all of them exist and
-/// other members of the family list them. Otherwise returns none.
-StatusOr<std::vector<std::string>> find_inherited_layers(LayerStore& layers, proto::Manifest known) {
+/// Returns the current layers of `known` that the disk cache lacks.
+LayerInfos list_uncached_layers(LayerStore& layers, proto::Manifest known) {
   known.clear_pending_runs();
   LayerInfos infos = list_required_layers(known);
   std::erase_if(infos, [&](const auto& entry) {
     return LayerStore::is_downloaded({entry.second, layers.get_cache().get_file(entry.second.id())});
   });
+  return infos;
+}
+
+/// Gives the uncached layers of `known` that have no object the keys under which a relative has restored
+/// them.
+Status adopt_restored_keys(LayerStore& layers, proto::Manifest& known) {
+  LayerInfos lost_infos = list_uncached_layers(layers, known);
+  RETURN_IF_ERROR(erase_stored_layers(layers.get_objects(), lost_infos));
+  if (lost_infos.empty()) return OkStatus();
+  ASSIGN_OR_RETURN(auto keys_by_id, list_layer_keys_by_id(layers.get_objects(), TimelineId(known.family())));
+  for (proto::RunInfo& run : *known.mutable_runs()) {
+    for (proto::LayerInfo& info : *run.mutable_layers()) {
+      if (!lost_infos.contains(info.object_key())) continue;
+      std::set<std::string>& keys = keys_by_id[info.id()];
+      keys.erase(info.object_key());
+      if (!keys.empty()) info.set_object_key(*keys.begin());
+    }
+  }
+  return OkStatus();
+}
+
+/// Returns the keys of the current layers of `known` that the disk cache lacks, if all of them exist and
+/// other members of the family list them. Otherwise returns none.
+StatusOr<std::vector<std::string>> find_inherited_layers(LayerStore& layers, const proto::Manifest& known) {
+  LayerInfos infos = list_uncached_layers(layers, known);
   std::vector<std::string> keys;
   for (const auto& [object_key, info] : infos) keys.push_back(object_key);
   RETURN_IF_ERROR(erase_stored_layers(layers.get_objects(), infos));
@@ -191,8 +215,7 @@ class Restoration {
 
 }  // namespace
 
-StatusOr<proto::Manifest> restore_manifest(LayerStore& layers, const ShardKey& key,
-                                           const proto::Manifest& known) {
+StatusOr<proto::Manifest> restore_manifest(LayerStore& layers, const ShardKey& key, proto::Manifest known) {
   ObjectStore& objects = layers.get_objects();
   StatusOr<StoredManifest> stored = read_manifest(objects, to_string(key));
   std::optional<std::string> etag;
@@ -206,6 +229,7 @@ StatusOr<proto::Manifest> restore_manifest(LayerStore& layers, const ShardKey& k
     return make_error(StatusCode::kNotFound, "{} has been deleted", to_string(key));
   std::vector<std::string> inherited_keys;
   if (stored->manifest.state() != proto::Manifest::ACTIVE) {
+    RETURN_IF_ERROR(adopt_restored_keys(layers, known));
     ASSIGN_OR_RETURN(inherited_keys, find_inherited_layers(layers, known));
   }
   if (!inherited_keys.empty()) {

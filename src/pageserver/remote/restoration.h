@@ -13,8 +13,7 @@ namespace baton::pageserver {
 ///
 /// Returns the manifest to adopt, or DataLoss if a current layer is in neither place. The caller has
 /// verified that the shard has not been deleted. Blocks.
-StatusOr<proto::Manifest> restore_manifest(LayerStore& layers, const ShardKey& key,
-                                           const proto::Manifest& known);
+StatusOr<proto::Manifest> restore_manifest(LayerStore& layers, const ShardKey& key, proto::Manifest known);
 
 /// Checks that the current and pending layers of the stored manifest of `key` exist, which a copy of a bucket
 /// in use does not ensure. Uploads those that do not from the disk cache, and returns DataLoss if that lacks

@@ -16,21 +16,30 @@ Task<StatusOr<std::optional<Lsn>>> find_wal_gap(TimelinePtr timeline, Lsn known_
   const StatusOr<Lsn> lsn = co_await context.upload_pool.run(key.timeline, [&]() -> StatusOr<Lsn> {
     RETURN_IF_ERROR(restore_missing_layers(context.layers, key));
     ASSIGN_OR_RETURN(const StoredManifest stored, read_active_manifest(*context.objects, key));
-    return archive.find_contiguous_end(get_uploaded_lsn(stored.manifest));
+    return archive.find_intact_end(get_uploaded_lsn(stored.manifest));
   });
   if (absl::IsNotFound(lsn.status())) co_return Lsn(timeline->layers.get_manifest().start_lsn());
   CO_RETURN_IF_ERROR(lsn.status());
   if (*lsn >= known_lsn) co_return std::nullopt;
-  log_client::LogReader reader(&timeline->client, archive, context.download_pool.get_executor(), key.timeline,
-                               timeline->tenant->keepers(), context.zone);
-  const auto chunk = co_await reader.read(*lsn, 0ms);
-  if (absl::IsOutOfRange(chunk.status())) co_return *lsn;
-  CO_RETURN_IF_ERROR(chunk.status());
-  if (chunk->wal.empty()) co_return make_error(StatusCode::kUnavailable, "no keeper served lsn={}", *lsn);
-  co_return std::nullopt;
+  CO_ASSIGN_OR_RETURN(const bool has_wal,
+                      co_await can_read_wal(&context, &timeline->client, *timeline->tenant, *lsn));
+  co_return has_wal ? std::nullopt : std::optional(*lsn);
 }
 
 }  // namespace
+
+Task<StatusOr<bool>> can_read_wal(Context* context, rpc::Client* client, proto::TenantRecord tenant,
+                                  Lsn lsn) {
+  const TimelineId timeline(tenant.timeline());
+  log_client::LogReader reader(client, log_client::WalArchive(context->objects, timeline),
+                               context->download_pool.get_executor(), timeline, tenant.keepers(),
+                               context->zone);
+  const auto chunk = co_await reader.read(lsn, 0ms);
+  if (absl::IsOutOfRange(chunk.status()) || absl::IsDataLoss(chunk.status())) co_return false;
+  CO_RETURN_IF_ERROR(chunk.status());
+  if (chunk->wal.empty()) co_return make_error(StatusCode::kUnavailable, "no keeper served lsn={}", lsn);
+  co_return true;
+}
 
 Status restore_assigned_shard(const Context& context, const ShardKey& key) {
   // A manifest is also missing once its tenant is deleted or its shard is split, which the catalog records

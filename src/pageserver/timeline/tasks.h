@@ -22,6 +22,8 @@ Task<> run_warming(TimelinePtr timeline);
 
 /// Returns NotFound unless etcd assigns `key` to this node. Then runs restore_split_shards. Blocks.
 Status restore_assigned_shard(const Context& context, const ShardKey& key);
+/// Returns whether a keeper or object storage has intact WAL of `tenant` at `lsn`.
+Task<StatusOr<bool>> can_read_wal(Context* context, rpc::Client* client, proto::TenantRecord tenant, Lsn lsn);
 /// Handles the is_rollback error `cause`: restores the manifest from this node's disk or, if the WAL allows,
 /// attaches the shard again from the older manifest. Otherwise returns DataLoss and keeps the local files.
 Task<Status> repair_rollback(TimelinePtr timeline, Status cause);

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "pageserver/remote/manifest_edit.h"
+#include "pageserver/timeline/discarded_shard.h"
 
 namespace baton::pageserver {
 namespace {
@@ -117,7 +118,7 @@ void Timeline::stop(Phase final_phase, const Status& reason) {
   phase = final_phase;
   compaction.is_cancelled = true;
   if (phase == Phase::kDiscarded) {
-    remove_tree(get_local_state_path(context, key)).IgnoreError();
+    discard_shard(context, client, key, layers.get_manifest());
     layers.release_files();
   }
   handle_stop_({ingested_lsn, layers.get_local_runs().empty() ? get_next_maintenance_us() : 0});

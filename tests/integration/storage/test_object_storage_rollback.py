@@ -1,10 +1,8 @@
 """The blob service's directory is replaced by an older copy."""
 
-import contextlib
-import shutil
-
 import pytest
 
+from support.bucket_copies import TRIMMING_OPTIONS, lose_uploads
 from support.page_store import (
     SMALL_CACHE_SETTINGS,
     SMALL_LAYER_OPTIONS,
@@ -21,8 +19,6 @@ from support.waiting import wait_until
 
 TENANT = "shop"
 ROLLBACK_MESSAGE = "replaced by an older copy"
-# Keepers drop WAL as soon as it is uploaded, so that it cannot replace lost layers.
-TRIMMING_OPTIONS = {"keeper.reader_retention": "0", "keeper.upload_size": "1MB"}
 # Each flush then adds one layer, which no compaction replaces.
 LARGE_LAYER_OPTIONS = {"pageserver.memtable_size": "32MB"}
 
@@ -32,20 +28,6 @@ def start_with_items(cluster, node_options, *tenant_arguments):
     cluster.create_tenant(TENANT, *tenant_arguments, settings=SMALL_CACHE_SETTINGS)
     create_items(cluster, TENANT, 5_000)
     cluster.run("tenant", "flush", TENANT)
-
-
-@contextlib.contextmanager
-def lose_uploads(cluster, omitted_paths=()):
-    """Copies the blob directory without omitted_paths before the block, and puts the copy back after it."""
-    directory, copy_directory = cluster.directory / "data/blob-1/objects", cluster.directory / "blob-copy"
-    cluster.stop_node("blob-1")
-    shutil.copytree(directory, copy_directory, ignore=lambda *_: [path.name for path in omitted_paths])
-    cluster.start_node("blob-1")
-    yield
-    cluster.stop_node("blob-1")
-    shutil.rmtree(directory)
-    copy_directory.rename(directory)
-    cluster.start_node("blob-1")
 
 
 def rewrite_items(cluster, round_count=6):

@@ -1,0 +1,17 @@
+# A page server that had been absent discarded the only copy after a rollback of the bucket
+
+**Found by** an independent tester (a model; storage).
+
+**Symptom.** The bucket was replaced by an older copy, and the tenant was deleted or split while the page server with its later layers was frozen or stopped. That server removed them when it returned, and `undelete` or `tenant flush` failed from then on.
+
+**Cause.** Only the controller [checked for a rollback](shard-discarded-after-unnoticed-rollback.md), and it proceeds without a page server that does not answer.
+
+**Fix.** Every discard moves the shard's local state to `discarded/` and keeps its current layer files. If the stored manifest is older or missing, etcd lists the timeline as active or retained, and no intact WAL covers the difference,
+the page server restores the shard, or those that splits have made of it. Moves and restores take the same path, but have no test of their own.
+
+**Cost.** One manifest read per discarded shard. During an outage of object storage its files stay in the cache, where they can be evicted. Those of a purged timeline also wait for etcd.
+
+**Still open.** Commits after the last uploaded layer are lost if the copy lacks their WAL objects and a deletion or a restore then deletes the log. Memtables and local runs are not restored. No fix was built: a page server would have to upload for a timeline that it no longer owns.
+`test_deleted_tenant_keeps_commits_that_only_a_frozen_memtable_has` in `tests/known_issues/test_open_storage_bugs.py` is an expected failure.
+
+**Test.** `test_absent_pageserver_repairs_a_rollback_before_it_discards_a_shard` in `tests/integration/storage/test_rollback_without_check.py`, which failed without the fix.
