@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/strip.h>
 #include <arpa/inet.h>
 
 #include <algorithm>
@@ -41,11 +42,40 @@ std::optional<size_t> scan_cancelable_request(std::string_view input) {
   return find_request_size(input, "QFPB", "PBDECHS");
 }
 
+void skip_whitespace_and_comments(absl::string_view& sql) {
+  for (size_t comment_depth = 0; !sql.empty();) {
+    if (absl::ConsumePrefix(&sql, "/*")) {
+      ++comment_depth;
+    } else if (comment_depth > 0 && absl::ConsumePrefix(&sql, "*/")) {
+      --comment_depth;
+    } else if (comment_depth > 0 || absl::ascii_isspace(sql[0])) {
+      sql.remove_prefix(1);
+    } else if (absl::StartsWith(sql, "--")) {
+      sql.remove_prefix(std::min(sql.find_first_of("\r\n"), sql.size()));
+    } else {
+      return;
+    }
+  }
+}
+
 bool consume_keyword(absl::string_view& sql, absl::string_view keyword) {
-  sql = absl::StripLeadingAsciiWhitespace(sql);
+  skip_whitespace_and_comments(sql);
   if (!absl::StartsWithIgnoreCase(sql, keyword)) return false;
   sql.remove_prefix(keyword.size());
   return true;
+}
+
+bool is_two_phase_end(std::string_view text) {
+  absl::string_view sql(text.data(), text.size());
+  return (consume_keyword(sql, "commit") || consume_keyword(sql, "rollback")) &&
+         consume_keyword(sql, "prepared");
+}
+
+/// Removes the first zero-terminated string from `body`, and returns it.
+std::string_view consume_string(std::string_view& body) {
+  const std::string_view text = body.substr(0, body.find('\0'));
+  body.remove_prefix(std::min(text.size() + 1, body.size()));
+  return text;
 }
 
 }  // namespace
@@ -82,12 +112,18 @@ bool starts_with_definition_request(std::string_view input) {
   return find_request_size(input, "PDC", "PDCS").value_or(kIncompleteRequest) != kIncompleteRequest;
 }
 
-bool starts_with_two_phase_end(std::string_view input) {
-  if (find_request_size(input, "QP", "BDES").value_or(kIncompleteRequest) == kIncompleteRequest) return false;
-  absl::string_view sql(input.data() + kHeaderBytes, input.size() - kHeaderBytes);
-  if (input[0] == 'P') sql.remove_prefix(sql.find('\0') + 1);
-  return (consume_keyword(sql, "commit") || consume_keyword(sql, "rollback")) &&
-         consume_keyword(sql, "prepared");
+bool starts_with_two_phase_end(std::string_view input, StatementFinder find_statement_text) {
+  // Drivers close unused statements at the start of their next request.
+  while (input.size() >= kHeaderBytes && input[0] == 'C')
+    input.remove_prefix(std::min(size_t{1} + ntohl(load_value<uint32_t>(input.data() + 1)), input.size()));
+  const std::string_view later_types = input.starts_with('B') ? "DEHS" : "BDEHS";
+  if (find_request_size(input, "QPB", later_types).value_or(kIncompleteRequest) == kIncompleteRequest)
+    return false;
+  std::string_view body = input.substr(kHeaderBytes);
+  // The name of a Parse's statement or a Bind's portal comes first.
+  if (input[0] != 'Q') consume_string(body);
+  const std::string_view field = consume_string(body);
+  return is_two_phase_end(input[0] == 'B' ? find_statement_text(field) : field);
 }
 
 bool drops_unnamed_statement(std::string_view request) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <string>
 #include <string_view>
@@ -31,9 +33,12 @@ class RequestSkipper {
 /// Returns whether `input` starts with a complete request that only parses, describes or closes statements.
 bool starts_with_definition_request(std::string_view input);
 
+/// Returns the text of the session's prepared statement `name`, or an empty string.
+using StatementFinder = absl::FunctionRef<std::string_view(std::string_view name)>;
+
 /// Returns whether `input` starts with a complete request whose statement is COMMIT PREPARED or ROLLBACK
 /// PREPARED.
-bool starts_with_two_phase_end(std::string_view input);
+bool starts_with_two_phase_end(std::string_view input, StatementFinder find_statement_text);
 
 /// Returns whether `request` starts with a Query or with a Parse of the unnamed statement.
 bool drops_unnamed_statement(std::string_view request);

@@ -46,12 +46,20 @@ TEST(RequestBoundaryTest, RecognizesEndOfPreparedTransaction) {
     return std::string{type, 0, 0, 0, static_cast<char>(4 + body.size())} + body;
   };
   const std::string parse = make_message('P', std::string("name") + '\0' + "ROLLBACK PREPARED 'a'");
-  EXPECT_TRUE(starts_with_two_phase_end(make_message('Q', " commit\nprepared 'a'")));
-  EXPECT_TRUE(starts_with_two_phase_end(parse + make_messages("BDES")));
+  const std::string bind = make_message('B', std::string("\0finish\0", 8));
+  const auto find_text = [](std::string_view name) -> std::string_view {
+    return name == "finish" ? "COMMIT PREPARED 'a'" : "";
+  };
+  for (const std::string& input : {make_message('Q', " commit\nprepared 'a'"), parse + make_messages("BDES"),
+                                   make_message('Q', "/* a /* b */ */ -- c\nCOMMIT/**/PREPARED 'a'"),
+                                   make_messages("C") + bind + make_messages("EHS")})
+    EXPECT_TRUE(starts_with_two_phase_end(input, find_text)) << input;
   for (const std::string& input :
        {make_message('Q', "COMMIT"), make_message('Q', "ROLLBACK TO prepared"), parse + make_messages("BE"),
-        parse + make_messages("BEPBES"), make_messages("Q"), make_messages("PS")})
-    EXPECT_FALSE(starts_with_two_phase_end(input)) << input;
+        parse + make_messages("BEPBES"), make_messages("Q"), make_messages("PS"), make_messages("BES"),
+        bind + make_messages("EBES"), make_message('Q', "/* COMMIT PREPARED"),
+        make_message('Q', "-- COMMIT PREPARED")})
+    EXPECT_FALSE(starts_with_two_phase_end(input, find_text)) << input;
 }
 
 TEST(RequestBoundaryTest, RejectsIncompleteAndUnusualRequests) {

@@ -171,10 +171,15 @@ void Scheduler::move_definition_requests(Pool& pool) {
   std::string input;
   for (QueuedSession& session : std::exchange(pool.queue, {})) {
     SessionSlot& slot = state_.sessions[session.index];
-    const bool is_new = !std::exchange(session.is_inspected, true) && slot.task == SessionTask::kServe;
-    input.resize(is_new ? slot.input.get_size() : 0);
+    const bool is_new = !std::exchange(session.is_inspected, true);
+    input.resize(is_new && slot.task == SessionTask::kServe ? slot.input.get_size() : 0);
     slot.input.peek_bytes(input);
-    if (!starts_with_definition_request(input) && !starts_with_two_phase_end(input)) {
+    const auto find_text = [&](std::string_view name) {
+      return host_.find_statement_text(session.index, name);
+    };
+    const bool is_reopening = is_new && slot.task == SessionTask::kOpen && slot.can_open_in_definition_pool;
+    if (!is_reopening && !starts_with_definition_request(input) &&
+        !starts_with_two_phase_end(input, find_text)) {
       pool.queue.push_back(session);
       continue;
     }

@@ -17,8 +17,8 @@ struct PoolKey {
   uint32_t role_oid = 0;
   uint32_t database_oid = 0;
   /// While the pool without this flag is exhausted, this one serves its requests that only define statements
-  /// or end a prepared transaction. The busy backends may be waiting for these. One backend of all such pools
-  /// may use a reserved connection.
+  /// or end a prepared transaction, and it opens moved sessions. The busy backends may be waiting for these.
+  /// One backend of all such pools may use a reserved connection.
   bool is_for_definitions = false;
 
   auto operator<=>(const PoolKey&) const = default;
@@ -38,6 +38,8 @@ class Scheduler {
     virtual void send_command(uint32_t backend_index, Command command) = 0;
     /// Returns whether the backend waits for a lock, a page, a timer or its client.
     virtual bool is_backend_blocked(uint32_t backend_index) = 0;
+    /// Returns the text of a withdrawn session's prepared statement `name`, or an empty string.
+    virtual std::string_view find_statement_text(uint32_t session_index, std::string_view name) = 0;
     /// These end a session that has left the queue, because no backend can start or after its timeout.
     virtual void reject_session(uint32_t session_index, std::string_view error_response) = 0;
     virtual void expire_session(uint32_t session_index, bool are_backends_busy) = 0;

@@ -27,6 +27,9 @@ class SchedulerTest : public testing::Test, public Scheduler::Host {
   bool is_backend_blocked(uint32_t backend_index) override {
     return blocked_backends.contains(backend_index);
   }
+  std::string_view find_statement_text(uint32_t /*session_index*/, std::string_view /*name*/) override {
+    return {};
+  }
   void reject_session(uint32_t session_index, std::string_view error_response) override {
     rejections[session_index] = error_response;
   }

@@ -151,6 +151,8 @@ Status SessionTable::open_session(Origin origin, const link::Message& message) {
   slot.acknowledges_outside_effects = request.acknowledges_outside_effects();
   slot.acknowledges_slot_results = request.acknowledges_slot_results();
   if (request.has_transaction_mode()) slot.reported_transaction_mode = 0;
+  slot.can_open_in_definition_pool =
+      session::is_moved_without_channels(session::view_entries(request.state_entries()));
   slot.lost_transaction_mode = request.transaction_mode();
   schedule_session(*session);
   return OkStatus();

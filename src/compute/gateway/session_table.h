@@ -94,6 +94,9 @@ class SessionTable final : Scheduler::Host {
   bool is_backend_blocked(uint32_t backend_index) override {
     return BackendTable::is_backend_blocked(backend_index);
   }
+  std::string_view find_statement_text(uint32_t session_index, std::string_view name) override {
+    return session::find_statement_text(shared_state.sessions[session_index].handle, name);
+  }
   void reject_session(uint32_t session_index, std::string_view error_response) override;
   void expire_session(uint32_t session_index, bool are_backends_busy) override;
 

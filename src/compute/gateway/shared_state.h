@@ -28,6 +28,8 @@ struct alignas(kCacheLineBytes) SessionSlot {
   uint64_t consumed_input_bytes;
   uint64_t sent_bytes;
   SessionTask task;
+  /// With kOpen: the session has moved here, so it runs no login trigger, and no LISTEN pins its backend.
+  bool can_open_in_definition_pool;
   /// What the proxy has been told on its current link, or 0. Absent if it accepts no kTransactionModeKey.
   std::optional<uint8_t> reported_transaction_mode;
   /// OpenSession.transaction_mode.

@@ -16,6 +16,7 @@
 #include "compute/session/sequence_values.h"
 #include "compute/session/session_registry.h"
 #include "compute/session/settings.h"
+#include "compute/session/statement_definition.h"
 #include "compute/session/unnamed_statement.h"
 
 extern "C" {
@@ -218,6 +219,18 @@ void reserve_moved_session(SessionHandle session, std::span<const Entry> moved_e
                            uint32_t database_oid) {
   reserve_session(*get_stored_session(session), find_entry(moved_entries, EntryKind::kIdentity), role_oid,
                   database_oid);
+}
+
+bool is_moved_without_channels(std::span<const Entry> moved_entries) {
+  return !moved_entries.empty() && find_entry(moved_entries, EntryKind::kListenChannels).empty();
+}
+
+std::string_view find_statement_text(SessionHandle session, std::string_view name) {
+  const StoredSession& stored = *get_stored_session(session);
+  if (name.empty()) return get_statement_text(stored.unnamed_statement);
+  const auto statement = stored.statements.find(name);
+  if (statement == stored.statements.end()) return {};
+  return get_statement_text(std::string_view(statement->second.entry).substr(sizeof(TimestampTz)));
 }
 
 void drop_unnamed_statement(SessionHandle session, ChangeVisitor visit_change) {

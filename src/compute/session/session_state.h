@@ -71,6 +71,11 @@ void reserve_moved_session(SessionHandle session, std::span<const Entry> moved_e
 /// Call it when a proxy first uses this compute, whose predecessor may have left sessions that will move
 /// here.
 void expect_moved_sessions();
+/// Returns whether `moved_entries` belong to an existing session that listens on no channel.
+bool is_moved_without_channels(std::span<const Entry> moved_entries);
+/// Returns the text of the prepared statement `name` of `session`, which no backend has attached, or an empty
+/// string. The gateway may call it.
+std::string_view find_statement_text(SessionHandle session, std::string_view name);
 /// Erases the unnamed statement of `session`, which no backend has attached. The gateway may call it.
 void drop_unnamed_statement(SessionHandle session, ChangeVisitor visit_change);
 

@@ -125,6 +125,12 @@ StatementOrigin get_statement_origin(std::string_view definition) {
   return EntryReader(definition).read_value<DefinitionHeader>().origin;
 }
 
+std::string_view get_statement_text(std::string_view definition) {
+  if (definition.size() < sizeof(DefinitionHeader)) return {};
+  definition.remove_prefix(sizeof(DefinitionHeader));
+  return definition.substr(0, definition.find('\0'));
+}
+
 size_t get_definition_size(std::string_view bytes) {
   EntryReader reader(bytes);
   const auto header = reader.read_value<DefinitionHeader>();

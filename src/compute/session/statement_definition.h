@@ -21,6 +21,9 @@ void append_statement_definition(std::string& output, const CachedPlanSource& so
 
 StatementOrigin get_statement_origin(std::string_view definition);
 
+/// Returns an empty string if `definition` is empty or omitted. Raises no error.
+std::string_view get_statement_text(std::string_view definition);
+
 /// Returns the size of the definition with which `bytes` begin.
 size_t get_definition_size(std::string_view bytes);
 

@@ -1,0 +1,56 @@
+"""A coordinator can end a prepared transaction while the waiters for its locks hold every backend."""
+
+import contextlib
+
+import pytest
+from psycopg.conninfo import conninfo_to_dict
+
+from support.libpq_requests import read_result, send_query
+from support.processes import freeze_tree, kill_trees, resume_processes
+from support.protocol_client import SYNC, ProtocolClient, encode_close, encode_execution, encode_parse
+from support.waiting import wait_until
+
+BACKEND_LIMIT = 12
+STATEMENT = "/* trace /* nested */ id */ -- line\nCOMMIT /**/ PREPARED 'order'"
+NAMED_EXECUTION = encode_close("unused") + encode_execution("finish") + SYNC
+
+
+def get_proxy_parameters(cluster, name, index):
+    parameters = conninfo_to_dict(cluster.get_url(name))
+    return {key: parameters[key].split(",")[index] for key in ("host", "port")}
+
+
+@pytest.mark.parametrize(
+    "name, request_body",
+    [("comment", STATEMENT), ("named", NAMED_EXECUTION), ("moved", "COMMIT PREPARED 'order'")],
+    ids=["comment", "named", "moved"],
+)
+def test_prepared_transaction_ends_at_the_backend_limit(new_cluster, name, request_body):
+    cluster = new_cluster
+    cluster.start("--proxies", 2, node_options={"proxy.wait_limit": "40s"})
+    cluster.create_tenant(name, settings={"max_connections": BACKEND_LIMIT, "max_prepared_transactions": 1})
+    with contextlib.ExitStack() as stack:
+        coordinator = ProtocolClient(cluster.get_url(name), **get_proxy_parameters(cluster, name, 0))
+        stack.callback(coordinator.close)
+        waiter_parameters = get_proxy_parameters(cluster, name, 1)
+        waiters = [
+            stack.enter_context(contextlib.closing(cluster.connect(name, **waiter_parameters)))
+            for _ in range(BACKEND_LIMIT + 2)
+        ]
+        coordinator.query("CREATE TABLE stock AS SELECT 0 AS quantity")
+        coordinator.query(encode_parse("finish", "COMMIT PREPARED 'order'") + SYNC)
+        coordinator.query("BEGIN; UPDATE stock SET quantity = 100; PREPARE TRANSACTION 'order'")
+        with contextlib.ExitStack() as freeze:
+            if name == "moved":
+                # The coordinator's proxy cannot reopen its session before the waiters have every backend.
+                primary_pid = cluster.wait_for_primary(name)["primary"]["pid"]
+                freeze.callback(resume_processes, freeze_tree(cluster.get_node("proxy-1")["pid"]))
+                kill_trees([primary_pid])
+            for waiter in waiters:
+                send_query(waiter, "UPDATE stock SET quantity = quantity + 1")
+            wait_until(lambda: "remaining connection slots" in cluster.read_tenant_log(name), "the backend limit")
+
+        coordinator.query(request_body)
+
+        assert [read_result(waiter).command_status for waiter in waiters] == [b"UPDATE 1"] * len(waiters)
+        assert coordinator.query("TABLE stock") == [(str(100 + len(waiters)),)]
