@@ -23,6 +23,9 @@ constexpr Duration kHelloTimeout = 10s;
 constexpr Duration kSilenceTimeout = 10s;
 /// For the rare waits that nothing wakes the gateway from: a drain, and the retirement of a link.
 constexpr Duration kRecheckInterval = 500us;
+/// After this long, a Hello with accepts_remaining_sessions is answered although some backends have not
+/// ended.
+constexpr Duration kRetirementTimeout = 250ms;
 /// A listener that has not sent its last notifications by then is disconnected.
 constexpr Duration kNotificationTimeout = 750ms;
 /// Proxies learn of commits from the keepers. The gateway's own report is a fallback.
@@ -183,13 +186,20 @@ void Gateway::fail_link(Link& link, Status error) {
 void Gateway::finish_retirement(Link& link) {
   const auto& link_ids = link.hello.retired_link_ids();
   if (!link.retired_end_lsn) {
-    if (std::ranges::any_of(link_ids, [&](uint64_t link_id) { return sessions_.has_sessions(link_id); }))
-      return;
+    const bool can_omit_sessions =
+        link.hello.accepts_remaining_sessions() && now_ >= link.accept_time + kRetirementTimeout;
+    for (const uint64_t link_id : link_ids) {
+      const std::vector<uint64_t> keys = sessions_.list_session_keys(link_id);
+      if (!keys.empty() && !can_omit_sessions) return;
+      link.remaining_session_keys.insert(link.remaining_session_keys.end(), keys.begin(), keys.end());
+    }
     link.retired_end_lsn = link_ids.empty() ? Lsn() : get_latest_commit_lsn();
   }
   proto::link::HelloReply reply;
   reply.set_retired_end_lsn(get_quorum_flush_lsn().value);
   if (Lsn(reply.retired_end_lsn()) < *link.retired_end_lsn) return;
+  reply.mutable_remaining_session_keys()->Assign(link.remaining_session_keys.begin(),
+                                                 link.remaining_session_keys.end());
   link.phase = LinkPhase::kOpen;
   link::append_protobuf(link.connection.get_batch(), MessageType::kHelloReply, 0, reply);
 }

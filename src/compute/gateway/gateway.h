@@ -26,6 +26,8 @@ class Gateway {
     proto::link::Hello hello;
     /// Set once the requests of the retired links have ended.
     std::optional<Lsn> retired_end_lsn;
+    /// The sessions that it does not cover.
+    std::vector<uint64_t> remaining_session_keys;
     /// An upper bound of the dependencies of the replies that were sent.
     Lsn dependency_bound_lsn;
     TimePoint send_time;

@@ -442,9 +442,12 @@ bool SessionTable::may_hold_locks(uint64_t link_id) const {
   });
 }
 
-bool SessionTable::has_sessions(uint64_t link_id) const {
-  return std::ranges::any_of(
-      sessions_, [&](const auto& session) { return session && session->origin.link_id == link_id; });
+std::vector<uint64_t> SessionTable::list_session_keys(uint64_t link_id) const {
+  std::vector<uint64_t> keys;
+  for (const std::unique_ptr<Session>& session : sessions_) {
+    if (session != nullptr && session->origin.link_id == link_id) keys.push_back(session->key);
+  }
+  return keys;
 }
 
 Drain::Activity SessionTable::sample_activity() {

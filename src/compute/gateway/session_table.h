@@ -42,8 +42,8 @@ class SessionTable final : Scheduler::Host {
   /// Ends the sessions of a link without sending it anything more. Returns the keys of those that were
   /// inside a transaction, and of the listeners that have not sent their last notifications.
   std::vector<uint64_t> abandon_sessions(uint64_t link_id, bool is_handover);
-  /// Returns whether a backend may still execute a request that came from this link.
-  [[nodiscard]] bool has_sessions(uint64_t link_id) const;
+  /// Returns the sessions of this link for which a backend may still execute a request.
+  [[nodiscard]] std::vector<uint64_t> list_session_keys(uint64_t link_id) const;
   /// Whether a session of the link is in a request or a transaction, or has state such as an advisory lock.
   bool may_hold_locks(uint64_t link_id) const;
   Drain::Activity sample_activity();

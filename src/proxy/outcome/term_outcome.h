@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -44,6 +45,8 @@ struct TermOutcome {
   std::map<RequestId, RequestOutcome> requests;
   /// The term's agent has reported that the compute failed by itself.
   bool has_crashed = false;
+  /// The term continues, and the backends of these sessions have not ended. The outcome does not cover them.
+  std::set<uint64_t> remaining_session_keys;
 };
 
 }  // namespace baton::proxy

@@ -205,20 +205,27 @@ void SessionRouter::resolve_sessions(const ComputeLink& link, const LinkPtr& han
     group.query.term = handle->compute.term;
     group.query.configuration = link.get_primary()->get_view().get_configuration();
     group.query.deadline = start_time + options_.wait_limit;
-    finder_.find_outcome(
-        handle, std::move(group.query),
-        [=, this, connection_ids = std::move(group.connection_ids)](StatusOr<TermOutcome> outcome) {
-          loop_.post([=, this] { handle_outcome(connection_ids, Clock::now() - start_time, outcome); });
-        });
+    request_outcome({handle, std::move(group.query), std::move(group.connection_ids), start_time});
   }
 }
 
-void SessionRouter::handle_outcome(const std::vector<uint64_t>& connection_ids, Duration elapsed,
-                                   const StatusOr<TermOutcome>& outcome) {
-  for (const uint64_t connection_id : connection_ids) {
+void SessionRouter::request_outcome(const OutcomeRequest& request) {
+  finder_.find_outcome(request.link, request.query, [=, this](StatusOr<TermOutcome> outcome) {
+    loop_.post([=, this] { handle_outcome(request, outcome); });
+  });
+}
+
+void SessionRouter::handle_outcome(OutcomeRequest request, const StatusOr<TermOutcome>& outcome) {
+  const Duration elapsed = Clock::now() - request.start_time;
+  request.query.session_keys.clear();
+  for (const uint64_t connection_id : std::exchange(request.connection_ids, {})) {
     ClientConnection* connection = loop_.find_connection(connection_id);
     if (connection == nullptr) continue;
-    if (outcome.ok()) {
+    const uint64_t session_key = connection->get_session().get_session_key();
+    if (outcome.ok() && outcome->remaining_session_keys.contains(session_key)) {
+      request.query.session_keys.insert(session_key);
+      request.connection_ids.push_back(connection_id);
+    } else if (outcome.ok()) {
       connection->get_session().handle_outcome(*outcome);
       // The wait for the outcome and that for the next compute share one limit.
       if (connection->get_session().needs_compute()) waits_[connection_id].elapsed = elapsed;
@@ -228,6 +235,7 @@ void SessionRouter::handle_outcome(const std::vector<uint64_t>& connection_ids, 
                                         connection->get_identity().route.tenant_name, outcome.status()));
     }
   }
+  if (!request.connection_ids.empty()) request_outcome(request);
 }
 
 void SessionRouter::handle_tick(Duration elapsed) {

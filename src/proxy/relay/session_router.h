@@ -40,6 +40,13 @@ class SessionRouter {
   void handle_tick(Duration elapsed);
 
  private:
+  struct OutcomeRequest {
+    LinkPtr link;
+    OutcomeQuery query;
+    std::vector<uint64_t> connection_ids;
+    TimePoint start_time;
+  };
+
   struct WaitingConnection {
     uint64_t id = 0;
     /// A replica's position is only valid for the sessions that were waiting when the search began.
@@ -69,8 +76,9 @@ class SessionRouter {
   /// Finds the outcomes of those `connections` that need one, once the compute has retired `handle`.
   void resolve_sessions(const ComputeLink& link, const LinkPtr& handle,
                         const std::vector<ClientConnection*>& connections);
-  void handle_outcome(const std::vector<uint64_t>& connection_ids, Duration elapsed,
-                      const StatusOr<TermOutcome>& outcome);
+  void request_outcome(const OutcomeRequest& request);
+  /// Repeats `request` for the sessions that `outcome` does not cover.
+  void handle_outcome(OutcomeRequest request, const StatusOr<TermOutcome>& outcome);
   void remove_link(ComputeLink& link);
 
   RelayLoop& loop_;

@@ -239,6 +239,7 @@ Task<StatusOr<TermOutcome>> ComputeConnector::resolve_link(LinkPtr link, Outcome
   // A live agent answers before it elects a successor, so the outcome need not wait for a lost one.
   const auto term_end = std::make_shared<proto::TermEnd>();
   spawn(node_.executor, fetch_term_end(&node_, link->compute, query.deadline, term_end));
+  std::set<uint64_t> remaining_session_keys;
   while (!query.end_lsn) {
     const catalog::TenantPtr tenant = node_.catalog->find_tenant(link->tenant->name());
     if (tenant == nullptr || TimelineId(tenant->timeline()) != query.timeline)
@@ -252,12 +253,18 @@ Task<StatusOr<TermOutcome>> ComputeConnector::resolve_link(LinkPtr link, Outcome
       // That backend also delays the retirement, which therefore must not cause a swap.
       const auto signal = start_attempt(tenant, location.writer,
                                         link->is_handed_over ? std::optional(link->compute) : std::nullopt);
-      const StatusOr<Lsn> end_lsn = co_await links_.retire_link(link, {query.deadline, signal});
+      const auto reply = co_await links_.retire_link(link, {query.deadline, signal});
       signal->abandon();
-      if (end_lsn.ok()) {
-        query.end_lsn = *end_lsn;
+      if (!reply.ok()) {
+        error = co_await handle_failed_attempt(tenant, location.writer, attempt_time, reply.status());
+      } else if (std::set<uint64_t> keys(reply->remaining_session_keys().begin(),
+                                         reply->remaining_session_keys().end());
+                 std::all_of(query.session_keys.begin(), query.session_keys.end(),
+                             [&](uint64_t key) { return keys.contains(key); })) {
+        error = absl::DeadlineExceededError("the backend of the interrupted request has not ended");
       } else {
-        error = co_await handle_failed_attempt(tenant, location.writer, attempt_time, end_lsn.status());
+        query.end_lsn = Lsn(reply->retired_end_lsn());
+        remaining_session_keys = std::move(keys);
       }
     } else {
       error = co_await wait_for_primary(tenant, location, start_time, query.deadline);
@@ -268,6 +275,7 @@ Task<StatusOr<TermOutcome>> ComputeConnector::resolve_link(LinkPtr link, Outcome
   CO_ASSIGN_OR_RETURN(TermOutcome outcome,
                       co_await resolve_term_outcome(node_.client.get(), std::move(query)));
   outcome.has_crashed = term_end->has_crashed();
+  outcome.remaining_session_keys = std::move(remaining_session_keys);
   co_return outcome;
 }
 

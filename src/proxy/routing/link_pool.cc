@@ -53,12 +53,13 @@ Task<StatusOr<LinkPtr>> LinkPool::open_link(Key key, catalog::TenantPtr tenant, 
   co_return links_[key] = link;
 }
 
-Task<StatusOr<Lsn>> LinkPool::retire_link(LinkPtr link, Deadline deadline) {
+Task<StatusOr<proto::link::HelloReply>> LinkPool::retire_link(LinkPtr link, Deadline deadline) {
   proto::link::Hello hello = make_hello(node_.secret, link->compute);
   hello.add_retired_link_ids(link->id);
+  hello.set_accepts_remaining_sessions(link->is_handed_over);
   CO_ASSIGN_OR_RETURN(const link::Greeting greeting,
                       co_await link::greet_compute(link->compute.address, hello, deadline));
-  co_return Lsn(greeting.reply.retired_end_lsn());
+  co_return greeting.reply;
 }
 
 Task<Status> LinkPool::probe_gateway(ComputeAddress compute, Deadline deadline) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "node/node.h"
+#include "protocol/link.pb.h"
 #include "proxy/relay/link_handle.h"
 #include "runtime/descriptor_waiter.h"
 
@@ -23,8 +24,9 @@ class LinkPool {
   /// Concurrent callers share one attempt, which ends at the first caller's `deadline`.
   Task<StatusOr<LinkPtr>> get_link(RelayLoop* loop, catalog::TenantPtr tenant, ComputeAddress compute,
                                    Deadline deadline);
-  /// Makes the compute of `link` end its sessions. Returns a committed position above all of their records.
-  Task<StatusOr<Lsn>> retire_link(LinkPtr link, Deadline deadline);
+  /// Makes the compute of `link` end its sessions. The reply has a committed position above their records.
+  /// After a handover, it can list sessions that have not ended.
+  Task<StatusOr<proto::link::HelloReply>> retire_link(LinkPtr link, Deadline deadline);
   /// Succeeds if the compute's gateway answers a new connection, which needs no catalog and no page.
   Task<Status> probe_gateway(ComputeAddress compute, Deadline deadline);
   /// Also forgets the closed links.
