@@ -21,6 +21,11 @@ namespace {
 
 constexpr size_t kMaxDistanceBlocks = 128;
 constexpr size_t kMinBuffersPerLoadedBlock = 8;
+/// Limits the wait for pages that the scan may never need.
+constexpr Duration kSharedLoadTimeout = 1s;
+/// HEAPBLOCKS_PER_PAGE of PostgreSQL's visibilitymap.c.
+constexpr BlockNumber kHeapBlocksPerMapPage =
+    (BLCKSZ - MAXALIGN(SizeOfPageHeaderData)) * BITS_PER_BYTE / BITS_PER_HEAPBLOCK;
 
 /// Only a hint: `scan` is never dereferenced, and may name a later scan at the same address.
 struct ScanProgress {
@@ -53,6 +58,13 @@ ScanProgress& record_miss(const IndexScanDescData* scan, const BTScanPosData& le
   progress->last_use = ++use_count;
   ++progress->miss_count;
   return *progress;
+}
+
+/// Returns false instead of reading a page of the visibility map that is not in shared buffers.
+bool is_known_all_visible(Relation table, BlockNumber block, Buffer* map_buffer) {
+  const ForkId map_fork = make_fork_id(table->rd_locator, VISIBILITYMAP_FORKNUM);
+  return !run_if_not_buffered(map_fork, block / kHeapBlocksPerMapPage, [] {}) &&
+         VM_ALL_VISIBLE(table, block, map_buffer);
 }
 
 void prefetch_heap_pages(IndexScanDescData* scan) {
@@ -89,7 +101,7 @@ void prefetch_heap_pages(IndexScanDescData* scan) {
   while (block_count < distance && position < leaf.lastItem - leaf.firstItem) {
     const BlockNumber block = get_block(++position);
     if (block == get_block(position - 1)) continue;
-    if (!scan->xs_want_itup || !VM_ALL_VISIBLE(scan->heapRelation, block, &map_buffer))
+    if (!scan->xs_want_itup || !is_known_all_visible(scan->heapRelation, block, &map_buffer))
       blocks[block_count++] = block;
   }
   if (map_buffer != InvalidBuffer) ReleaseBuffer(map_buffer);
@@ -98,7 +110,13 @@ void prefetch_heap_pages(IndexScanDescData* scan) {
   if (!is_shared) return;
   // A prefetched page is private until it is read, so each backend that reached it first would request it
   // again.
+  const TimePoint deadline = Clock::now() + kSharedLoadTimeout;
   for (const uint32_t block : std::span(blocks.data(), block_count)) {
+    if (!run_if_not_buffered(fork, block, [] {})) continue;
+    if (!wait_for_prefetched_page(fork, block, deadline)) {
+      if (Clock::now() >= deadline) return;
+      continue;
+    }
     if (run_if_not_buffered(fork, block, skip_next_readahead))
       ReleaseBuffer(ReadBuffer(scan->heapRelation, block));
   }

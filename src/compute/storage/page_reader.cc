@@ -310,6 +310,18 @@ void prefetch_compressed_pages(const ForkId& fork, BlockRange blocks) {
   batcher.send_request();
 }
 
+bool wait_for_prefetched_page(const ForkId& fork, uint32_t block, TimePoint deadline) {
+  using CallState = PageServerClient::CallState;
+  while (const PageRequest* request = get_queue().find_slot(fork, block).request) {
+    pgstat_report_wait_start(WAIT_EVENT_DATA_FILE_READ);
+    const CallState state = get_pageserver_client().advance_call(request->call_id);
+    pgstat_report_wait_end();
+    if (state != CallState::kPending || Clock::now() >= deadline) return state == CallState::kSucceeded;
+    CHECK_FOR_INTERRUPTS();
+  }
+  return false;
+}
+
 void announce_scan(const ForkId& fork, BlockRange blocks) { readahead_planner.announce_scan(fork, blocks); }
 
 void discard_prefetched_pages() {

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "common/units.h"
 #include "compute/storage/fork_id.h"
 #include "compute/storage/readahead.h"
 
@@ -37,6 +38,10 @@ void prefetch_pages(const ForkId& fork, BlockRange blocks);
 void prefetch_listed_pages(const ForkId& fork, std::span<const uint32_t> blocks);
 /// The same for pages that compress well.
 void prefetch_compressed_pages(const ForkId& fork, BlockRange blocks);
+
+/// Returns whether this process's prefetch of `block` has arrived by `deadline`. A failed prefetch raises no
+/// error.
+bool wait_for_prefetched_page(const ForkId& fork, uint32_t block, TimePoint deadline);
 
 /// Tells the readahead that this process is about to read exactly `blocks`.
 void announce_scan(const ForkId& fork, BlockRange blocks);

@@ -1,6 +1,5 @@
 """What `tenant recover` refuses, and which surviving WAL it keeps."""
 
-import base64
 import contextlib
 import json
 import re
@@ -11,11 +10,12 @@ import psutil
 import psycopg
 import pytest
 
-from support.control_plane import call_etcd, disconnect_from_etcd, encode_base64, make_s3_client
+from support.control_plane import disconnect_from_etcd, make_s3_client
 from support.items import insert_item, list_items, run_sql
 from support.libpq_requests import send_query
 from support.processes import freeze_tree, kill_trees, resume_processes
-from support.rpc import call_node, compute_crc32c
+from support.rpc import call_node
+from support.shards import separate_shards
 from support.storage import run_amcheck
 from support.waiting import wait_until
 
@@ -94,26 +94,6 @@ def find_tenant(cluster, name):
     return next(
         tenant for tenant in json.loads(cluster.run("tenant", "list", "--json").stdout) if tenant["name"] == name
     )
-
-
-def separate_shards(cluster, name):
-    """Rewrites the record of a tenant with two shards so that they share no page server. Returns those of each."""
-    key = encode_base64(f"/baton/v1/catalog/tenants/{name}")
-    node_ids = [f"pageserver-{number}" for number in range(1, 5)]
-
-    def replace_record():
-        [entry] = call_etcd(cluster, "kv/range", {"key": key})["kvs"]
-        value = base64.b64decode(entry["value"])
-        remaining_ids = iter(node_ids)
-        # The stored form is a magic number, a version, the CRC-32C and the message.
-        message = re.sub(rb"pageserver-\d", lambda _: next(remaining_ids).encode(), value[12:])
-        value = value[:8] + compute_crc32c(message).to_bytes(4, "little") + message
-        comparison = {"key": key, "target": "MOD", "result": "EQUAL", "mod_revision": entry["mod_revision"]}
-        write = {"request_put": {"key": key, "value": base64.b64encode(value).decode()}}
-        return call_etcd(cluster, "kv/txn", {"compare": [comparison], "success": [write]}).get("succeeded")
-
-    wait_until(replace_record, "the new placement")
-    return [node_ids[:2], node_ids[2:]]
 
 
 def test_recovery_keeps_what_only_a_follower_has_ingested(new_cluster):
