@@ -1,23 +1,31 @@
-# A local cluster trusts the processes of its machine
+# A local cluster trusted the processes of its machine
 
 **Found by** the project's own review of `docs/security.md`, and then reproduced.
 
 **Symptom.** There are three cases, all on loopback, which is where `baton up` listens:
 
-1. A process that listens on a stopped node's port receives the cluster's token from that node's peers.
-2. A tenant's superuser can read the metrics and the console, which name other tenants.
+1. Another user's listener on a stopped node's port received the cluster's token from that node's peers.
+2. A tenant's superuser could read the metrics and the console, which name other tenants.
 3. Before Linux 6.12, the agent only warns that it cannot confine its computes fully. This case was not reproduced, for lack of such a kernel.
 
-**Cause.** Connections on loopback are not encrypted, so the client sends its token before the server has proved anything. `baton up` turns
+**Cause.** Connections on loopback were not encrypted, so the client sent its token before the server had proved anything. `baton up` turns
 `http_requires_token` off. Older kernels lack Landlock's rules for ports and signals.
 
-**Verdict.** No promise covers these cases. The guarantees assume failing nodes, not hostile local processes, and `docs/security.md` promises TLS, the
-monitoring token and a refusal on old kernels only off loopback. A deployment by `docs/deployment.md` has none of the three. The first two stay in the README's known issues.
+**Fix.** Nodes look up the other end's socket with `NETLINK_SOCK_DIAG` (`local_peers.cc`).
 
-**Fixes that were considered, and not tried.**
+1. A client with the cluster's token uses TLS unless root, its own user or a user of the package owns the server. Those can read the secret
+   anyway, and a confined compute cannot bind a node's port. A server recognizes a ClientHello on loopback.
+2. A compute sets its hard `RLIMIT_LOCKS` to 0, which Linux does not enforce and its descendants cannot undo. A request from a user that may run
+   computes needs the monitoring token, unless a process without that limit has the client's socket open.
 
-- TLS on loopback. Both releases expect plain frames from a loopback peer, so a new node could not reach an old one during an upgrade. A fallback to plain frames would leak the token as before.
-- A check of the listener's user before the token is sent. Agents and other roles run as different users, and a confined compute cannot open the socket that tells the user.
-- A token for the local console. That breaks the documented commands and scrape configuration of both releases. Landlock cannot deny single ports to a compute, only allow them.
+**Still open.** Such a listener receives the tokens of single timelines, from computes or on a compute's port. A confined compute cannot open the
+socket that tells the user, and a compute on loopback accepts no TLS. Case 3 is unchanged, and so are the others on a kernel without socket diagnostics.
 
-**Test.** Two expected failures in `tests/known_issues/test_open_bugs.py`.
+**Rejected without an attempt.** TLS for every connection on loopback, which neither release accepts during an upgrade. A token for every client of
+the local console, which breaks the documented commands and scrape configuration.
+
+**Cost.** One lookup for each connection on loopback, and a scan of `/proc` for an HTTP request without a token from a user other than root. Not
+measured. On loopback, a node of a release is unreachable for upgraded programs unless it runs as their user, as root or as a user of the package.
+
+**Test.** `tests/integration/security/test_local_peers.py`, whose tests of cases 1 and 2 failed without the fix.
+`tests/known_issues/test_open_loopback_bugs.py` shows the timeline's token.

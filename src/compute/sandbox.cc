@@ -11,6 +11,7 @@
 
 #include "common/confinement.h"
 #include "common/file.h"
+#include "common/local_peers.h"
 #include "compute/resolver_configuration.h"
 #include "compute/spec.h"
 #include "compute/system_calls.h"
@@ -99,6 +100,7 @@ Status restrict_resources(int version) {
 
 Status apply_restrictions() {
   RETURN_IF_ERROR(check_call(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "prctl"));
+  RETURN_IF_ERROR(mark_tenant_process());
   RETURN_IF_ERROR(restrict_resources(get_landlock_version()));
   return restrict_system_calls();
 }

@@ -95,6 +95,8 @@ class Connection : public Exchange {
     is_reusable_ = should_keep_alive_;
   }
 
+  [[nodiscard]] int get_descriptor() const override { return stream_.get_descriptor(); }
+
   void close_connection() override {
     stream_.shut_down();
     should_keep_alive_ = is_reusable_ = false;

@@ -27,6 +27,7 @@ class Exchange {
   virtual ~Exchange() = default;
 
   [[nodiscard]] virtual const ServerRequest& get_request() const = 0;
+  [[nodiscard]] virtual int get_descriptor() const = 0;
   /// Fills `output` with the next bytes of the body, which must have that many left.
   virtual Status read_body(std::span<char> output) = 0;
 

@@ -34,6 +34,7 @@ class Stream {
   bool accept_optional_tls(const TlsContext& context, TimePoint deadline);
   /// Whether the peer is off loopback and does not use TLS.
   [[nodiscard]] bool is_remote_plaintext() const;
+  [[nodiscard]] int get_descriptor() const { return socket_.get(); }
 
   /// Returns 0 at the end of the input, after an error and at `deadline`.
   size_t read(std::span<char> output, TimePoint deadline);

@@ -5,6 +5,7 @@
 #include "common/address.h"
 #include "common/crypto.h"
 #include "common/file.h"
+#include "common/local_peers.h"
 #include "http/server.h"
 #include "rpc/server.h"
 
@@ -56,7 +57,8 @@ Task<metrics::Snapshot> collect_metrics(const Node* node, const Service* service
 }
 
 struct Endpoint {
-  [[nodiscard]] StatusOr<http::Response> answer_request(const http::ServerRequest& request) const {
+  [[nodiscard]] StatusOr<http::Response> answer_request(const http::Exchange& exchange) const {
+    const http::ServerRequest& request = exchange.get_request();
     if (request.method != "GET" && request.method != "HEAD")
       return make_text_response(405, "only GET and HEAD are allowed");
     if (request.path == "/health")
@@ -64,8 +66,8 @@ struct Endpoint {
     const auto has_token_of = [&](const rpc::ClusterSecret& secret) {
       return has_token(request, secret.get_monitoring_token());
     };
-    if ((requires_token || !has_loopback_host(request)) &&
-        std::ranges::none_of(node.secret.list_accepted_secrets(), has_token_of)) {
+    if (std::ranges::none_of(node.secret.list_accepted_secrets(), has_token_of) &&
+        (requires_token || !has_loopback_host(request) || may_be_tenant_client(exchange.get_descriptor()))) {
       http::Response response = make_text_response(401, "the output of `baton monitoring token` is required");
       response.headers["www-authenticate"] = "Basic realm=\"Baton\"";
       return response;
@@ -115,7 +117,7 @@ Status start_http_endpoint(Node& node, const Service& service, const NodeOptions
                           options.http_requires_token || !listener.local_endpoint().address().is_loopback()};
   ASSIGN_OR_RETURN(http::TlsContext tls_context, load_tls_context(node, options));
   const auto handle_exchange = [endpoint](http::Exchange& exchange) {
-    const StatusOr<http::Response> result = endpoint.answer_request(exchange.get_request());
+    const StatusOr<http::Response> result = endpoint.answer_request(exchange);
     const int error_status = absl::IsNotFound(result.status()) ? 404 : 503;
     http::Response response =
         result.ok() ? *result : make_text_response(error_status, std::string(result.status().message()));

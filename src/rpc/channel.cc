@@ -60,7 +60,8 @@ StatusOr<Channel> Channel::connect(std::string_view address, const Credential& c
     return make_socket_error(fmt::format("connect to {}", address));
   }
   channel.output_ = preamble;
-  if (requires_encryption(result->ai_addr)) {
+  if (preamble.empty() ? requires_client_encryption(channel.socket_.get(), result->ai_addr, credential)
+                       : requires_encryption(result->ai_addr)) {
     channel.tls_ = std::make_unique<TlsSession>(credential);
     RETURN_IF_ERROR(channel.tls_->encrypt(channel.plaintext_, channel.output_));
   }

@@ -59,7 +59,7 @@ class Channel {
   Status write_output();
 
   FileDescriptor socket_;
-  /// Null on loopback.
+  /// Null without TLS.
   std::unique_ptr<TlsSession> tls_;
   /// Frames that await encryption.
   std::string plaintext_;

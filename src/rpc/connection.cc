@@ -28,6 +28,16 @@ constexpr Duration kHandshakeTimeout = 10s;
 constexpr size_t kEagerFlushBytes = 256 * kKiB;
 constexpr size_t kRetainedOutputBytes = 32 * kMiB;
 
+/// A frame has 't' at index 5. A client writes its ClientHello at once, so on loopback it arrives in one
+/// read.
+bool is_tls_client_hello(std::span<const char> input) {
+  constexpr char kHandshakeRecord = 22;
+  constexpr char kClientHello = 1;
+  constexpr size_t kMaxRecordBytes = 16 * kKiB;
+  return input.size() > 5 && input.size() <= kMaxRecordBytes && input[0] == kHandshakeRecord &&
+         input[5] == kClientHello;
+}
+
 void clear_buffer(std::string& buffer) {
   buffer.clear();
   if (buffer.capacity() > kRetainedOutputBytes) buffer.shrink_to_fit();
@@ -119,7 +129,10 @@ Task<StatusOr<ConnectionPtr>> Connection::connect(std::string address, Credentia
                                                   Duration timeout, std::shared_ptr<const Router> router) {
   CO_ASSIGN_OR_RETURN(auto socket, co_await connect_socket(std::move(address), timeout));
   auto connection = std::make_shared<Connection>(std::move(socket), std::move(router), kMaxReplyBytes);
-  if (connection->is_peer_remote()) connection->tls_ = std::make_unique<TlsSession>(credential);
+  error_code error;
+  const tcp::endpoint peer = connection->socket_.remote_endpoint(error);
+  if (error || requires_client_encryption(connection->socket_.native_handle(), peer.data(), credential))
+    connection->tls_ = std::make_unique<TlsSession>(credential);
   append_handshake(connection->get_frame_output(), credential);
   connection->schedule_flush();
   connection->start_read();
@@ -151,16 +164,21 @@ bool Connection::is_peer_remote() const {
 void Connection::start_read() {
   const std::span<char> space = tls_ ? tls_->prepare_input() : reader_.prepare();
   socket_.async_read_some(asio::buffer(space.data(), space.size()),
-                          std::bind_front(&Connection::handle_input, shared_from_this()));
+                          std::bind_front(&Connection::handle_input, shared_from_this(), space));
 }
 
-void Connection::handle_input(error_code error, size_t size_bytes) {
+void Connection::handle_input(std::span<char> space, error_code error, size_t size_bytes) {
   if (error)
     close(make_error(StatusCode::kUnavailable, "lost the connection to {}: {}", peer_address_,
                      error.message()));
   if (!is_open()) return;
   // Replies of synchronous handlers leave right after the batch, without a posted flush.
   is_flush_scheduled_ = true;
+  if (!std::exchange(has_received_bytes_, true) && handshake_secret_ && !tls_ &&
+      is_tls_client_hello(space.first(size_bytes))) {
+    tls_ = std::make_unique<TlsSession>(*handshake_secret_);
+    std::ranges::copy(space.first(size_bytes), tls_->prepare_input().begin());
+  }
   Status status;
   if (tls_) {
     status = add_context(tls_->commit_input(size_bytes, reader_), peer_address_);

@@ -96,7 +96,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::string& get_frame_output() { return tls_ ? plaintext_ : output_; }
   [[nodiscard]] bool is_peer_remote() const;
   void start_read();
-  void handle_input(boost::system::error_code error, size_t size_bytes);
+  void handle_input(std::span<char> space, boost::system::error_code error, size_t size_bytes);
   Status handle_frames();
   Status authenticate_peer(const Frame& frame);
   void complete_call(const Frame& frame);
@@ -108,13 +108,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// Set until the peer's handshake has been verified.
   std::optional<ClusterSecret> handshake_secret_;
   TimelineId peer_timeline_;
-  /// Null on loopback.
+  /// Null without TLS.
   std::unique_ptr<TlsSession> tls_;
   FrameReader reader_;
   /// Frames that await encryption.
   std::string plaintext_;
   std::string output_;
   std::string output_in_flight_;
+  bool has_received_bytes_ = false;
   bool is_flush_scheduled_ = false;
   uint64_t received_frame_count_ = 0;
   uint64_t last_request_id_ = 0;

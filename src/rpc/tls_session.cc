@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "common/crypto.h"
+#include "common/local_peers.h"
 
 namespace baton::rpc {
 namespace {
@@ -51,6 +52,11 @@ bool requires_encryption(const sockaddr* peer) {
   const in6_addr& address = reinterpret_cast<const sockaddr_in6*>(peer)->sin6_addr;
   return !IN6_IS_ADDR_LOOPBACK(&address) &&
          !(IN6_IS_ADDR_V4MAPPED(&address) && address.s6_addr[12] == IN_LOOPBACKNET);
+}
+
+bool requires_client_encryption(int descriptor, const sockaddr* peer, const Credential& credential) {
+  return requires_encryption(peer) ||
+         (credential.timeline.value == 0 && !is_trusted_local_server(descriptor, peer));
 }
 
 SSL_CTX* TlsSession::get_context() {

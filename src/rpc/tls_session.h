@@ -15,6 +15,9 @@ namespace baton::rpc {
 
 /// Returns whether a connection with `peer` must be encrypted: unless `peer` is a loopback address.
 bool requires_encryption(const sockaddr* peer);
+/// The same for a client that has connected `descriptor`. It also encrypts the cluster's token on loopback if
+/// another user may own the server, which must then prove that it has the token.
+bool requires_client_encryption(int descriptor, const sockaddr* peer, const Credential& credential);
 
 /// One end of a TLS 1.3 connection whose pre-shared key derives from the client's Credential, so both
 /// ends are authenticated without certificates. Performs no I/O. After an error it is unusable.

@@ -1,7 +1,6 @@
 """The open bugs that have no script."""
 
 import contextlib
-import socket
 from pathlib import Path
 
 import psutil
@@ -10,10 +9,7 @@ import psycopg
 from support.cluster import run_program
 from support.known_issues import expect_bug, mark_open_bug
 from support.libpq_requests import read_error, send_query
-from support.monitoring import get_http_addresses
 from support.processes import kill_trees
-from support.rpc import derive_token
-from support.storage import get_value
 from support.waiting import wait_until
 
 
@@ -45,33 +41,6 @@ def test_keeper_detects_a_snapshot_from_its_last_marker_interval(new_cluster, tm
         cluster.start_node(node_id)
     with expect_bug(), contextlib.suppress(psycopg.OperationalError):
         assert cluster.query("TABLE item") == [(1,)]
-
-
-@mark_open_bug()
-def test_listener_on_a_stopped_nodes_loopback_port_gets_no_token(cluster):
-    host, port = cluster.get_node("keeper-1")["address"].split(":")
-    cluster.stop_node("keeper-1")
-    first_messages = []
-    with socket.create_server((host, int(port))) as listener:
-        listener.settimeout(60)
-        for _ in range(30):
-            with listener.accept()[0] as connection:
-                connection.settimeout(60)
-                first_messages.append(connection.recv(4096))
-    with expect_bug():
-        assert derive_token(cluster).encode() not in b"".join(first_messages)
-
-
-@mark_open_bug()
-def test_superuser_cannot_read_the_metrics_of_a_local_cluster(cluster):
-    cluster.create_tenant("neighbor")
-    cluster.query("SELECT", name="neighbor")
-    url = f"http://{get_http_addresses(cluster)['proxy-1']}/metrics"
-    with cluster.connect(admin=True) as connection:
-        connection.execute("CREATE TABLE response (line text)")
-        connection.execute(f"COPY response FROM PROGRAM 'curl --silent --noproxy \"*\" {url} || true'")
-        with expect_bug():
-            assert get_value(connection, "SELECT count(*) FROM response WHERE line LIKE 'baton_%'") == 0
 
 
 @mark_open_bug(is_timing_dependent=True)
