@@ -24,16 +24,8 @@ consensus::QuorumView make_quorum_view(const proto::TenantRecord& record, const 
   return view;
 }
 
-/// Returns whether a later term than `term` can be on a quorum that includes keepers without an eligible
-/// state.
-bool may_be_fenced(const consensus::QuorumView& view, uint64_t term) {
-  return consensus::has_quorum(view.get_configuration(), [&](const std::string& keeper_id) {
-    const proto::LogState* state = view.find_eligible_state(keeper_id);
-    return state == nullptr || state->last_log_term() > term;
-  });
-}
-
-/// Fills in what the keepers know. A term is reported once its history is on a quorum.
+/// Fills in what the keepers know. A term is reported only if the logs of a quorum end in it: otherwise
+/// it may have been abandoned, or fenced by keepers that did not answer.
 void describe_log(const consensus::QuorumView& view, const NodeReports& reports, Json& tenant) {
   const auto& states = view.get_states();
   uint64_t commit_lsn = 0;
@@ -52,21 +44,18 @@ void describe_log(const consensus::QuorumView& view, const NodeReports& reports,
     return;
   }
   if (!term) return;
-  tenant["term"] = *term;
+  if (view.has_quorum([&](const proto::LogState& state) { return state.last_log_term() == *term; }))
+    tenant["term"] = *term;
   if (view.has_quorum([](const proto::LogState& state) { return state.is_writer_silent(); })) return;
-  const proto::Writer::Phase phase = consensus::find_latest_writer(view)->phase();
-  if (phase != proto::Writer::READY)
-    tenant["state"] = phase == proto::Writer::STARTING ? "starting" : "suspended";
-  for (const auto& [keeper_id, state] : states) {
-    const proto::Writer& writer = state.writer();
+  const proto::Writer& writer = *consensus::find_latest_writer(view);
+  if (writer.phase() != proto::Writer::READY) {
+    tenant["state"] = writer.phase() == proto::Writer::STARTING ? "starting" : "suspended";
+  } else if (!tenant["term"].is_null() && writer.term() == *term && !reports.node_statuses.contains(writer.agent_id())) {
     // An agent that answered is the better source: it knows at once that its compute has died.
-    if (writer.term() == *term && writer.phase() == proto::Writer::READY &&
-        !reports.node_statuses.contains(writer.agent_id())) {
-      tenant["primary"] = {{"agent", writer.agent_id()},
-                           {"pid", writer.pid()},
-                           {"address", writer.address()},
-                           {"data_dir", nullptr}};
-    }
+    tenant["primary"] = {{"agent", writer.agent_id()},
+                         {"pid", writer.pid()},
+                         {"address", writer.address()},
+                         {"data_dir", nullptr}};
   }
 }
 
@@ -160,7 +149,10 @@ Json describe_tenant(const proto::TenantRecord& record, const NodeReports& repor
                  {"pageservers", Json::array()}, {"timeline", to_string(TimelineId(record.timeline()))}};
   const consensus::QuorumView view = make_quorum_view(record, reports);
   describe_log(view, reports, tenant);
-  uint64_t primary_term = tenant["term"].is_null() ? 0 : tenant["term"].get<uint64_t>();
+  const bool has_usable_log = tenant["state"] != "no quorum" && tenant["state"] != "diverged";
+  // A writer attaches only after its election has fenced all earlier terms.
+  const proto::Writer* latest_writer = consensus::find_latest_writer(view);
+  uint64_t primary_term = latest_writer == nullptr ? 0 : latest_writer->term();
   const auto [first, last] = reports.computes.equal_range(record.timeline());
   for (auto entry = first; entry != last; ++entry) {
     const auto& [agent_id, info] = entry->second;
@@ -175,10 +167,9 @@ Json describe_tenant(const proto::TenantRecord& record, const NodeReports& repor
       primary_term = info.term();
       tenant["primary"] = std::move(compute);
       // The keepers may have answered just before this primary's term was committed.
-      if (!tenant["term"].is_null()) tenant["term"] = primary_term;
+      if (has_usable_log) tenant["term"] = primary_term;
     }
   }
-  if (may_be_fenced(view, primary_term)) tenant["term"] = nullptr;
   if (!tenant["primary"].is_null() && !tenant["term"].is_null()) tenant["state"] = "running";
   Json& pageservers = tenant["pageservers"];
   for (const auto& shard : record.shards()) {

@@ -66,3 +66,9 @@ def wait_for_event(cluster, kind, pattern, name="main"):
         return next((event for event in events if re.search(pattern, event["description"])), None)
 
     return wait_until(find_event, f"a {kind} event that matches {pattern}", interval=0.2)
+
+
+def read_flush_lsn(cluster, keeper_id, name):
+    """Returns the end of a tenant's log on a keeper that listens beyond loopback."""
+    text = send_authorized_request(cluster, get_http_addresses(cluster)[keeper_id], "/metrics")[1]
+    return float(re.search(rf'^baton_keeper_log_flush_lsn_bytes{{.*"{name}".*}} (\S+)$', text, re.MULTILINE)[1])

@@ -27,3 +27,7 @@ def run_in_namespaces(node_options=None, **node_counts):
         stack.callback(cluster.stop)
         cluster.start({f"{role}.http_listen": "0.0.0.0:9020" for role in HTTP_ROLES} | (node_options or {}))
         yield cluster
+
+
+def add_partition(cluster, table, left_ids, right_ids):
+    cluster.network.drop_packets(table, [(left_ids, right_ids), (right_ids, left_ids)])
