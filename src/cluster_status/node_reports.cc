@@ -50,7 +50,8 @@ void describe_log(const consensus::QuorumView& view, const NodeReports& reports,
   const proto::Writer& writer = *consensus::find_latest_writer(view);
   if (writer.phase() != proto::Writer::READY) {
     tenant["state"] = writer.phase() == proto::Writer::STARTING ? "starting" : "suspended";
-  } else if (!tenant["term"].is_null() && writer.term() == *term && !reports.node_statuses.contains(writer.agent_id())) {
+  } else if (!tenant["term"].is_null() && writer.term() == *term &&
+             !reports.node_statuses.contains(writer.agent_id())) {
     // An agent that answered is the better source: it knows at once that its compute has died.
     tenant["primary"] = {{"agent", writer.agent_id()},
                          {"pid", writer.pid()},

@@ -51,7 +51,36 @@ Task<Status> flush_within(Cluster* cluster, proto::TenantRecord tenant, Duration
                                  [&] { return attempt_flush(cluster, tenant, commit_lsn); });
 }
 
+Task<StatusOr<std::vector<ShardCheck>>> check_shards(Cluster* cluster, proto::TenantRecord tenant) {
+  std::vector<Task<StatusOr<ShardCheck>>> repairs;
+  repairs.reserve(tenant.shards_size());
+  for (int index = 0; index < tenant.shards_size(); ++index)
+    repairs.push_back(wait_for_rollback_repair(cluster, tenant, index));
+  std::vector<ShardCheck> checks;
+  for (const StatusOr<ShardCheck>& check : co_await await_all(std::move(repairs))) {
+    CO_RETURN_IF_ERROR(check.status());
+    checks.push_back(*check);
+  }
+  co_return checks;
+}
+
+Task<Status> upload_checked_shards(Cluster* cluster, proto::TenantRecord tenant,
+                                   std::vector<ShardCheck> checks, Duration timeout) {
+  std::vector<Task<Status>> uploads;
+  for (int index = 0; index < tenant.shards_size(); ++index) {
+    if (const std::optional<Lsn> lsn = checks[index].owner_ingested_lsn)
+      uploads.push_back(upload_shard(cluster, tenant, index, *lsn, timeout));
+  }
+  for (const Status& status : co_await await_all(std::move(uploads))) CO_RETURN_IF_ERROR(status);
+  co_return OkStatus();
+}
+
 }  // namespace
+
+Task<Status> upload_ingested_pages(Cluster* cluster, proto::TenantRecord tenant, Duration timeout) {
+  CO_ASSIGN_OR_RETURN(const std::vector<ShardCheck> checks, co_await check_shards(cluster, tenant));
+  co_return co_await upload_checked_shards(cluster, tenant, checks, timeout);
+}
 
 Task<StatusOr<ShardCheck>> wait_for_rollback_repair(Cluster* cluster, proto::TenantRecord tenant,
                                                     int shard_index) {
@@ -84,23 +113,13 @@ Task<StatusOr<ShardCheck>> wait_for_rollback_repair(Cluster* cluster, proto::Ten
 }
 
 Task<Status> repair_unnoticed_rollback(Cluster* cluster, proto::TenantRecord tenant) {
-  std::vector<Task<StatusOr<ShardCheck>>> repairs;
-  repairs.reserve(tenant.shards_size());
-  for (int index = 0; index < tenant.shards_size(); ++index)
-    repairs.push_back(wait_for_rollback_repair(cluster, tenant, index));
-  const std::vector<StatusOr<ShardCheck>> checks = co_await await_all(std::move(repairs));
-  for (const StatusOr<ShardCheck>& check : checks) CO_RETURN_IF_ERROR(check.status());
+  CO_ASSIGN_OR_RETURN(const std::vector<ShardCheck> checks, co_await check_shards(cluster, tenant));
   // These operations must also work during an outage, in which the result is Unavailable.
   const Status log_status = co_await check_log_is_current(cluster, tenant);
   if (absl::IsFailedPrecondition(log_status)) co_return log_status;
-  if (std::ranges::none_of(checks, [](const auto& check) { return check->has_found_rollback; })) {
+  if (std::ranges::none_of(checks, [](const auto& check) { return check.has_found_rollback; })) {
     // A copy with the current manifests can still lack the WAL objects that follow their layers.
-    std::vector<Task<Status>> uploads;
-    for (int index = 0; index < tenant.shards_size(); ++index) {
-      if (const std::optional<Lsn> lsn = checks[index]->owner_ingested_lsn)
-        uploads.push_back(upload_shard(cluster, tenant, index, *lsn, kOptionalUploadTimeout));
-    }
-    co_await await_all(std::move(uploads));
+    (co_await upload_checked_shards(cluster, tenant, checks, kOptionalUploadTimeout)).IgnoreError();
     co_return OkStatus();
   }
   const Status status = co_await flush_within(cluster, tenant, kRollbackRepairTimeout);

@@ -8,6 +8,9 @@ namespace baton::controller {
 /// Returns once everything that was committed before the call is in object storage, as WAL and as pages.
 Task<StatusOr<proto::Empty>> flush_tenant(Cluster* cluster, proto::FlushTenantRequest request);
 
+/// Has each shard's owner upload what it has ingested. Owners that do not answer are skipped.
+Task<Status> upload_ingested_pages(Cluster* cluster, proto::TenantRecord tenant, Duration timeout);
+
 struct ShardCheck {
   bool has_found_rollback = false;
   /// Not set if the owner did not answer.

@@ -21,6 +21,8 @@ Task<StatusOr<TenantRecord>> activate_shards(Cluster* cluster, TenantRecord tena
   request.set_timeline(tenant.timeline());
   request.set_new_shard_count(tenant.pending_shard_count());
   CO_RETURN_IF_ERROR(co_await retry_until(Clock::now() + kRequestTimeout, [&]() -> Task<Status> {
+    // The new shards start from the uploaded layers, and computes wait while they replay the rest.
+    CO_RETURN_IF_ERROR(co_await upload_ingested_pages(cluster, tenant, kRequestTimeout));
     co_return (co_await cluster->call_any_pageserver<proto::Empty>(tenant, request, kRequestTimeout))
         .status();
   }));
