@@ -12,6 +12,9 @@ that only for a transaction that had had an error.
 transaction start. The block keeps its mode for `AND CHAIN`. Its next `COMMIT` is a rollback, as after any error, so a client that never sends
 `ROLLBACK` recovers too. The first error of a writable transaction still ends the block at `COMMIT`, like PostgreSQL's serialization failure.
 
+`ROLLBACK AND CHAIN` also ended the session if the successor was lost before it had entered the failed transaction. The proxy now keeps the mode
+until then, which `tests/integration/proxy/test_mode_across_swaps.py` shows.
+
 **Cost.** Any skipped Execute message counts as a `BEGIN`, so such a client must end the block itself.
 
 **Test.** `tests/integration/proxy/test_lost_commits.py`, which failed without the fix. Three tests that expected `57P01` now require the exact

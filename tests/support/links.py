@@ -3,6 +3,8 @@
 import contextlib
 import time
 
+from psycopg.conninfo import conninfo_to_dict
+
 from faults.configuration import COMPUTE_PORTS, PRIMARY_PORT
 from faults.network import run_command
 from support.waiting import wait_until
@@ -29,6 +31,12 @@ def break_links(cluster, name="main"):
 
 def connect_through(cluster, proxy_id, name):
     return contextlib.closing(cluster.connect(name, host=cluster.hosts[proxy_id], port=PRIMARY_PORT))
+
+
+def get_proxy_parameters(cluster, name, index):
+    """Returns the connection parameters that select the proxy at `index` in the URL of tenant `name`."""
+    parameters = conninfo_to_dict(cluster.get_url(name))
+    return {key: parameters[key].split(",")[index] for key in ("host", "port")}
 
 
 def set_packet_rules(*rules):

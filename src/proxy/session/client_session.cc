@@ -120,7 +120,8 @@ void ClientSession::attach(uint64_t session_key, consensus::TermCheck* term_chec
                       (has_failed_transaction_request_ ? 1 : 0);
   }
   output_.send_open(request_number_, state_.get_entries());
-  state_.erase_entry(std::string(kTransactionModeKey));
+  // The mode of a lost transaction stays valid until this compute has entered that transaction.
+  if (!has_failed_transaction_request_) state_.erase_entry(std::string(kTransactionModeKey));
 
   if (has_failed_transaction_request_) {
     std::string text(view_.has_transaction_failed() ? kFailedTransactionQuery : kLostTransactionQuery);

@@ -249,6 +249,8 @@ void ClientSession::check_lost_transaction_reply(std::string_view message) {
   if (message[0] == backend::kError)
     has_lost_transaction_error_ =
         find_error_field(body, error_field::kSqlState) == sqlstate::kSerializationFailure;
+  // This compute's own report, if any, is still pending.
+  if (message[0] == backend::kReadyForQuery) state_.erase_entry(std::string(kTransactionModeKey));
   if (message[0] == backend::kReadyForQuery &&
       (!has_lost_transaction_error_ || !body.starts_with(transaction_status::kFailed))) {
     terminate("the compute was replaced, and its successor could not restore the failed transaction");

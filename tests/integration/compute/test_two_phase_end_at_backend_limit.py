@@ -3,9 +3,9 @@
 import contextlib
 
 import pytest
-from psycopg.conninfo import conninfo_to_dict
 
 from support.libpq_requests import read_result, send_query
+from support.links import get_proxy_parameters
 from support.processes import freeze_tree, kill_trees, resume_processes
 from support.protocol_client import SYNC, ProtocolClient, encode_close, encode_execution, encode_parse
 from support.waiting import wait_until
@@ -13,11 +13,6 @@ from support.waiting import wait_until
 BACKEND_LIMIT = 12
 STATEMENT = "/* trace /* nested */ id */ -- line\nCOMMIT /**/ PREPARED 'order'"
 NAMED_EXECUTION = encode_close("unused") + encode_execution("finish") + SYNC
-
-
-def get_proxy_parameters(cluster, name, index):
-    parameters = conninfo_to_dict(cluster.get_url(name))
-    return {key: parameters[key].split(",")[index] for key in ("host", "port")}
 
 
 @pytest.mark.parametrize(
