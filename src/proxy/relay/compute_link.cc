@@ -306,7 +306,10 @@ void ComputeLink::fail_outstanding_requests() {
   const std::string cause = describe_outage();
   for (const auto& [session_key, connection] : connections_) {
     const ClientSession& session = connection->get_session();
-    if (session.has_outstanding_request() || session.has_held_replies()) connection->terminate(cause);
+    // A successor that this proxy cannot reach may already send notifications and grant advisory locks.
+    if (session.has_outstanding_request() || session.has_held_replies() ||
+        session.get_portability() != Portability::kPortable)
+      connection->terminate(cause);
   }
 }
 
