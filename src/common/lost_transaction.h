@@ -21,6 +21,9 @@ inline constexpr std::string_view kLostTransactionParameter = "baton.lost_transa
 inline constexpr char kLostTransactionMessage[] =
     "the transaction was rolled back because its compute was replaced; it can be repeated";
 
+/// The state entry with the session's settings.
+inline constexpr std::string_view kSettingsKey = "s";
+
 /// The state entry of a session whose unnamed statement is not known. Using that statement ends the session.
 inline constexpr std::string_view kUnnamedStatementKey = "u";
 inline constexpr std::string_view kOmittedDefinition = "?";

@@ -324,10 +324,15 @@ std::string_view read_task_body() {
 }
 
 bool is_next_message_sync() {
-  if (claimed_session->input.get_size() < kMessageHeaderBytes || unread_message_bytes != 0) return false;
-  char type = 0;
-  claimed_session->input.peek_bytes({&type, 1});
-  return type == PqMsg_Sync;
+  using namespace std::string_view_literals;
+  if (unread_message_bytes != 0) return false;
+  char buffer[2 * kMessageHeaderBytes];
+  const size_t size_bytes = std::min(sizeof(buffer), claimed_session->input.get_size());
+  claimed_session->input.peek_bytes({buffer, size_bytes});
+  std::string_view input(buffer, size_bytes);
+  // A Flush adds nothing to the reply.
+  if (input.starts_with("H\0\0\0\4"sv)) input.remove_prefix(kMessageHeaderBytes);
+  return input.size() >= kMessageHeaderBytes && input[0] == PqMsg_Sync;
 }
 
 }  // namespace baton::compute::gateway

@@ -43,6 +43,7 @@ void wait_for_client(absl::FunctionRef<bool()> is_ready);
 ssize_t read_client_bytes(void* buffer, size_t size_bytes);
 /// Returns the body that precedes the client's bytes (see SessionTask), in the current memory context.
 std::string_view read_task_body();
+/// Ignores one preceding Flush.
 bool is_next_message_sync();
 
 /// Returns once the proxy knows that the current request acts outside the database.

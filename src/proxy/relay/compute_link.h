@@ -46,7 +46,7 @@ class ComputeLink final : public Poller::Listener {
   std::vector<ClientConnection*> take_lost_connections();
 
   void handle_tick(Duration elapsed);
-  /// Ends the sessions that wait for the primary, and names the cause of its outage.
+  /// Ends the sessions that wait for the primary or cannot move, and names the cause of its outage.
   void fail_outstanding_requests();
   /// Requires a positive get_outage_time().
   [[nodiscard]] std::string describe_outage() const;

@@ -259,6 +259,8 @@ class ClientSession {
   /// A logged reply lacks its ParameterStatus messages. The output from its ReadyForQuery on waits until the
   /// next compute has reported the parameters, which are inserted here.
   size_t withheld_output_offset_ = std::string::npos;
+  /// Describes the reply that ends at withheld_output_offset_.
+  bool may_withheld_reply_change_parameters_ = false;
   size_t fatal_error_bytes_ = 0;
   absl::btree_map<std::string, std::string> reported_parameters_;
   /// The number of the oldest request whose reply is not yet released.

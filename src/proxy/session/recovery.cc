@@ -33,6 +33,10 @@ auto list_records(const TermOutcome& outcome, RequestId first) {
                                outcome.requests.lower_bound({first.session_key, kTerminationRequestNumber}));
 }
 
+bool has_settings_change(const RequestOutcome& record) {
+  return std::ranges::count(record.state_changes, kSettingsKey, &StateChange::first) > 0;
+}
+
 }  // namespace
 
 void ClientSession::handle_handover() {
@@ -84,6 +88,11 @@ void ClientSession::recover(const TermOutcome& outcome, bool is_handover) {
   skip_setup_replies();
   while (phase_ != Phase::kClosed && is_established_ && requests_.has_sent_request()) {
     if (release_surviving_reply(outcome)) continue;
+    // The next compute reports only the final parameters, which can belong to only one reply.
+    if (has_withheld_output() && may_withheld_reply_change_parameters_ &&
+        std::ranges::any_of(list_records(outcome, {session_key_, request_number_}) | std::views::values,
+                            has_settings_change))
+      break;
     const auto record = outcome.requests.find({session_key_, request_number_});
     if (record == outcome.requests.end() || !forward_logged_reply(record->second)) break;
   }
@@ -156,9 +165,13 @@ bool ClientSession::forward_logged_reply(const RequestOutcome& record) {
   }
   // Later chunks depend on at least as much as the unusable ones of this request.
   while (has_held_replies()) discard_first_chunk();
+  // The end of a transaction block also reverts SET LOCAL.
+  const bool may_change_parameters = view_.is_in_transaction() || has_settings_change(record);
   forward_messages(reply.substr(partial_reply_bytes_));
-  if (phase_ != Phase::kClosed && !has_withheld_output())
+  if (phase_ != Phase::kClosed && (!has_withheld_output() || may_change_parameters)) {
     withheld_output_offset_ = client_output_.size() - kReadyForQueryBytes;
+    may_withheld_reply_change_parameters_ = may_change_parameters;
+  }
   for (const StateChange& change : record.state_changes) state_.add_change(change);
   if (record.has_lost_state) portability_ = Portability::kNotPortable;
   finish_request(request.end_offset);

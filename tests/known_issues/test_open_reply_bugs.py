@@ -1,0 +1,33 @@
+"""The open bugs in what a client learns of a swap."""
+
+import pytest
+
+from support.known_issues import expect_bug, mark_open_bug
+from support.lost_replies import lose_replies
+from support.namespaces import needs_namespaces, run_in_namespaces
+from support.protocol_client import SYNC, encode_close, encode_query, encode_statement
+
+pytestmark = needs_namespaces
+
+INSERTION = "INSERT INTO item VALUES (1)"
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with run_in_namespaces({"proxy.require_tls": "false"}) as cluster:
+        yield cluster
+
+
+@mark_open_bug(is_timing_dependent=True)
+@pytest.mark.parametrize(
+    "name, start, requests",
+    [
+        ("chain", f"BEGIN; {INSERTION}", encode_query("COMMIT AND CHAIN")),
+        ("close", f"BEGIN; {INSERTION}", encode_statement("COMMIT") + encode_close("") + SYNC),
+        ("read", "SELECT", encode_query("SELECT 1") + encode_query(INSERTION)),
+    ],
+    ids=["chain", "close", "read"],
+)
+def test_complete_commit_gets_its_result_after_a_crash(cluster, name, start, requests):
+    with lose_replies(cluster, name, start, requests, 1) as client, expect_bug():
+        client.query(b"")
