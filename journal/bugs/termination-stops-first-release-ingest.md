@@ -1,0 +1,13 @@
+# `pg_terminate_backend` stops the ingest of a 0.1.0 page server (open)
+
+**Found by** a developer (a model), from the code, and then reproduced.
+
+**Symptom.** During an upgrade, an upgraded primary executes `pg_terminate_backend`. A page server of 0.1.0 logs `ingest failed` for that tenant.
+
+**Cause.** The [termination's record](termination-is-lost-with-its-link.md) is an `XLOG_NOOP`, and 0.1.0 rejects each one that is no transaction id
+reservation. By the code, the same holds for the record of an outside effect, and for the [table of terminated sessions](idle-session-outlives-termination.md).
+
+**Fix.** None was attempted. The compute would have to learn the release of every page server, and omitting these records would let a proxy repeat
+a terminated request. Upgrading the page servers before the agents avoids it.
+
+**Test.** `tests/known_issues/test_open_upgrade_record_bugs.py`.
