@@ -6,7 +6,9 @@
 
 **Cause.** A repair uploads layers under new object keys, and the branch looked only for the old ones.
 
-**Fix.** The repair of a missing manifest looks up each lost layer by its id in the family's manifests.
+**Fix.** The repair of a missing manifest looks up each lost layer by its id in the family's manifests. Any repair also uses the keys that the stored manifest has for those ids.
+
+**Failed attempts.** Without the second rule, the owner's repair failed if a follower had first restored an older manifest. The test now forces that order.
 
 **Limits.** The shards of a split get an `ACTIVE` manifest from their ancestor first, and such a manifest cannot safely adopt a relative's objects. They still need their layers on their own page server's disk. That case was not reproduced.
 

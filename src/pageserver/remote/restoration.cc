@@ -101,6 +101,21 @@ Status adopt_restored_keys(LayerStore& layers, proto::Manifest& known) {
   return OkStatus();
 }
 
+/// Gives the layers of `known` the keys that they have in `stored`, which another page server may have
+/// restored.
+void adopt_stored_keys(const proto::Manifest& stored, proto::Manifest& known) {
+  std::map<uint64_t, std::string> keys_by_id;
+  for (const proto::RunInfo& run : stored.runs()) {
+    for (const proto::LayerInfo& info : run.layers()) keys_by_id[info.id()] = info.object_key();
+  }
+  for (proto::RunInfo& run : *known.mutable_runs()) {
+    for (proto::LayerInfo& info : *run.mutable_layers()) {
+      if (const auto entry = keys_by_id.find(info.id()); entry != keys_by_id.end())
+        info.set_object_key(entry->second);
+    }
+  }
+}
+
 /// Returns the keys of the current layers of `known` that the disk cache lacks, if all of them exist and
 /// other members of the family list them. Otherwise returns none.
 StatusOr<std::vector<std::string>> find_inherited_layers(LayerStore& layers, const proto::Manifest& known) {
@@ -250,6 +265,7 @@ StatusOr<proto::Manifest> restore_manifest(LayerStore& layers, const ShardKey& k
   }
   if (get_uploaded_lsn(manifest) < get_uploaded_lsn(known) ||
       (get_uploaded_lsn(manifest) == get_uploaded_lsn(known) && !lost_infos.empty())) {
+    adopt_stored_keys(manifest, known);
     absl::flat_hash_set<std::string> stored_keys = get_layer_keys(manifest.runs());
     stored_keys.insert(inherited_keys.begin(), inherited_keys.end());
     for (const auto& [object_key, info] : lost_infos) stored_keys.erase(object_key);

@@ -24,27 +24,47 @@ NODE_OPTIONS = {
     "controller.balance": "false",
     "controller.failover_timeout": "1h",
     "controller.dead_timeout": "1h",
+    "keeper.upload_age": "1h",
     "pageserver.seal_interval": "1h",
 }
 
 
 def create_flushed_tenant(cluster, *cluster_arguments):
     cluster.start(*cluster_arguments, node_options=NODE_OPTIONS)
-    cluster.create_tenant(TENANT)
+    cluster.create_tenant(TENANT, settings={"autovacuum": "off"})
     create_items(cluster, TENANT, 3_000)
     cluster.run("tenant", "flush", TENANT)
+
+
+def flush_tenant(cluster, name):
+    """Repeats the flush until the layers cover all uploaded WAL, which the keepers then trim."""
+    timeline = get_timeline(cluster, name)
+
+    def get_end_lsn(prefix):
+        return max(int(key.partition(prefix)[2][:16], 16) for key in list_objects(cluster, prefix))
+
+    def attempt_flush():
+        cluster.run("tenant", "flush", name)
+        return get_end_lsn(f"{timeline}/shard-0-1/layer-") >= get_end_lsn(f"{timeline}/wal/")
+
+    wait_until(attempt_flush, "layers that cover the uploaded WAL")
 
 
 def rewrite_items(cluster):
     for _ in range(2):
         update_items(cluster, TENANT)
     digest = get_digest(cluster, TENANT)
-    cluster.run("tenant", "flush", TENANT)
+    flush_tenant(cluster, TENANT)
     return digest
 
 
 def list_layer_ids(cluster, name=TENANT):
     return {key[-16:] for key in list_objects(cluster, f"{get_timeline(cluster, name)}/shard-0-1/layer-")}
+
+
+def wait_for_cached_layers(cluster, node_id, layer_ids):
+    paths = [cluster.directory / "data" / node_id / "layers" / layer_id for layer_id in layer_ids]
+    wait_until(lambda: all(path.exists() and path.stat().st_size for path in paths), f"the downloads of {node_id}")
 
 
 def evict_layers(cluster, node_id, layer_ids):
@@ -99,23 +119,36 @@ def test_absent_pageserver_repairs_a_rollback_before_it_discards_a_shard(new_clu
 
 def test_branch_adopts_inherited_layers_that_its_source_has_restored(new_cluster):
     cluster = new_cluster
-    create_flushed_tenant(cluster, "--pageservers", "6")
+    create_flushed_tenant(cluster, "--pageservers", "4")
     with lose_uploads(cluster):
         expected = rewrite_items(cluster)
         inherited_ids = list_layer_ids(cluster)
-        cluster.run("tenant", "branch", TENANT, "trial")
+        # The branch must not share a disk cache with its source.
+        source_ids = cluster.get_tenant(TENANT)["pageservers"]
+        messages = [f"{node_id} is unreachable" for node_id in source_ids]
+        line_counts = [cluster.read_log("controller-1").count(message) for message in messages]
+        wait_for_local_state(cluster, source_ids[0], TENANT, inherited_ids)
+        with stop_pageservers(cluster, source_ids):
+            for message, line_count in zip(messages, line_counts):
+                wait_for_log_line(cluster, "controller-1", message, line_count + 1)
+            cluster.run("tenant", "branch", TENANT, "trial")
+        owner_id, follower_id = cluster.get_tenant("trial")["pageservers"]
+        assert get_digest(cluster, "trial") == expected
+        wait_for_local_state(cluster, follower_id, "trial", inherited_ids)
+        for node_id in (owner_id, follower_id):
+            wait_for_cached_layers(cluster, node_id, list_layer_ids(cluster, "trial"))
+        cluster.stop_node(follower_id)
         cluster.query("CREATE TABLE later ()", name="trial")
-        cluster.run("tenant", "flush", "trial")
-        node_ids = cluster.get_tenant("trial")["pageservers"]
-        wait_for_local_state(cluster, node_ids[0], "trial", list_layer_ids(cluster, "trial"))
-        node_ids = set(node_ids) - set(cluster.get_tenant(TENANT)["pageservers"])
-        assert node_ids
-        for node_id in node_ids:
-            cluster.stop_node(node_id)
+        flush_tenant(cluster, "trial")
+        wait_for_local_state(cluster, owner_id, "trial", list_layer_ids(cluster, "trial"))
+        cluster.stop_node(owner_id)
+        for node_id in (owner_id, follower_id):
             evict_layers(cluster, node_id, inherited_ids)
     cluster.run("tenant", "flush", TENANT, timeout=60)
-    for node_id in node_ids:
-        cluster.start_node(node_id)
+    # The follower restores an older manifest than the owner's.
+    cluster.start_node(follower_id)
+    wait_for_log_line(cluster, follower_id, f"restored the manifest of {get_timeline(cluster, 'trial')}")
+    cluster.start_node(owner_id)
 
     cluster.run("tenant", "flush", "trial", timeout=60)
 
