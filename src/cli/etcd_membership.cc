@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/asio/thread_pool.hpp>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "http/client.h"
 #include "http/server.h"
@@ -17,6 +18,8 @@ using Json = nlohmann::json;
 
 constexpr Duration kListTimeout = 2s;
 constexpr Duration kChangeTimeout = 10s;
+constexpr int kConfirmationCount = 20;
+constexpr Duration kConfirmationInterval = 50ms;
 
 struct Member {
   uint64_t id = 0;
@@ -32,7 +35,10 @@ StatusOr<std::vector<Member>> fetch_members(http::Client& client, const std::str
                    client.send({.url = peer_url + "/members", .idle_timeout = kListTimeout}));
   std::vector<Member> members;
   try {
-    for (const Json& entry : Json::parse(response.body)) {
+    const Json entries = Json::parse(response.body);
+    // etcd sends `null` before it replays its log. Only prepare_etcd_start sends an empty array.
+    if (!entries.is_array()) return make_error(StatusCode::kUnavailable, "{} sent no member list", peer_url);
+    for (const Json& entry : entries) {
       members.push_back({entry.at("id"), entry.value("name", ""), entry.at("peerURLs").at(0),
                          entry.value("clientURLs", Json::array({""})).at(0)});
     }
@@ -68,12 +74,28 @@ const Member* find_replaced_member(http::Client& client, const std::vector<Membe
   return member == members.end() ? nullptr : &*member;
 }
 
+/// Checks that `responder_url` keeps listing `member_id` without a client URL. An etcd that replays its log
+/// briefly lists every member that way.
+Status confirm_member_never_started(http::Client& client, const std::string& responder_url,
+                                    uint64_t member_id) {
+  for (int reply_count = 0; reply_count < kConfirmationCount; ++reply_count) {
+    std::this_thread::sleep_for(kConfirmationInterval);
+    ASSIGN_OR_RETURN(const auto members, fetch_members(client, responder_url));
+    const auto member = std::ranges::find(members, member_id, &Member::id);
+    if (member == members.end() || !member->client_url.empty())
+      return make_error(StatusCode::kUnavailable, "{} is still replaying its log", responder_url);
+  }
+  return OkStatus();
+}
+
 /// `members` is the list of the running member at `responder_url`.
 StatusOr<EtcdStart> enter_cluster(http::Client& client, const std::vector<Member>& members,
                                   const std::string& responder_url, const EmptyEtcdMember& self) {
   const Member* replaced = find_replaced_member(client, members, self);
-  if (replaced != nullptr && replaced->peer_url == self.peer_url && replaced->client_url.empty())
+  if (replaced != nullptr && replaced->peer_url == self.peer_url && replaced->client_url.empty()) {
+    RETURN_IF_ERROR(confirm_member_never_started(client, responder_url, replaced->id));
     return replaced->name.empty() ? EtcdStart::kJoin : EtcdStart::kBootstrap;
+  }
   const auto responder = std::ranges::find(members, responder_url, &Member::peer_url);
   if (responder == members.end() || responder->client_url.empty())
     return make_error(StatusCode::kUnavailable, "{} serves no clients yet", responder_url);

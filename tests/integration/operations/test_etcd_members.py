@@ -1,7 +1,10 @@
 """Replacing one of three etcd members."""
 
 import contextlib
+import http.server
+import itertools
 import json
+import ssl
 import subprocess
 
 import pytest
@@ -102,3 +105,38 @@ def test_empty_members_found_no_cluster_while_another_may_have_a_log(members):
     assert not any((machine.directory / "data/etcd-1/member").exists() for machine in machines)
     for machine in [*machines, members.start_empty_member(absent_host)]:
         wait_for_reply(machine, "kv/put", {"key": encode_base64("depot"), "value": encode_base64("north")})
+
+
+@pytest.mark.parametrize("has_replayed_members", [False, True])
+def test_empty_members_do_not_bootstrap_while_another_replays_its_log(members, has_replayed_members):
+    """A mock member repeats the replies of an etcd that crashes during each start."""
+    *hosts, mock_host = members.hosts
+    entries = [
+        {"id": index + 1, "name": host, "peerURLs": [f"https://{host}:{MACHINE_BASE_PORT + 3}"]}
+        for index, host in enumerate(members.hosts)
+    ]
+    bodies = itertools.cycle([json.dumps(entries if has_replayed_members else None)] * 3 + [""])
+    request_paths = []
+
+    class MemberHandler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            body = next(bodies)
+            self.wfile.write(
+                f"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
+            )
+            request_paths.append(self.path)
+
+    def serve_request():
+        server.handle_request()
+        assert not any((machine.directory / "data/etcd-1/member").exists() for machine in machines)
+        return len(request_paths) >= 12
+
+    machines = list(map(members.start_empty_member, hosts))
+    wait_until(lambda: "waits for its peers" in (machines[0].directory / "log").read_text(), "the member to wait")
+    tls_directory = machines[0].directory / "data/etcd-1/tls"
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tls_directory / "member.crt", tls_directory / "member.key")
+    with http.server.HTTPServer((mock_host, MACHINE_BASE_PORT + 3), MemberHandler) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        server.timeout = 0.1
+        wait_until(serve_request, "12 requests for the member list")
