@@ -13,5 +13,6 @@
 **Cost.** That wait, after which the stream can repeat a result that is then delivered.
 
 **What remains.** A copy that is made while a result is pending, or while another reader has acquired the slot, starts after that result. The original slot still returns it.
+PostgreSQL does no more: on Debian's 15.18 and on the bundled 17.12 without Baton, a slot was copied while the reading request was still running, and that session was then terminated. Neither the copy nor the original slot returned the result.
 
 **Test.** `test_lost_result_is_returned_to_another_kind_of_reader` in `tests/integration/compute/test_undelivered_slot_results.py`. Both cases failed without the fix.
