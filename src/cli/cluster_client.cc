@@ -11,6 +11,10 @@ namespace {
 constexpr Duration kShortProbeTimeout = 300ms;
 constexpr Duration kLongProbeTimeout = 3s;
 
+bool is_controller_without_etcd(const proto::NodeStatus& status) {
+  return status.role() == "controller" && status.is_catalog_stale();
+}
+
 }  // namespace
 
 StatusOr<std::unique_ptr<ClusterClient>> ClusterClient::open(const std::filesystem::path& directory) {
@@ -113,7 +117,7 @@ StatusOr<std::string> ClusterClient::find_live_address(const std::string& role) 
   if (const StatusOr<std::string> address = read_file(path); address.ok()) {
     const auto status =
         run(client_.call<proto::NodeStatus>(*address, proto::GetNodeStatusRequest(), kShortProbeTimeout));
-    if (status.ok() && status->role() == role) return address;
+    if (status.ok() && status->role() == role && !is_controller_without_etcd(*status)) return address;
   }
   ASSIGN_OR_RETURN(const auto nodes, list_nodes(role));
   ASSIGN_OR_RETURN(const auto node, select_live_node(nodes, role));
@@ -125,12 +129,16 @@ StatusOr<proto::NodeAddress> ClusterClient::select_live_node(const std::vector<p
                                                              std::string_view description) {
   Status error = absl::UnavailableError("none is registered");
   for (const Duration timeout : {kShortProbeTimeout, kLongProbeTimeout}) {
+    const proto::NodeAddress* fallback_node = nullptr;
     for (const auto& record : nodes) {
-      error = run(client_.call<proto::NodeStatus>(record.node().address(), proto::GetNodeStatusRequest(),
-                                                  timeout))
-                  .status();
-      if (error.ok()) return record.node();
+      const auto status = run(
+          client_.call<proto::NodeStatus>(record.node().address(), proto::GetNodeStatusRequest(), timeout));
+      error = status.status();
+      if (!status.ok()) continue;
+      if (!is_controller_without_etcd(*status)) return record.node();
+      if (fallback_node == nullptr) fallback_node = &record.node();
     }
+    if (fallback_node != nullptr) return *fallback_node;
   }
   return add_context(error, fmt::format("no {} is running", description));
 }

@@ -46,7 +46,8 @@ class ClusterClient {
   /// As catalog::check_nodes_are_upgraded. An earlier controller ignores the fields that it does not know.
   Status check_controllers_are_upgraded(std::string_view action);
 
-  /// Returns the first of `nodes` that answers, preferring earlier ones.
+  /// Returns the first of `nodes` that answers, preferring earlier ones. A controller without etcd ranks
+  /// last.
   StatusOr<proto::NodeAddress> select_live_node(const std::vector<proto::NodeRecord>& nodes,
                                                 std::string_view description);
 

@@ -87,6 +87,7 @@ void add_common_handlers(Node& node, const Service& service) {
     status.set_is_recovering(service.is_recovering());
     status.set_health_error(std::string(service.check_health().message()));
     status.set_secret_fingerprint(node.secret.get_fingerprint());
+    status.set_is_catalog_stale(!node.catalog->is_current());
     co_return status;
   };
   node.router->add_async_handler<proto::GetNodeStatusRequest>(

@@ -17,6 +17,8 @@ import botocore.config
 
 from support.addresses import ETCD_PORT_OFFSET
 from support.processes import freeze_tree, kill_tree, resume_processes
+from support.rpc import call_node
+from support.waiting import wait_until
 
 
 def encode_base64(text):
@@ -67,8 +69,13 @@ def list_stored_timelines(cluster):
     return {name for name in names if not name.startswith("template")}
 
 
+def is_catalog_stale(cluster, node_id):
+    return "is_catalog_stale: true" in call_node(cluster, node_id, "GetNodeStatusRequest", "", "NodeStatus")
+
+
 def select_controller(cluster, node_id):
-    """Makes the next CLI commands use this controller while it answers."""
+    """Makes the next CLI commands use this controller while it answers and reaches etcd."""
+    wait_until(lambda: not is_catalog_stale(cluster, node_id), f"a current catalog on {node_id}")
     (cluster.directory / "controller.address").write_text(cluster.get_node(node_id)["address"])
 
 

@@ -1,5 +1,6 @@
 #include "proxy/login/client_login.h"
 
+#include "node/catalog_peers.h"
 #include "proxy/login/stopped_tenant_logins.h"
 
 namespace baton::proxy {
@@ -46,7 +47,19 @@ Task<StatusOr<Destination>> ClientLogin::try_login(Request* request) {
   const TimelineId timeline(tenant->timeline());
   if (std::exchange(identity.route.timeline, timeline) != timeline) request->min_replay_lsn.reset();
 
-  if (!identity.route.is_replica) CO_RETURN_IF_ERROR(co_await check_password_before_resume(request, tenant));
+  if (!identity.route.is_replica) {
+    const Status status = co_await check_password_before_resume(request, tenant);
+    if (get_sqlstate(status) == sqlstate::kInvalidPassword && !node_.catalog->is_current()) {
+      // The cached record may predate a password rotation, and the exchange cannot be repeated.
+      co_await node::adopt_later_catalog(&node_);
+      co_return make_client_error(
+          sqlstate::kCannotConnectNow,
+          fmt::format(
+              "{}, but this proxy cannot reach etcd and may have missed a password rotation: connect again",
+              status.message()));
+    }
+    CO_RETURN_IF_ERROR(status);
+  }
   RelayLoop* loop = balancer_.select_loop(timeline);
   const bool is_dump = std::ranges::any_of(identity.packet.parameters, [](const auto& parameter) {
     return parameter.first == "application_name" && parameter.second == "pg_dump";
