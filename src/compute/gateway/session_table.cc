@@ -438,7 +438,9 @@ std::vector<uint64_t> SessionTable::abandon_sessions(uint64_t link_id, bool is_h
 bool SessionTable::may_hold_locks(uint64_t link_id) const {
   return std::ranges::any_of(sessions_, [&](const auto& session) {
     return session && session->origin.link_id == link_id && session->origin.connection != nullptr &&
-           !session->is_login && (session->phase == Phase::kActive || session->pin == Pin::kImmovable);
+           !session->is_login &&
+           (session->phase != Phase::kIdle || session->pin == Pin::kImmovable ||
+            shared_state.sessions[session->index].input.get_size() > 0);
   });
 }
 

@@ -44,7 +44,7 @@ class SessionTable final : Scheduler::Host {
   std::vector<uint64_t> abandon_sessions(uint64_t link_id, bool is_handover);
   /// Returns the sessions of this link for which a backend may still execute a request.
   [[nodiscard]] std::vector<uint64_t> list_session_keys(uint64_t link_id) const;
-  /// Whether a session of the link is in a request or a transaction, or has state such as an advisory lock.
+  /// Whether a session of the link has a request, a transaction, or state such as an advisory lock.
   bool may_hold_locks(uint64_t link_id) const;
   Drain::Activity sample_activity();
   [[nodiscard]] proto::link::GatewayStatus get_status() const;

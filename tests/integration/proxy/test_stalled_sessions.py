@@ -31,6 +31,32 @@ def test_locks_of_a_frozen_proxy_are_released_and_those_of_a_quiet_one_are_not(n
     assert holder.pgconn.exec_(b"COMMIT").error_field(ord("C")) == b"40001"
 
 
+def test_queued_session_of_a_frozen_proxy_keeps_no_lock(new_cluster):
+    cluster = new_cluster
+    cluster.start("--proxies", 2, node_options={"proxy.wait_limit": "60s"})
+    cluster.create_tenant("small", settings={"max_connections": 20})
+    frozen_port, live_port = conninfo_to_dict(cluster.get_url())["port"].split(",")
+    queued, writer, *blockers = (
+        cluster.connect("small", host=cluster.host, port=port) for port in [frozen_port] + [live_port] * 31
+    )
+    writer.execute("CREATE TABLE item AS SELECT 0 AS value; SET lock_timeout = '25s'")
+    for blocker in blockers:
+        send_query(blocker, "BEGIN; SELECT 1")
+    time.sleep(0.5)
+    send_query(queued, "BEGIN; UPDATE item SET value = 1")
+    time.sleep(0.5)
+    processes = freeze_tree(cluster.get_node("proxy-1")["pid"])
+    try:
+        # The heartbeat timeout of 10 s expires while the session waits for a backend.
+        time.sleep(11.5)
+        for blocker in blockers:
+            blocker.close()
+        time.sleep(1)
+        assert get_value(writer, "UPDATE item SET value = value + 2 RETURNING value") == 2
+    finally:
+        resume_processes(processes)
+
+
 def test_old_request_does_not_make_a_recent_outcome_depend_on_object_storage(cluster):
     reporter, writer, observer = (cluster.connect() for _ in range(3))
     writer.execute("CREATE TABLE item (content text); ALTER TABLE item ALTER content SET STORAGE EXTERNAL")
