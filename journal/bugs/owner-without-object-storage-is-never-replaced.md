@@ -8,6 +8,8 @@
 
 **Fix.** While an owner's uploads fail, the controller has it and its follower write and read an object. After three consecutive rounds in which only the follower succeeds, they exchange their roles.
 
+**Failed attempts.** Another tester (a model) found that balancing reverted the exchange every 3 s. A balancing move now requires its new owner to pass the same probe.
+
 **Rejected.** Relying on the owner's error alone. An idle follower never writes, so it would look healthy in an outage of the whole bucket.
 
 **Cost.** One more request per second to each page server, and a small PUT and GET per round while uploads fail. Page servers of 0.1.0 answer neither request and keep their roles.
