@@ -9,6 +9,9 @@
 **Fix.** Every discard moves the shard's local state to `discarded/` and keeps its current layer files. If the stored manifest is older or missing, etcd lists the timeline as active or retained, and no intact WAL covers the difference,
 the page server restores the shard, or those that splits have made of it. Moves and restores take the same path, but have no test of their own.
 
+**Failed attempts.** The record was first read only before the comparison. Another tester (a model) froze a page server there, which then recreated shards that a split or a purge had deleted.
+It is now read again before the upload; `test_discarded_shard_does_not_recreate_a_timeline_that_is_purged_meanwhile` covers the purge.
+
 **Cost.** One manifest read per discarded shard. During an outage of object storage its files stay in the cache, where they can be evicted. Those of a purged timeline also wait for etcd.
 
 **Still open.** Commits after the last uploaded layer are lost if the copy lacks their WAL objects and a deletion or a restore then deletes the log. Memtables and local runs are not restored. No fix was built: a page server would have to upload for a timeline that it no longer owns.

@@ -60,6 +60,12 @@ Task<Status> repair_shard(Context* context, rpc::Client* client, TenantRecord te
         co_return make_error(StatusCode::kUnavailable, "only keepers have the WAL from lsn={}", *stored_lsn);
     }
   }
+  // A split or a purge since `tenant` was read also deletes objects, but the catalog records it first.
+  CO_ASSIGN_OR_RETURN(const TenantRecord current, co_await context->upload_pool.run(key.timeline, [&] {
+    return read_unpurged_record(*context, key.timeline);
+  }));
+  if (current.shards_size() != tenant.shards_size())
+    co_return make_error(StatusCode::kUnavailable, "{} has been split", to_string(key));
   CO_ASSIGN_OR_RETURN(const proto::Manifest manifest, co_await context->upload_pool.run(key.timeline, [&] {
     return restore_manifest(context->layers, key, known);
   }));

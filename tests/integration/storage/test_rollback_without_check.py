@@ -1,10 +1,15 @@
 """Repairs of a rolled-back bucket by page servers that were absent, or that lack inherited layers."""
 
 import contextlib
+import itertools
+import threading
+import tomllib
 
 import pytest
 
 from support.bucket_copies import TRIMMING_OPTIONS, lose_uploads
+from support.holding_relay import HoldingRelay
+from support.node_options import run_node_with_option
 from support.page_store import (
     create_items,
     damage_file,
@@ -182,3 +187,42 @@ def test_pageserver_keeps_its_layers_if_the_wal_that_would_replace_them_is_damag
     wait_for_log_line(cluster, "pageserver-1", "It cannot be repaired here", timeout=40)
 
     assert layer_ids - evicted_ids <= {path.name for path in list_cached_layers(cluster, "pageserver-1")}
+
+
+def test_discarded_shard_does_not_recreate_a_timeline_that_is_purged_meanwhile(new_cluster):
+    cluster = new_cluster
+    cluster.start(node_options={**NODE_OPTIONS, "controller.failover_timeout": "3s"})
+    with lose_uploads(cluster):
+        cluster.create_tenant(TENANT)
+        create_items(cluster, TENANT, 100)
+        cluster.run("tenant", "flush", TENANT)
+        timeline, node_id = get_timeline(cluster, TENANT), cluster.get_tenant(TENANT)["pageservers"][0]
+        wait_for_local_state(cluster, node_id, TENANT, list_layer_ids(cluster))
+        cluster.stop_node(node_id)
+        wait_until(lambda: cluster.get_tenant(TENANT)["pageservers"][0] != node_id, "the failover")
+        other_id = cluster.get_tenant(TENANT)["pageservers"][0]
+        cluster.run("tenant", "delete", TENANT)
+        cluster.kill_node(other_id, wipe=True)
+    cluster.start_node(other_id)
+    # A creation is retried until the controller considers a page server live.
+    cluster.create_tenant("later", "--no-start")
+    read_indexes, is_holding, is_purged = itertools.count(), threading.Event(), threading.Event()
+
+    def delay_later_reads():
+        if next(read_indexes) > 0:
+            is_holding.set()
+            is_purged.wait(120)
+        return False
+
+    host, port = tomllib.loads((cluster.directory / "nodes/blob-1.toml").read_text())["s3_listen"].split(":")
+    pattern = f"GET [^ ]*{timeline}/shard-0-1/manifest"
+    with (
+        HoldingRelay(f"host={host} port={port}", pattern, should_hold=delay_later_reads) as relay,
+        run_node_with_option(cluster, "pageserver", node_id, f"--object_store.endpoint=http://{relay.address}"),
+    ):
+        assert is_holding.wait(60)
+        cluster.run("tenant", "delete", TENANT, "--purge")
+        is_purged.set()
+        directory = cluster.directory / "data" / node_id / "discarded"
+        wait_until(lambda: not any(directory.iterdir()), "the release of the discarded shard")
+    assert f"restored {timeline}" not in cluster.read_log(node_id)
