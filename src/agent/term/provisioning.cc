@@ -83,7 +83,7 @@ constexpr const char* kReadMarker =
     "SELECT description FROM pg_shdescription WHERE objoid = 1664 AND classoid = 'pg_tablespace'::regclass";
 /// Histories that releases 0.1.0 and 57b6eab wrote have only the comment of the agent's role.
 constexpr const char* kReadRoleComment =
-    "SELECT description FROM pg_shdescription JOIN pg_authid ON oid = objoid "
+    "SELECT description FROM pg_shdescription JOIN pg_roles ON oid = objoid "
     "WHERE classoid = 'pg_authid'::regclass AND rolname = 'baton_agent' AND rolsuper";
 
 Task<StatusOr<std::string>> read_comment(SqlConnection* connection, const char* query) {
@@ -94,12 +94,15 @@ Task<StatusOr<std::string>> read_comment(SqlConnection* connection, const char* 
 /// Returns the later provisioning. An agent of an earlier release updates only `role_marker`, and a loaded
 /// dump can replace that with an older one or with that of another timeline.
 ProvisioningMarker merge_markers(ProvisioningMarker marker, const ProvisioningMarker& role_marker,
-                                 TimelineId current_timeline) {
+                                 const proto::TenantRecord& tenant) {
   if (role_marker.timeline == marker.timeline) {
     marker.credentials_version = std::max(marker.credentials_version, role_marker.credentials_version);
     return marker;
   }
-  return marker.timeline.value == 0 || role_marker.timeline == current_timeline ? role_marker : marker;
+  const bool is_role_marker_later =
+      marker.timeline.value == 0 || role_marker.timeline.value == tenant.timeline() ||
+      (has_foreign_passwords(tenant, marker) && !has_foreign_passwords(tenant, role_marker));
+  return is_role_marker_later ? role_marker : marker;
 }
 
 Task<Status> apply_changes(SqlConnection* connection, catalog::TenantPtr tenant, uint64_t* applied_version) {
@@ -109,8 +112,8 @@ Task<Status> apply_changes(SqlConnection* connection, catalog::TenantPtr tenant,
       ProvisioningMarker{timeline, tenant->credentials_version(), tenant->name()}.format_text();
   const bool is_marker_current = marker_text == new_marker_text;
   CO_ASSIGN_OR_RETURN(const std::string role_comment, co_await read_comment(connection, kReadRoleComment));
-  const ProvisioningMarker marker = merge_markers(ProvisioningMarker::parse(marker_text),
-                                                  ProvisioningMarker::parse(role_comment), timeline);
+  const ProvisioningMarker marker =
+      merge_markers(ProvisioningMarker::parse(marker_text), ProvisioningMarker::parse(role_comment), *tenant);
   if (marker.timeline == timeline) *applied_version = std::max(*applied_version, marker.credentials_version);
   const std::string write_marker =
       fmt::format("COMMENT ON TABLESPACE pg_global IS {};", connection->quote_literal(new_marker_text));

@@ -142,6 +142,26 @@ def test_rotation_by_an_agent_of_a_release_is_not_repeated(new_cluster, commit):
         list_items(rotated_url)
 
 
+def test_restore_keeps_the_passwords_of_a_branch_that_a_release_provisioned(new_cluster):
+    cluster, release = new_cluster, RELEASE_COMMITS[1]
+    url = start_released_cluster(cluster, release)
+    upgrade_nodes(cluster, "agent-1")
+    cluster.run("tenant", "swap", "main", "--agent=agent-1")
+    wait_until(lambda: run_sql(url, "SELECT shobj_description(1664, 'pg_tablespace')"), "the provisioning marker")
+    run_program(
+        get_released_program(release), "--dir", cluster.directory, "tenant", "branch", "main", "copy", "--no-start"
+    )
+    cluster.stop_node("agent-1")
+    run_sql(cluster.get_url("copy"), "CREATE ROLE clerk LOGIN PASSWORD 'secret'")
+    lsn = run_sql(cluster.get_url("copy"), "SELECT pg_current_wal_flush_lsn()::text")
+    cluster.run("down")
+    cluster.run("up")
+
+    cluster.run("tenant", "restore", "copy", "--at", lsn)
+
+    assert run_sql(re.sub("//[^@]*@", "//clerk:secret@", cluster.get_url("copy")), "SELECT current_user") == "clerk"
+
+
 @pytest.mark.parametrize("commit", RELEASE_COMMITS)
 def test_upgrade_by_the_manual_keeps_every_proxy_writing(new_cluster, commit):
     cluster = new_cluster
