@@ -22,3 +22,4 @@ or a missing quorum delays it by up to 3 s each. A branch waits up to 20 s for a
 history's end needs one LIST request. Not measured.
 
 **Test.** `tests/integration/log/test_restored_keepers.py`. Its three tests failed without the fix.
+`tests/known_issues/test_open_machine_restore_bugs.py` shows the remaining bug.

@@ -16,3 +16,4 @@ backend for its rollback. A moved session that a setting or a library pins can k
 **Cost.** At the limit, a moved session is queued twice for its first request.
 
 **Test.** `tests/integration/compute/test_two_phase_end_at_backend_limit.py`. All three cases failed without the fix.
+`tests/known_issues/test_open_two_phase_bugs.py` shows the remaining bugs of a listener and of a lost transaction.

@@ -1,64 +1,16 @@
 """Tenant commands and starts after every keeper was restored from a backup that lacks later commits."""
 
 import contextlib
-import shutil
 
 import psycopg
 import pytest
 
 from support.items import insert_item, list_items, run_sql
+from support.restored_machines import copy_disks, restore_disks, restore_machines, start_nodes
 from support.rpc import call_node
 from support.waiting import wait_until
 
 REFUSAL = "beyond the keepers' log"
-
-
-def copy_disks(cluster, node_ids, output_directory):
-    for node_id in node_ids:
-        shutil.copytree(
-            cluster.directory / "data" / node_id, output_directory / node_id, ignore=shutil.ignore_patterns("*.sock")
-        )
-
-
-def restore_disks(cluster, node_ids, input_directory):
-    for node_id in node_ids:
-        shutil.rmtree(cluster.directory / "data" / node_id)
-        shutil.move(input_directory / node_id, cluster.directory / "data" / node_id)
-
-
-def start_nodes(cluster, node_ids):
-    for node_id in node_ids:
-        cluster.start_node(node_id)
-
-
-def wait_for_keepers(cluster, timeline):
-    def is_active(keeper_id):
-        return "status: ACTIVE" in call_node(
-            cluster, keeper_id, "GetLogStateRequest", f"timeline: 0x{timeline}", "LogState"
-        )
-
-    wait_until(lambda: all(map(is_active, ["keeper-1", "keeper-2", "keeper-3"])), "three active keepers")
-
-
-def restore_machines(cluster, backup_directory, stopped_roles=("agent",)):
-    """Restores all nodes but the bucket to before items 1 and 2, and returns a time between their commits."""
-    url = cluster.get_url()
-    timeline = cluster.get_tenant()["timeline"]
-    run_sql(url, "CREATE TABLE item (id int)")
-    node_ids = [node_id for node_id in cluster.list_local_node_ids() if node_id != "blob-1"]
-    cluster.stop()
-    copy_disks(cluster, node_ids, backup_directory)
-    cluster.start()
-    insert_item(url, 1)
-    [(time_text,)] = cluster.query("SELECT to_json(clock_timestamp())")
-    insert_item(url, 2)
-    cluster.run("tenant", "flush", "main")
-    cluster.stop()
-    restore_disks(cluster, node_ids, backup_directory)
-    started_ids = [node_id for node_id in cluster.list_local_node_ids() if not node_id.startswith(stopped_roles)]
-    start_nodes(cluster, sorted(started_ids, key=lambda node_id: node_id == "controller-1"))
-    wait_for_keepers(cluster, timeline)
-    return time_text
 
 
 def test_commands_do_not_take_the_restored_log_for_the_whole_history(cluster, tmp_path):
