@@ -12,6 +12,7 @@ requests behind the first get `08007`.
 
 **Limits.** If the session ends before a successor has opened it, its logged replies still arrive without any ParameterStatus.
 
-**Cost.** That `08007`.
+**Cost.** That `08007`. An independent tester (a model), area `last fixes`, showed that it also follows changes of settings that have no
+ParameterStatus, whose replies were right before. That case is open, in `tests/known_issues/test_open_reply_bugs.py`; the wrong rows were worse.
 
 **Test.** `tests/integration/proxy/test_logged_pipeline_replies.py`. The cases `last` and `both` failed without the fix.

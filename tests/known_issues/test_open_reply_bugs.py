@@ -31,3 +31,13 @@ def cluster():
 def test_complete_commit_gets_its_result_after_a_crash(cluster, name, start, requests):
     with lose_replies(cluster, name, start, requests, 1) as client, expect_bug():
         client.query(b"")
+
+
+@mark_open_bug(is_timing_dependent=True)
+def test_pipeline_that_changes_a_custom_setting_twice_gets_its_results_after_a_crash(cluster):
+    requests = b"".join(
+        encode_statement(f"SELECT set_config('app.user_id', '{user_id}', false)") + encode_statement(INSERTION) + SYNC
+        for user_id in (1, 2)
+    )
+    with lose_replies(cluster, "setting", "SELECT", requests, 2) as client, expect_bug():
+        assert [client.query(b"") for _ in range(2)] == [[("1",)], [("2",)]]
