@@ -7,12 +7,11 @@
 
 #include "cli/cluster_client.h"
 #include "common/ids.h"
+#include "common/import_subscription.h"
 #include "common/status.h"
 #include "common/units.h"
 
 namespace baton::cli {
-
-inline constexpr const char* kImportSubscription = "baton_import";
 
 /// A proxy routes all sessions of this name to one replica, so that they can share a snapshot.
 inline constexpr const char* kDumpApplicationName = "pg_dump";

@@ -4,6 +4,7 @@
 // commits. Whoever else obtains that lock therefore finds either a final row or no transaction that
 // could still write one. See journal/outcome-tokens.md.
 
+#include "common/import_subscription.h"
 #include "compute/spec.h"
 
 #include "compute/sql/arguments.h"
@@ -18,6 +19,7 @@ extern "C" {
 #include "tcop/utility.h"
 #include "utils/acl.h"
 #include "utils/builtins.h"
+#include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/resowner.h"
 #include "utils/timestamp.h"
@@ -138,6 +140,15 @@ Outcome resolve_outcome(text* token) {
               errmsg("the outcome of token \"%s\" has been purged", text_to_cstring(token)),
               errdetail(
                   "A transaction with this token, or with its fingerprint, had committed before the purge."));
+    }
+    if (get_subscription_oid(kImportSubscription, /*missing_ok=*/true) != InvalidOid) {
+      ereport(
+          ERROR, errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
+          errmsg("the outcome of token \"%s\" is unknown until the cutover of this database's import",
+                 text_to_cstring(token)),
+          errhint(
+              "Call baton.get_outcome() in the source, or drop the subscription %s of an abandoned import.",
+              kImportSubscription));
     }
     insert_aborted_token(token);
     outcome = Outcome::kAborted;

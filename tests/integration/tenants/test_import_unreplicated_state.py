@@ -156,6 +156,17 @@ def test_import_keeps_the_outcomes_of_tokens(shared_cluster, origin_url, run_on_
         get_outcome(url, "purged")
 
 
+def test_outcome_of_a_later_token_is_unknown_until_the_cutover(shared_cluster, origin_url, run_on_depot):
+    run_on_depot("import", origin_url, "--follow")
+    insert_tagged_row(origin_url, "order")
+    url = shared_cluster.get_url("depot")
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="until the cutover"):
+        get_outcome(url, "order")
+
+    run_on_depot("cutover", origin_url)
+    assert [get_outcome(url, token) for token in ("order", "unused")] == ["committed", "aborted"]
+
+
 def test_tokens_and_rows_are_of_one_snapshot(shared_cluster, origin_url, run_on_depot):
     is_imported = threading.Event()
 
