@@ -9,13 +9,13 @@ FOREIGN_USER_ID = 54321
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can change the owner of a socket")
 
 
-def receive_first_messages(cluster, node_id, connection_count=30):
+def receive_first_messages(cluster, node_id, connection_count=30, user_id=FOREIGN_USER_ID):
     """Stops the node. Returns the concatenated first bytes of the next connection_count connections to its port."""
     host, port = cluster.get_node(node_id)["address"].split(":")
     cluster.stop_node(node_id)
     messages = b""
     with socket.socket() as listener:
-        os.fchown(listener.fileno(), FOREIGN_USER_ID, FOREIGN_USER_ID)
+        os.fchown(listener.fileno(), user_id, -1)
         listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         listener.bind((host, int(port)))
         listener.listen()

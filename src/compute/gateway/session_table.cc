@@ -152,7 +152,7 @@ Status SessionTable::open_session(Origin origin, const link::Message& message) {
   slot.acknowledges_slot_results = request.acknowledges_slot_results();
   if (request.has_transaction_mode()) slot.reported_transaction_mode = 0;
   slot.can_open_in_definition_pool =
-      session::is_moved_without_channels(session::view_entries(request.state_entries()));
+      session::is_moved_and_unpinned(session::view_entries(request.state_entries()));
   slot.lost_transaction_mode = request.transaction_mode();
   schedule_session(*session);
   return OkStatus();

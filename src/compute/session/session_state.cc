@@ -221,8 +221,9 @@ void reserve_moved_session(SessionHandle session, std::span<const Entry> moved_e
                   database_oid);
 }
 
-bool is_moved_without_channels(std::span<const Entry> moved_entries) {
-  return !moved_entries.empty() && find_entry(moved_entries, EntryKind::kListenChannels).empty();
+bool is_moved_and_unpinned(std::span<const Entry> moved_entries) {
+  return !moved_entries.empty() && find_entry(moved_entries, EntryKind::kListenChannels).empty() &&
+         !may_have_pinning_setting(find_entry(moved_entries, EntryKind::kSettings));
 }
 
 std::string_view find_statement_text(SessionHandle session, std::string_view name) {

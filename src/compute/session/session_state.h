@@ -71,8 +71,8 @@ void reserve_moved_session(SessionHandle session, std::span<const Entry> moved_e
 /// Call it when a proxy first uses this compute, whose predecessor may have left sessions that will move
 /// here.
 void expect_moved_sessions();
-/// Returns whether `moved_entries` belong to an existing session that listens on no channel.
-bool is_moved_without_channels(std::span<const Entry> moved_entries);
+/// Returns whether `moved_entries` belong to an existing session that no channel or setting pins.
+bool is_moved_and_unpinned(std::span<const Entry> moved_entries);
 /// Returns the text of the prepared statement `name` of `session`, which no backend has attached, or an empty
 /// string. The gateway may call it.
 std::string_view find_statement_text(SessionHandle session, std::string_view name);

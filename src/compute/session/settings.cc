@@ -146,6 +146,13 @@ bool has_pinning_setting() {
   return IdleSessionTimeout > 0 || discard_caches->source > PGC_S_OVERRIDE;
 }
 
+bool may_have_pinning_setting(std::string_view settings_entry) {
+  return IdleSessionTimeout > 0 ||
+         std::ranges::any_of(
+             std::array{"idle_session_timeout", "debug_discard_caches"},
+             [&](const char* name) { return settings_entry.find(name) != std::string_view::npos; });
+}
+
 void report_settings(ChangeVisitor visit_change, ReportMode mode) {
   if (!has_changes) return;
   const std::string_view entry = capture_entry(mode);

@@ -22,6 +22,8 @@ void mark_settings_changed();
 
 /// Returns whether a setting of the attached session has an effect only while the session keeps its backend.
 bool has_pinning_setting();
+/// Predicts that for a session that moves here with `settings_entry`. The gateway may call it.
+bool may_have_pinning_setting(std::string_view settings_entry);
 
 void report_settings(ChangeVisitor visit_change, ReportMode mode);
 /// Reports the settings that a rollback would leave, without saving them. A procedure commits in the middle

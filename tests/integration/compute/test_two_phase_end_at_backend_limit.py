@@ -1,6 +1,7 @@
 """A coordinator can end a prepared transaction while the waiters for its locks hold every backend."""
 
 import contextlib
+import time
 
 import pytest
 
@@ -49,3 +50,32 @@ def test_prepared_transaction_ends_at_the_backend_limit(new_cluster, name, reque
 
         assert [read_result(waiter).command_status for waiter in waiters] == [b"UPDATE 1"] * len(waiters)
         assert coordinator.query("TABLE stock") == [(str(100 + len(waiters)),)]
+
+
+def test_moved_session_with_a_pinning_setting_leaves_the_reserved_backend_free(new_cluster):
+    cluster, name = new_cluster, "pinned"
+    cluster.start("--proxies", 2, node_options={"proxy.wait_limit": "40s"})
+    cluster.create_tenant(name, settings={"max_connections": BACKEND_LIMIT, "max_prepared_transactions": 1})
+    parameters = [get_proxy_parameters(cluster, name, index) for index in range(2)]
+    with contextlib.ExitStack() as stack:
+        pinned = stack.enter_context(contextlib.closing(cluster.connect(name, **parameters[0])))
+        pinned.execute("SET idle_session_timeout = '1h'")
+        tenant = cluster.wait_for_primary(name)
+        with contextlib.ExitStack() as freeze:
+            freeze.callback(resume_processes, freeze_tree(cluster.get_node("proxy-1")["pid"]))
+            kill_trees([tenant["primary"]["pid"]])
+            coordinator, *waiters = [
+                stack.enter_context(contextlib.closing(cluster.connect(name, **parameters[1])))
+                for _ in range(BACKEND_LIMIT + 3)
+            ]
+            coordinator.execute("CREATE TABLE stock AS SELECT 0 AS quantity")
+            coordinator.execute("BEGIN; UPDATE stock SET quantity = 100; PREPARE TRANSACTION 'order'")
+            for waiter in waiters:
+                send_query(waiter, "UPDATE stock SET quantity = quantity + 1")
+            wait_until(lambda: "remaining connection slots" in cluster.read_tenant_log(name), "the backend limit")
+        # No client can observe that proxy-1 has reopened the pinned session.
+        time.sleep(3)
+
+        coordinator.execute("COMMIT PREPARED 'order'")
+
+        assert [read_result(waiter).command_status for waiter in waiters] == [b"UPDATE 1"] * len(waiters)
