@@ -41,3 +41,13 @@ def test_pipeline_that_changes_a_custom_setting_twice_gets_its_results_after_a_c
     )
     with lose_replies(cluster, "setting", "SELECT", requests, 2) as client, expect_bug():
         assert [client.query(b"") for _ in range(2)] == [[("1",)], [("2",)]]
+
+
+@mark_open_bug(is_timing_dependent=True)
+def test_logged_reply_has_its_parameter_status_although_the_session_ends(cluster):
+    requests = b"".join(
+        encode_statement(f"SET client_encoding = {encoding}") + encode_statement(INSERTION) + SYNC
+        for encoding in ("LATIN1", "LATIN2")
+    )
+    with lose_replies(cluster, "encoding", "SET client_encoding = UTF8", requests, 2) as client, expect_bug():
+        assert "S" in [message[0] for message in client.execute(b"")]
