@@ -133,3 +133,11 @@ the loss of unsynced writes. **It violated no rule about data or sessions, but d
 | 2 | `baton status` [showed a fenced term](bugs/status-reports-fenced-term.md) |
 | 5 | Requests took 12 to 20 s. They were not analyzed |
 | 1 | No read succeeded for 10.0 s. That was not analyzed |
+
+The same command ran on 5dfd005, at a load average of about 30. It had 616 faults and 8.1 million commits.
+**It violated no rule about data or sessions, but did not pass.**
+
+| Reports | Rule | Event |
+| --- | --- | --- |
+| 4 | `P4.unavailable` | Two tenants had no read or write for the same 11.9 s, in which an outage of the page servers and object storage met a silent machine. The cause is unknown |
+| 3 | `P4.hang` | Without a quorum of keepers, three reads got their `08007` after 12.1 to 12.2 s instead of 12 s |
