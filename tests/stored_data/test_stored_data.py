@@ -92,7 +92,7 @@ def open_fixture(cluster, fixture_path, is_catalog_lost):
             if fixture_path.name != "0.1.0.tar.xz":
                 check_tenant(cluster, "suspended", expected["suspended_checks"])
                 check_logical_replication(cluster, expected["slot_changes"])
-                if not is_catalog_lost:
+                if not (is_catalog_lost and fixture_path.name == "0.1.0-57b6eab.tar.xz"):
                     check_retained_histories(cluster, expected["retained_checks"])
             check_further_writes(cluster, list(expected["tenants"]))
         finally:
