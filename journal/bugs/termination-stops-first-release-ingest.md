@@ -1,4 +1,4 @@
-# `pg_terminate_backend` stops the ingest of a 0.1.0 page server (open)
+# `pg_terminate_backend` stops the ingest of a 0.1.0 page server
 
 **Found by** a developer (a model), from the code, and then reproduced.
 
@@ -7,7 +7,5 @@
 **Cause.** The [termination's record](termination-is-lost-with-its-link.md) is an `XLOG_NOOP`, and 0.1.0 rejects each one that is no transaction id
 reservation. By the code, the same holds for the record of an outside effect, and for the [table of terminated sessions](idle-session-outlives-termination.md).
 
-**Fix.** None was attempted. The compute would have to learn the release of every page server, and omitting these records would let a proxy repeat
-a terminated request. Upgrading the page servers before the agents avoids it.
-
-**Test.** `tests/known_issues/test_open_upgrade_record_bugs.py`.
+**Fix.** Programs of 0.1.0 no longer run beside later ones. From 0.2.0 on, each of Baton's records says whether a page server may
+ignore it ([feature levels](../feature-levels.md)).

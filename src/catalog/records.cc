@@ -23,18 +23,6 @@ Status register_node(EtcdClient& etcd, const proto::NodeRecord& record) {
   return modify_record<proto::NodeRecord>(etcd, get_node_key(record.node().id()), replace_record).status();
 }
 
-Status check_nodes_are_upgraded(const std::vector<proto::NodeRecord>& nodes, std::string_view action) {
-  std::vector<std::string> node_ids;
-  for (const proto::NodeRecord& record : nodes) {
-    if (record.feature_level() < kFeatureLevel && record.role() != "proxy" && record.role() != "blob")
-      node_ids.push_back(record.node().id());
-  }
-  if (node_ids.empty()) return OkStatus();
-  return make_error(StatusCode::kFailedPrecondition,
-                    "cannot {} while these nodes run an earlier release: {}; upgrade or unregister them",
-                    action, fmt::join(node_ids, ", "));
-}
-
 Status reject_older_catalog(EtcdClient& etcd, const proto::CatalogSnapshot& current,
                             const proto::CatalogSnapshot& known, std::string_view location) {
   if (current.catalog_id() == 0 || current.catalog_id() != known.catalog_id() ||

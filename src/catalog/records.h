@@ -70,10 +70,6 @@ StatusOr<std::optional<Record>> modify_record(EtcdClient& etcd, const std::strin
 /// Creates or updates a node's record, keeping its is_draining flag.
 Status register_node(EtcdClient& etcd, const proto::NodeRecord& record);
 
-/// Returns FailedPrecondition if a controller, keeper, page server or agent among `nodes` last registered
-/// with an earlier feature level. The message names those nodes and `action`.
-Status check_nodes_are_upgraded(const std::vector<proto::NodeRecord>& nodes, std::string_view action);
-
 /// Decodes entries under kCatalogPrefix and kDeletionPrefix, and ignores any other key.
 StatusOr<proto::CatalogSnapshot> decode_catalog(const KeyRange& range);
 

@@ -107,11 +107,6 @@ StatusOr<std::vector<proto::NodeRecord>> ClusterClient::list_nodes(const std::st
   return nodes;
 }
 
-Status ClusterClient::check_controllers_are_upgraded(std::string_view action) {
-  ASSIGN_OR_RETURN(const auto controllers, list_nodes("controller"));
-  return catalog::check_nodes_are_upgraded(controllers, action);
-}
-
 StatusOr<std::string> ClusterClient::find_live_address(const std::string& role) {
   const std::filesystem::path path = directory_ / (role + ".address");
   if (const StatusOr<std::string> address = read_file(path); address.ok()) {

@@ -43,8 +43,6 @@ class ClusterClient {
   StatusOr<proto::TenantRecord> find_tenant(const std::string& name);
   /// An empty `role` selects every node.
   StatusOr<std::vector<proto::NodeRecord>> list_nodes(const std::string& role = "");
-  /// As catalog::check_nodes_are_upgraded. An earlier controller ignores the fields that it does not know.
-  Status check_controllers_are_upgraded(std::string_view action);
 
   /// Returns the first of `nodes` that answers, preferring earlier ones. A controller without etcd ranks
   /// last.

@@ -302,9 +302,8 @@ Status create_copy(ClusterClient& cluster, const proto::CreateTenantRequest& cre
   proto::DeleteTenantRequest deletion;
   deletion.set_name(tenant.name());
   deletion.set_expected_timeline(tenant.timeline());
-  // A retained copy would hide an earlier deleted tenant of this name from `tenant undelete`. A controller of
-  // an earlier release would purge that tenant too.
-  deletion.set_purges_history(cluster.check_controllers_are_upgraded("purge an incomplete tenant").ok());
+  // A retained copy would hide an earlier deleted tenant of this name from `tenant undelete`.
+  deletion.set_purges_history(true);
   const Status deletion_status =
       cluster.call_role<proto::Empty>("controller", deletion, kControllerTimeout).status();
   const bool is_deleted = deletion_status.ok() || absl::IsNotFound(deletion_status);

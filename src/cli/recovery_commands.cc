@@ -62,7 +62,6 @@ void print_plan(const std::string& name, const proto::TenantRecovery& plan) {
 }
 
 Status recover_tenant(ClusterClient& cluster, const RecoveryOptions& options) {
-  RETURN_IF_ERROR(cluster.check_controllers_are_upgraded("recover a tenant"));
   proto::RecoverTenantRequest request;
   request.mutable_stopped_nodes()->Assign(options.stopped_ids.begin(), options.stopped_ids.end());
   request.set_name(options.name);

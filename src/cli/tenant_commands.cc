@@ -155,8 +155,6 @@ Status create_tenant(ClusterClient& cluster, const Arguments& arguments) {
   request.set_source_name(arguments.source_name);
   request.set_is_undeletion(arguments.is_undeletion);
   request.set_keep_passwords(arguments.keeps_passwords);
-  if (arguments.is_undeletion || !arguments.source_name.empty())
-    RETURN_IF_ERROR(cluster.check_controllers_are_upgraded("branch or undelete a tenant"));
   if (arguments.branch_point) RETURN_IF_ERROR(set_branch_point(cluster, *arguments.branch_point, request));
   auto tenant = cluster.call_role<proto::TenantRecord>("controller", request, kControllerTimeout);
   if (arguments.is_repeatable && absl::IsAlreadyExists(tenant.status())) {
@@ -170,7 +168,6 @@ Status create_tenant(ClusterClient& cluster, const Arguments& arguments) {
 }
 
 Status restore_tenant(ClusterClient& cluster, const Arguments& arguments) {
-  RETURN_IF_ERROR(cluster.check_controllers_are_upgraded("restore a tenant"));
   proto::RestoreTenantRequest request;
   request.mutable_point()->set_source_name(arguments.name);
   if (arguments.branch_point)
@@ -280,8 +277,6 @@ Status send_named_request(ClusterClient& cluster, const Arguments& arguments) {
   request.set_name(arguments.name);
   if constexpr (std::is_same_v<Request, proto::DeleteTenantRequest>) {
     request.set_purges_history(arguments.purges_history);
-    if (!arguments.purges_history)
-      RETURN_IF_ERROR(cluster.check_controllers_are_upgraded("retain a deleted tenant"));
   }
   const Status status = cluster.call_role<proto::Empty>("controller", request, kFlushTimeout).status();
   if (!arguments.is_repeatable || !absl::IsNotFound(status)) RETURN_IF_ERROR(status);

@@ -55,15 +55,6 @@ Task<Status> Cluster::refresh_catalog() {
   }
 }
 
-Task<Status> Cluster::check_upgrade_is_finished(std::string action, std::vector<std::string> roles) {
-  CO_RETURN_IF_ERROR(co_await refresh_catalog());
-  std::vector<proto::NodeRecord> nodes;
-  for (const std::string& role : roles) {
-    for (const catalog::NodePtr& record : node.catalog->list_nodes(role)) nodes.push_back(*record);
-  }
-  co_return catalog::check_nodes_are_upgraded(nodes, action);
-}
-
 Task<StatusOr<proto::TenantRecord>> Cluster::read_active_tenant(std::string name) {
   CO_RETURN_IF_ERROR(co_await confirm_catalog());
   CO_ASSIGN_OR_RETURN(auto current, co_await call_etcd([&](catalog::EtcdClient& etcd) {

@@ -49,9 +49,6 @@ class Cluster {
   Task<Status> confirm_catalog();
   /// From now on, those two reject an etcd that is older than `backup`, which is empty if none exists.
   void set_catalog_backup(const proto::CatalogSnapshot& backup);
-  /// As catalog::check_nodes_are_upgraded, for every registered node of `roles`.
-  Task<Status> check_upgrade_is_finished(std::string action, std::vector<std::string> roles = {
-                                                                 "controller", kKeeper, kPageServer, kAgent});
 
   /// Reads from etcd, not from the cache. Returns NotFound unless the tenant is ACTIVE.
   Task<StatusOr<proto::TenantRecord>> read_active_tenant(std::string name);

@@ -20,8 +20,7 @@ std::vector<std::string> sample_peer_addresses(const Node& node) {
   for (const char* role : {"controller", "keeper"}) {
     std::vector<std::string> addresses;
     for (const catalog::NodePtr& peer : node.catalog->list_nodes(role)) {
-      if (peer->node().id() != node.get_id() && peer->feature_level() > 0)
-        addresses.push_back(peer->node().address());
+      if (peer->node().id() != node.get_id()) addresses.push_back(peer->node().address());
     }
     std::ranges::sample(addresses, std::back_inserter(sample), kSampledNodeCountPerRole,
                         std::mt19937_64(generate_random_id()));

@@ -19,7 +19,6 @@ def parse_arguments():
     mode = parser.add_mutually_exclusive_group()
     mode.add_argument("--scenario", help="run a named scenario instead of random faults")
     mode.add_argument("--faults", help="run these rounds, such as 'kill_keeper+kill_primary lose_quorum'")
-    mode.add_argument("--upgrade-from", type=Path, metavar="INSTALLATION", help="upgrade a cluster of that version")
     mode.add_argument(
         "--record",
         action="append",

@@ -18,7 +18,7 @@ def write_settings(path, settings):
     path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items()))
 
 
-def write_configuration(directory, hosts, node_options, program=BATON):
+def write_configuration(directory, hosts, node_options):
     """Writes cluster.toml and nodes/ID.toml. hosts maps ROLE-N to an IP address, node_options ROLE.KEY to a value."""
     (directory / "nodes").mkdir(parents=True)
     etcd_hosts = {node_id: host for node_id, host in hosts.items() if get_role(node_id) == "etcd"}
@@ -30,7 +30,7 @@ def write_configuration(directory, hosts, node_options, program=BATON):
     }
     proxy_hosts = ",".join(host for node_id, host in hosts.items() if get_role(node_id) == "proxy")
     etcd_urls = ",".join(common_settings["etcd"])
-    run_program(program, "--dir", directory, "credentials", "--etcd", etcd_urls, "--proxy-host", proxy_hosts)
+    run_program(BATON, "--dir", directory, "credentials", "--etcd", etcd_urls, "--proxy-host", proxy_hosts)
     write_settings(directory / "cluster.toml", common_settings)
     bucket = {"bucket": "baton", "access_key": secrets.token_hex(8), "secret_key": secrets.token_hex(16)}
     for node_id, host in hosts.items():

@@ -33,14 +33,11 @@ class Deployment(Cluster):
         self.processes = {}  # The nodes that should be running.
         self.replica_counts = {}
 
-    def get_program(self, node_id=None):
-        return BATON
-
     def run(self, *arguments, **options):
-        return run_program(self.get_program(), "--dir", self.directory, *arguments, **options)
+        return run_program(BATON, "--dir", self.directory, *arguments, **options)
 
     def start_nodes(self, node_options):
-        write_configuration(self.directory, self.hosts, node_options, self.get_program())
+        write_configuration(self.directory, self.hosts, node_options)
         (self.directory / "logs").mkdir()
         for node_id in self.hosts:
             self.start_node(node_id)
@@ -69,7 +66,7 @@ class Deployment(Cluster):
         return self.directory / "data" / node_id
 
     def start_node(self, node_id):
-        command = [self.get_program(node_id), "serve", get_role(node_id), "--config", f"nodes/{node_id}.toml"]
+        command = [BATON, "serve", get_role(node_id), "--config", f"nodes/{node_id}.toml"]
         with open(self.directory / "logs" / f"{node_id}.log", "a") as log:
             options = {"cwd": self.directory, "stdout": log, "stderr": log, "start_new_session": True}
             self.processes[node_id] = subprocess.Popen([*self.network.get_command_prefix(node_id), *command], **options)

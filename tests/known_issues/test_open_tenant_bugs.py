@@ -1,4 +1,4 @@
-"""The open bugs of restores, deletions, upgrades and `tenant set`."""
+"""The open bugs of restores, deletions and `tenant set`."""
 
 import contextlib
 import shutil
@@ -7,12 +7,9 @@ import time
 
 import psycopg
 
-from support.cluster import run_program
 from support.control_plane import list_etcd_keys, list_stored_timelines, make_s3_client
 from support.items import create_item_tenant, insert_item, run_sql
 from support.known_issues import expect_bug, mark_open_bug
-from support.processes import freeze_tree, resume_processes
-from support.releases import RELEASE_COMMITS, get_released_program
 from support.waiting import wait_until
 
 COMMAND_TIMEOUT_SECONDS = 10
@@ -43,28 +40,6 @@ def test_late_upload_is_deleted_after_the_page_servers_lost_their_disks(cluster)
         cluster.start_node(node["id"])
     with expect_bug():
         wait_until(lambda: timeline not in list_stored_timelines(cluster), "the deletion of the object", timeout=10)
-
-
-@mark_open_bug()
-def test_paused_page_server_of_the_first_release_ingests_saved_unlogged_tables(new_cluster):
-    cluster = new_cluster
-    options = ["--dir", cluster.directory, "up", "--host", cluster.host, "--base-port", cluster.base_port]
-    url = run_program(get_released_program(RELEASE_COMMITS[0]), *options).stdout.strip()
-    for node_id in ("agent-1", "agent-2", "pageserver-1", "controller-1"):
-        cluster.stop_node(node_id)
-        cluster.start_node(node_id)
-        cluster.wait_until_up(node_id)
-    run_sql(url, "CREATE UNLOGGED TABLE item AS SELECT 1 AS id")
-    processes = freeze_tree(cluster.get_node("pageserver-2")["pid"])
-    try:
-        cluster.swap()
-    finally:
-        resume_processes(processes)
-    deadline = time.monotonic() + 60
-    with expect_bug():
-        while time.monotonic() < deadline:
-            assert "ingest failed" not in cluster.read_log("pageserver-2")
-            time.sleep(0.1)
 
 
 @mark_open_bug()

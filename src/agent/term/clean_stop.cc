@@ -1,7 +1,5 @@
 #include "agent/term/clean_stop.h"
 
-#include "node/pageserver_release.h"
-
 namespace baton::agent {
 namespace {
 
@@ -76,12 +74,6 @@ Task<StatusOr<Lsn>> CleanStop::stop_compute(Mode mode) {
     co_return make_error(StatusCode::kResourceExhausted, "the unlogged relations in use exceed {} MiB",
                          kMaxOptionalUnloggedBytes / kMiB);
   }
-  Status record_status = co_await node::check_pageservers_ingest_all_records(&context_.node);
-  if (measurement.has_unlogged_relations()) {
-    // A page server that stops at the record loses nothing, whereas a forced swap without it loses the rows.
-    if (absl::IsUnavailable(record_status) && mode && !mode->is_optional) record_status = OkStatus();
-    CO_RETURN_IF_ERROR(add_context(record_status, "cannot save the unlogged relations"));
-  }
   // A session that arrives after a suspension's test for idleness is handed back to its proxy as well.
   const consensus::DrainOptions drain = mode.value_or(kSuspensionDrain);
   const Status drain_status =
@@ -89,8 +81,6 @@ Task<StatusOr<Lsn>> CleanStop::stop_compute(Mode mode) {
   if (absl::IsAborted(drain_status)) co_return absl::FailedPreconditionError(drain_status.message());
   CO_RETURN_IF_ERROR(drain_status);
   has_sent_stop_ = true;
-  if (!record_status.ok())
-    CO_RETURN_IF_ERROR((co_await connection_.run_control_command(proto::OMIT_STOP_RECORD)).status());
   CO_ASSIGN_OR_RETURN(
       const proto::ControlStatus status,
       co_await connection_.run_control_command(mode ? proto::STOP_CLEANLY : proto::STOP_CLEANLY_IF_IDLE));

@@ -47,7 +47,6 @@ constexpr Duration kTerminationInterval = 50ms;
 
 struct StopState {
   std::atomic<bool> is_stopped;
-  std::atomic<bool> omits_record;
   std::atomic<bool> has_inherited_state;
   std::atomic<uint32_t> direct_client_count;
   /// Of the last stop; 0 before the first one.
@@ -195,7 +194,6 @@ void stop_cleanly() {
     state->is_stopped = false;
     return;
   }
-  if (state->omits_record) return XLogFlush(GetXLogInsertEndRecPtr());
   proto::CleanStopState saved;
   StartTransactionCommand();
   log_exact_sequence_values();
@@ -215,11 +213,8 @@ void stop_cleanly_if_idle() {
   state->is_stopped = false;
 }
 
-void omit_stop_record() { state->omits_record = true; }
-
 void resume_after_stop() {
-  if (state->is_stopped && !state->omits_record) commit_record("");
-  state->omits_record = false;
+  if (state->is_stopped) commit_record("");
   state->is_stopped = false;
 }
 

@@ -21,8 +21,6 @@ void register_direct_client();
 void stop_cleanly();
 /// Does nothing while a client is connected or an autovacuum worker runs.
 void stop_cleanly_if_idle();
-/// Until resume_after_stop, a stop only commits the WAL, so the next term starts as after a crash.
-void omit_stop_record();
 /// Commits the revocation and admits transactions again. Also call it after a stop has failed.
 void resume_after_stop();
 /// Returns whether a process has checked for no interrupt since the last stop began.

@@ -135,7 +135,6 @@ std::string run_command(proto::ControlCommand command) {
             errmsg("control command %d needs a primary", command));
   proto::ControlStatus status;
   if (command == proto::FLUSH_WAL) XLogFlush(GetXLogInsertEndRecPtr());
-  if (command == proto::OMIT_STOP_RECORD) omit_stop_record();
   if (command == proto::STOP_CLEANLY) stop_cleanly();
   if (command == proto::STOP_CLEANLY_IF_IDLE) stop_cleanly_if_idle();
   if (command == proto::RESUME_AFTER_STOP) resume_after_stop();

@@ -70,7 +70,7 @@ bool wait_for_credit(SessionSlot& session) {
 
 void report_transaction_mode(SessionSlot& session) {
   const uint8_t mode = get_transaction_mode();
-  if (mode == 0 || session.reported_transaction_mode.value_or(mode) == mode) return;
+  if (mode == 0 || session.reported_transaction_mode == mode) return;
   session.reported_transaction_mode = mode;
   queue_state_update(kTransactionModeKey, view_bytes(mode));
 }
@@ -254,7 +254,6 @@ void publish_events(Urgency urgency) {
 
 void announce_outside_effect() {
   SessionSlot& session = *claimed_session;
-  if (!session.acknowledges_outside_effects) return;
   const uint64_t previous_count = session.acknowledged_effect_count;
   queue_state_update(kOutsideEffectKey, std::nullopt);
   publish_events(Urgency::kImmediate);

@@ -205,7 +205,8 @@ void Gateway::finish_retirement(Link& link) {
 }
 
 void Gateway::check_silence(Link& link) {
-  if (!link.hello.sends_heartbeats() || !link.silence_deadline || !link.error.ok()) return;
+  if (link.hello.link_id() == 0 || link.hello.is_agent() || !link.silence_deadline || !link.error.ok())
+    return;
   if (now_ < *link.silence_deadline) return wake_by(*link.silence_deadline);
   link.silence_deadline.reset();
   // This process may itself have been stalled since its last wait for events.

@@ -106,7 +106,6 @@ Status SessionTable::handle_message(Origin origin, const link::Message& message)
       break;
     }
     case MessageType::kCloseSession:
-      // An earlier release sends no number.
       handle_lost_replies(slot, link::parse_number(message.body).value_or(kNoRequest));
       slot.is_closed = true;
       disconnect_session(session);
@@ -148,9 +147,6 @@ Status SessionTable::open_session(Origin origin, const link::Message& message) {
   if (request.backend_timeout_ms() != 0) session->backend_timeout = request.backend_timeout_ms() * 1ms;
   SessionSlot& slot = shared_state.sessions[session->index];
   slot.request_number = request.next_request_number();
-  slot.acknowledges_outside_effects = request.acknowledges_outside_effects();
-  slot.acknowledges_slot_results = request.acknowledges_slot_results();
-  if (request.has_transaction_mode()) slot.reported_transaction_mode = 0;
   slot.can_open_in_definition_pool =
       session::is_moved_and_unpinned(session::view_entries(request.state_entries()));
   slot.lost_transaction_mode = request.transaction_mode();
@@ -166,7 +162,7 @@ void SessionTable::move_session(Session& session, Origin origin) {
   session.owed_credit_bytes = 0;
   slot.consumed_input_bytes = slot.received_input_bytes = slot.pipelined_input_bytes = 0;
   slot.canceled_request_number = kNoRequest;
-  if (slot.reported_transaction_mode) slot.reported_transaction_mode = 0;
+  slot.reported_transaction_mode = 0;
   slot.send_limit_bytes = slot.sent_bytes + link::kWindowBytes;
   link::append_reply(
       origin.connection->get_batch(), session.key,
@@ -201,8 +197,7 @@ SessionTable::Session* SessionTable::create_session(Origin origin, const link::M
   slot.key = message.session_key;
   slot.handle = handle;
   slot.consumed_input_bytes = slot.received_input_bytes = slot.sent_bytes = 0;
-  slot.acknowledges_outside_effects = slot.acknowledges_slot_results = false;
-  slot.reported_transaction_mode.reset();
+  slot.reported_transaction_mode = 0;
   slot.task = is_login ? SessionTask::kReadLogin : SessionTask::kOpen;
   slot.is_in_request = slot.has_input_backlog = slot.is_closed = slot.is_terminated = false;
   slot.read_slot_mask = slot.pipelined_input_bytes = 0;

@@ -30,8 +30,8 @@ struct alignas(kCacheLineBytes) SessionSlot {
   SessionTask task;
   /// With kOpen: the session has moved here, so it runs no login trigger, and no LISTEN pins its backend.
   bool can_open_in_definition_pool;
-  /// What the proxy has been told on its current link, or 0. Absent if it accepts no kTransactionModeKey.
-  std::optional<uint8_t> reported_transaction_mode;
+  /// What the proxy has been told on its current link, or 0.
+  uint8_t reported_transaction_mode;
   /// OpenSession.transaction_mode.
   uint8_t lost_transaction_mode;
   /// Whether a ReadyForQuery is owed for the messages that have been read.
@@ -59,11 +59,8 @@ struct alignas(kCacheLineBytes) SessionSlot {
   std::atomic<uint64_t> canceled_input_bytes;
   /// The value that `consumed_input_bytes` has once the input is empty.
   std::atomic<uint64_t> received_input_bytes;
-  /// Whether the proxy acknowledges kOutsideEffectKey, and how often it has done so.
-  bool acknowledges_outside_effects;
+  /// How often the proxy has acknowledged kOutsideEffectKey.
   std::atomic<uint64_t> acknowledged_effect_count;
-  /// Whether the proxy acknowledges kSlotResultKey.
-  bool acknowledges_slot_results;
 
   /// The replies with kSlotResultKey. The backend increments it, and the gateway decrements it.
   std::atomic<uint64_t> unacknowledged_reply_count;

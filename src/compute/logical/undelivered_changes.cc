@@ -242,7 +242,7 @@ void rewind_streamed_slot() {
 void finish_slot_reads() {
   if (pending_slots.empty() || IsTransactionOrTransactionBlock()) return;
   gateway::SessionSlot& session = *gateway::claimed_session;
-  if (session.acknowledges_slot_results) request_acknowledgement(session);
+  request_acknowledgement(session);
   release_pending_slots();
   // The offset does not move before it is reached, so that a client with an endless pipeline also releases
   // WAL.

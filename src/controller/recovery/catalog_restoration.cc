@@ -119,8 +119,7 @@ class Restoration {
       const proto::NodeRecord& record = stored.nodes(index);
       const std::string& id = record.node().id();
       const bool is_in_copy = std::ranges::any_of(copy_.nodes(), [&](const proto::NodeRecord& other) {
-        return other.node().id() == id && other.node().address() == record.node().address() &&
-               other.feature_level() >= record.feature_level();
+        return other.node().id() == id && other.node().address() == record.node().address();
       });
       if (!is_in_copy && statuses[index].ok() && statuses[index]->id() == id) continue;
       nodes_.erase(id);

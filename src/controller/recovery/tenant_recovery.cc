@@ -201,8 +201,6 @@ Task<StatusOr<TenantRecord>> find_replaced_history(Cluster* cluster, TenantRecor
 }  // namespace
 
 Task<StatusOr<proto::TenantRecovery>> recover_tenant(Cluster* cluster, proto::RecoverTenantRequest request) {
-  // On a new timeline, an agent of an earlier release would revive the passwords that SQL has replaced.
-  CO_RETURN_IF_ERROR(co_await cluster->check_upgrade_is_finished("recover a tenant", {kAgent}));
   CO_ASSIGN_OR_RETURN(const TenantRecord tenant, co_await cluster->read_active_tenant(request.name()));
   Replacement replacement{.stopped_ids = {request.stopped_nodes().begin(), request.stopped_nodes().end()}};
   CO_RETURN_IF_ERROR(co_await check_nodes_are_stopped(cluster, replacement.stopped_ids));
@@ -232,8 +230,6 @@ Task<StatusOr<proto::TenantRecovery>> recover_tenant(Cluster* cluster, proto::Re
 
 Task<StatusOr<proto::TenantRecovery>> restore_tenant(Cluster* cluster, proto::RestoreTenantRequest request) {
   const proto::CreateTenantRequest& point = request.point();
-  // Controllers of release 0.1.0 delete a replaced history at once.
-  CO_RETURN_IF_ERROR(co_await cluster->check_upgrade_is_finished("restore a tenant"));
   CO_ASSIGN_OR_RETURN(const TenantRecord tenant, co_await cluster->read_active_tenant(point.source_name()));
   TenantRecord history = tenant;
   if (!point.has_source_lsn() && !point.has_source_time_us()) {

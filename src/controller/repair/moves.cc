@@ -39,10 +39,10 @@ Task<Status> check_caught_up(Cluster* cluster, Group group, std::string pageserv
 /// Waits for the new owner, and for the new follower if a live one leaves.
 Task<Status> wait_for_pageservers(Cluster* cluster, Group group, Move move) {
   if (move.is_optional && move.new_nodes.front() != move.old_nodes.front()) {
-    // An owner without object storage would be replaced at once. Earlier releases lack the request.
+    // An owner without object storage would be replaced at once.
     const auto reply = co_await cluster->call_node<proto::Empty>(
         move.new_nodes.front(), proto::ProbeObjectStorageRequest(), kRequestTimeout);
-    if (!absl::IsUnimplemented(reply.status())) CO_RETURN_IF_ERROR(reply.status());
+    CO_RETURN_IF_ERROR(reply.status());
   }
   const bool drops_live_node = std::ranges::any_of(move.old_nodes, [&](const std::string& id) {
     return cluster->is_live(id) && std::ranges::count(move.new_nodes, id) == 0;

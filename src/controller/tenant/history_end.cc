@@ -29,8 +29,6 @@ Task<std::invoke_result_t<Function, object_store::ObjectStore&>> call_object_sto
 /// Replaces end->tail_wal by a tail_key. Controllers that see different quorums can find different tails, so
 /// each upload has its own key.
 Task<Status> upload_tail(Cluster* cluster, TimelineId timeline, proto::HistoryEnd* end) {
-  // An earlier controller would ignore the key, and restore the history without its tail.
-  CO_RETURN_IF_ERROR(co_await cluster->check_upgrade_is_finished("store the end of a history"));
   const std::string key = fmt::format("{}{:016x}", get_tail_prefix(timeline), generate_random_id());
   CO_RETURN_IF_ERROR(co_await call_object_store(cluster, [&](object_store::ObjectStore& store) {
     return store.put(key, encode_stored_message(*end));

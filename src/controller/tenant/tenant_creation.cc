@@ -88,15 +88,12 @@ Task<StatusOr<Creation>> plan_creation(Cluster* cluster, proto::CreateTenantRequ
   CO_RETURN_IF_ERROR(co_await cluster->refresh_catalog());
   Creation creation;
   if (request.is_undeletion()) {
-    CO_RETURN_IF_ERROR(co_await cluster->check_upgrade_is_finished("undelete a tenant"));
     const catalog::TenantPtr existing = cluster->node.catalog->find_tenant(request.name());
     if (existing && existing->state() == TenantRecord::ACTIVE) co_return make_exists_error(*existing);
     CO_ASSIGN_OR_RETURN(creation.source, co_await find_deleted_tenant(cluster, request.name()));
     request.set_keep_passwords(true);
     request.mutable_options()->set_replica_count(creation.source->replica_agents_size());
   } else if (!request.source_name().empty()) {
-    // An agent of release 0.1.0 would leave the source's passwords in the branch.
-    CO_RETURN_IF_ERROR(co_await cluster->check_upgrade_is_finished("create a branch"));
     CO_ASSIGN_OR_RETURN(creation.source, co_await cluster->read_active_tenant(request.source_name()));
   }
   if (creation.source) {

@@ -123,7 +123,6 @@ bool is_requested_tenant(const proto::DeleteTenantRequest& request, const Tenant
 
 Task<Status> check_history_can_be_retained(Cluster* cluster, TenantRecord tenant) {
   if (tenant.retention_seconds() == 0) co_return OkStatus();
-  CO_RETURN_IF_ERROR(co_await cluster->check_upgrade_is_finished("retain a deleted tenant"));
   const auto states = co_await log_client::read_quorum_states(
       cluster->node.client.get(), TimelineId(tenant.timeline()), tenant.keepers(), kQuorumTimeout);
   if (states.ok()) co_return OkStatus();

@@ -5,7 +5,6 @@
 #include "catalog/tenant_size.h"
 #include "common/crypto.h"
 #include "controller/placement/placement.h"
-#include "node/pageserver_release.h"
 #include "protocol/agent.pb.h"
 
 namespace baton::controller {
@@ -108,10 +107,6 @@ NodeIds list_agents(const proto::TenantRecord& tenant) {
 
 Task<Status> validate_settings(Cluster* cluster, proto::TenantRecord tenant) {
   if (tenant.settings().empty()) co_return OkStatus();
-  if (catalog::has_logical_wal(tenant)) {
-    CO_RETURN_IF_ERROR(add_context(co_await node::check_pageservers_ingest_all_records(&cluster->node),
-                                   "cannot set wal_level=logical"));
-  }
   CO_RETURN_IF_ERROR(co_await run_blocking(cluster->node.blocking_executor,
                                            [&] { return check_settings_locally(*cluster, tenant); }));
   proto::CheckSettingsRequest request;

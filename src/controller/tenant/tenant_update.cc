@@ -47,8 +47,7 @@ Task<Status> wait_until_applied(Cluster* cluster, TenantRecord tenant, bool chec
     for (const auto& reply :
          co_await cluster->call_live_nodes<proto::Empty>(agent_ids, request, kRequestTimeout)) {
       if (absl::IsInvalidArgument(reply.status())) co_return reply.status();
-      // An agent of release 0.1.0 lacks the request.
-      if (!absl::IsUnimplemented(reply.status())) status.Update(reply.status());
+      status.Update(reply.status());
     }
     co_return status;
   });

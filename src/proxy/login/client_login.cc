@@ -78,7 +78,7 @@ Task<StatusOr<Destination>> ClientLogin::try_login(Request* request) {
                                 fmt::format("database \"{}\" does not exist", identity.packet.database));
   }
   identity.role_oid = login.role_oid;
-  identity.database_oid = login.database_oid.value_or(0);
+  identity.database_oid = login.database_oid;
   co_return destination;
 }
 

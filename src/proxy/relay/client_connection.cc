@@ -171,7 +171,6 @@ void ClientConnection::send_open(uint64_t next_request_number, const PortableSta
   };
   for (const auto& [key, value] : identity_.packet.parameters)
     fill_entry(*request.add_parameters(), key, value);
-  request.set_transaction_mode(0);
   for (const auto& [key, value] : state) {
     if (key == kTransactionModeKey) {
       request.set_transaction_mode(static_cast<uint8_t>(value[0]));
@@ -188,8 +187,6 @@ void ClientConnection::send_open(uint64_t next_request_number, const PortableSta
   }
   request.set_role_oid(identity_.role_oid);
   request.set_database_oid(identity_.database_oid);
-  request.set_acknowledges_outside_effects(true);
-  request.set_acknowledges_slot_results(true);
   request.set_next_request_number(next_request_number);
   request.set_backend_timeout_ms(to_milliseconds(identity_.wait_limit + kBackendTimeoutMargin));
   const Destination& destination = link_->get_destination();

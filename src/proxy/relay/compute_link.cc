@@ -34,10 +34,7 @@ Portability convert_pin(uint8_t pin) {
 
 StatusOr<RoleLogin> convert_login(const proto::link::Login& login) {
   const std::string_view error = login.error_response();
-  if (error.empty()) {
-    return RoleLogin{login.role_oid(), login.verifier(),
-                     login.has_database_oid() ? std::optional(login.database_oid()) : std::nullopt};
-  }
+  if (error.empty()) return RoleLogin{login.role_oid(), login.verifier(), login.database_oid()};
   const std::string_view fields = error.substr(std::min(error.size(), kMessageHeaderBytes));
   const std::string_view code = find_error_field(fields, error_field::kSqlState);
   const std::string_view message = find_error_field(fields, error_field::kMessage);

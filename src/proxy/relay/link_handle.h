@@ -52,8 +52,8 @@ struct RoleLogin {
   uint32_t role_oid = 0;
   /// pg_authid.rolpassword; empty unless the role exists and has a valid password.
   std::string verifier;
-  /// 0 if the database does not exist. Empty from a compute of release 57b6eab.
-  std::optional<uint32_t> database_oid;
+  /// 0 if the database does not exist.
+  uint32_t database_oid = 0;
 };
 
 }  // namespace baton::proxy

@@ -88,14 +88,6 @@ Task<StatusOr<Destination>> ComputeConnector::try_primary(RelayLoop* loop, catal
   const auto signal = start_attempt(tenant, writer);
   const auto link = co_await links_.get_link(loop, tenant, compute, {deadline, signal});
   signal->abandon();
-  if (absl::IsInvalidArgument(link.status()) && agent != nullptr && agent->feature_level() == 0) {
-    // The compute is healthy, and with this error a client's driver tries the next proxy.
-    primaries_.report_response(compute.timeline, writer.agent_id());
-    co_return make_client_error(
-        sqlstate::kCannotConnectNow,
-        fmt::format("{} cannot use the primary on {}, which runs release 0.1.0 and has to be upgraded first",
-                    node_.get_id(), writer.agent_id()));
-  }
   if (!link.ok()) co_return co_await handle_failed_attempt(tenant, writer, attempt_time, link.status());
   primaries_.report_response(compute.timeline, writer.agent_id());
   co_return Destination{*link};

@@ -13,7 +13,6 @@ constexpr int kKeepaliveIdleSeconds = 2;
 /// A compute of another timeline or term refuses the token, so a link proves the term of `compute`.
 proto::link::Hello make_hello(const rpc::ClusterSecret& secret, const ComputeAddress& compute) {
   proto::link::Hello hello;
-  hello.set_sends_heartbeats(true);
   hello.set_token(secret.get_proxy_token(compute.timeline, compute.term));
   hello.set_link_id(generate_random_id());
   return hello;
