@@ -87,6 +87,18 @@ void print_problems(const Json& document) {
   }
 }
 
+void print_waits(const Json& nodes) {
+  std::vector<std::string> lines;
+  for (const Json& node : nodes) {
+    for (const Json& wait : node["waits"]) {
+      lines.push_back(wait["description"].get<std::string>());
+      if (!wait["timelines"].empty())
+        lines.back() += fmt::format(" (timelines: {})", wait["timelines"].size());
+    }
+  }
+  if (!lines.empty()) fmt::print("\nWaits:\n  {}\n", fmt::join(lines, "\n  "));
+}
+
 Json sort_by_health(const Json& tenants) {
   Json sorted_tenants = Json::array();
   for (const char* health : {"unavailable", "degraded", "ok"}) {
@@ -106,6 +118,7 @@ Status print_status(ClusterClient& cluster, bool is_json) {
     print_table(sort_by_health(document["tenants"]), {"name", "state", "term", "commit_lsn", "primary",
                                                       "replicas", "keepers", "pageservers", "health"});
     print_problems(document);
+    print_waits(document["nodes"]);
   }
   return OkStatus();
 }

@@ -103,6 +103,41 @@ Task<Status> query_agent(rpc::Client* client, proto::NodeAddress agent, NodeRepo
   co_return OkStatus();
 }
 
+std::string format_wait(const std::string& node_id, const proto::WaitGroup& group) {
+  return fmt::format("{} awaits {} to {}{}{}", node_id, fmt::join(group.awaited_nodes(), ", "),
+                     group.purpose(), group.remedy().empty() ? "" : "; ", group.remedy());
+}
+
+Task<Status> query_waits(rpc::Client* client, proto::NodeAddress node, NodeReports* reports,
+                         TimelineId timeline, TimePoint deadline) {
+  proto::ListWaitsRequest request;
+  request.set_timeline(timeline.value);
+  CO_ASSIGN_OR_RETURN(const auto list, co_await client->call<proto::WaitList>(node.address(), request,
+                                                                              deadline - Clock::now()));
+  for (const proto::WaitGroup& group : list.groups()) {
+    reports->node_waits.emplace(node.id(), group);
+    const TimelineWait wait{.description = format_wait(node.id(), group),
+                            .awaited_nodes = {group.awaited_nodes().begin(), group.awaited_nodes().end()},
+                            .blocks_requests = group.blocks_requests()};
+    for (const uint64_t waiting_timeline : group.timelines())
+      reports->timeline_waits.emplace(waiting_timeline, wait);
+  }
+  co_return OkStatus();
+}
+
+Json describe_waits(const std::string& node_id, const NodeReports& reports) {
+  Json waits = Json::array();
+  for (auto [entry, last] = reports.node_waits.equal_range(node_id); entry != last; ++entry) {
+    const proto::WaitGroup& group = entry->second;
+    Json timelines = Json::array();
+    for (const uint64_t timeline : group.timelines()) timelines.push_back(to_string(TimelineId(timeline)));
+    waits.push_back({{"description", format_wait(node_id, group)},
+                     {"awaited_nodes", group.awaited_nodes()},
+                     {"timelines", std::move(timelines)}});
+  }
+  return waits;
+}
+
 }  // namespace
 
 Task<Status> query_node(rpc::Client* client, proto::NodeRecord record, NodeReports* reports,
@@ -110,6 +145,7 @@ Task<Status> query_node(rpc::Client* client, proto::NodeRecord record, NodeRepor
   const TimePoint deadline = Clock::now() + kNodeTimeout;
   CO_ASSIGN_OR_RETURN(auto status, co_await client->call<proto::NodeStatus>(
                                        record.node().address(), proto::GetNodeStatusRequest(), kNodeTimeout));
+  CO_RETURN_IF_ERROR(co_await query_waits(client, record.node(), reports, timeline, deadline));
   if (record.role() == "keeper") {
     CO_RETURN_IF_ERROR(co_await query_keeper(client, record.node(), reports, timeline, selection, deadline));
   } else if (record.role() == "agent") {
@@ -130,7 +166,8 @@ Json describe_node(const proto::NodeRecord& record, const NodeReports& reports) 
                {"address", address.substr(address.rfind('/') + 1)},
                {"data_dir", nullptr},
                {"zone", record.node().zone().empty() ? Json() : Json(record.node().zone())},
-               {"is_draining", record.is_draining()}};
+               {"is_draining", record.is_draining()},
+               {"waits", describe_waits(record.node().id(), reports)}};
   if (const auto status = reports.node_statuses.find(record.node().id());
       status != reports.node_statuses.end()) {
     node["state"] = status->second.is_recovering() ? "recovering" : "up";

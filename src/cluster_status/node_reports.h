@@ -7,6 +7,7 @@
 #include "protocol/agent.pb.h"
 #include "protocol/catalog.pb.h"
 #include "protocol/tenant_health.pb.h"
+#include "protocol/waits.pb.h"
 #include "rpc/client.h"
 
 /// Asks the nodes for their state and describes it as JSON without secrets, for the CLI and the console.
@@ -15,6 +16,12 @@ namespace baton::cluster_status {
 using Json = nlohmann::ordered_json;
 
 inline constexpr Duration kNodeTimeout = 1s;
+
+struct TimelineWait {
+  std::string description;
+  std::vector<std::string> awaited_nodes;
+  bool blocks_requests = false;
+};
 
 /// What the nodes answered.
 struct NodeReports {
@@ -29,6 +36,9 @@ struct NodeReports {
   std::map<uint64_t, std::string> start_errors;
   /// By keeper: the error of one of its failing uploads.
   std::map<std::string, std::string> upload_errors;
+  /// By the node that waits.
+  std::multimap<std::string, proto::WaitGroup> node_waits;
+  std::multimap<uint64_t, TimelineWait> timeline_waits;
   bool has_serving_proxy = false;
 };
 

@@ -54,6 +54,19 @@ void check_nodes(const proto::TenantRecord& record, const NodeReports& reports, 
   }
 }
 
+void describe_waits(uint64_t timeline, const NodeReports& reports, Json& tenant, Problems& problems) {
+  std::set<std::string> awaited_nodes;
+  // Sorted, because the nodes answer in any order.
+  std::map<std::string, bool> descriptions;
+  for (auto [entry, last] = reports.timeline_waits.equal_range(timeline); entry != last; ++entry) {
+    awaited_nodes.insert(entry->second.awaited_nodes.begin(), entry->second.awaited_nodes.end());
+    descriptions[entry->second.description] |= entry->second.blocks_requests;
+  }
+  for (const auto& [description, blocks_requests] : descriptions)
+    (blocks_requests ? problems.failures : problems.warnings).push_back(description);
+  tenant["awaited_nodes"] = awaited_nodes;
+}
+
 void check_uploads(uint64_t timeline, const NodeReports& reports, size_t keeper_count, Problems& problems) {
   size_t exhausted_count = 0;
   bool has_upload_error = false;
@@ -105,6 +118,7 @@ void describe_health(const proto::TenantRecord& record, const NodeReports& repor
       has_load && load->commit_p99_seconds() > 0 ? Json(load->commit_p99_seconds()) : Json();
 
   Problems problems;
+  describe_waits(record.timeline(), reports, tenant, problems);
   check_nodes(record, reports, tenant, problems);
   check_uploads(record.timeline(), reports, tenant["keepers"].size(), problems);
   describe_replica_lag(record.timeline(), reports, load, tenant, problems);

@@ -16,6 +16,7 @@
 #include "node/catalog_peers.h"
 #include "node/http_endpoint.h"
 #include "node/node_options.h"
+#include "node/wait_list.h"
 #include "protocol/echo.pb.h"
 #include "rpc/server.h"
 
@@ -207,6 +208,7 @@ Status run_node(const std::string& role, ServiceFactory make_service, Settings s
 
   auto signals = std::make_shared<asio::signal_set>(*context, SIGTERM, SIGINT);
   add_common_handlers(*node, *service);
+  add_wait_list_handler(*node, *service);
   RETURN_IF_ERROR(service->start(*node));
   if (options.http_address) RETURN_IF_ERROR(start_http_endpoint(*node, *service, options));
   spawn(node->executor,

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "catalog/catalog_cache.h"
+#include "common/verdict.h"
 #include "http/message.h"
 #include "node/event_log.h"
 #include "object_store/object_store.h"
@@ -71,6 +72,8 @@ class Service {
   [[nodiscard]] virtual Status check_health() const { return OkStatus(); }
   /// Adds the metrics that are computed for each scrape, such as those with a label per tenant.
   virtual void collect_metrics(metrics::Snapshot& /*snapshot*/) const {}
+  /// Adds what the node currently awaits, for `baton status` and the health of tenants.
+  virtual void collect_waits(std::vector<Wait>& /*waits*/) const {}
   /// Runs on SIGTERM; the process exits when it returns, or 15 s after the signal or the last
   /// extend_stop_timeout.
   virtual Task<> stop() { co_return; }
