@@ -100,6 +100,7 @@ proto::AttachRequest Election::make_attach_request(const std::string& agent_id) 
   *attach.mutable_history() = donor->history();
   proto::TermStart& term_start = *attach.add_history();
   term_start.set_term(request_.term());
+  term_start.set_nonce(request_.nonce());
   term_start.set_start_lsn(donor->flush_lsn());
   if (attach.history_size() > 2 * retained_term_count_)
     compact_history(*attach.mutable_history(), Lsn(donor->commit_lsn()), retained_term_count_);

@@ -55,6 +55,11 @@ LogPosition get_log_position(const TermHistory& history, Lsn flush_lsn) {
   return {entry == history.rend() ? Term() : Term(entry->term()), flush_lsn};
 }
 
+const proto::TermStart& find_end_term(const TermHistory& history, Lsn end_lsn) {
+  const auto successor = std::ranges::lower_bound(history, end_lsn.value, {}, &proto::TermStart::start_lsn);
+  return successor == history.begin() ? proto::TermStart::default_instance() : *std::prev(successor);
+}
+
 Lsn find_divergence_lsn(const TermHistory& left, const TermHistory& right) {
   int left_index = left.size() - 1;
   int right_index = right.size() - 1;

@@ -42,6 +42,9 @@ Term get_last_term(const TermHistory& history);
 /// Returns the position of a log that follows `history` and ends at `flush_lsn`.
 LogPosition get_log_position(const TermHistory& history, Lsn flush_lsn);
 
+/// Returns the entry of the term that wrote the byte before `end_lsn`. Its term is 0 if that is not known.
+const proto::TermStart& find_end_term(const TermHistory& history, Lsn end_lsn);
+
 /// Returns the position up to which logs that follow the two histories have the same bytes: kMaxLsn for
 /// equal histories, and 0 without a common term.
 Lsn find_divergence_lsn(const TermHistory& left, const TermHistory& right);

@@ -72,6 +72,8 @@ class LocalWitness {
   virtual ~LocalWitness() = default;
 
   virtual std::optional<proto::DiskMarker> read_local_marker() = 0;
+  /// Also returns a marker that remove_local_marker has withdrawn as evidence of a stale disk.
+  virtual std::optional<proto::DiskMarker> read_last_marker() { return read_local_marker(); }
   /// Does not block.
   virtual void write_local_marker(const proto::DiskMarker& marker) = 0;
   virtual void remove_local_marker() = 0;
@@ -110,6 +112,8 @@ class Environment {
   virtual std::shared_ptr<object_store::ObjectStore> get_object_store() = 0;
   /// Fails unless the page servers use this keeper's bucket. Blocks, and may be called on any thread.
   virtual Status check_bucket(TimelineId /*timeline*/) { return OkStatus(); }
+  /// Whether the log may be older than the timeline's other stores; see cold/README.md.
+  virtual bool is_log_cold(TimelineId /*timeline*/) { return false; }
 
   /// Runs `action` after the messages that have already been received.
   virtual void defer(std::function<void()> action) = 0;

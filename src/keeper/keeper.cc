@@ -77,6 +77,11 @@ Keeper::Keeper(Options options, Environment& environment)
 
 Status Keeper::start() {
   RETURN_IF_ERROR(store_.open());
+  const auto& lineage = store_.get_state().lineage();
+  const std::optional<proto::DiskMarker> marker = environment_.get_local_witness().read_last_marker();
+  has_continuous_journal_ = marker && !lineage.empty() &&
+                            marker->incarnation() == lineage.rbegin()->incarnation() &&
+                            marker->sequence() <= lineage.rbegin()->sequence();
   for (const auto& [timeline, log] : store_.get_logs()) log->expected_readers.reset();
   RETURN_IF_ERROR(verifier_.start());
   for (const auto& [timeline, log] : store_.get_logs()) {
@@ -324,8 +329,7 @@ void Keeper::handle_read_wal(const proto::ReadWalRequest& request,
   if (const auto fork_lsn = consensus::find_reader_fork(
           (*log)->acceptor.get_metadata().history(), (*log)->acceptor.get_commit_lsn(),
           Term(request.previous_term()), Lsn(request.start_lsn()))) {
-    store_.record_fork(**log, *fork_lsn);
-    synchronizer_.request_sync(**log);
+    record_fork((*log)->timeline, *fork_lsn);
   }
   if ((*log)->is_diverged() && Lsn(request.start_lsn()) >= (*log)->get_served_lsn()) {
     return handler(
@@ -368,6 +372,13 @@ void Keeper::handle_upload_progress(const proto::UploadProgress& progress) {
   if (!log.ok()) return;
   uploader_.handle_upload_progress(**log, progress);
   if ((*log)->uploaded_lsn > (*log)->acceptor.get_commit_lsn()) synchronizer_.request_sync(**log);
+}
+
+void Keeper::record_fork(TimelineId timeline, Lsn fork_lsn) {
+  const StatusOr<Log*> log = get_hosted_log(timeline.value);
+  if (!log.ok()) return;
+  store_.record_fork(**log, fork_lsn);
+  synchronizer_.request_sync(**log);
 }
 
 bool Keeper::is_recovering() const {

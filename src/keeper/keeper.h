@@ -88,7 +88,11 @@ class Keeper {
   [[nodiscard]] Status get_upload_error(TimelineId timeline) const {
     return uploader_.get_upload_error(timeline);
   }
-  /// For checkers of a simulation.
+  /// Whether the journal is the one that the previous process left, and the machine has not rebooted since.
+  [[nodiscard]] bool has_continuous_journal() const { return has_continuous_journal_; }
+  /// Another store has committed different WAL, at `fork_lsn` or later.
+  void record_fork(TimelineId timeline, Lsn fork_lsn);
+  [[nodiscard]] const auto& get_logs() const { return store_.get_logs(); }
   [[nodiscard]] const Log* find_log(TimelineId timeline) const { return store_.find_log(timeline); }
 
  private:
@@ -120,6 +124,7 @@ class Keeper {
   Membership membership_;
   PeerPoller poller_;
   Synchronizer synchronizer_;
+  bool has_continuous_journal_ = false;
   uint64_t appended_bytes_ = 0;
   uint64_t dropped_append_count_ = 0;
 };

@@ -196,7 +196,7 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read_from_keepers(Lsn lsn, Duration 
         end_term_ = response->message.end_term();
       }
       co_return Chunk{std::move(response->payload), commit_lsn_, response->message.background_rate_bytes(),
-                      Term(response->message.end_term())};
+                      Term(response->message.end_term()), response->message.end_nonce()};
     }
     error = response.status();
     if (absl::IsAborted(error)) co_return error;

@@ -37,6 +37,7 @@ class LogReader {
     uint64_t background_rate_bytes = 0;
     /// The term that wrote the last byte of `wal`; 0 if it is not known, as for WAL from object storage.
     Term end_term{};
+    uint64_t end_nonce = 0;
   };
 
   /// Object storage is read on `blocking_executor`. Keepers in `zone` are tried first. Without `archive`

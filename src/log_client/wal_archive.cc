@@ -11,7 +11,7 @@ namespace {
 
 struct SegmentHeader {
   uint32_t magic = 0x574e5442;  // "BTNW"
-  uint32_t format_version = 1;
+  uint32_t format_version = 2;
   uint64_t timeline = 0;
   uint64_t start_lsn = 0;
   uint32_t size_bytes = 0;
@@ -19,6 +19,18 @@ struct SegmentHeader {
 
   bool operator==(const SegmentHeader&) const = default;
 };
+
+/// Follows the SegmentHeader from format version 2 on.
+struct TermHeader {
+  uint64_t term = 0;
+  uint64_t nonce = 0;
+  uint32_t padding = 0;
+  uint32_t crc = 0;
+};
+
+uint32_t compute_term_crc(const TermHeader& header) {
+  return compute_crc32c(view_bytes(header).substr(0, offsetof(TermHeader, crc)));
+}
 
 constexpr size_t kLsnDigitCount = 16;
 constexpr size_t kListPageCount = 1000;
@@ -45,15 +57,19 @@ std::string WalArchive::get_key(const Segment& segment) const {
   return fmt::format("{}{:016x}-{:016x}", prefix_, segment.end_lsn.value, segment.start_lsn.value);
 }
 
-Status WalArchive::upload(Lsn start_lsn, std::string_view wal) const {
+Status WalArchive::upload(Lsn start_lsn, std::string_view wal, EndTerm end_term) const {
   std::string content(kHeaderBytes, '\0');
-  return upload_in_place(start_lsn, content.append(wal), 0);
+  return upload_in_place(start_lsn, content.append(wal), 0, end_term);
 }
 
-Status WalArchive::upload_in_place(Lsn start_lsn, std::string& content, uint64_t rate_bytes) const {
-  static_assert(sizeof(SegmentHeader) == kHeaderBytes);
+Status WalArchive::upload_in_place(Lsn start_lsn, std::string& content, uint64_t rate_bytes,
+                                   EndTerm end_term) const {
+  static_assert(sizeof(SegmentHeader) + sizeof(TermHeader) == kHeaderBytes);
   const std::string_view wal = std::string_view(content).substr(kHeaderBytes);
-  content.replace(0, kHeaderBytes, view_bytes(make_header(timeline_, start_lsn, wal)));
+  TermHeader term_header{.term = end_term.term.value, .nonce = end_term.nonce};
+  term_header.crc = compute_term_crc(term_header);
+  content.replace(0, sizeof(SegmentHeader), view_bytes(make_header(timeline_, start_lsn, wal)));
+  content.replace(sizeof(SegmentHeader), sizeof(TermHeader), view_bytes(term_header));
   return store_->put_paced(get_key({start_lsn, start_lsn + wal.size()}), content, rate_bytes);
 }
 
@@ -65,7 +81,7 @@ StatusOr<std::vector<WalArchive::Segment>> WalArchive::list_segments(Lsn lsn, si
     if (name.size() != 2 * kLsnDigitCount + 1) {
       return make_error(StatusCode::kDataLoss, "object {} is not a WAL segment", object.key);
     }
-    segments.push_back({parse_key_lsn(name, kLsnDigitCount + 1), parse_key_lsn(name, 0)});
+    segments.push_back({parse_key_lsn(name, kLsnDigitCount + 1), parse_key_lsn(name, 0), object.size_bytes});
   }
   return segments;
 }
@@ -73,15 +89,27 @@ StatusOr<std::vector<WalArchive::Segment>> WalArchive::list_segments(Lsn lsn, si
 StatusOr<std::string> WalArchive::read_segment(const Segment& segment) const {
   ASSIGN_OR_RETURN(auto object, store_->get(get_key(segment)));
   std::string& content = object.content;
-  if (content.size() != sizeof(SegmentHeader) + (segment.end_lsn - segment.start_lsn) ||
-      load_value<SegmentHeader>(content.data()) !=
-          make_header(timeline_, segment.start_lsn,
-                      std::string_view(content).substr(sizeof(SegmentHeader)))) {
+  const size_t wal_bytes = segment.end_lsn - segment.start_lsn;
+  const size_t header_bytes = content.size() - std::min(content.size(), wal_bytes);
+  SegmentHeader header =
+      make_header(timeline_, segment.start_lsn, std::string_view(content).substr(header_bytes));
+  if (header_bytes == sizeof(SegmentHeader)) header.format_version = 1;
+  if ((header_bytes != sizeof(SegmentHeader) && header_bytes != kHeaderBytes) ||
+      load_value<SegmentHeader>(content.data()) != header) {
     return make_error(StatusCode::kDataLoss, "object {} is damaged or has an unknown format",
                       get_key(segment));
   }
-  content.erase(0, sizeof(SegmentHeader));
+  content.erase(0, header_bytes);
   return std::move(content);
+}
+
+StatusOr<WalArchive::EndTerm> WalArchive::read_end_term(const Segment& segment) const {
+  if (segment.object_bytes != kHeaderBytes + (segment.end_lsn - segment.start_lsn)) return EndTerm();
+  ASSIGN_OR_RETURN(
+      const auto object,
+      store_->get(get_key(segment), object_store::ByteRange{sizeof(SegmentHeader), sizeof(TermHeader)}));
+  const auto header = load_value<TermHeader>(object.content.data());
+  return header.crc == compute_term_crc(header) ? EndTerm{Term(header.term), header.nonce} : EndTerm();
 }
 
 StatusOr<std::string> WalArchive::read_from(Lsn lsn) const {

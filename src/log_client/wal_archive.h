@@ -18,22 +18,31 @@ class WalArchive {
   struct Segment {
     Lsn start_lsn;
     Lsn end_lsn;
+    uint64_t object_bytes = 0;
   };
 
-  static constexpr size_t kHeaderBytes = 32;
+  /// The term that wrote an object's last byte, as in proto::TermStart; 0 if it is not known.
+  struct EndTerm {
+    Term term;
+    uint64_t nonce;
+  };
+
+  static constexpr size_t kHeaderBytes = 56;
 
   WalArchive(std::shared_ptr<object_store::ObjectStore> store, TimelineId timeline);
 
   /// Stores `wal`, which starts at `start_lsn`, is committed and ends at a frame end.
-  Status upload(Lsn start_lsn, std::string_view wal) const;
+  Status upload(Lsn start_lsn, std::string_view wal, EndTerm end_term = {}) const;
   /// Saves a copy: the WAL follows the first kHeaderBytes of `content`, which this call overwrites.
   /// `rate_bytes` is as in ObjectStore::put_paced.
-  Status upload_in_place(Lsn start_lsn, std::string& content, uint64_t rate_bytes) const;
+  Status upload_in_place(Lsn start_lsn, std::string& content, uint64_t rate_bytes, EndTerm end_term) const;
 
   /// Returns up to `max_count` objects that end above `lsn`, ordered by their end.
   StatusOr<std::vector<Segment>> list_segments(Lsn lsn, size_t max_count = SIZE_MAX) const;
   /// Returns the verified WAL of one listed object.
   StatusOr<std::string> read_segment(const Segment& segment) const;
+  /// Reads only the header. The term of a damaged header or of format version 1 is not known.
+  StatusOr<EndTerm> read_end_term(const Segment& segment) const;
 
   /// Returns the WAL from `lsn` to the end of an object that contains it; NotFound without one.
   StatusOr<std::string> read_from(Lsn lsn) const;

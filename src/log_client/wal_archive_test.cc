@@ -32,6 +32,28 @@ TEST_F(WalArchiveTest, DamagedObjectIsAnError) {
   EXPECT_EQ(archive_.read_from(Lsn(10)).status().code(), StatusCode::kDataLoss);
 }
 
+TEST_F(WalArchiveTest, ObjectNamesTheTermOfItsEndUnlessThatFieldIsDamaged) {
+  ASSERT_OK(archive_.upload(Lsn(10), "abcdef", {Term(3), 77}));
+  const WalArchive::Segment segment = archive_.list_segments(Lsn())->front();
+  EXPECT_EQ(archive_.read_end_term(segment)->term, Term(3));
+  EXPECT_EQ(archive_.read_end_term(segment)->nonce, 77);
+  const std::string key = store_->list("")->front().key;
+  std::string content = store_->get(key)->content;
+  content[32] ^= 1;
+  ASSERT_OK(store_->put(key, content));
+  EXPECT_EQ(archive_.read_end_term(segment)->term, Term());
+}
+
+TEST_F(WalArchiveTest, ReadsFormatVersion1) {
+  ASSERT_OK(archive_.upload(Lsn(10), "abcdef", {Term(3), 77}));
+  const std::string key = store_->list("")->front().key;
+  std::string content = store_->get(key)->content.erase(32, 24);
+  content[4] = 1;
+  ASSERT_OK(store_->put(key, content));
+  EXPECT_EQ(*archive_.read_from(Lsn(10)), "abcdef");
+  EXPECT_EQ(archive_.read_end_term(archive_.list_segments(Lsn())->front())->term, Term());
+}
+
 TEST_F(WalArchiveTest, IntactEndPrecedesADamagedObjectUnlessAnotherOneHasItsWal) {
   ASSERT_OK(archive_.upload(Lsn(10), "ab"));
   ASSERT_OK(archive_.upload(Lsn(12), "cd"));

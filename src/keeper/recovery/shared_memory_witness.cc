@@ -15,10 +15,13 @@
 namespace baton::keeper {
 namespace {
 
+constexpr uint32_t kMarkerVersion = 1;
+constexpr uint32_t kWithdrawnMarkerVersion = 2;
+
 struct StoredMarker {
   uint64_t incarnation = 0;
   uint64_t sequence = 0;
-  uint32_t version = 1;
+  uint32_t version = 0;
   uint32_t crc = 0;
 };
 
@@ -39,6 +42,17 @@ StatusOr<FileDescriptor> open_private_object(const std::string& name) {
   return file;
 }
 
+std::optional<proto::DiskMarker> read_marker(const FileDescriptor& file, uint32_t version) {
+  std::array<char, sizeof(StoredMarker)> bytes{};
+  if (!file.is_open() || !read_at(file.get(), bytes, 0).ok()) return std::nullopt;
+  const auto stored = load_value<StoredMarker>(bytes.data());
+  if (stored.crc != compute_marker_crc(stored) || stored.version != version) return std::nullopt;
+  proto::DiskMarker marker;
+  marker.set_incarnation(stored.incarnation);
+  marker.set_sequence(stored.sequence);
+  return marker;
+}
+
 }  // namespace
 
 SharedMemoryWitness::SharedMemoryWitness(const std::filesystem::path& data_directory) {
@@ -53,26 +67,30 @@ SharedMemoryWitness::SharedMemoryWitness(const std::filesystem::path& data_direc
 }
 
 std::optional<proto::DiskMarker> SharedMemoryWitness::read_local_marker() {
-  std::array<char, sizeof(StoredMarker)> bytes{};
-  if (!file_.is_open() || !read_at(file_.get(), bytes, 0).ok()) return std::nullopt;
-  const auto stored = load_value<StoredMarker>(bytes.data());
-  if (stored.crc != compute_marker_crc(stored) || stored.version != StoredMarker().version)
-    return std::nullopt;
-  proto::DiskMarker marker;
-  marker.set_incarnation(stored.incarnation);
-  marker.set_sequence(stored.sequence);
-  return marker;
+  return read_marker(file_, kMarkerVersion);
+}
+
+std::optional<proto::DiskMarker> SharedMemoryWitness::read_last_marker() {
+  const auto marker = read_local_marker();
+  return marker ? marker : read_marker(file_, kWithdrawnMarkerVersion);
 }
 
 void SharedMemoryWitness::write_local_marker(const proto::DiskMarker& marker) {
-  StoredMarker stored{marker.incarnation(), marker.sequence()};
-  stored.crc = compute_marker_crc(stored);
-  // An outdated marker would confirm an older copy of the journal.
-  if (file_.is_open() && !write_at(file_.get(), view_bytes(stored), 0).ok()) remove_local_marker();
+  write_marker(marker, kMarkerVersion);
 }
 
 void SharedMemoryWitness::remove_local_marker() {
-  if (std::exchange(file_, {}).is_open()) ::shm_unlink(name_.c_str());
+  if (const auto marker = read_local_marker()) write_marker(*marker, kWithdrawnMarkerVersion);
+  file_ = {};
+}
+
+void SharedMemoryWitness::write_marker(const proto::DiskMarker& marker, uint32_t version) {
+  StoredMarker stored{marker.incarnation(), marker.sequence(), version};
+  stored.crc = compute_marker_crc(stored);
+  if (!file_.is_open() || write_at(file_.get(), view_bytes(stored), 0).ok()) return;
+  // An outdated marker would confirm an older copy of the journal.
+  file_ = {};
+  ::shm_unlink(name_.c_str());
 }
 
 }  // namespace baton::keeper

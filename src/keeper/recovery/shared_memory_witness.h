@@ -15,10 +15,13 @@ class SharedMemoryWitness : public LocalWitness {
   explicit SharedMemoryWitness(const std::filesystem::path& data_directory);
 
   std::optional<proto::DiskMarker> read_local_marker() override;
+  std::optional<proto::DiskMarker> read_last_marker() override;
   void write_local_marker(const proto::DiskMarker& marker) override;
   void remove_local_marker() override;
 
  private:
+  void write_marker(const proto::DiskMarker& marker, uint32_t version);
+
   std::string name_;
   FileDescriptor file_;
 };

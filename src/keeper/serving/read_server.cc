@@ -43,9 +43,11 @@ Status make_not_local_error(const Log& log, Lsn lsn) {
 
 proto::ReadWalReply ReadServer::make_reply(const Log& log, Lsn end_lsn) const {
   proto::ReadWalReply reply;
-  if (end_lsn != Lsn() && end_lsn <= log.get_served_lsn())
-    reply.set_end_term(
-        consensus::find_writer_term(log.durable_metadata.history(), Lsn(end_lsn.value - 1)).value);
+  if (end_lsn <= log.get_served_lsn()) {
+    const proto::TermStart& end_term = consensus::find_end_term(log.durable_metadata.history(), end_lsn);
+    reply.set_end_term(end_term.term());
+    reply.set_end_nonce(end_term.nonce());
+  }
   reply.set_commit_lsn(log.get_served_lsn().value);
   reply.set_uploaded_lsn(log.uploaded_lsn.value);
   reply.set_background_rate_bytes(congestion_.get_rate_limit_bytes(environment_.get_time()));

@@ -151,7 +151,7 @@ bool Uploader::is_upload_due(const Backlog& backlog, TimePoint now) const {
     const TimePoint request_time = std::max(waiter.deadline - kWaiterTimeout, backlog.progress_time);
     if (waiter.lsn > backlog.next_lsn && now >= request_time + rank * kRequestedTakeoverDelay) return true;
   }
-  if (now < backlog.pacing_end_time) return false;
+  if (now < backlog.pacing_end_time || environment_.is_log_cold(log.timeline)) return false;
   // A keeper that stands by allows for the upload that the first one has in flight.
   const bool is_large = log.readable_lsn - backlog.next_lsn >= get_upload_bytes(log) * (rank == 0 ? 1 : 2);
   const TimePoint since = rank == 0 ? backlog.start_time : backlog.progress_time;
@@ -226,14 +226,17 @@ Duration Uploader::get_upload_age(const Backlog& backlog) const {
 
 void Uploader::upload_buffer(Backlog& backlog, LsnRange range, std::string buffer, uint64_t rate_bytes) {
   auto content = std::make_shared<std::string>(std::move(buffer));
+  const proto::TermStart& entry =
+      consensus::find_end_term(backlog.log->durable_metadata.history(), range.end_lsn);
+  const log_client::WalArchive::EndTerm end_term{Term(entry.term()), entry.nonce()};
   environment_.run_in_background(
       WorkKind::kUpload,
-      [&environment = environment_, timeline = backlog.log->timeline, range, content,
-       rate_bytes]() -> Status {
+      [&environment = environment_, timeline = backlog.log->timeline, range, content, rate_bytes,
+       end_term]() -> Status {
         // All keepers discard what one of them has uploaded.
         RETURN_IF_ERROR(environment.check_bucket(timeline));
         return log_client::WalArchive(environment.get_object_store(), timeline)
-            .upload_in_place(range.start_lsn, *content, rate_bytes);
+            .upload_in_place(range.start_lsn, *content, rate_bytes, end_term);
       },
       [this, &backlog, range, content](const Status& status) {
         unused_buffers_.push_back(std::move(*content));

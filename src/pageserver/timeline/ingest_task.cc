@@ -128,6 +128,7 @@ class IngestTask {
     proto::CommittedPosition position;
     position.set_lsn(lsn.value + chunk.wal.size());
     position.set_term(chunk.end_term.value);
+    position.set_nonce(chunk.end_nonce);
     timeline_.advance_read_position(position);
     // Only this task creates an ingester, so one that still exists is still at `lsn`.
     for (size_t offset = 0; offset < chunk.wal.size() && timeline_.ingester && timeline_.is_running();) {
