@@ -11,5 +11,5 @@ begun still blocks starts until it returns, is replaced, or the drain is cancele
 
 **Cost.** None.
 
-**Test.** `test_last_live_agent_or_page_server_is_not_drained` in `tests/integration/operations/test_last_node_drain.py`. It
+**Test.** `test_last_live_agent_or_page_server_is_not_drained` in `tests/integration/operations/test_repair.py`. It
 failed without the fix.

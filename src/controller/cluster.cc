@@ -7,7 +7,6 @@
 namespace baton::controller {
 namespace {
 
-constexpr size_t kMaxPageServerAttemptCount = 3;
 constexpr Duration kIdentityTimeout = 10s;
 
 }  // namespace
@@ -94,17 +93,13 @@ Task<StatusOr<consensus::QuorumView>> Cluster::read_quorum_view(proto::TenantRec
   co_return view;
 }
 
-NodeIds Cluster::list_live_pageservers(const proto::TenantRecord& tenant) const {
+NodeIds Cluster::rank_pageservers(const proto::TenantRecord& tenant) const {
   NodeIds node_ids;
-  const auto add_if_live = [&](const std::string& node_id) {
-    if (node_ids.size() < kMaxPageServerAttemptCount && is_live(node_id) &&
-        std::ranges::count(node_ids, node_id) == 0) {
-      node_ids.push_back(node_id);
-    }
+  const auto add_node = [&](const std::string& node_id) {
+    if (std::ranges::count(node_ids, node_id) == 0) node_ids.push_back(node_id);
   };
-  for (const auto& shard : tenant.shards()) std::ranges::for_each(shard.pageservers(), add_if_live);
-  for (const catalog::NodePtr& record : node.catalog->list_nodes(kPageServer))
-    add_if_live(record->node().id());
+  for (const auto& shard : tenant.shards()) std::ranges::for_each(shard.pageservers(), add_node);
+  for (const catalog::NodePtr& record : node.catalog->list_nodes(kPageServer)) add_node(record->node().id());
   return node_ids;
 }
 

@@ -76,7 +76,8 @@ class Cluster {
   template <class Reply, class Request>
   Task<std::vector<StatusOr<Reply>>> call_live_nodes(NodeIds node_ids, Request request, Duration timeout) {
     const auto call_if_live = [&](std::string node_id) -> Task<StatusOr<Reply>> {
-      if (!is_live(node_id)) co_return make_error(StatusCode::kUnavailable, "{} is unreachable", node_id);
+      if (!co_await monitor.check_liveness(node_id))
+        co_return make_error(StatusCode::kUnavailable, "{} is unreachable", node_id);
       co_return co_await call_node<Reply>(node_id, request, timeout);
     };
     std::vector<Task<StatusOr<Reply>>> calls;
@@ -88,9 +89,11 @@ class Cluster {
   template <class Reply, class Request>
   Task<StatusOr<Reply>> call_any_pageserver(proto::TenantRecord tenant, Request request, Duration timeout) {
     StatusOr<Reply> reply = absl::UnavailableError("no page server is reachable");
-    for (const std::string& node_id : list_live_pageservers(tenant)) {
+    size_t attempt_count = 0;
+    for (const std::string& node_id : rank_pageservers(tenant)) {
+      if (!co_await monitor.check_liveness(node_id)) continue;
       reply = co_await call_node<Reply>(node_id, request, timeout);
-      if (reply.ok() || !is_retryable(reply.status())) break;
+      if (reply.ok() || !is_retryable(reply.status()) || ++attempt_count == kMaxPageServerAttemptCount) break;
     }
     co_return reply;
   }
@@ -98,7 +101,9 @@ class Cluster {
  private:
   friend class BusyTimeline;
 
-  [[nodiscard]] NodeIds list_live_pageservers(const proto::TenantRecord& tenant) const;
+  static constexpr size_t kMaxPageServerAttemptCount = 3;
+
+  [[nodiscard]] NodeIds rank_pageservers(const proto::TenantRecord& tenant) const;
 
   proto::CatalogSnapshot backup_header_;
   /// The catalog is not used before set_catalog_backup or this time, because it must also change during an

@@ -107,7 +107,15 @@ class ControllerService : public node::Service {
   template <class Reply, class Request>
   void add_operation(Task<StatusOr<Reply>> (*operation)(Cluster*, Request)) {
     cluster_->node.router->add_async_handler<Request>(
-        [this, operation](Request request) { return operation(cluster_.get(), std::move(request)); });
+        [this, operation](Request request) { return run_operation(operation, std::move(request)); });
+  }
+
+  /// No operation refuses, or places a tenant, by a failed probe from before its request.
+  template <class Reply, class Request>
+  Task<StatusOr<Reply>> run_operation(Task<StatusOr<Reply>> (*operation)(Cluster*, Request),
+                                      Request request) {
+    co_await cluster_->monitor.recheck_down_nodes();
+    co_return co_await operation(cluster_.get(), std::move(request));
   }
 
   RepairOptions repair_options_;

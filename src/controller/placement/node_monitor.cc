@@ -8,40 +8,70 @@ constexpr Duration kProbeTimeout = 2s;
 
 }  // namespace
 
+bool NodeMonitor::Observation::is_silent() const {
+  return !health.is_live && end_time - start_time >= kProbeInterval;
+}
+
 NodeMonitor::NodeMonitor(node::Node& node) : node_(node) {
   node.catalog->add_node_listener([this](const catalog::NodePtr& record) {
     asio::post(node_.executor, [this, node_id = record->node().id()] {
-      if (health_by_id_.try_emplace(node_id).second) spawn(node_.executor, probe_node(node_id));
+      if (observations_.try_emplace(node_id).second) spawn(node_.executor, probe_periodically(node_id));
     });
   });
 }
 
 NodeHealth NodeMonitor::get_health(const std::string& node_id) const {
-  const auto health = health_by_id_.find(node_id);
-  return health == health_by_id_.end() ? NodeHealth() : health->second;
+  const auto observation = observations_.find(node_id);
+  return observation == observations_.end() ? NodeHealth() : observation->second.health;
+}
+
+Task<bool> NodeMonitor::check_liveness(std::string node_id) {
+  // A second probe of a silent node would delay the caller by kProbeTimeout.
+  if (!get_health(node_id).is_live && !observations_.at(node_id).is_silent()) co_await probe_node(node_id);
+  co_return get_health(node_id).is_live;
+}
+
+Task<> NodeMonitor::recheck_down_nodes() {
+  std::vector<Task<bool>> checks;
+  for (const auto& [node_id, observation] : observations_) {
+    if (!observation.health.is_live) checks.push_back(check_liveness(node_id));
+  }
+  co_await await_all(std::move(checks));
+}
+
+Task<> NodeMonitor::probe_periodically(std::string node_id) {
+  while (node_.catalog->find_node(node_id)) {
+    // The interval includes the probe, so a silent node always has one outstanding.
+    const TimePoint next_time = Clock::now() + kProbeInterval;
+    co_await probe_node(node_id);
+    co_await sleep_for(next_time - Clock::now());
+  }
+  observations_.erase(node_id);
 }
 
 Task<> NodeMonitor::probe_node(std::string node_id) {
-  TimePoint previous_time = Clock::now();
-  while (const catalog::NodePtr record = node_.catalog->find_node(node_id)) {
-    const auto status = co_await node_.client->call<proto::NodeStatus>(
-        record->node().address(), proto::GetNodeStatusRequest(), kProbeTimeout);
-    const bool is_live = status.ok() && status->id() == node_id && status->health_error().empty();
-    const TimePoint now = Clock::now();
-    NodeHealth& health = health_by_id_[node_id];
-    if (health.is_live == is_live) {
-      // A longer gap means that this controller was stalled, which says nothing about the node.
-      health.duration += std::min(now - previous_time, kProbeInterval + kProbeTimeout);
-    } else {
-      health = {.is_live = is_live};
-      is_live ? spdlog::info("{} is reachable", node_id)
-              : spdlog::warn("{} is {}: {}", node_id, status.ok() ? "unhealthy" : "unreachable",
-                             status.ok() ? status->health_error() : status.status().message());
-    }
-    previous_time = now;
-    co_await sleep_for(kProbeInterval);
+  const catalog::NodePtr record = node_.catalog->find_node(node_id);
+  if (!record) co_return;
+  const TimePoint start_time = Clock::now();
+  const auto status = co_await node_.client->call<proto::NodeStatus>(
+      record->node().address(), proto::GetNodeStatusRequest(), kProbeTimeout);
+  const auto entry = observations_.find(node_id);
+  if (entry == observations_.end() || entry->second.start_time > start_time) co_return;
+
+  Observation& observation = entry->second;
+  const bool is_live = status.ok() && status->id() == node_id && status->health_error().empty();
+  const TimePoint now = Clock::now();
+  if (observation.health.is_live == is_live) {
+    // A longer gap means that this controller was stalled, which says nothing about the node.
+    observation.health.duration += std::min(now - observation.end_time, kProbeInterval + kProbeTimeout);
+  } else {
+    observation.health = {.is_live = is_live};
+    is_live ? spdlog::info("{} is reachable", node_id)
+            : spdlog::warn("{} is {}: {}", node_id, status.ok() ? "unhealthy" : "unreachable",
+                           status.ok() ? status->health_error() : status.status().message());
   }
-  health_by_id_.erase(node_id);
+  observation.start_time = start_time;
+  observation.end_time = now;
 }
 
 }  // namespace baton::controller

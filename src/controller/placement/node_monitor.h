@@ -23,13 +23,28 @@ class NodeMonitor {
  public:
   explicit NodeMonitor(node::Node& node);
 
+  /// Returns the result of the latest probe, which can predate the node's start.
   [[nodiscard]] NodeHealth get_health(const std::string& node_id) const;
+  /// Returns false only if a probe fails during this call, or one is outstanding at a silent node.
+  Task<bool> check_liveness(std::string node_id);
+  /// Calls check_liveness for every node that counts as down.
+  Task<> recheck_down_nodes();
 
  private:
+  struct Observation {
+    NodeHealth health;
+    /// When the probe that `health` reflects was sent, and when it ended.
+    TimePoint start_time{};
+    TimePoint end_time = Clock::now();
+
+    [[nodiscard]] bool is_silent() const;
+  };
+
+  Task<> probe_periodically(std::string node_id);
   Task<> probe_node(std::string node_id);
 
   node::Node& node_;
-  absl::flat_hash_map<std::string, NodeHealth> health_by_id_;
+  absl::flat_hash_map<std::string, Observation> observations_;
 };
 
 }  // namespace baton::controller

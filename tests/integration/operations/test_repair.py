@@ -263,3 +263,25 @@ def test_second_controller_takes_over_from_frozen_leader(new_cluster):
     new_cluster.create_tenant("depot")
     resume_processes(processes)
     wait_until(lambda: leader_id not in list_leaders(), "the old leader to step down")
+
+
+def test_last_live_agent_or_page_server_is_not_drained(cluster):
+    for role in ("agent", "pageserver"):
+        cluster.kill_node(f"{role}-2")
+        wait_for_log_line(cluster, "controller-1", f"{role}-2 is unreachable")
+        assert "0 would remain" in cluster.run("node", "drain", f"{role}-1", check=False, timeout=20).stderr
+
+
+def test_command_sees_a_node_that_has_just_restarted(new_cluster):
+    new_cluster.start("--proxies=2")
+
+    def count_failed_probes():
+        return new_cluster.read_log("controller-1").count("proxy-2 is unreachable")
+
+    for _ in range(5):
+        new_cluster.run("node", "drain", "proxy-1")
+        new_cluster.run("node", "drain", "proxy-1", "--cancel")
+        previous_count = count_failed_probes()
+        new_cluster.kill_node("proxy-2")
+        wait_until(lambda: count_failed_probes() > previous_count, "the controller's probe")
+        new_cluster.start_node("proxy-2")
