@@ -24,6 +24,16 @@ PARCEL_SCRIPTS = {
 }
 # Zero if the two tables disagree.
 SCAN_COUNT_QUERY = "SELECT count(*) * (count(*) = (SELECT sum(scan_count) FROM parcel))::int FROM scan_event"
+# Zero unless the balances add up to zero.
+TRANSFER_COUNT_QUERY = "SELECT count(*) * (0 = (SELECT sum(balance) FROM account))::int FROM transfer"
+STABLE_PARCEL_SCRIPTS = {**PARCEL_SCRIPTS, "read": f"{SQL_DIRECTORY}/track_parcel_stable.sql@4"}
+ORDER_ENTRY_SCRIPT_NAMES = {
+    "write": "new_order.sql@45",
+    "payment": "payment.sql@43",
+    "read": "order_status.sql@4",
+    "delivery": "delivery.sql@4",
+    "stock_level": "stock_level.sql@4",
+}
 PEAK_RATE = 75_000
 
 
@@ -42,10 +52,18 @@ def make_load(script_name: str, client_count: int, kind: str = "write", *pgbench
     return Load({kind: str(SQL_DIRECTORY / script_name)}, client_count, pgbench_options=pgbench_options)
 
 
+def make_order_entry_case(warehouse_count: int) -> Case:
+    scripts = {kind: f"{SQL_DIRECTORY}/order_entry/{name}" for kind, name in ORDER_ENTRY_SCRIPT_NAMES.items()}
+    load = Load(scripts, 128, pgbench_options=(f"-Dwarehouse_count={warehouse_count}",))
+    return Case(load, "SELECT count_consistent_orders()")
+
+
 CASES = {
     "half-peak": Case(Load(PARCEL_SCRIPTS, 128, PEAK_RATE / 2), SCAN_COUNT_QUERY),
     "peak": Case(Load(PARCEL_SCRIPTS, 128, PEAK_RATE), SCAN_COUNT_QUERY),
     "saturated": Case(Load(PARCEL_SCRIPTS, 128), SCAN_COUNT_QUERY),
+    "stable-peak": Case(Load(STABLE_PARCEL_SCRIPTS, 128, PEAK_RATE), SCAN_COUNT_QUERY),
+    "stable-saturated": Case(Load(STABLE_PARCEL_SCRIPTS, 128), SCAN_COUNT_QUERY),
     "maintenance": Case(
         Load(PARCEL_SCRIPTS, 128, PEAK_RATE / 2),
         SCAN_COUNT_QUERY,
@@ -62,12 +80,21 @@ CASES = {
     "one-connection": Case(Load({"write": PARCEL_SCRIPTS["write"]}, 1), SCAN_COUNT_QUERY),
     "connect": Case(make_load("select_constant.sql", 1, "read", "--connect")),
     "large-result": Case(make_load("select_parcels.sql", 4, "read")),
-    "transfer": Case(make_load("transfer.sql", 128), "SELECT count(*) FROM transfer"),
+    "transfer": Case(make_load("transfer.sql", 128), TRANSFER_COUNT_QUERY),
+    "orm": Case(make_load("orm_transfer.sql", 128, "write", "-Mextended"), TRANSFER_COUNT_QUERY),
+    "order-entry": make_order_entry_case(warehouse_count=64),
+    "order-entry-contended": make_order_entry_case(warehouse_count=4),
     "hot-row": Case(make_load("increment_counter.sql", 32), "SELECT value FROM counter"),
     "job-queue": Case(make_load("process_job.sql", 32), "SELECT count(*) FROM finished_job"),
     "wide-json": Case(make_load("revise_document.sql", 32), "SELECT sum((body -> 'revision')::int) FROM document"),
     "sysbench": Case(Load({"write": "oltp_read_write"}, 64), generate_load=run_sysbench_load),
 }
+# `--cases transactions` selects these.
+TRANSACTION_CASES = [
+    f"{name},client_count={client_count}"
+    for name in ("transfer", "orm", "sysbench", "order-entry", "order-entry-contended")
+    for client_count in (16, 128)
+]
 
 
 @dataclass
@@ -98,6 +125,8 @@ def load_data(url: str, parcel_count: int, case_names: list[str]) -> None:
     run_sql(url, *variables, "-f", WORKLOAD_DIRECTORY / "schema.sql", "-f", SQL_DIRECTORY / "schema.sql")
     if any(name.startswith("sysbench") for name in case_names):
         create_sysbench_tables(url)
+    if any(name.startswith("order-entry") for name in case_names):
+        run_sql(url, "-f", SQL_DIRECTORY / "order_entry/schema.sql")
 
 
 def run_zone_load(machines: Machines, url: str, case: Case, options: argparse.Namespace) -> dict[str, Any] | None:

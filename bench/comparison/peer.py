@@ -79,7 +79,7 @@ class PeerSystem:
             "user": "nobody",
             "group": "nogroup",
             "extra_groups": [],
-            "env": {"PATH": os.environ["PATH"]},
+            "env": deployment.environment,
         }
 
     def run_tool(self, name: str, *arguments: object) -> str:
@@ -110,6 +110,9 @@ class PeerSystem:
             self.start_proxy()
             wait_until(lambda: run_sql(url, "-c", "SELECT 1"), "the peer's proxy")
         return url
+
+    def get_primary_pid(self) -> int:
+        return int((self.directory / "primary/postmaster.pid").read_text().split()[0])
 
     def create_primary(self) -> None:
         (self.directory / "password").write_text("app")

@@ -7,9 +7,12 @@ from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import psutil
+
 from bench.support.commands import run_command, run_server, wait_until
 from bench.support.launcher import run_local_cluster
 from bench.support.machines import Machines
+from bench.support.memory_groups import list_process_tree
 
 BLOB_KEYS = 'access_key = "benchmark"\nsecret_key = "{key}"\n'
 SITE = '[object_store]\nendpoint = "https://{host}:{port}"\nbucket = "baton"\n' + BLOB_KEYS + "[blob]\n" + BLOB_KEYS
@@ -24,11 +27,18 @@ class Deployment:
     directory: Path
     options: argparse.Namespace
     cleanup: contextlib.ExitStack
+    # Of the servers.
+    environment: dict[str, str]
 
     def make_url(self, user_and_password: str, database: str) -> str:
         """Each client machine connects to its own proxy."""
         address = f"{self.machines.own_host}:{self.options.base_port}"
         return f"postgresql://{user_and_password}@{address}/{database}?sslmode=require"
+
+
+def kill_process(process: psutil.Process) -> None:
+    with contextlib.suppress(psutil.NoSuchProcess):
+        process.kill()
 
 
 class BatonSystem:
@@ -46,19 +56,49 @@ class BatonSystem:
 
     def start_system(self) -> str:
         """Returns the URL for this machine's clients."""
+        self.start_cluster()
+        return self.create_tenant()
+
+    def start_cluster(self) -> None:
         if len(self.machines.hosts) == 1:
             flags = [f"--node-option={key}={value}" for key, value in self.node_settings.items()]
             address = self.machines.own_host, self.deployment.options.base_port
-            self.deployment.cleanup.enter_context(run_local_cluster(self.program, self.directory, *address, *flags))
+            self.deployment.cleanup.enter_context(
+                run_local_cluster(self.program, self.directory, *address, *flags, env=self.deployment.environment)
+            )
+            self.run_cli("tenant", "delete", "main", "--purge")
         else:
             self.distribute_credentials()
             self.start_nodes()
+
+    def create_tenant(self) -> str:
         url = ""
         if self.machines.is_primary:
             self.run_cli("tenant", "create", "parcels", *self.tenant_flags)
             url = self.run_cli("tenant", "url", "parcels")
         url = self.machines.exchange_values(url)[self.machines.primary_host]
+        if self.machines.own_host in self.machines.client_hosts[1:2]:
+            # This candidate joins after the primary has started on its own machine.
+            self.start_roles(1, ["agent"])
         return self.deployment.make_url(urlsplit(url).netloc.split("@")[0], "parcels")
+
+    def list_local_pids(self, role: str) -> dict[str, int]:
+        """Returns the process ids of this machine's nodes of `role`, by node id."""
+        return {
+            node["id"]: node["pid"]
+            for node in json.loads(self.run_cli("status", "--json"))["nodes"]
+            if node["role"] == role and node["address"].rpartition(":")[0] == self.machines.own_host
+        }
+
+    def fail_primary_machine(self) -> None:
+        """Freezes the primary's agent and its computes, so that their connections stay open. Every machine calls it."""
+        (tenant,) = json.loads(self.run_cli("status", "--json"))["tenants"]
+        pid = self.list_local_pids("agent").get(tenant["primary"]["agent"])
+        self.machines.exchange_values()
+        for process in list_process_tree(pid) if pid else []:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.suspend()
+                self.deployment.cleanup.callback(kill_process, process)
 
     def distribute_credentials(self) -> None:
         machines, base_port = self.machines, self.deployment.options.base_port
@@ -83,6 +123,18 @@ class BatonSystem:
             zone_index, roles = machines.client_hosts.index(host), ["proxy"] + ["blob"] * machines.is_first_client
         else:
             zone_index, roles = machines.storage_hosts.index(host), ["etcd", "keeper", "pageserver", "controller"]
+        self.start_roles(zone_index, roles)
+        node_count = sum(machines.exchange_values(len(roles)).values())
+
+        def count_live_nodes() -> int:
+            return sum(node["state"] == "up" for node in json.loads(self.run_cli("status", "--json"))["nodes"])
+
+        if machines.is_primary:
+            wait_until(lambda: count_live_nodes() == node_count, f"{node_count} nodes to be up")
+        machines.exchange_values()
+
+    def start_roles(self, zone_index: int, roles: list[str]) -> None:
+        host = self.machines.own_host
         flags = ["--host", host, "--zone", f"zone-{zone_index + 1}", "--data-dir", self.directory / "data"]
         self.run_cli("configure", *roles, *flags, "--base-port", self.deployment.options.base_port)
         for role in roles:
@@ -93,11 +145,6 @@ class BatonSystem:
             }
             command = [self.program, "serve", role, "--config", self.directory / f"{role}.toml"]
             command += [f"--{key}={value}" for key, value in settings.items()]
-            self.deployment.cleanup.enter_context(run_server(self.deployment.options.output / f"{role}.log", *command))
-        node_count = sum(machines.exchange_values(len(roles)).values())
-
-        def count_live_nodes() -> int:
-            return sum(node["state"] == "up" for node in json.loads(self.run_cli("status", "--json"))["nodes"])
-
-        if machines.is_primary:
-            wait_until(lambda: count_live_nodes() == node_count, f"{node_count} nodes to be up")
+            self.deployment.cleanup.enter_context(
+                run_server(self.deployment.options.output / f"{role}.log", *command, env=self.deployment.environment)
+            )

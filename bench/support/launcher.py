@@ -19,9 +19,11 @@ def restart_in_network_namespace(*further_arguments: str) -> None:
 
 
 @contextlib.contextmanager
-def run_local_cluster(program: Path, directory: Path, host: str, base_port: int, *flags: str) -> Iterator[None]:
+def run_local_cluster(
+    program: Path, directory: Path, host: str, base_port: int, *flags: str, env: dict[str, str] | None = None
+) -> Iterator[None]:
     try:
-        run_command(program, "--dir", directory, "up", "--host", host, "--base-port", base_port, *flags)
+        run_command(program, "--dir", directory, "up", "--host", host, "--base-port", base_port, *flags, env=env)
         yield
     finally:
         run_command(program, "--dir", directory, "down")
