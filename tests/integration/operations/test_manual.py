@@ -7,6 +7,7 @@ import shutil
 import pytest
 
 from support.cluster import BATON, CLIENT_ENVIRONMENT, REPOSITORY, run_program
+from support.manual import list_broken_links
 from support.waiting import wait_until
 
 # The other examples need several machines, or are the launcher's commands that run this test.
@@ -83,14 +84,4 @@ def test_command_reference_agrees_with_the_cli():
 
 
 def test_links_have_targets():
-    def list_anchors(path):
-        headings = re.findall(r"^#+ (.*)", path.read_text(), re.M)
-        return [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
-
-    broken_links = []
-    for page in [*REPOSITORY.glob("*.md"), *REPOSITORY.glob("docs/**/*.md")]:
-        for name, anchor in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", page.read_text()):
-            target = page.parent / name if name else page
-            if not target.exists() or (anchor and anchor not in list_anchors(target)):
-                broken_links.append(f"{page.relative_to(REPOSITORY)}: {name}#{anchor}")
-    assert broken_links == []
+    assert list_broken_links(REPOSITORY) == []

@@ -6,6 +6,7 @@ from pathlib import Path
 import support.cluster
 from support.cluster import REPOSITORY, run_program
 from support.demo import check_demo
+from support.manual import list_broken_links
 from support.workload import run_parcel_workload
 
 
@@ -18,6 +19,9 @@ def test_installed_package_runs_the_main_job_without_the_checkout(new_cluster, m
         unit_directory = output_directory / "root/lib/systemd/system"
         assert "User=baton" in (unit_directory / "baton@.service").read_text().split()
         assert "User=baton-agent" in (unit_directory / "baton@agent.service.d/user.conf").read_text().split()
+        manual_directory = output_directory / "root/opt/baton/share"
+        assert (manual_directory / "CHANGELOG.md").exists() and any((manual_directory / "examples").iterdir())
+        assert list_broken_links(manual_directory) == []
         monkeypatch.setattr(support.cluster, "BATON", output_directory / "root/opt/baton/bin/baton")
 
         try:
