@@ -14,7 +14,7 @@ It is now read again before the upload; `test_discarded_shard_does_not_recreate_
 
 **Cost.** One manifest read per discarded shard. During an outage of object storage its files stay in the cache, where they can be evicted. Those of a purged timeline also wait for etcd.
 
-**Still open.** Commits after the last uploaded layer are lost if the copy lacks their WAL objects and a deletion or a restore then deletes the log. Memtables and local runs are not restored. No fix was built: a page server would have to upload for a timeline that it no longer owns.
-`test_deleted_tenant_keeps_commits_that_only_a_frozen_memtable_has` in `tests/known_issues/test_open_storage_bugs.py` is an expected failure.
+**Second fix.** Memtables and local runs were still lost if the copy lacked their WAL objects and a deletion or a restore followed. Such a timeline now
+[stays sealed](../timeline-lifecycle.md) until each of its page servers has uploaded; see `test_deleted_tenant_keeps_commits_that_only_a_frozen_memtable_has`.
 
 **Test.** `test_absent_pageserver_repairs_a_rollback_before_it_discards_a_shard` in `tests/integration/storage/test_rollback_without_check.py`, which failed without the fix.

@@ -14,7 +14,7 @@ keepers' log, a flush, a branch at the end, a restore, a split and a deletion wi
 log's end. The end of a retained history includes the archived WAL beyond its sealed log, because a deletion must also work
 while the page servers or object storage are down.
 
-**Limits.** A deletion during such an outage still misses later commits that exist only as pages. Page servers of earlier
+**Limits.** A deletion during such an outage missed later commits that exist only as pages, until timelines got a [lifecycle](../timeline-lifecycle.md). Page servers of earlier
 releases report only their ingested position.
 
 **Cost.** Each of these commands makes one more request to the page servers of shard 0 and to the keepers. A frozen page server
@@ -22,4 +22,3 @@ or a missing quorum delays it by up to 3 s each. A branch waits up to 20 s for a
 history's end needs one LIST request. Not measured.
 
 **Test.** `tests/integration/log/test_restored_keepers.py`. Its three tests failed without the fix.
-`tests/known_issues/test_open_machine_restore_bugs.py` shows the remaining bug.

@@ -4,6 +4,7 @@
 #include "catalog/candidates.h"
 #include "catalog/tenant_size.h"
 #include "cli/commands.h"
+#include "cli/deleted_tenants.h"
 #include "cli/point_in_time.h"
 #include "cli/table.h"
 #include "cli/tenant_access.h"
@@ -22,6 +23,7 @@ constexpr Duration kSwapTimeout = 30s;
 /// The arguments of all tenant commands; each command binds those it accepts.
 struct Arguments {
   std::string name;
+  std::optional<TenantId> id;
   std::string source_name;
   std::optional<std::string> branch_point;
   std::string agent_id;
@@ -32,6 +34,7 @@ struct Arguments {
   /// Whether a tenant that is already created, or already deleted, counts as success.
   bool is_repeatable = false;
   bool is_undeletion = false;
+  bool lists_deleted = false;
   bool purges_history = false;
   bool skips_start = false;
   bool rotates_passwords = false;
@@ -133,7 +136,9 @@ Status set_branch_point(ClusterClient& cluster, const std::string& text,
 Json describe_record(const proto::TenantRecord& tenant) {
   return {
       {"name", tenant.name()},
+      {"id", to_string(catalog::get_tenant_id(tenant))},
       {"timeline", to_string(TimelineId(tenant.timeline()))},
+      {"postgres_major_version", catalog::get_postgres_major_version(tenant)},
       {"replica_count", tenant.replica_agents_size()},
       {"shard_count", tenant.shards_size()},
       {"size_bytes", tenant.size_bytes()},
@@ -146,10 +151,16 @@ Json describe_record(const proto::TenantRecord& tenant) {
       {"settings", std::map<std::string, std::string>(tenant.settings().begin(), tenant.settings().end())}};
 }
 
+StatusOr<std::string> resolve_name(ClusterClient& cluster, const Arguments& arguments) {
+  return arguments.name.empty() && arguments.id ? find_tenant_name(cluster, *arguments.id) : arguments.name;
+}
+
 Status create_tenant(ClusterClient& cluster, const Arguments& arguments) {
-  RETURN_IF_ERROR(validate_tenant_name(arguments.name));
+  ASSIGN_OR_RETURN(const std::string name, resolve_name(cluster, arguments));
+  RETURN_IF_ERROR(validate_tenant_name(name));
   proto::CreateTenantRequest request;
-  request.set_name(arguments.name);
+  request.set_name(name);
+  if (arguments.id) request.set_deleted_tenant_id(arguments.id->value);
   *request.mutable_options() = arguments.options;
   request.set_shard_count(arguments.shard_count);
   request.set_source_name(arguments.source_name);
@@ -207,13 +218,14 @@ Status update_tenant(ClusterClient& cluster, const Arguments& arguments) {
 }
 
 Status list_tenants(ClusterClient& cluster, const Arguments& arguments) {
+  if (arguments.lists_deleted) return print_deleted_tenants(cluster, arguments.is_json);
   ASSIGN_OR_RETURN(const auto* catalog, cluster.get_catalog());
   Json tenants = Json::array();
   for (const auto& tenant : catalog->tenants()) {
     if (tenant.state() == proto::TenantRecord::ACTIVE) tenants.push_back(describe_record(tenant));
   }
   arguments.is_json ? print_json(tenants)
-                    : print_table(tenants, {"name", "timeline", "replica_count", "shard_count"});
+                    : print_table(tenants, {"name", "timeline", "replica_count", "shard_count", "id"});
   return OkStatus();
 }
 
@@ -271,15 +283,24 @@ Status swap_primary(ClusterClient& cluster, const Arguments& arguments) {
   return OkStatus();
 }
 
-template <class Request>
-Status send_named_request(ClusterClient& cluster, const Arguments& arguments) {
-  Request request;
-  request.set_name(arguments.name);
-  if constexpr (std::is_same_v<Request, proto::DeleteTenantRequest>) {
-    request.set_purges_history(arguments.purges_history);
-  }
-  const Status status = cluster.call_role<proto::Empty>("controller", request, kFlushTimeout).status();
+Status delete_tenant(ClusterClient& cluster, const Arguments& arguments) {
+  const StatusOr<std::string> name = resolve_name(cluster, arguments);
+  proto::DeleteTenantRequest request;
+  request.set_name(name.value_or(""));
+  request.set_purges_history(arguments.purges_history);
+  if (arguments.id) request.set_tenant_id(arguments.id->value);
+  const Status status = name.ok()
+                            ? cluster.call_role<proto::Empty>("controller", request, kFlushTimeout).status()
+                            : name.status();
   if (!arguments.is_repeatable || !absl::IsNotFound(status)) RETURN_IF_ERROR(status);
+  if (arguments.is_json) print_json({{"name", request.name()}});
+  return OkStatus();
+}
+
+Status flush_tenant(ClusterClient& cluster, const Arguments& arguments) {
+  proto::FlushTenantRequest request;
+  request.set_name(arguments.name);
+  RETURN_IF_ERROR(cluster.call_role<proto::Empty>("controller", request, kFlushTimeout).status());
   if (arguments.is_json) print_json({{"name", arguments.name}});
   return OkStatus();
 }
@@ -324,6 +345,19 @@ void add_tenant_commands(CLI::App& tenant, CommandLine& command_line) {
     command->add_option("NAME", arguments->name)->required();
     return command;
   };
+  const auto add_name_or_id = [&](CLI::App* command) {
+    CLI::App* group = command->add_option_group("Tenant")->require_option(1, 2);
+    group->add_option("NAME", arguments->name);
+    group
+        ->add_option_function<std::string>(
+            "--id",
+            [arguments](const std::string& text) {
+              arguments->id = get_or_throw("--id", parse_tenant_id(text));
+            },
+            "The tenant's id, as `tenant list --deleted` shows it")
+        ->type_name("ID");
+    return command;
+  };
 
   CLI::App* create = add_command("create", "Create a tenant", create_tenant);
   add_shards_option(create, arguments->shard_count);
@@ -356,13 +390,15 @@ void add_tenant_commands(CLI::App& tenant, CommandLine& command_line) {
   set->add_flag("--rotate-passwords", arguments->rotates_passwords,
                 "Generate new passwords, which changes the URLs");
 
-  add_command("list", "List tenants", list_tenants);
-  CLI::App* deletion = add_name(add_command("delete", "Delete a tenant; its history stays for its retention",
-                                            send_named_request<proto::DeleteTenantRequest>));
+  add_command("list", "List tenants", list_tenants)
+      ->add_flag("--deleted", arguments->lists_deleted, "List the tenants that can be undeleted");
+  CLI::App* deletion = add_name_or_id(
+      add_command("delete", "Delete a tenant; its history stays for its retention", delete_tenant));
   deletion->add_flag("--if-exists", arguments->is_repeatable, "Succeed if the tenant does not exist");
-  deletion->add_flag("--purge", arguments->purges_history, "Delete every history of this name now");
-  CLI::App* undeletion =
-      add_name(add_command("undelete", "Recreate a deleted tenant with its data and URL", create_tenant));
+  deletion->add_flag("--purge", arguments->purges_history,
+                     "Delete this tenant's history now, also if the tenant is already deleted");
+  CLI::App* undeletion = add_name_or_id(
+      add_command("undelete", "Recreate a deleted tenant with its data and URL", create_tenant));
   undeletion->preparse_callback([arguments](size_t) { arguments->is_undeletion = true; });
   undeletion
       ->add_option("--at", arguments->branch_point,
@@ -375,8 +411,7 @@ void add_tenant_commands(CLI::App& tenant, CommandLine& command_line) {
           ->require_option(1);
   restore_point->add_option("--at", arguments->branch_point, "The point to return to")->type_name("TIME|LSN");
   restore_point->add_flag("--undo")->description("Return to the state before the latest restore");
-  add_name(add_command("flush", "Wait until all commits are in object storage",
-                       send_named_request<proto::FlushTenantRequest>));
+  add_name(add_command("flush", "Wait until all commits are in object storage", flush_tenant));
   add_name(add_command("split", "Double the number of page server shards, online", split_tenant))
       ->add_option("--shards", arguments->shard_count, "Double until the tenant has this many")
       ->check(CLI::IsMember({1, 2, 4, 8, 16, 32, 64}));

@@ -13,11 +13,13 @@
 #include "controller/repair/owner_access.h"
 #include "controller/repair/owner_lag.h"
 #include "controller/repair/repairer.h"
+#include "controller/tenant/deleted_tenants.h"
 #include "controller/tenant/tenant_creation.h"
 #include "controller/tenant/tenant_deletion.h"
 #include "controller/tenant/tenant_flush.h"
 #include "controller/tenant/tenant_split.h"
 #include "controller/tenant/tenant_update.h"
+#include "controller/tenant/tombstones.h"
 
 namespace baton::controller {
 namespace {
@@ -81,6 +83,7 @@ class ControllerService : public node::Service {
     add_operation(create_tenant);
     add_operation(update_tenant);
     add_operation(delete_tenant);
+    add_operation(list_deleted_tenants);
     add_operation(flush_tenant);
     add_operation(split_tenant);
     add_operation(drain_node);
@@ -97,6 +100,7 @@ class ControllerService : public node::Service {
     spawn(node.executor, monitor_load(cluster_.get(), election_.get(), load_window_));
     spawn(node.executor, replace_lagging_owners(cluster_.get(), election_.get()));
     spawn(node.executor, replace_owners_without_object_storage(cluster_.get(), election_.get()));
+    spawn(node.executor, sweep_tombstones(cluster_.get(), election_.get()));
     spawn(node.executor, collect_events(cluster_.get()));
     spawn(node.executor, compact_etcd_history(cluster_.get(), election_.get(), compaction_interval_));
     spawn(node.executor, repair_full_etcd(cluster_.get()));

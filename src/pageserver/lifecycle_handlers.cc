@@ -1,8 +1,9 @@
+#include "log_client/wal_archive.h"
 #include "pageserver/read_handlers.h"
 #include "pageserver/remote/branch.h"
 #include "pageserver/remote/family.h"
 #include "pageserver/remote/restoration.h"
-#include "pageserver/timeline_deleter.h"
+#include "pageserver/timeline/shard_archival.h"
 #include "pageserver/timeline_handlers.h"
 #include "protocol/object_access.pb.h"
 
@@ -18,11 +19,7 @@ Status validate_shard_count(uint32_t shard_count) {
 class LifecycleHandlers {
  public:
   LifecycleHandlers(node::Node& node, Context& context, Registry& registry, TenantTemplate& tenant_template)
-      : node_(node),
-        context_(context),
-        registry_(registry),
-        template_(tenant_template),
-        deleter_(node.executor, context, node.data_directory / "deletions") {}
+      : node_(node), context_(context), registry_(registry), template_(tenant_template) {}
 
   Task<StatusOr<proto::TimelineCreated>> create_timeline(proto::CreateTimelineRequest request) {
     return run_on(node_.executor, create_shards(std::move(request)));
@@ -60,10 +57,33 @@ class LifecycleHandlers {
     co_return proto::Empty();
   }
 
-  Task<StatusOr<proto::Empty>> delete_timeline(proto::DeleteTimelineRequest request) {
-    CO_RETURN_IF_ERROR(
-        co_await run_on(node_.executor, deleter_.delete_timeline(TimelineId(request.timeline()))));
+  Task<StatusOr<proto::ShardCoverage>> archive_ended_shard(proto::ArchiveShardRequest request) {
+    proto::Shard shard;
+    shard.set_index(request.shard_index());
+    shard.set_count(request.tenant().shards_size());
+    CO_ASSIGN_OR_RETURN(const ShardKey key, parse_shard(request.tenant().timeline(), shard));
+    co_return co_await run_on(
+        node_.executor, attach_and_archive(key, std::make_shared<proto::TenantRecord>(request.tenant())));
+  }
+
+  Task<StatusOr<proto::Empty>> check_timeline_state(proto::CheckTimelineStateRequest request) {
+    asio::post(node_.executor, [this, timeline = TimelineId(request.timeline())] {
+      registry_.check_timeline_state(timeline);
+    });
     co_return proto::Empty();
+  }
+
+  Task<StatusOr<proto::DeleteTimelineReply>> delete_timeline(proto::DeleteTimelineRequest request) {
+    const TimelineId timeline(request.timeline());
+    co_return co_await context_.upload_pool.run(timeline, [&]() -> StatusOr<proto::DeleteTimelineReply> {
+      ASSIGN_OR_RETURN(const TimelineId unrecorded_family,
+                       sweep_timeline(*context_.objects, timeline, TimelineId(request.family())));
+      if (unrecorded_family == TimelineId())
+        RETURN_IF_ERROR(log_client::WalArchive(context_.objects, timeline).remove_below(Lsn(UINT64_MAX)));
+      proto::DeleteTimelineReply reply;
+      reply.set_unrecorded_family(unrecorded_family.value);
+      return reply;
+    });
   }
 
   Task<StatusOr<proto::FailingShards>> list_failing_shards(proto::ListFailingShardsRequest) {
@@ -88,6 +108,11 @@ class LifecycleHandlers {
   }
 
  private:
+  Task<StatusOr<proto::ShardCoverage>> attach_and_archive(ShardKey key, catalog::TenantPtr tenant) {
+    const TimelinePtr timeline = registry_.attach_ended_shard(key, tenant);
+    co_return co_await run_on(timeline->executor, archive_shard(timeline));
+  }
+
   Task<StatusOr<proto::TimelineCreated>> create_shards(proto::CreateTimelineRequest request) {
     CO_RETURN_IF_ERROR(validate_shard_count(request.shard_count()));
     CO_ASSIGN_OR_RETURN(const catalog::TenantPtr source, co_await find_source(request));
@@ -152,7 +177,6 @@ class LifecycleHandlers {
   Context& context_;
   Registry& registry_;
   TenantTemplate& template_;
-  TimelineDeleter deleter_;
 };
 
 }  // namespace
@@ -171,6 +195,10 @@ void add_lifecycle_handlers(node::Node& node, Context& context, Registry& regist
       std::bind_front(&LifecycleHandlers::list_failing_shards, handlers));
   router.add_async_handler<proto::ProbeObjectStorageRequest>(
       std::bind_front(&LifecycleHandlers::probe_object_storage, handlers));
+  router.add_async_handler<proto::ArchiveShardRequest>(
+      std::bind_front(&LifecycleHandlers::archive_ended_shard, handlers));
+  router.add_async_handler<proto::CheckTimelineStateRequest>(
+      std::bind_front(&LifecycleHandlers::check_timeline_state, handlers));
   router.add_async_handler<proto::DeleteTimelineRequest>(
       std::bind_front(&LifecycleHandlers::delete_timeline, handlers));
 }

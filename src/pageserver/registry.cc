@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kAttachRetryDelay = 2s;
+/// Lets a request find and repair a rollback of an ARCHIVED timeline.
+constexpr Duration kArchivedDetachDelay = 5s;
 /// Shards attached per interval for maintenance alone, which spreads the work after a restart.
 constexpr size_t kMaxMaintenanceAttachCount = 10;
 
@@ -43,6 +45,19 @@ void discard_local_state(Context& context, rpc::Client& client, const ShardKey& 
   if (read_message_file(get_local_state_path(context, key), stored).ok()) layers.load(stored);
   discard_shard(context, client, key, layers.get_manifest());
   layers.release_files();
+}
+
+/// Runs on the timeline's event loop.
+void apply_end_state(Timeline& timeline, proto::TimelineState state, TimePoint detach_time) {
+  timeline.is_writer_active = false;
+  const Status reason = make_error(StatusCode::kNotFound, "timeline {} was deleted", timeline.key.timeline);
+  if (state == proto::TIMELINE_PURGED) return timeline.stop(Timeline::Phase::kDiscarded, reason);
+  const SyncState& sync = timeline.sync;
+  const bool is_repairing =
+      (sync.is_rolled_back || sync.is_checking_manifest || sync.is_running) && !absl::IsDataLoss(sync.error);
+  if (state == proto::TIMELINE_ARCHIVED && Clock::now() >= detach_time && !is_repairing &&
+      timeline.run_change_count == timeline.persisted_change_count)
+    timeline.stop(Timeline::Phase::kDetached, reason);
 }
 
 IdleState get_idle_state(const proto::LocalTimeline& stored) {
@@ -163,6 +178,17 @@ Task<StatusOr<TimelinePtr>> Registry::attach_on_demand(ShardKey key) {
   co_return slot.timeline;
 }
 
+TimelinePtr Registry::attach_ended_shard(const ShardKey& key, const catalog::TenantPtr& tenant) {
+  Slot& slot = slots_[key];
+  if (slot.timeline) {
+    asio::post(slot.timeline->executor, [timeline = slot.timeline, tenant] { timeline->set_tenant(tenant); });
+  } else {
+    attach(key, slot, tenant);
+    slot.detach_time = Clock::now() + kArchivedDetachDelay;
+  }
+  return slot.timeline;
+}
+
 void Registry::attach(const ShardKey& key, Slot& slot, catalog::TenantPtr tenant) {
   rpc::Client& client = *clients_[next_client_index_++ % clients_.size()];
   slot.timeline =
@@ -202,10 +228,31 @@ void Registry::reconcile(TimelineId timeline) {
     }
   }
   is_assigned ? watcher_.watch(timeline, tenant->keepers()) : watcher_.unwatch(timeline);
+  bool has_slot = false;
   for (auto slot = slots_.lower_bound({timeline, {0, 0}});
        slot != slots_.end() && slot->first.timeline == timeline;) {
-    slot = reconcile_slot(slot->first, slot->second, tenant) ? std::next(slot) : slots_.erase(slot);
+    const bool is_needed = is_served(tenant) ? reconcile_slot(slot->first, slot->second, tenant)
+                                             : reconcile_ended_slot(slot->first, slot->second);
+    has_slot |= is_needed;
+    slot = is_needed ? std::next(slot) : slots_.erase(slot);
   }
+  if (is_served(tenant) || !has_slot) ended_timelines_.forget_timeline(timeline);
+}
+
+bool Registry::reconcile_ended_slot(const ShardKey& key, Slot& slot) {
+  const auto [state, tenant] = ended_timelines_.follow_timeline(key.timeline);
+  slot.is_writer_active = false;
+  slot.retry_time = {};
+  if (slot.timeline) {
+    asio::post(slot.timeline->executor, [timeline = slot.timeline, state, detach_time = slot.detach_time] {
+      apply_end_state(*timeline, state, detach_time);
+    });
+    return true;
+  }
+  const bool is_unassigned = tenant && get_role(*tenant, key.shard, context_.node_id) == Role::kUnassigned;
+  if (state != proto::TIMELINE_PURGED && !is_unassigned) return true;
+  discard_local_state(context_, *node_.client, key);
+  return false;
 }
 
 bool Registry::reconcile_slot(const ShardKey& key, Slot& slot, const catalog::TenantPtr& tenant) {
@@ -213,17 +260,12 @@ bool Registry::reconcile_slot(const ShardKey& key, Slot& slot, const catalog::Te
   slot.is_writer_active = activity.is_writer_active;
   if (slot.timeline) {
     asio::post(slot.timeline->executor, [timeline = slot.timeline, tenant, activity] {
-      if (!is_served(tenant)) {
-        return timeline->stop(
-            Timeline::Phase::kDiscarded,
-            make_error(StatusCode::kNotFound, "timeline {} was deleted", timeline->key.timeline));
-      }
       timeline->is_writer_active = activity.is_writer_active;
       timeline->set_tenant(tenant);
     });
     return true;
   }
-  if (!is_served(tenant) || get_role(*tenant, key.shard, context_.node_id) == Role::kUnassigned) {
+  if (get_role(*tenant, key.shard, context_.node_id) == Role::kUnassigned) {
     discard_local_state(context_, *node_.client, key);
     return false;
   }
@@ -259,13 +301,15 @@ Task<> Registry::run_maintenance() {
     for (auto& [key, slot] : slots_) {
       if (should_check_manifests) request_manifest_check(slot);
       // The first pass finds the tenants that were deleted while this node was down.
-      if (!has_checked_all || (!slot.timeline && slot.retry_time != TimePoint()))
+      if (!has_checked_all || (slot.timeline ? !is_served(node_.catalog->find_tenant(key.timeline))
+                                             : slot.retry_time != TimePoint()))
         timelines.push_back(key.timeline);
       const bool is_due = slot.should_check_manifest || slot.idle.next_maintenance_us <= now_us;
       if (slot.timeline || !is_due || attach_count == kMaxMaintenanceAttachCount) continue;
       catalog::TenantPtr tenant = node_.catalog->find_tenant(key.timeline);
-      const Role role =
-          is_served(tenant) ? get_role(*tenant, key.shard, context_.node_id) : Role::kUnassigned;
+      if (!is_served(tenant))
+        tenant = slot.should_check_manifest ? ended_timelines_.follow_timeline(key.timeline).tenant : nullptr;
+      const Role role = tenant ? get_role(*tenant, key.shard, context_.node_id) : Role::kUnassigned;
       if (role == Role::kUnassigned || (role == Role::kFollower && !slot.should_check_manifest)) continue;
       attach(key, slot, std::move(tenant));
       ++attach_count;

@@ -10,6 +10,7 @@
 
 #include "log_client/log_watcher.h"
 #include "node/node.h"
+#include "pageserver/ended_timelines.h"
 #include "pageserver/timeline/timeline.h"
 
 namespace baton::pageserver {
@@ -17,6 +18,9 @@ namespace baton::pageserver {
 /// Decides which shards are attached: those that the catalog assigns to this node while their log is
 /// active, and any that a request names. A detached shard costs a table entry and a keeper watch. The
 /// registry belongs to the node's main event loop, except where a method says otherwise.
+///
+/// A shard keeps its memtables until its timeline is ARCHIVED, and its files until it is PURGED. The disk
+/// cache may evict those that object storage has. Until then they can repair a rollback of the bucket.
 class Registry {
  public:
   Registry(Context& context, node::Node& node);
@@ -32,6 +36,9 @@ class Registry {
   /// missing record. Runs on any event loop.
   Task<StatusOr<catalog::TenantPtr>> get_tenant(TimelineId timeline,
                                                 std::function<bool(const proto::TenantRecord&)> is_expected);
+  /// Attaches a shard of a SEALED or ARCHIVED timeline with the record that the controller has sent.
+  TimelinePtr attach_ended_shard(const ShardKey& key, const catalog::TenantPtr& tenant);
+  void check_timeline_state(TimelineId timeline) { ended_timelines_.request_read(timeline); }
 
   /// Whether an assigned shard is far behind its log.
   [[nodiscard]] bool is_recovering() const;
@@ -47,6 +54,8 @@ class Registry {
     IdleState idle;
     /// After a failed attach.
     TimePoint retry_time;
+    /// A shard of an ARCHIVED timeline is not detached before this time.
+    TimePoint detach_time;
     bool should_check_manifest = false;
     bool is_writer_active = false;
   };
@@ -61,12 +70,14 @@ class Registry {
   void reconcile(TimelineId timeline);
   /// Returns false if the slot is no longer needed.
   bool reconcile_slot(const ShardKey& key, Slot& slot, const catalog::TenantPtr& tenant);
+  bool reconcile_ended_slot(const ShardKey& key, Slot& slot);
   static void request_manifest_check(Slot& slot);
   Task<> run_maintenance();
 
   Context& context_;
   node::Node& node_;
   log_client::LogWatcher watcher_;
+  EndedTimelines ended_timelines_{node_, [this](TimelineId timeline) { reconcile(timeline); }};
   /// One per ingest event loop.
   std::vector<std::unique_ptr<rpc::Client>> clients_;
   size_t next_client_index_ = 0;

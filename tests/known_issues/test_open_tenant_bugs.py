@@ -7,10 +7,8 @@ import time
 
 import psycopg
 
-from support.control_plane import list_etcd_keys, list_stored_timelines, make_s3_client
-from support.items import create_item_tenant, insert_item, run_sql
+from support.items import insert_item, run_sql
 from support.known_issues import expect_bug, mark_open_bug
-from support.waiting import wait_until
 
 COMMAND_TIMEOUT_SECONDS = 10
 
@@ -20,26 +18,6 @@ def run_within_timeout(cluster, *arguments):
         cluster.run(*arguments, timeout=COMMAND_TIMEOUT_SECONDS)
     except subprocess.TimeoutExpired as error:
         raise AssertionError(error) from error
-
-
-@mark_open_bug()
-def test_late_upload_is_deleted_after_the_page_servers_lost_their_disks(cluster):
-    create_item_tenant(cluster, "purged")
-    cluster.run("tenant", "flush", "purged")
-    timeline = cluster.get_tenant("purged")["timeline"]
-    client = make_s3_client(cluster)
-    key = client.list_objects_v2(Bucket="baton", Prefix=timeline)["Contents"][0]["Key"]
-    cluster.run("tenant", "delete", "purged", "--purge")
-    wait_until(lambda: not list_etcd_keys(cluster, "/baton/v1/deletions/"), "the end of the deletion")
-    # This removes the record of the deletion, which otherwise expires after 34 minutes.
-    pageservers = cluster.list_nodes("pageserver")
-    for node in pageservers:
-        cluster.kill_node(node["id"], wipe=True)
-    client.put_object(Bucket="baton", Key=key, Body=b"late")
-    for node in pageservers:
-        cluster.start_node(node["id"])
-    with expect_bug():
-        wait_until(lambda: timeline not in list_stored_timelines(cluster), "the deletion of the object", timeout=10)
 
 
 @mark_open_bug()

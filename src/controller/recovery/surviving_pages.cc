@@ -22,17 +22,23 @@ Task<Status> make_owner(Cluster* cluster, TenantRecord tenant, int shard_index, 
   if (tenant.shards(shard_index).pageservers(0) == pageserver_id) co_return OkStatus();
   const auto result = co_await cluster->modify_active_tenant(tenant, [&](TenantRecord& current) {
     proto::ShardPlacement& shard = *current.mutable_shards(shard_index);
-    auto& node_ids = *shard.mutable_pageservers();
-    const auto position = std::ranges::find(node_ids, pageserver_id);
-    if (position == node_ids.end()) return absl::AbortedError("the shard's page servers have changed");
-    if (position != node_ids.begin()) shard.set_owner_epoch(shard.owner_epoch() + 1);
-    std::rotate(node_ids.begin(), position, position + 1);
+    if (std::ranges::count(shard.pageservers(), pageserver_id) == 0)
+      return absl::AbortedError("the shard's page servers have changed");
+    set_owner(shard, pageserver_id);
     return OkStatus();
   });
   co_return result.status();
 }
 
 }  // namespace
+
+void set_owner(proto::ShardPlacement& shard, const std::string& pageserver_id) {
+  if (std::ranges::count(shard.pageservers(), pageserver_id) == 0) shard.add_pageservers(pageserver_id);
+  auto& node_ids = *shard.mutable_pageservers();
+  const auto position = std::ranges::find(node_ids, pageserver_id);
+  if (position != node_ids.begin()) shard.set_owner_epoch(shard.owner_epoch() + 1);
+  std::rotate(node_ids.begin(), position, position + 1);
+}
 
 Lsn SurvivingPages::get_ingested_lsn() const {
   return std::ranges::min(shards, {}, &Shard::ingested_lsn).ingested_lsn;

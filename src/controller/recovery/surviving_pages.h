@@ -26,6 +26,10 @@ struct SurvivingPages {
   std::map<Lsn, Term> read_terms;
 };
 
+/// Makes `pageserver_id` the owner of `shard` in a new epoch, unless it is. The previous owner becomes a
+/// follower.
+void set_owner(proto::ShardPlacement& shard, const std::string& pageserver_id);
+
 /// Asks every page server of each shard. Fails unless one of each shard answers, and every live one.
 Task<StatusOr<SurvivingPages>> find_surviving_pages(Cluster* cluster, proto::TenantRecord tenant);
 

@@ -7,6 +7,8 @@ namespace baton::controller {
 
 /// The longest prefix of a log that remains without a quorum of its keepers, or before damage.
 struct SurvivingWal {
+  [[nodiscard]] Lsn get_end_lsn() const { return committed_lsn + tail.size(); }
+
   std::vector<proto::TenantRecovery::Source> sources;
   /// A page server can branch here.
   Lsn committed_lsn;
@@ -17,6 +19,8 @@ struct SurvivingWal {
   Lsn fork_lsn;
   /// At or below committed_lsn. A branch needs no earlier WAL.
   proto::SealedPosition sealed_position;
+  /// As in HistoryEnd. Only seal_log sets it.
+  bool is_log_cold = false;
 };
 
 /// Asks the keepers, the page servers and object storage. Its only side effect is that the most advanced page

@@ -11,6 +11,7 @@
 #include "controller/tenant/tenant_creation.h"
 #include "controller/tenant/tenant_deletion.h"
 #include "controller/tenant/tenant_flush.h"
+#include "controller/tenant/timeline_lifecycle.h"
 #include "controller/tenant/unlogged_relations.h"
 #include "protocol/pageserver.pb.h"
 
@@ -37,6 +38,8 @@ StatusOr<TenantRecord> place_successor(const Cluster& cluster, const TenantRecor
                                        uint32_t shard_count) {
   TenantRecord successor;
   successor.set_name(tenant.name());
+  successor.set_id(catalog::get_tenant_id(tenant).value);
+  successor.set_postgres_major_version(catalog::get_postgres_major_version(tenant));
   successor.set_timeline(generate_random_id());
   successor.set_controller_id(cluster.node.get_id());
   successor.set_created_at_us(get_unix_time_us());
@@ -61,6 +64,8 @@ void adopt_successor(TenantRecord& tenant, const TenantRecord& successor, const 
   tenant.add_former_timelines(tenant.timeline());
   tenant.add_credentials_timelines(tenant.timeline());
   (*tenant.mutable_parent_timelines())[successor.timeline()] = replacement.source.source_timeline();
+  tenant.set_id(successor.id());
+  tenant.set_postgres_major_version(successor.postgres_major_version());
   tenant.set_timeline(successor.timeline());
   tenant.set_start_lsn(successor.start_lsn());
   tenant.set_created_at_us(get_unix_time_us());
@@ -188,7 +193,7 @@ Task<Status> check_nodes_are_stopped(Cluster* cluster, NodeIds node_ids) {
 
 /// Returns the record of the timeline that the latest restore replaced, if nothing has followed that restore.
 Task<StatusOr<TenantRecord>> find_replaced_history(Cluster* cluster, TenantRecord tenant) {
-  CO_ASSIGN_OR_RETURN(const auto records, co_await list_retained_records(cluster, tenant.name()));
+  CO_ASSIGN_OR_RETURN(const auto records, co_await list_retained_records(cluster, tenant));
   for (const TenantRecord& record : records) {
     if (!tenant.former_timelines().empty() && record.timeline() == *tenant.former_timelines().rbegin() &&
         record.state() == TenantRecord::ACTIVE)
@@ -235,7 +240,7 @@ Task<StatusOr<proto::TenantRecovery>> restore_tenant(Cluster* cluster, proto::Re
   if (!point.has_source_lsn() && !point.has_source_time_us()) {
     CO_ASSIGN_OR_RETURN(history, co_await find_replaced_history(cluster, tenant));
   }
-  CO_RETURN_IF_ERROR(co_await repair_unnoticed_rollback(cluster, tenant));
+  CO_RETURN_IF_ERROR(co_await prepare_manifests_for_copy(cluster, tenant));
   Replacement replacement{.is_restore = true};
   CO_ASSIGN_OR_RETURN(replacement.source, co_await select_branch_point(cluster, history, point));
   proto::TenantRecovery recovery;

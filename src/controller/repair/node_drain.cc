@@ -4,6 +4,7 @@
 
 #include "consensus/quorum.h"
 #include "controller/tenant/deletion_records.h"
+#include "controller/tenant/timeline_archival.h"
 #include "protocol/agent.pb.h"
 #include "protocol/proxy.pb.h"
 
@@ -65,26 +66,29 @@ Task<bool> has_lost_quorum(Cluster* cluster, proto::TenantRecord tenant) {
   });
 }
 
-/// Counts the retained histories whose end is only in their log, of which this keeper may have a copy.
-Task<StatusOr<size_t>> count_retained_logs(Cluster* cluster, std::string keeper_id) {
+/// Counts the SEALED timelines that await this node, or whose end is only in a log of which it may have a
+/// copy.
+Task<StatusOr<size_t>> count_sealed_timelines(Cluster* cluster, std::string node_id) {
   CO_ASSIGN_OR_RETURN(const auto states, co_await list_deletions(cluster));
-  size_t log_count = 0;
+  size_t timeline_count = 0;
   for (const auto& [deletion, is_retained] : states) {
     const proto::TenantRecord& tenant = deletion.tenant();
-    if (!is_retained || tenant.history_end().lsn() != 0 || !consensus::is_listed(tenant.keepers(), keeper_id))
+    if (!is_retained) continue;
+    if (tenant.history_end().lsn() != 0 || !consensus::is_listed(tenant.keepers(), node_id)) {
+      timeline_count += std::ranges::count(list_awaited_nodes(*cluster, deletion), node_id);
       continue;
+    }
     proto::GetLogStateRequest request;
     request.set_timeline(tenant.timeline());
-    const auto replies =
-        co_await cluster->call_live_nodes<proto::LogState>(NodeIds(1, keeper_id), request, 5s);
+    const auto replies = co_await cluster->call_live_nodes<proto::LogState>(NodeIds(1, node_id), request, 5s);
     const StatusOr<proto::LogState>& state = replies[0];
     if (state.ok() && state->status() == proto::LogState::REMOVED) continue;
     // The end of a history without a quorum is unknown, and object storage serves its earlier points.
     const bool is_uploaded =
         state.ok() && std::max(state->uploaded_lsn(), state->start_lsn()) >= state->commit_lsn();
-    if (!is_uploaded || !co_await has_lost_quorum(cluster, tenant)) ++log_count;
+    if (!is_uploaded || !co_await has_lost_quorum(cluster, tenant)) ++timeline_count;
   }
-  co_return log_count;
+  co_return timeline_count;
 }
 
 Task<StatusOr<size_t>> count_remaining_tenants(Cluster* cluster, catalog::NodePtr record) {
@@ -92,8 +96,8 @@ Task<StatusOr<size_t>> count_remaining_tenants(Cluster* cluster, catalog::NodePt
   const size_t tenant_count =
       std::ranges::count_if(cluster->node.catalog->list_tenants(),
                             [&](const auto& tenant) { return has_assignment(*tenant, node_id); });
-  if (tenant_count == 0 && record->role() == kKeeper)
-    co_return co_await count_retained_logs(cluster, node_id);
+  if (tenant_count == 0 && (record->role() == kKeeper || record->role() == kPageServer))
+    co_return co_await count_sealed_timelines(cluster, node_id);
   if (tenant_count > 0 || record->role() != kAgent || !cluster->is_live(node_id)) co_return tenant_count;
   CO_ASSIGN_OR_RETURN(const auto list, co_await cluster->call_node<proto::ComputeList>(
                                            node_id, proto::ListComputesRequest(), 5s));

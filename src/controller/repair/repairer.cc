@@ -10,6 +10,7 @@
 #include "controller/tenant/tenant_creation.h"
 #include "controller/tenant/tenant_deletion.h"
 #include "controller/tenant/tenant_split.h"
+#include "controller/tenant/timeline_lifecycle.h"
 #include "runtime/metrics.h"
 
 namespace baton::controller {

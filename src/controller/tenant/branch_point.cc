@@ -6,6 +6,7 @@
 #include "controller/tenant/deletion_records.h"
 #include "controller/tenant/history_end.h"
 #include "controller/tenant/outdated_log.h"
+#include "controller/tenant/timeline_archival.h"
 #include "log_client/log_reader.h"
 #include "protocol/agent.pb.h"
 #include "wal/segment.h"
@@ -27,7 +28,7 @@ struct Source {
   TenantRecord record;
   SurvivingWal end;
 
-  [[nodiscard]] Lsn get_end_lsn() const { return end.committed_lsn + end.tail.size(); }
+  [[nodiscard]] Lsn get_end_lsn() const { return end.get_end_lsn(); }
 
   /// PostgreSQL's insert position includes the header of a WAL page that has no record yet.
   [[nodiscard]] bool has_reached(Lsn lsn) const {
@@ -37,7 +38,13 @@ struct Source {
 };
 
 Task<StatusOr<SurvivingWal>> find_end(Cluster* cluster, TenantRecord tenant, Duration timeout) {
-  if (tenant.has_history_end()) co_return co_await read_history_end(cluster, tenant);
+  if (tenant.has_history_end()) {
+    const Status status = co_await prepare_ended_timeline(cluster, &tenant);
+    CO_ASSIGN_OR_RETURN(SurvivingWal end, co_await read_history_end(cluster, tenant));
+    // The end of a warm log is certain, and a branch fails by itself if it cannot read up to there.
+    if (end.is_log_cold) CO_RETURN_IF_ERROR(status);
+    co_return end;
+  }
   CO_ASSIGN_OR_RETURN(const Lsn commit_lsn, co_await log_client::find_current_commit_lsn(
                                                 cluster->node.client.get(), TimelineId(tenant.timeline()),
                                                 tenant.keepers(), timeout));
@@ -149,7 +156,7 @@ Task<StatusOr<Source>> select_source(Cluster* cluster, TenantRecord tenant,
   }
   RecordsByTimeline records = {{tenant.timeline(), tenant}};
   if (!tenant.former_timelines().empty()) {
-    CO_ASSIGN_OR_RETURN(const auto retained_records, co_await list_retained_records(cluster, tenant.name()));
+    CO_ASSIGN_OR_RETURN(const auto retained_records, co_await list_retained_records(cluster, tenant));
     for (const TenantRecord& record : retained_records) records.emplace(record.timeline(), record);
   }
   if (request.has_source_time_us())
@@ -195,7 +202,11 @@ Task<StatusOr<proto::CreateTimelineRequest>> select_branch_point(Cluster* cluste
   const Lsn point_lsn = request.has_source_lsn() ? Lsn(request.source_lsn()) : source.get_end_lsn();
   result.set_source_lsn(std::min(point_lsn, source.end.committed_lsn).value);
   result.set_source_tail_wal(source.end.tail.substr(0, point_lsn.value - result.source_lsn()));
-  if (request.has_source_time_us()) result.set_source_time_us(request.source_time_us());
+  if (request.has_source_time_us()) {
+    result.set_source_time_us(request.source_time_us());
+  } else if (source.end.sealed_position.lsn() <= result.source_lsn()) {
+    *result.mutable_source_sealed_position() = source.end.sealed_position;
+  }
   if (source.record.has_history_end()) *result.mutable_retained_source() = source.record;
   co_return result;
 }

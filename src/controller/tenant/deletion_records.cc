@@ -39,13 +39,12 @@ Status attempt_to_store_deletions(catalog::EtcdClient& etcd, const std::string& 
                     : etcd.put(key, encode_stored_message(tenant), current.revision).status();
 }
 
-/// Returns whether `record` is of a tenant that was deleted or purged, as opposed to a failed creation.
+}  // namespace
+
 bool is_deleted_tenant(const TenantRecord& record) {
   return record.state() == TenantRecord::DELETING &&
          (record.has_history_end() || record.retention_seconds() == 0);
 }
-
-}  // namespace
 
 Deletion make_deletion(TenantRecord tenant) {
   if (!tenant.has_history_end()) {
@@ -60,6 +59,7 @@ Deletion make_deletion(TenantRecord tenant) {
     deletion.add_pending_keepers(keeper.id());
   deletion.mutable_pending_keepers()->MergeFrom(tenant.keeper_change().removed_keepers());
   deletion.set_has_objects(true);
+  deletion.set_state(catalog::get_initial_end_state(tenant));
   *deletion.mutable_tenant() = std::move(tenant);
   return deletion;
 }
@@ -87,6 +87,23 @@ Task<StatusOr<std::optional<Deletion>>> modify_deletion(
   co_return co_await cluster->call_etcd([&](catalog::EtcdClient& etcd) {
     return catalog::modify_record<Deletion>(etcd, catalog::get_deletion_key(tenant), modify);
   });
+}
+
+Status check_not_purged(const std::optional<Deletion>& deletion, const TenantRecord& tenant) {
+  if (deletion && catalog::get_timeline_state(*deletion) != proto::TIMELINE_PURGED) return OkStatus();
+  return make_error(StatusCode::kNotFound, "timeline {} of tenant {:?} was purged or has expired",
+                    TimelineId(tenant.timeline()), tenant.name());
+}
+
+Task<StatusOr<Deletion>> modify_sealed_timeline(Cluster* cluster, TenantRecord tenant,
+                                                std::function<Status(Deletion&)> modify) {
+  const auto modify_if_sealed = [&](std::optional<Deletion>& current) {
+    RETURN_IF_ERROR(check_not_purged(current, tenant));
+    return catalog::get_timeline_state(*current) == proto::TIMELINE_SEALED ? modify(*current) : OkStatus();
+  };
+  CO_ASSIGN_OR_RETURN(std::optional<Deletion> stored,
+                      co_await modify_deletion(cluster, tenant, modify_if_sealed));
+  co_return *std::move(stored);
 }
 
 Task<StatusOr<std::vector<DeletionState>>> list_deletions(Cluster* cluster) {
@@ -123,33 +140,21 @@ Task<StatusOr<std::vector<DeletionState>>> list_deletions(Cluster* cluster) {
   co_return states;
 }
 
-Task<StatusOr<std::vector<TenantRecord>>> list_retained_records(Cluster* cluster, std::string name) {
-  CO_RETURN_IF_ERROR(co_await store_deletions(cluster, name));
+Task<StatusOr<std::vector<TenantRecord>>> list_retained_records(Cluster* cluster, TenantRecord tenant) {
+  CO_RETURN_IF_ERROR(co_await store_deletions(cluster, tenant.name()));
   CO_ASSIGN_OR_RETURN(const auto states, co_await list_deletions(cluster));
   std::vector<TenantRecord> records;
   for (const auto& [deletion, is_retained] : states) {
-    if (is_retained && deletion.tenant().name() == name) records.push_back(deletion.tenant());
+    if (is_retained && catalog::get_tenant_id(deletion.tenant()) == catalog::get_tenant_id(tenant))
+      records.push_back(deletion.tenant());
   }
   co_return records;
-}
-
-Task<StatusOr<TenantRecord>> find_deleted_tenant(Cluster* cluster, std::string name) {
-  CO_ASSIGN_OR_RETURN(std::vector<TenantRecord> records, co_await list_retained_records(cluster, name));
-  std::set<uint64_t> former_timelines;
-  for (const TenantRecord& record : records)
-    former_timelines.insert(record.former_timelines().begin(), record.former_timelines().end());
-  std::erase_if(records, [&](const TenantRecord& record) {
-    return !is_deleted_tenant(record) || former_timelines.contains(record.timeline());
-  });
-  if (records.empty())
-    co_return make_error(StatusCode::kNotFound, "no deleted tenant {:?} is within its retention", name);
-  co_return std::ranges::max(records, {},
-                             [](const TenantRecord& record) { return record.history_end().time_us(); });
 }
 
 Task<Status> end_retention(Cluster* cluster, TenantRecord tenant) {
   const auto result = co_await modify_deletion(cluster, tenant, [](std::optional<Deletion>& current) {
     if (!current) return OkStatus();
+    current->set_state(proto::TIMELINE_PURGED);
     TenantRecord& record = *current->mutable_tenant();
     record.clear_history_end();
     record.clear_retention_seconds();

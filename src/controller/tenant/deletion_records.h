@@ -1,10 +1,11 @@
 #pragma once
 
+#include "catalog/timeline_records.h"
 #include "controller/cluster.h"
 
 /// The records below catalog::kDeletionPrefix. Several requests and controllers can work on one deletion, so
-/// every write is conditional, and none reverses a step: a stored history end never changes, and a history
-/// that has expired or was purged is never retained again.
+/// every write is conditional, and none reverses a step: a timeline's state and its history's end only
+/// advance.
 namespace baton::controller {
 
 /// Returns a deletion of which no step is done.
@@ -21,6 +22,16 @@ Task<StatusOr<std::optional<proto::Deletion>>> modify_deletion(
     Cluster* cluster, proto::TenantRecord tenant,
     std::function<Status(std::optional<proto::Deletion>&)> modify);
 
+/// Returns NotFound unless `deletion`, which was read for `tenant`, is SEALED or ARCHIVED.
+Status check_not_purged(const std::optional<proto::Deletion>& deletion, const proto::TenantRecord& tenant);
+
+/// As modify_deletion, but returns an ARCHIVED record unchanged, and NotFound for a PURGED one.
+Task<StatusOr<proto::Deletion>> modify_sealed_timeline(Cluster* cluster, proto::TenantRecord tenant,
+                                                       std::function<Status(proto::Deletion&)> modify);
+
+/// Returns whether `record` is of a tenant that was deleted or purged, as opposed to a failed creation.
+bool is_deleted_tenant(const proto::TenantRecord& record);
+
 struct DeletionState {
   proto::Deletion deletion;
   /// Whether it has a history_end that is within the current retention of the tenant that the history is of.
@@ -30,14 +41,11 @@ struct DeletionState {
 /// Returns every deletion. A timeline precedes those that have it among their former_timelines.
 Task<StatusOr<std::vector<DeletionState>>> list_deletions(Cluster* cluster);
 
-/// Returns the deleted or replaced records of this name whose history is still restorable, oldest first.
-Task<StatusOr<std::vector<proto::TenantRecord>>> list_retained_records(Cluster* cluster, std::string name);
+/// Returns the deleted or replaced records of `tenant` whose history is still restorable, oldest first.
+Task<StatusOr<std::vector<proto::TenantRecord>>> list_retained_records(Cluster* cluster,
+                                                                       proto::TenantRecord tenant);
 
-/// Returns the record of the latest deleted tenant of this name that is within its retention and has not been
-/// undeleted, or NotFound.
-Task<StatusOr<proto::TenantRecord>> find_deleted_tenant(Cluster* cluster, std::string name);
-
-/// Ends the retention of `tenant`'s history, and of its former timelines if a deletion ended that history.
+/// Stores state PURGED for `tenant`'s timeline. If a deletion ended it, its former timelines expire too.
 Task<Status> end_retention(Cluster* cluster, proto::TenantRecord tenant);
 
 }  // namespace baton::controller

@@ -53,28 +53,50 @@ Task<StatusOr<SurvivingWal>> include_archived_wal(Cluster* cluster, TimelineId t
   co_return wal;
 }
 
+Task<StatusOr<SurvivingWal>> decode_history_end(Cluster* cluster, proto::HistoryEnd end) {
+  SurvivingWal wal{.committed_lsn = Lsn(end.lsn()), .is_log_cold = end.is_log_cold()};
+  wal.sealed_position.set_lsn(end.pages_lsn());
+  wal.sealed_position.set_shard_index(end.pages_shard_index());
+  if (const std::string key = end.tail_key(); !key.empty()) {
+    CO_ASSIGN_OR_RETURN(const object_store::Object object,
+                        co_await call_object_store(
+                            cluster, [&](object_store::ObjectStore& store) { return store.get(key); }));
+    CO_RETURN_IF_ERROR(add_context(decode_stored_message(object.content, end), key));
+  }
+  wal.tail = end.tail_wal();
+  co_return wal;
+}
+
 }  // namespace
 
-Task<Status> store_history_end(Cluster* cluster, TenantRecord tenant) {
+Task<StatusOr<proto::Deletion>> store_history_end(Cluster* cluster, TenantRecord tenant) {
   CO_ASSIGN_OR_RETURN(SurvivingWal wal, co_await seal_log(cluster, tenant));
   CO_RETURN_IF_ERROR(co_await upload_log(cluster, tenant, wal.committed_lsn));
   CO_ASSIGN_OR_RETURN(wal, co_await include_archived_wal(cluster, TimelineId(tenant.timeline()), wal));
+  co_return co_await extend_history_end(cluster, std::move(tenant), std::move(wal));
+}
+
+Task<StatusOr<proto::Deletion>> extend_history_end(Cluster* cluster, TenantRecord tenant, SurvivingWal wal) {
+  CO_ASSIGN_OR_RETURN(const SurvivingWal known, co_await decode_history_end(cluster, tenant.history_end()));
   proto::HistoryEnd end = tenant.history_end();
-  end.set_lsn(wal.committed_lsn.value);
-  end.set_tail_wal(std::move(wal.tail));
-  if (end.tail_wal().size() > kMaxStoredTailBytes)
-    CO_RETURN_IF_ERROR(co_await upload_tail(cluster, TimelineId(tenant.timeline()), &end));
-  CO_ASSIGN_OR_RETURN(
-      const auto stored,
-      co_await modify_deletion(cluster, tenant, [&](std::optional<proto::Deletion>& current) {
-        if (current && current->tenant().has_history_end() && current->tenant().history_end().lsn() == 0)
-          *current->mutable_tenant()->mutable_history_end() = end;
-        return OkStatus();
-      }));
-  if (end.tail_key().empty() || (stored && stored->tenant().history_end().tail_key() == end.tail_key()))
-    co_return OkStatus();
-  co_return co_await call_object_store(
-      cluster, [&](object_store::ObjectStore& store) { return store.remove({end.tail_key()}); });
+  const bool is_later = wal.committed_lsn > known.committed_lsn;
+  if (is_later) {
+    if (known.get_end_lsn() > wal.get_end_lsn())
+      wal.tail = known.tail.substr(wal.committed_lsn - known.committed_lsn);
+    end.set_lsn(wal.committed_lsn.value);
+    end.set_tail_wal(std::move(wal.tail));
+    end.clear_tail_key();
+    end.set_is_log_cold(known.is_log_cold || wal.is_log_cold);
+    if (end.tail_wal().size() > kMaxStoredTailBytes)
+      CO_RETURN_IF_ERROR(co_await upload_tail(cluster, TimelineId(tenant.timeline()), &end));
+  }
+  const auto replace_end = [&](proto::Deletion& current) {
+    if (is_later && Lsn(current.tenant().history_end().lsn()) == known.committed_lsn)
+      *current.mutable_tenant()->mutable_history_end() = end;
+    return OkStatus();
+  };
+  // A tail object that the record does not name is deleted with the timeline.
+  co_return co_await modify_sealed_timeline(cluster, tenant, replace_end);
 }
 
 Task<StatusOr<SurvivingWal>> read_history_end(Cluster* cluster, TenantRecord tenant) {
@@ -87,13 +109,7 @@ Task<StatusOr<SurvivingWal>> read_history_end(Cluster* cluster, TenantRecord ten
     if (deletion) end = deletion->tenant().history_end();
     if (end.lsn() == 0) co_return wal;
   }
-  if (const std::string key = end.tail_key(); !key.empty()) {
-    CO_ASSIGN_OR_RETURN(const object_store::Object object,
-                        co_await call_object_store(
-                            cluster, [&](object_store::ObjectStore& store) { return store.get(key); }));
-    CO_RETURN_IF_ERROR(add_context(decode_stored_message(object.content, end), key));
-  }
-  co_return SurvivingWal{.committed_lsn = Lsn(end.lsn()), .tail = end.tail_wal()};
+  co_return co_await decode_history_end(cluster, end);
 }
 
 Task<Status> delete_tail_objects(Cluster* cluster, TimelineId timeline) {

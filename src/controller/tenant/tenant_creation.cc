@@ -11,7 +11,7 @@
 #include "controller/recovery/catalog_backup.h"
 #include "controller/tenant/branch_point.h"
 #include "controller/tenant/current_passwords.h"
-#include "controller/tenant/deletion_records.h"
+#include "controller/tenant/deleted_tenants.h"
 #include "controller/tenant/tenant_deletion.h"
 #include "controller/tenant/tenant_options.h"
 #include "protocol/pageserver.pb.h"
@@ -22,6 +22,7 @@ namespace {
 
 using proto::TenantRecord;
 
+constexpr uint32_t kPostgresMajorVersion = 17;
 constexpr uint64_t kDefaultRetentionSeconds = 7 * 24 * 3600;
 constexpr uint64_t kDefaultSuspendAfterSeconds = 5 * 60;
 /// How long each step repeats after transient errors.
@@ -90,7 +91,7 @@ Task<StatusOr<Creation>> plan_creation(Cluster* cluster, proto::CreateTenantRequ
   if (request.is_undeletion()) {
     const catalog::TenantPtr existing = cluster->node.catalog->find_tenant(request.name());
     if (existing && existing->state() == TenantRecord::ACTIVE) co_return make_exists_error(*existing);
-    CO_ASSIGN_OR_RETURN(creation.source, co_await find_deleted_tenant(cluster, request.name()));
+    CO_ASSIGN_OR_RETURN(creation.source, co_await find_deleted_tenant(cluster, request));
     request.set_keep_passwords(true);
     request.mutable_options()->set_replica_count(creation.source->replica_agents_size());
   } else if (!request.source_name().empty()) {
@@ -113,6 +114,7 @@ Task<StatusOr<Creation>> plan_creation(Cluster* cluster, proto::CreateTenantRequ
     }
   }
   if (creation.source && request.is_undeletion()) {
+    tenant.set_id(catalog::get_tenant_id(*creation.source).value);
     tenant.set_source_name(creation.source->source_name());
     *tenant.mutable_former_timelines() = creation.source->former_timelines();
     tenant.add_former_timelines(creation.source->timeline());
@@ -153,10 +155,13 @@ Task<StatusOr<TenantRecord>> run_creation(Cluster* cluster, Creation creation) {
   TenantRecord& tenant = creation.tenant;
   CO_RETURN_IF_ERROR(co_await reserve_name(cluster, tenant));
   if (creation.source && creation.source->has_history_end()) {
-    // While the name is reserved, no later tenant of that name can be deleted.
-    CO_ASSIGN_OR_RETURN(const TenantRecord latest, co_await find_deleted_tenant(cluster, tenant.name()));
+    // While the name is reserved, no other request can undelete the tenant.
+    proto::CreateTenantRequest selector;
+    selector.set_name(tenant.name());
+    selector.set_deleted_tenant_id(tenant.id());
+    CO_ASSIGN_OR_RETURN(const TenantRecord latest, co_await find_deleted_tenant(cluster, selector));
     if (latest.timeline() != creation.source->timeline())
-      co_return absl::CancelledError("another tenant of that name was deleted meanwhile");
+      co_return absl::CancelledError("the tenant was undeleted and deleted again meanwhile");
   }
   CO_RETURN_IF_ERROR(co_await retry_until(Clock::now() + kRetryTimeout, [&]() -> Task<Status> {
     CO_ASSIGN_OR_RETURN(const auto timeline, co_await cluster->call_any_pageserver<proto::TimelineCreated>(
@@ -188,6 +193,9 @@ TenantRecord make_initial_record(const std::string& name, const OptionalTenant& 
   TenantRecord tenant;
   tenant.set_name(name);
   tenant.set_timeline(generate_random_id());
+  tenant.set_id(tenant.timeline());
+  tenant.set_postgres_major_version(source ? catalog::get_postgres_major_version(*source)
+                                           : kPostgresMajorVersion);
   tenant.set_created_at_us(get_unix_time_us());
   tenant.set_retention_seconds(source ? source->retention_seconds() : kDefaultRetentionSeconds);
   tenant.set_suspend_after_seconds(source ? source->suspend_after_seconds() : kDefaultSuspendAfterSeconds);

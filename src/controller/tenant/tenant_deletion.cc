@@ -1,15 +1,14 @@
 #include "controller/tenant/tenant_deletion.h"
 
 #include "consensus/quorum.h"
-#include "controller/recovery/catalog_backup.h"
 #include "controller/recovery/log_sealing.h"
 #include "controller/tenant/current_passwords.h"
-#include "controller/tenant/deletion_records.h"
-#include "controller/tenant/history_end.h"
-#include "controller/tenant/tenant_flush.h"
+#include "controller/tenant/deleted_tenants.h"
+#include "controller/tenant/outdated_log.h"
+#include "controller/tenant/timeline_archival.h"
+#include "controller/tenant/timeline_lifecycle.h"
 #include "controller/tenant/unlogged_relations.h"
 #include "log_client/log_reader.h"
-#include "protocol/pageserver.pb.h"
 
 namespace baton::controller {
 namespace {
@@ -18,83 +17,25 @@ using proto::Deletion;
 using proto::TenantRecord;
 
 constexpr Duration kQuorumTimeout = 5s;
-constexpr Duration kDeleteLogTimeout = 10s;
-constexpr Duration kDeleteTimelineTimeout = 10min;
-
-bool is_retired(const Cluster& cluster, const std::string& keeper_id) {
-  const catalog::NodePtr keeper = cluster.node.catalog->find_node(keeper_id);
-  return !keeper || (keeper->is_draining() && !cluster.is_live(keeper_id));
-}
-
-/// Returns the pending keepers that have deleted the log or are retired.
-Task<NodeIds> delete_logs(Cluster* cluster, Deletion deletion) {
-  proto::DeleteLogRequest request;
-  request.set_timeline(deletion.tenant().timeline());
-  const NodeIds keeper_ids(deletion.pending_keepers().begin(), deletion.pending_keepers().end());
-  const auto replies =
-      co_await cluster->call_live_nodes<proto::Empty>(keeper_ids, request, kDeleteLogTimeout);
-  NodeIds finished_ids;
-  for (size_t index = 0; index < keeper_ids.size(); ++index) {
-    if (replies[index].ok() || is_retired(*cluster, keeper_ids[index]))
-      finished_ids.push_back(keeper_ids[index]);
-  }
-  co_return finished_ids;
-}
-
-/// Removes `keeper_ids` from the pending keepers, and the deletion itself once nothing remains.
-Task<Status> store_progress(Cluster* cluster, TenantRecord tenant, NodeIds keeper_ids, bool has_objects) {
-  const auto result = co_await modify_deletion(cluster, tenant, [&](std::optional<Deletion>& current) {
-    if (!current) return OkStatus();
-    auto& pending_ids = *current->mutable_pending_keepers();
-    const auto removed_ids = std::ranges::remove_if(
-        pending_ids, [&](const std::string& id) { return std::ranges::count(keeper_ids, id) > 0; });
-    pending_ids.erase(removed_ids.begin(), removed_ids.end());
-    current->set_has_objects(has_objects);
-    if (pending_ids.empty() && !has_objects) current.reset();
-    return OkStatus();
-  });
-  co_return result.status();
-}
-
-/// Deletes the logs once object storage has their WAL, and the catalog's backup has the history's end.
-Task<Status> archive_history(Cluster* cluster, Deletion deletion) {
-  const TenantRecord& tenant = deletion.tenant();
-  if (tenant.history_end().lsn() == 0) CO_RETURN_IF_ERROR(co_await store_history_end(cluster, tenant));
-  const auto has_log = [&](const std::string& keeper_id) {
-    return std::ranges::count(deletion.pending_keepers(), keeper_id) > 0;
-  };
-  if (consensus::has_quorum(tenant.keepers(), has_log))
-    CO_RETURN_IF_ERROR((co_await back_up_catalog_now(cluster, {})).status());
-  const NodeIds keeper_ids = co_await delete_logs(cluster, deletion);
-  if (keeper_ids.empty()) co_return OkStatus();
-  co_return co_await store_progress(cluster, tenant, keeper_ids, /*has_objects=*/true);
-}
-
-Task<Status> delete_data(Cluster* cluster, Deletion deletion) {
-  const TenantRecord& tenant = deletion.tenant();
-  if (tenant.has_history_end()) co_return co_await archive_history(cluster, deletion);
-  // A step of resume_deletions can start long after its list was read from an etcd that was rejected since.
-  CO_RETURN_IF_ERROR(co_await cluster->refresh_catalog());
-  // A keeper may upload WAL until it learns of the deletion, so objects are deleted after each one.
-  const NodeIds keeper_ids = co_await delete_logs(cluster, deletion);
-  if (keeper_ids.empty() && !deletion.has_objects()) co_return OkStatus();
-  proto::DeleteTimelineRequest request;
-  request.set_timeline(tenant.timeline());
-  request.set_shard_count(tenant.shards_size());
-  CO_RETURN_IF_ERROR(
-      (co_await cluster->call_any_pageserver<proto::Empty>(tenant, request, kDeleteTimelineTimeout))
-          .status());
-  CO_RETURN_IF_ERROR(co_await delete_tail_objects(cluster, TimelineId(tenant.timeline())));
-  spdlog::info("deleted the objects of tenant {} with timeline {}", tenant.name(),
-               TimelineId(tenant.timeline()));
-  co_return co_await store_progress(cluster, tenant, keeper_ids, /*has_objects=*/false);
-}
+constexpr Duration kArchivalWaitTimeout = 3s;
 
 /// Leaves a failure to resume_deletions.
 Task<> attempt_deletion(Cluster* cluster, TenantRecord tenant) {
   const BusyTimeline busy_timeline(*cluster, TimelineId(tenant.timeline()));
   if (const Status status = co_await continue_deletion(cluster, tenant); !status.ok())
-    spdlog::warn("the data of tenant {} will be deleted later: {}", tenant.name(), status);
+    spdlog::warn("the data of tenant {} will be archived or deleted later: {}", tenant.name(), status);
+}
+
+/// Starts the archival of a SEALED timeline, and waits briefly, so that it usually ends before the request
+/// does.
+Task<> start_archival(Cluster* cluster, TenantRecord tenant) {
+  const auto finished = std::make_shared<AsyncCondition>(cluster->node.executor);
+  const auto run_attempt = [](Cluster* own_cluster, TenantRecord record, auto condition) -> Task<> {
+    co_await attempt_deletion(own_cluster, std::move(record));
+    condition->notify_all();
+  };
+  spawn(cluster->node.executor, run_attempt(cluster, std::move(tenant), finished));
+  co_await finished->wait(Clock::now() + kArchivalWaitTimeout);
 }
 
 /// Stores state DELETING in the record of `name` if it satisfies `is_selected`, and returns the result, or
@@ -118,7 +59,8 @@ Task<StatusOr<TenantRecord>> mark_deleted(Cluster* cluster, std::string name, bo
 
 bool is_requested_tenant(const proto::DeleteTenantRequest& request, const TenantRecord& tenant) {
   return tenant.state() == TenantRecord::ACTIVE &&
-         (!request.has_expected_timeline() || request.expected_timeline() == tenant.timeline());
+         (!request.has_expected_timeline() || request.expected_timeline() == tenant.timeline()) &&
+         (!request.has_tenant_id() || TenantId(request.tenant_id()) == catalog::get_tenant_id(tenant));
 }
 
 Task<Status> check_history_can_be_retained(Cluster* cluster, TenantRecord tenant) {
@@ -140,9 +82,9 @@ Task<Status> delete_and_retain(Cluster* cluster, proto::DeleteTenantRequest requ
   request.set_expected_timeline(tenant.timeline());
   proto::LoginVerifiers verifiers;
   if (tenant.retention_seconds() != 0) {
-    // As in mark_deleted, NotFound means that another request has replaced or deleted the timeline.
-    const Status status = co_await repair_unnoticed_rollback(cluster, tenant);
-    if (!absl::IsNotFound(status)) CO_RETURN_IF_ERROR(status);
+    // This only directs the operator to `tenant recover`. The history's end does not depend on it.
+    const Status status = co_await check_log_is_current(cluster, tenant);
+    if (absl::IsFailedPrecondition(status)) co_return status;
     verifiers = co_await read_current_passwords(cluster, tenant, /*locks_roles=*/true);
     co_await save_unlogged_relations(cluster, tenant);
   }
@@ -163,46 +105,74 @@ Task<Status> delete_and_retain(Cluster* cluster, proto::DeleteTenantRequest requ
             "log is sealed, which the controller keeps trying",
             tenant.name())));
   }
-  co_await attempt_deletion(cluster, tenant);
+  co_await (tenant.has_history_end() ? start_archival : attempt_deletion)(cluster, tenant);
   co_return OkStatus();
+}
+
+/// Keeps a repetition of the request that purges `tenant` from selecting an earlier tenant of its name.
+Task<Status> mark_name_reused(Cluster* cluster, TenantRecord tenant) {
+  CO_ASSIGN_OR_RETURN(const auto states, co_await list_deletions(cluster));
+  for (const TenantRecord& record : select_deleted_tenants(states)) {
+    if (record.name() != tenant.name() || catalog::get_tenant_id(record) == catalog::get_tenant_id(tenant))
+      continue;
+    const auto result = co_await modify_deletion(cluster, record, [](std::optional<Deletion>& current) {
+      if (current) current->set_is_name_reused(true);
+      return OkStatus();
+    });
+    CO_RETURN_IF_ERROR(result.status());
+  }
+  co_return OkStatus();
+}
+
+/// Returns the one tenant that a purge applies to, after marking it if it is ACTIVE.
+Task<StatusOr<TenantId>> begin_purge(Cluster* cluster, proto::DeleteTenantRequest request) {
+  const std::string name = request.name();
+  const StatusOr<TenantRecord> tenant = co_await cluster->read_active_tenant(name);
+  if (!absl::IsNotFound(tenant.status())) CO_RETURN_IF_ERROR(tenant.status());
+  if (tenant.ok() && is_requested_tenant(request, *tenant)) {
+    request.set_tenant_id(catalog::get_tenant_id(*tenant).value);
+    CO_RETURN_IF_ERROR(co_await mark_name_reused(cluster, *tenant));
+    const auto marked = co_await mark_deleted(cluster, name, /*purges_history=*/true,
+                                              std::bind_front(is_requested_tenant, request));
+    if (marked.ok()) co_return TenantId(request.tenant_id());
+    if (!absl::IsNotFound(marked.status())) co_return marked.status();
+  }
+  if (request.has_expected_timeline()) co_return make_missing_tenant_error(name);
+  CO_RETURN_IF_ERROR(co_await store_deletions(cluster, name));
+  CO_ASSIGN_OR_RETURN(const auto states, co_await list_deletions(cluster));
+  if (!request.has_tenant_id()) co_return select_tenant_to_purge(states, name);
+  const TenantId id(request.tenant_id());
+  for (const TenantRecord& record : select_deleted_tenants(states)) {
+    if (record.name() == name && catalog::get_tenant_id(record) == id) co_return id;
+  }
+  co_return make_error(StatusCode::kNotFound, "tenant {:?} with id {} does not exist", name, id);
+}
+
+/// Stores state PURGED for each ended timeline of tenant `id`, oldest first, and returns their records.
+Task<StatusOr<std::vector<TenantRecord>>> end_retentions(Cluster* cluster, std::string name, TenantId id) {
+  CO_RETURN_IF_ERROR(co_await store_deletions(cluster, name));
+  CO_ASSIGN_OR_RETURN(const auto states, co_await list_deletions(cluster));
+  std::vector<TenantRecord> records;
+  for (const DeletionState& state : states) {
+    const TenantRecord& record = state.deletion.tenant();
+    if (catalog::get_tenant_id(record) != id) continue;
+    if (record.has_history_end()) CO_RETURN_IF_ERROR(co_await end_retention(cluster, record));
+    records.push_back(record);
+  }
+  co_return records;
 }
 
 Task<Status> purge_tenant(Cluster* cluster, proto::DeleteTenantRequest request) {
   const std::string& name = request.name();
-  const StatusOr<TenantRecord> tenant = co_await mark_deleted(cluster, name, /*purges_history=*/true,
-                                                              std::bind_front(is_requested_tenant, request));
-  if (!absl::IsNotFound(tenant.status()) || request.has_expected_timeline())
-    CO_RETURN_IF_ERROR(tenant.status());
-  std::optional<BusyTimeline> busy_timeline;
-  if (tenant.ok()) busy_timeline.emplace(*cluster, TimelineId(tenant->timeline()));
-  CO_RETURN_IF_ERROR(co_await store_deletions(cluster, name));
-  CO_ASSIGN_OR_RETURN(const auto states, co_await list_deletions(cluster));
-
-  std::vector<TenantRecord> records;
-  bool has_retained_history = false;
-  for (const auto& [deletion, is_retained] : states) {
-    const TenantRecord& record = deletion.tenant();
-    if (record.name() != name || !record.has_history_end() ||
-        (is_retained && request.has_expected_timeline()))
-      continue;
-    has_retained_history |= is_retained;
-    CO_RETURN_IF_ERROR(co_await end_retention(cluster, record));
-    records.push_back(record);
-  }
-  if (tenant.ok()) {
-    records.push_back(*tenant);
-  } else if (!has_retained_history) {
-    co_return tenant.status();
-  } else {
-    // An undeletion checks its source after it has reserved the name, so either it fails or it is found here.
-    const auto undeleted =
-        co_await mark_deleted(cluster, name, /*purges_history=*/true, [&](const auto& current) {
-          return std::ranges::any_of(records, [&](const TenantRecord& record) {
-            return std::ranges::count(current.former_timelines(), record.timeline()) > 0;
-          });
-        });
-    if (!absl::IsNotFound(undeleted.status())) CO_RETURN_IF_ERROR(undeleted.status());
-    if (undeleted.ok()) CO_RETURN_IF_ERROR(co_await store_deletions(cluster, name));
+  CO_ASSIGN_OR_RETURN(const TenantId id, co_await begin_purge(cluster, request));
+  CO_ASSIGN_OR_RETURN(std::vector<TenantRecord> records, co_await end_retentions(cluster, name, id));
+  // An undeletion checks its source after it has reserved the name, so either it fails or it is found here.
+  const auto undeleted = co_await mark_deleted(
+      cluster, name, /*purges_history=*/true,
+      [id](const TenantRecord& current) { return catalog::get_tenant_id(current) == id; });
+  if (!absl::IsNotFound(undeleted.status())) {
+    CO_RETURN_IF_ERROR(undeleted.status());
+    CO_ASSIGN_OR_RETURN(records, co_await end_retentions(cluster, name, id));
   }
   for (const TenantRecord& record : records) co_await attempt_deletion(cluster, record);
   co_return OkStatus();
@@ -273,28 +243,6 @@ Task<Status> discard_timeline(Cluster* cluster, TenantRecord tenant) {
     return OkStatus();
   });
   co_return result.status();
-}
-
-Task<Status> continue_deletion(Cluster* cluster, TenantRecord tenant) {
-  CO_ASSIGN_OR_RETURN(const std::optional<Deletion> deletion, co_await read_deletion(cluster, tenant));
-  if (!deletion) co_return OkStatus();
-  co_return co_await delete_data(cluster, *deletion);
-}
-
-Task<Status> resume_deletions(Cluster* cluster) {
-  CO_ASSIGN_OR_RETURN(std::vector<DeletionState> states, co_await list_deletions(cluster));
-  // No record is removed before this loop has finished, because former timelines depend on its retention.
-  for (auto& [deletion, is_retained] : states) {
-    if (is_retained || !deletion.tenant().has_history_end()) continue;
-    CO_RETURN_IF_ERROR(co_await end_retention(cluster, deletion.tenant()));
-    deletion.mutable_tenant()->clear_history_end();
-  }
-  Status status;
-  for (const auto& [deletion, is_retained] : states) {
-    if (cluster->is_busy(TimelineId(deletion.tenant().timeline()))) continue;
-    status.Update(co_await delete_data(cluster, deletion));
-  }
-  co_return status;
 }
 
 }  // namespace baton::controller

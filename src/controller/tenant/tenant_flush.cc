@@ -14,9 +14,8 @@ constexpr Duration kCommitTimeout = 20s;
 constexpr Duration kFlushTimeout = 30min;
 /// Each attempt rereads the placement, so a flush follows a failover.
 constexpr Duration kAttemptTimeout = 15s;
-/// An outage of object storage delays a move, a split, a restore and a deletion by these.
+/// An outage of object storage delays a move, a split and a restore by these.
 constexpr Duration kManifestCheckTimeout = 5s;
-constexpr Duration kOptionalUploadTimeout = 10s;
 constexpr Duration kRollbackRepairTimeout = 20s;
 
 Task<Status> upload_shard(Cluster* cluster, proto::TenantRecord tenant, int shard_index, Lsn lsn,
@@ -64,8 +63,10 @@ Task<StatusOr<std::vector<ShardCheck>>> check_shards(Cluster* cluster, proto::Te
   co_return checks;
 }
 
-Task<Status> upload_checked_shards(Cluster* cluster, proto::TenantRecord tenant,
-                                   std::vector<ShardCheck> checks, Duration timeout) {
+}  // namespace
+
+Task<Status> upload_ingested_pages(Cluster* cluster, proto::TenantRecord tenant, Duration timeout) {
+  CO_ASSIGN_OR_RETURN(const std::vector<ShardCheck> checks, co_await check_shards(cluster, tenant));
   std::vector<Task<Status>> uploads;
   for (int index = 0; index < tenant.shards_size(); ++index) {
     if (const std::optional<Lsn> lsn = checks[index].owner_ingested_lsn)
@@ -73,13 +74,6 @@ Task<Status> upload_checked_shards(Cluster* cluster, proto::TenantRecord tenant,
   }
   for (const Status& status : co_await await_all(std::move(uploads))) CO_RETURN_IF_ERROR(status);
   co_return OkStatus();
-}
-
-}  // namespace
-
-Task<Status> upload_ingested_pages(Cluster* cluster, proto::TenantRecord tenant, Duration timeout) {
-  CO_ASSIGN_OR_RETURN(const std::vector<ShardCheck> checks, co_await check_shards(cluster, tenant));
-  co_return co_await upload_checked_shards(cluster, tenant, checks, timeout);
 }
 
 Task<StatusOr<ShardCheck>> wait_for_rollback_repair(Cluster* cluster, proto::TenantRecord tenant,
@@ -112,16 +106,13 @@ Task<StatusOr<ShardCheck>> wait_for_rollback_repair(Cluster* cluster, proto::Ten
   co_return check;
 }
 
-Task<Status> repair_unnoticed_rollback(Cluster* cluster, proto::TenantRecord tenant) {
+Task<Status> prepare_manifests_for_copy(Cluster* cluster, proto::TenantRecord tenant) {
   CO_ASSIGN_OR_RETURN(const std::vector<ShardCheck> checks, co_await check_shards(cluster, tenant));
   // These operations must also work during an outage, in which the result is Unavailable.
   const Status log_status = co_await check_log_is_current(cluster, tenant);
   if (absl::IsFailedPrecondition(log_status)) co_return log_status;
-  if (std::ranges::none_of(checks, [](const auto& check) { return check.has_found_rollback; })) {
-    // A copy with the current manifests can still lack the WAL objects that follow their layers.
-    (co_await upload_checked_shards(cluster, tenant, checks, kOptionalUploadTimeout)).IgnoreError();
+  if (std::ranges::none_of(checks, [](const auto& check) { return check.has_found_rollback; }))
     co_return OkStatus();
-  }
   const Status status = co_await flush_within(cluster, tenant, kRollbackRepairTimeout);
   // A tenant that cannot be repaired must remain restorable and deletable.
   co_return absl::IsDataLoss(status) ? OkStatus() : status;

@@ -22,10 +22,9 @@ struct ShardCheck {
 Task<StatusOr<ShardCheck>> wait_for_rollback_repair(Cluster* cluster, proto::TenantRecord tenant,
                                                     int shard_index);
 
-/// Must precede a change that makes the page servers discard all shards of `tenant`, because they may have
-/// the only copy. Has them upload what they have ingested, and fails only if they have found a rollback
-/// of the bucket or of the keepers.
-Task<Status> repair_unnoticed_rollback(Cluster* cluster, proto::TenantRecord tenant);
+/// Precedes a restore or a split, which copy the stored manifests of `tenant`. Fails only if a node reports a
+/// rollback of the keepers, or one of the bucket that is still being repaired. Success proves nothing.
+Task<Status> prepare_manifests_for_copy(Cluster* cluster, proto::TenantRecord tenant);
 
 /// One upload up to `lsn` suffices. All keepers are asked so that each learns at once that it may trim.
 Task<Status> upload_log(Cluster* cluster, proto::TenantRecord tenant, Lsn lsn);

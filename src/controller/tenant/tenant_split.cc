@@ -91,7 +91,7 @@ Task<StatusOr<proto::Empty>> split_tenant(Cluster* cluster, proto::SplitTenantRe
     co_return make_error(StatusCode::kInvalidArgument, "tenant {:?} already has the maximum of {} shards",
                          tenant.name(), kMaxShardCount);
   }
-  CO_RETURN_IF_ERROR(co_await repair_unnoticed_rollback(cluster, tenant));
+  CO_RETURN_IF_ERROR(co_await prepare_manifests_for_copy(cluster, tenant));
   const BusyTimeline busy_timeline(*cluster, TimelineId(tenant.timeline()));
   CO_ASSIGN_OR_RETURN(tenant, co_await cluster->modify_active_tenant(tenant, [&](TenantRecord& current) {
     if (std::cmp_less(current.shards_size(), new_count)) current.set_pending_shard_count(new_count);

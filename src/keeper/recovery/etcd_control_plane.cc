@@ -1,5 +1,6 @@
 #include "keeper/recovery/etcd_control_plane.h"
 
+#include "catalog/timeline_records.h"
 #include "consensus/recovery.h"
 
 namespace baton::keeper {
@@ -33,10 +34,9 @@ StatusOr<std::vector<proto::TenantRecord>> EtcdControlPlane::list_tenants() {
   // founding member, for logs that it has forgotten.
   if (catalog_->get_header().catalog_id() == 0) return absl::UnavailableError("etcd has no catalog yet");
   std::vector<proto::TenantRecord> tenants;
-  // The log of a retained history counts like an active tenant's until the history's end is stored.
+  // The log of a SEALED timeline counts like an active tenant's.
   const auto add_if_retained = [&](const proto::TenantRecord& record) {
-    if (record.has_history_end() && record.history_end().lsn() == 0)
-      tenants.emplace_back(record).set_state(proto::TenantRecord::ACTIVE);
+    if (record.has_history_end()) tenants.emplace_back(record).set_state(proto::TenantRecord::ACTIVE);
   };
   for (const catalog::TenantPtr& tenant : catalog_->list_tenants()) {
     tenants.push_back(*tenant);
@@ -45,7 +45,9 @@ StatusOr<std::vector<proto::TenantRecord>> EtcdControlPlane::list_tenants() {
   }
   // A record leaves the catalog only after its deletion is stored, so this order of reads misses none.
   ASSIGN_OR_RETURN(const auto deletions, catalog::read_deletions(*etcd_));
-  for (const proto::Deletion& deletion : deletions) add_if_retained(deletion.tenant());
+  for (const proto::Deletion& deletion : deletions) {
+    if (catalog::get_timeline_state(deletion) == proto::TIMELINE_SEALED) add_if_retained(deletion.tenant());
+  }
   return tenants;
 }
 

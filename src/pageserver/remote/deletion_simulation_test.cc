@@ -31,6 +31,15 @@ class DeletionSimulation {
         if (tenant.shard_count != 0) scheduler_.spawn_fiber([this, &tenant] { delete_tenant(tenant); });
       }
     }));
+    RETURN_IF_ERROR(family_.check_no_garbage());
+    // A late manifest of one timeline can hold back the late layers of another until the next sweep.
+    for (int round = 0; round < 2; ++round) {
+      RETURN_IF_ERROR(run_phase([this] {
+        for (const SimulatedTenant& tenant : family_.tenants)
+          scheduler_.spawn_fiber([this, &tenant] { sweep_tombstone(tenant.timeline); });
+      }));
+    }
+    family_.late_keys.clear();
     return family_.check_no_garbage();
   }
 
@@ -144,8 +153,23 @@ class DeletionSimulation {
     tenant.is_deleted = true;
     tenant.shard_count = 0;
     ++tenant.owner_epoch;
-    retry_operation([&] {
-      return delete_shards(store_, tenant.timeline, std::nullopt, family_.draw_creation_cutoff_time_us());
+    // Later sweeps run beside the branches that have inherited the tenant's layers.
+    do {
+      sweep_tombstone(tenant.timeline);
+      scheduler_.suspend_fiber(3000);
+    } while (scheduler_.draw_boolean(50));
+  }
+
+  void sweep_tombstone(TimelineId timeline) {
+    TimelineId& recorded_family = tombstone_families_[timeline];
+    retry_operation([&]() -> Status {
+      ASSIGN_OR_RETURN(
+          const TimelineId unrecorded_family,
+          sweep_timeline(store_, timeline, recorded_family, family_.draw_creation_cutoff_time_us()));
+      if (unrecorded_family == TimelineId()) return OkStatus();
+      // Otherwise the controller fails before it stores the family.
+      if (scheduler_.draw_boolean(80)) recorded_family = unrecorded_family;
+      return absl::UnavailableError("the tombstone had no family");
     });
   }
 
@@ -163,6 +187,7 @@ class DeletionSimulation {
   }
 
   SimulatedFamily family_;
+  std::map<TimelineId, TimelineId> tombstone_families_;
   Scheduler& scheduler_ = family_.scheduler;
   SimulatedStore& store_ = family_.store;
 };

@@ -284,23 +284,26 @@ Status remove_late_uploads(ObjectStore& objects, TimelineId family, const ShardK
   return remove_unreferenced_objects(objects, family, keys);
 }
 
-StatusOr<std::optional<TimelineId>> find_family(ObjectStore& objects, TimelineId timeline) {
-  ASSIGN_OR_RETURN(const std::set<ShardKey> shards, list_shards(objects, timeline));
-  for (const ShardKey& shard : shards) {
-    const StatusOr<StoredManifest> stored = read_manifest(objects, to_string(shard));
-    if (absl::IsNotFound(stored.status())) continue;
-    RETURN_IF_ERROR(stored.status());
-    return TimelineId(stored->manifest.family());
+StatusOr<TimelineId> sweep_timeline(ObjectStore& objects, TimelineId timeline, TimelineId recorded_family,
+                                    int64_t cutoff_time_us) {
+  ASSIGN_OR_RETURN(std::set<ShardKey> shards, list_shards(objects, timeline));
+  if (recorded_family == TimelineId()) {
+    for (const ShardKey& shard : shards) {
+      const StatusOr<StoredManifest> stored = read_manifest(objects, to_string(shard));
+      if (stored.ok()) return TimelineId(stored->manifest.family());
+      if (!absl::IsNotFound(stored.status())) return stored.status();
+    }
+    return TimelineId();
   }
-  return std::nullopt;
-}
-
-Status remove_late_objects(ObjectStore& objects, TimelineId family, TimelineId timeline) {
-  ASSIGN_OR_RETURN(const std::set<ShardKey> shards, list_shards(objects, timeline));
-  for (const ShardKey& shard : shards) RETURN_IF_ERROR(remove_late_uploads(objects, family, shard));
-  ASSIGN_OR_RETURN(const auto members, list_members(objects, family, fmt::format("{}/", timeline)));
-  for (const ShardKey& member : members) RETURN_IF_ERROR(objects.remove({get_member_key(family, member)}));
-  return OkStatus();
+  if (!shards.empty()) {
+    RETURN_IF_ERROR(delete_shards(objects, timeline, std::nullopt, cutoff_time_us));
+    ASSIGN_OR_RETURN(shards, list_shards(objects, timeline));
+  }
+  for (const ShardKey& shard : shards) RETURN_IF_ERROR(remove_late_uploads(objects, recorded_family, shard));
+  ASSIGN_OR_RETURN(const auto members, list_members(objects, recorded_family, fmt::format("{}/", timeline)));
+  for (const ShardKey& member : members)
+    RETURN_IF_ERROR(objects.remove({get_member_key(recorded_family, member)}));
+  return TimelineId();
 }
 
 Status delete_shards(ObjectStore& objects, TimelineId timeline, std::optional<uint32_t> shard_count,

@@ -52,17 +52,17 @@ StatusOr<std::map<uint64_t, std::set<std::string>>> list_layer_keys_by_id(Object
 /// Deletes the layers that `member` uploaded after its manifest was deleted.
 Status remove_late_uploads(ObjectStore& objects, TimelineId family, const ShardKey& member);
 
-/// Returns nullopt if no shard of `timeline` has a manifest.
-StatusOr<std::optional<TimelineId>> find_family(ObjectStore& objects, TimelineId timeline);
-
-/// Deletes the layers and member objects of `timeline` that arrived after delete_shards.
-Status remove_late_objects(ObjectStore& objects, TimelineId family, TimelineId timeline);
-
 /// Fences and deletes the shards of `timeline`, or only those of `shard_count`, with every layer that
 /// no other member needs. Idempotent.
 Status delete_shards(ObjectStore& objects, TimelineId timeline,
                      std::optional<uint32_t> shard_count = std::nullopt,
                      int64_t cutoff_time_us = get_creation_cutoff_time_us());
+
+/// Deletes the shards of a PURGED `timeline` and their late uploads, and returns 0. Only its manifests name
+/// its family, which later sweeps need. So if `recorded_family` is 0 and one exists, this only returns that
+/// family.
+StatusOr<TimelineId> sweep_timeline(ObjectStore& objects, TimelineId timeline, TimelineId recorded_family,
+                                    int64_t cutoff_time_us = get_creation_cutoff_time_us());
 
 /// Returns the lowest reclaimed_lsn among the shards of `timeline`.
 StatusOr<Lsn> find_reclaimed_lsn(ObjectStore& objects, TimelineId family, TimelineId timeline);

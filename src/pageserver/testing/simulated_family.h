@@ -75,7 +75,7 @@ class SimulatedFamily {
   const int64_t deletion_delay_us = scheduler.draw_boolean(50) ? 0 : 500;
   std::deque<SimulatedTenant> tenants;
   /// Objects that were written after the deletion of their shard had begun, and that no call of
-  /// remove_late_uploads has listed. The protocol does not guarantee their removal.
+  /// remove_late_uploads has listed. Only the sweep of a tombstone removes them.
   std::set<std::string> late_keys;
   /// The first violation of an invariant.
   Status violation;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/timeline_records.h"
 #include "common/crypto.h"
 #include "log_client/wal_archive.h"
 #include "pageserver/remote/manifest_edit.h"
@@ -20,24 +21,14 @@ std::filesystem::path get_discarded_directory(const Context& context) {
   return context.timeline_directory.parent_path() / "discarded";
 }
 
-/// Returns the record of an active or retained `timeline` from etcd, or NotFound. Blocks.
+/// Returns NotFound only if `timeline` is PURGED. Blocks.
 StatusOr<TenantRecord> read_unpurged_record(const Context& context, TimelineId timeline) {
-  if (!context.catalog->is_current()) return absl::UnavailableError("the catalog does not follow etcd");
-  if (const Status status = context.catalog->refresh(); !status.ok())
-    return make_error(StatusCode::kUnavailable, "{}", status);
-  for (const catalog::TenantPtr& tenant : context.catalog->list_tenants()) {
-    if (tenant->timeline() == timeline.value && tenant->state() == TenantRecord::ACTIVE) return *tenant;
-    for (const TenantRecord* record : {tenant.get(), &tenant->abandoned_record()}) {
-      if (record->timeline() == timeline.value && record->has_history_end()) return *record;
-    }
-  }
-  // A record leaves the catalog only after its deletion is stored, so this order of reads misses none.
-  TenantRecord record;
-  record.set_timeline(timeline.value);
-  ASSIGN_OR_RETURN(const auto deletion,
-                   catalog::read_record<proto::Deletion>(*context.etcd, catalog::get_deletion_key(record)));
-  if (deletion.record && deletion.record->tenant().has_history_end()) return deletion.record->tenant();
-  return make_error(StatusCode::kNotFound, "timeline {} is purged", timeline);
+  ASSIGN_OR_RETURN(const catalog::TimelineRecord record,
+                   catalog::read_timeline_record(*context.catalog, *context.etcd, timeline));
+  if (record.state == proto::TIMELINE_PURGED)
+    return make_error(StatusCode::kNotFound, "timeline {} is purged", timeline);
+  if (!record.tenant) return make_error(StatusCode::kUnavailable, "timeline {} has no record", timeline);
+  return *record.tenant;
 }
 
 /// Restores `key` from `known`, its own manifest or an ancestor's, unless object storage covers that.

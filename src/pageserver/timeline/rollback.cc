@@ -1,5 +1,6 @@
 #include <spdlog/spdlog.h>
 
+#include "catalog/timeline_records.h"
 #include "log_client/log_reader.h"
 #include "pageserver/remote/restoration.h"
 #include "pageserver/timeline/tasks.h"
@@ -42,11 +43,12 @@ Task<StatusOr<bool>> can_read_wal(Context* context, rpc::Client* client, proto::
 }
 
 Status restore_assigned_shard(const Context& context, const ShardKey& key) {
-  // A manifest is also missing once its tenant is deleted or its shard is split, which the catalog records
+  // A manifest is also missing once its tenant is purged or its shard is split, which the catalog records
   // first.
-  RETURN_IF_ERROR(context.catalog->refresh());
-  const catalog::TenantPtr tenant = context.catalog->find_tenant(key.timeline);
-  if (tenant && tenant->state() == proto::TenantRecord::ACTIVE &&
+  ASSIGN_OR_RETURN(const catalog::TimelineRecord record,
+                   catalog::read_timeline_record(*context.catalog, *context.etcd, key.timeline));
+  const catalog::TenantPtr& tenant = record.tenant;
+  if (tenant && record.state != proto::TIMELINE_CREATING && record.state != proto::TIMELINE_PURGED &&
       get_role(*tenant, key.shard, context.node_id) != Role::kUnassigned) {
     return restore_split_shards(*context.objects, *tenant);
   }

@@ -37,3 +37,20 @@ def test_late_uploads_are_deleted_after_a_restart_and_a_branch_keeps_its_layers(
     assert list_items(cluster.get_url("child")) == [1]
     cluster.run("tenant", "delete", "child", "--purge")
     wait_until(lambda: timeline not in list_stored_timelines(cluster), "the deletion of the inherited layers")
+
+
+def test_late_upload_is_deleted_after_the_page_servers_lost_their_disks(cluster):
+    create_item_tenant(cluster, "purged")
+    cluster.run("tenant", "flush", "purged")
+    timeline = cluster.get_tenant("purged")["timeline"]
+    client = make_s3_client(cluster)
+    key = client.list_objects_v2(Bucket="baton", Prefix=timeline)["Contents"][0]["Key"]
+    cluster.run("tenant", "delete", "purged", "--purge")
+    wait_until(lambda: not list_etcd_keys(cluster, "/baton/v1/deletions/"), "the end of the deletion")
+    pageservers = cluster.list_nodes("pageserver")
+    for node in pageservers:
+        cluster.kill_node(node["id"], wipe=True)
+    client.put_object(Bucket="baton", Key=key, Body=b"late")
+    for node in pageservers:
+        cluster.start_node(node["id"])
+    wait_until(lambda: timeline not in list_stored_timelines(cluster), "the deletion of the object")

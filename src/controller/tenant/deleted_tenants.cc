@@ -1,0 +1,108 @@
+#include "controller/tenant/deleted_tenants.h"
+
+#include "controller/tenant/timeline_archival.h"
+
+namespace baton::controller {
+namespace {
+
+using catalog::get_tenant_id;
+using proto::TenantRecord;
+
+/// Returns the one of `tenants` with the last timeline that began by `time_us`.
+std::optional<TenantId> find_tenant_at_time(const std::vector<DeletionState>& states,
+                                            const std::vector<TenantRecord>& tenants, int64_t time_us) {
+  const TenantRecord* latest = nullptr;
+  for (const DeletionState& state : states) {
+    const TenantRecord& record = state.deletion.tenant();
+    if (record.created_at_us() <= time_us &&
+        (latest == nullptr || record.created_at_us() > latest->created_at_us()) &&
+        std::ranges::count(tenants, get_tenant_id(record), get_tenant_id) > 0)
+      latest = &record;
+  }
+  return latest == nullptr ? std::nullopt : std::optional(get_tenant_id(*latest));
+}
+
+}  // namespace
+
+std::vector<TenantRecord> select_deleted_tenants(const std::vector<DeletionState>& states) {
+  std::map<TenantId, const DeletionState*> last_states;
+  for (const DeletionState& state : states) {
+    if (is_deleted_tenant(state.deletion.tenant()) || state.is_retained)
+      last_states[get_tenant_id(state.deletion.tenant())] = &state;
+  }
+  std::vector<TenantRecord> tenants;
+  for (const auto& [id, state] : last_states) {
+    if (state->is_retained && is_deleted_tenant(state->deletion.tenant()))
+      tenants.push_back(state->deletion.tenant());
+  }
+  std::ranges::sort(tenants, {}, [](const TenantRecord& record) { return record.history_end().time_us(); });
+  return tenants;
+}
+
+Task<StatusOr<TenantRecord>> find_deleted_tenant(Cluster* cluster, proto::CreateTenantRequest request) {
+  CO_RETURN_IF_ERROR(co_await store_deletions(cluster, request.name()));
+  CO_ASSIGN_OR_RETURN(const auto states, co_await list_deletions(cluster));
+  std::vector<TenantRecord> tenants = select_deleted_tenants(states);
+  std::erase_if(tenants, [&](const TenantRecord& record) { return record.name() != request.name(); });
+  std::optional<TenantId> id;
+  if (request.has_deleted_tenant_id()) {
+    id = TenantId(request.deleted_tenant_id());
+  } else if (request.has_source_time_us()) {
+    id = find_tenant_at_time(states, tenants, request.source_time_us());
+  }
+  std::erase_if(tenants, [&](const TenantRecord& record) { return id && get_tenant_id(record) != *id; });
+  if (!tenants.empty()) co_return tenants.back();
+  co_return make_error(StatusCode::kNotFound, "no deleted tenant {:?}{} is within its retention",
+                       request.name(), id ? fmt::format(" with id {}", *id) : "");
+}
+
+StatusOr<TenantId> select_tenant_to_purge(const std::vector<DeletionState>& states, const std::string& name) {
+  std::vector<TenantId> ids;
+  uint64_t timeline = 0;
+  for (const TenantRecord& tenant : select_deleted_tenants(states)) {
+    if (tenant.name() != name) continue;
+    ids.push_back(get_tenant_id(tenant));
+    timeline = tenant.timeline();
+  }
+  if (ids.empty()) return make_missing_tenant_error(name);
+  if (ids.size() > 1) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "{} deleted tenants have the name {:?}, so none was purged; select one with --id: {}",
+                      ids.size(), name, fmt::join(ids, ", "));
+  }
+  const bool is_name_reused = std::ranges::any_of(states, [&](const DeletionState& state) {
+    return state.deletion.tenant().timeline() == timeline && state.deletion.is_name_reused();
+  });
+  if (!is_name_reused) return ids.front();
+  return make_error(
+      StatusCode::kNotFound,
+      "tenant {:?} does not exist; to purge an earlier deleted tenant of that name, pass --id {}", name,
+      ids.front());
+}
+
+Task<StatusOr<proto::DeletedTenantList>> list_deleted_tenants(Cluster* cluster,
+                                                              proto::ListDeletedTenantsRequest /*request*/) {
+  CO_ASSIGN_OR_RETURN(const auto states, co_await list_deletions(cluster));
+  std::map<uint64_t, const proto::Deletion*> deletions;
+  for (const DeletionState& state : states) deletions[state.deletion.tenant().timeline()] = &state.deletion;
+  proto::DeletedTenantList list;
+  for (const TenantRecord& tenant : select_deleted_tenants(states)) {
+    const catalog::TenantPtr current = cluster->node.catalog->find_tenant(tenant.name());
+    if (current && current->state() == TenantRecord::ACTIVE &&
+        get_tenant_id(*current) == get_tenant_id(tenant))
+      continue;
+    const proto::Deletion& deletion = *deletions.at(tenant.timeline());
+    proto::DeletedTenant& entry = *list.add_tenants();
+    entry.set_id(get_tenant_id(tenant).value);
+    entry.set_name(tenant.name());
+    entry.set_deleted_at_us(tenant.history_end().time_us());
+    entry.set_retention_seconds(tenant.retention_seconds());
+    entry.set_size_bytes(tenant.size_bytes());
+    entry.set_is_archived(catalog::get_timeline_state(deletion) == proto::TIMELINE_ARCHIVED);
+    for (const std::string& node_id : list_awaited_nodes(*cluster, deletion))
+      entry.add_awaited_nodes(node_id);
+  }
+  co_return list;
+}
+
+}  // namespace baton::controller
