@@ -1,5 +1,7 @@
 cmake_minimum_required(VERSION 3.25)
-project(baton VERSION 0.1.0 LANGUAGES CXX)
+project(baton VERSION 0.2.0 LANGUAGES CXX)
+# The highest cluster feature level that this version knows; see src/common/version.h.
+set(BATON_FEATURE_LEVEL 2)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)

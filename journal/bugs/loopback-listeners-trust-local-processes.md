@@ -18,14 +18,14 @@
 2. A compute sets its hard `RLIMIT_LOCKS` to 0, which Linux does not enforce and its descendants cannot undo. A request from a user that may run
    computes needs the monitoring token, unless a process without that limit has the client's socket open.
 
-**Still open.** Such a listener receives the tokens of single timelines, from computes or on a compute's port. A confined compute cannot open the
-socket that tells the user, and a compute on loopback accepts no TLS. Case 3 is unchanged, and so are the others on a kernel without socket diagnostics.
+**Second fix, of case 1.** Such a listener still received the tokens of single timelines, because a confined compute cannot open the socket that
+tells the user, and a listener of the cluster's own user received the cluster's token. Now [every connection uses TLS](../authenticated-loopback.md), and
+the lookup of the server's owner is deleted. Case 3 is unchanged, and so is case 2 on a kernel without socket diagnostics.
 
-**Rejected without an attempt.** TLS for every connection on loopback, which neither release accepts during an upgrade. A token for every client of
+**Rejected at first, without an attempt.** TLS for every connection on loopback, which neither release accepts during an upgrade. A token for every client of
 the local console, which breaks the documented commands and scrape configuration.
 
 **Cost.** One lookup for each connection on loopback, and a scan of `/proc` for an HTTP request without a token from a user other than root, which
 takes about 25 ms instead of 1 ms. A client with another primary group, or bound to an interface, now needs the token. On loopback, a node of a release is unreachable for upgraded programs unless it runs as their user, as root or as a user of the package.
 
 **Test.** `tests/integration/security/test_local_peers.py`, whose tests of cases 1 and 2 failed without the fix.
-`tests/known_issues/test_open_loopback_bugs.py` shows the timeline's token, and the cluster's token for a listener of the same user.

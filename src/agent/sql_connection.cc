@@ -86,7 +86,6 @@ Task<Status> SqlConnection::connect() {
   const std::string user(kAgentRole);
   std::string options = fmt::format("{} -c baton.proxy_token={}", kSessionOptions, target_.proxy_token);
   if (target_.database.empty()) options += " -c baton.control_password=" + target_.password;
-  const char* tls_mode = target_.authority_file.empty() ? "disable" : "verify-ca";
   const std::array<const char*, 11> keys = {"host",        "port",     "user",
                                             "dbname",      "options",  "sslmode",
                                             "gssencmode",  "password", "application_name",
@@ -97,7 +96,7 @@ Task<Status> SqlConnection::connect() {
       user.c_str(),
       target_.database.empty() ? "postgres" : target_.database.c_str(),
       options.c_str(),
-      tls_mode,
+      "verify-ca",
       "disable",
       target_.password.c_str(),
       "baton agent",

@@ -38,7 +38,7 @@ class SqlConnection {
     std::string host;
     uint16_t port = 0;
     std::string proxy_token;
-    /// The root that verifies the compute's certificate. Without one, the connection is unencrypted.
+    /// The root that verifies the compute's certificate.
     std::string authority_file;
     std::string password;
   };

@@ -17,7 +17,6 @@ Status register_node(EtcdClient& etcd, const proto::NodeRecord& record) {
     const bool is_draining = current && current->is_draining();
     current = record;
     current->set_is_draining(is_draining);
-    current->set_feature_level(kFeatureLevel);
     return OkStatus();
   };
   return modify_record<proto::NodeRecord>(etcd, get_node_key(record.node().id()), replace_record).status();

@@ -24,9 +24,6 @@ inline constexpr const char* kNodePrefix = "/baton/v1/catalog/nodes/";
 inline constexpr const char* kTenantPrefix = "/baton/v1/catalog/tenants/";
 inline constexpr const char* kDeletionPrefix = "/baton/v1/deletions/";
 
-/// The NodeRecord.feature_level of this program.
-inline constexpr uint32_t kFeatureLevel = 1;
-
 inline std::string get_node_key(const std::string& id) { return kNodePrefix + id; }
 inline std::string get_tenant_key(const std::string& name) { return kTenantPrefix + name; }
 std::string get_deletion_key(const proto::TenantRecord& tenant);

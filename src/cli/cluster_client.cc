@@ -1,6 +1,8 @@
 #include "cli/cluster_client.h"
 
 #include "catalog/catalog_cache.h"
+#include "catalog/feature_level.h"
+#include "common/version.h"
 #include "node/catalog_peers.h"
 #include "node/node_options.h"
 
@@ -56,6 +58,9 @@ StatusOr<proto::CatalogSnapshot> ClusterClient::load_catalog() {
   auto snapshot = catalog::read_catalog(etcd);
   // An etcd without an identity is new or has lost its data.
   if (snapshot.ok() && snapshot->catalog_id() != 0) {
+    if (const StatusOr<uint32_t> level = catalog::read_feature_level(etcd); level.ok())
+      feature_level_ = *level;
+    RETURN_IF_ERROR(check_feature_level_is_known(feature_level_.value_or(0), "etcd"));
     write_message_file(copy_path, *snapshot, Durability::kUnsynced).IgnoreError();
     return snapshot;
   }

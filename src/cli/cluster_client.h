@@ -39,6 +39,9 @@ class ClusterClient {
   StatusOr<const proto::CatalogSnapshot*> get_catalog();
   void invalidate_catalog() { catalog_.reset(); }
 
+  /// Returns the cluster's feature level if get_catalog has read etcd.
+  [[nodiscard]] std::optional<uint32_t> get_feature_level() const { return feature_level_; }
+
   /// Returns an ACTIVE tenant.
   StatusOr<proto::TenantRecord> find_tenant(const std::string& name);
   /// An empty `role` selects every node.
@@ -83,6 +86,7 @@ class ClusterClient {
   std::vector<std::string> catalog_peers_;
   std::optional<LocalLayout> local_layout_;
   std::optional<proto::CatalogSnapshot> catalog_;
+  std::optional<uint32_t> feature_level_;
 };
 
 }  // namespace baton::cli

@@ -5,6 +5,7 @@
 #include "catalog/etcd_client.h"
 #include "cli/roles.h"
 #include "common/certificates.h"
+#include "common/version.h"
 
 namespace baton::cli {
 namespace {
@@ -150,8 +151,14 @@ Status start_nodes(ClusterClient& cluster, const std::vector<NodeProcess>& nodes
   // A process that was just killed needs a moment to release its ports.
   const TimePoint exit_deadline = Clock::now() + 1s;
   for (const NodeProcess& process : nodes) {
-    if (process.find_process(std::max<Duration>(exit_deadline - Clock::now(), 0s))) continue;
-    stopped_nodes.push_back(process);
+    if (!process.find_process(std::max<Duration>(exit_deadline - Clock::now(), 0s))) {
+      stopped_nodes.push_back(process);
+    } else if (const Status status = probe_node(cluster, process.get_node());
+               may_be_version_mismatch(status)) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "{} runs with another version or secret, so run `baton down` first: {}",
+                        process.get_node().id, status);
+    }
   }
   Status status = start_and_wait(cluster, stopped_nodes);
   if (!status.ok()) stop_nodes(stopped_nodes).IgnoreError();

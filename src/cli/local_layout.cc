@@ -111,7 +111,7 @@ std::map<std::string, std::string> LocalLayout::make_node_settings(const LocalNo
   if (node.role == "blob") add_bucket("");
   if (node.role == "keeper" || node.role == "pageserver" || node.role == "controller") {
     add_bucket("object_store.");
-    settings["object_store.endpoint"] = make_http_url(get_address(kS3Offset));
+    settings["object_store.endpoint"] = "https://" + get_address(kS3Offset);
   }
   if (node.role == "proxy") {
     settings.insert({{"tls_certificate_file", kCertificateFile}, {"tls_key_file", kKeyFile}});

@@ -4,6 +4,7 @@
 #include <cstdio>
 
 #include "cli/commands.h"
+#include "common/version.h"
 
 namespace {
 
@@ -13,7 +14,8 @@ int run_command(int argument_count, char** arguments) {
   using namespace baton::cli;
   CLI::App app("PostgreSQL as a highly available multi-tenant service", "baton");
   CommandLine command_line;
-  app.require_subcommand(1)->fallthrough()->set_version_flag("--version", "baton " BATON_VERSION);
+  app.require_subcommand(1)->fallthrough()->set_version_flag(
+      "--version", fmt::format("baton {}", baton::get_program_version()));
   app.add_option("--dir", command_line.directory, "The cluster's directory")
       ->envname("BATON_DIR")
       ->default_val(".baton");

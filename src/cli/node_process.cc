@@ -60,8 +60,8 @@ Status NodeProcess::start() const {
   RETURN_IF_ERROR(make_directories(get_pid_path().parent_path()));
   ASSIGN_OR_RETURN(const auto log, open_file(get_log_path(), O_WRONLY | O_CREAT | O_APPEND));
   ASSIGN_OR_RETURN(const Process process,
-                   spawn_process({.arguments = {get_install_directory() / "bin/baton", "serve", node_.role,
-                                                "--config", get_config_path()},
+                   spawn_process({.arguments = {std::filesystem::read_symlink("/proc/self/exe"), "serve",
+                                                node_.role, "--config", get_config_path()},
                                   .working_directory = directory_,
                                   .output_descriptor = log.get(),
                                   .error_descriptor = log.get()}));

@@ -30,6 +30,18 @@ std::vector<proto::NodeRecord> list_all_nodes(const ClusterClient& cluster,
   return nodes;
 }
 
+/// The cause may then be this program's version or secret.
+void warn_if_no_node_answers(const std::vector<proto::NodeRecord>& nodes,
+                             const std::vector<Status>& results) {
+  Status error;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (nodes[index].role() == "etcd") continue;
+    if (results[index].ok()) return;
+    error.Update(results[index]);
+  }
+  if (!error.ok()) fmt::print(stderr, "warning: no node answers: {}\n", error);
+}
+
 NodeReports query_nodes(ClusterClient& cluster, const std::vector<proto::NodeRecord>& nodes) {
   NodeReports reports;
   asio::thread_pool pool(cluster.get_etcd_endpoints().size());
@@ -41,7 +53,7 @@ NodeReports query_nodes(ClusterClient& cluster, const std::vector<proto::NodeRec
             ? cluster_status::query_etcd(pool.get_executor(), record.node(), cluster.get_etcd_tls(), &reports)
             : cluster_status::query_node(&cluster.get_client(), record, &reports));
   }
-  cluster.run(await_all(std::move(tasks)));
+  warn_if_no_node_answers(nodes, cluster.run(await_all(std::move(tasks))));
   return reports;
 }
 
@@ -113,7 +125,7 @@ Status print_status(ClusterClient& cluster, bool is_json) {
   if (is_json) {
     print_json(document);
   } else {
-    print_table(document["nodes"], {"id", "role", "zone", "state", "pid", "address"});
+    print_table(document["nodes"], {"id", "role", "zone", "state", "pid", "address", "version"});
     fmt::print("\n");
     print_table(sort_by_health(document["tenants"]), {"name", "state", "term", "commit_lsn", "primary",
                                                       "replicas", "keepers", "pageservers", "health"});
@@ -132,6 +144,8 @@ Json make_status_document(ClusterClient& cluster) {
   const NodeReports reports = query_nodes(cluster, nodes);
   const auto local_nodes = cluster.list_local_nodes();
   Json document = {{"nodes", Json::array()}, {"tenants", Json::array()}};
+  const std::optional<uint32_t> level = cluster.get_feature_level();
+  document["cluster_feature_level"] = level ? Json(*level) : Json();
   for (const auto& record : nodes)
     document["nodes"].push_back(describe_local_node(record, reports, local_nodes));
   for (const auto& record : catalog.tenants()) {

@@ -167,7 +167,11 @@ Json describe_node(const proto::NodeRecord& record, const NodeReports& reports) 
                {"data_dir", nullptr},
                {"zone", record.node().zone().empty() ? Json() : Json(record.node().zone())},
                {"is_draining", record.is_draining()},
-               {"waits", describe_waits(record.node().id(), reports)}};
+               {"waits", describe_waits(record.node().id(), reports)},
+               {"version", nullptr},
+               {"feature_level", nullptr}};
+  if (!record.version().empty())
+    node.update({{"version", record.version()}, {"feature_level", record.feature_level()}});
   if (const auto status = reports.node_statuses.find(record.node().id());
       status != reports.node_statuses.end()) {
     node["state"] = status->second.is_recovering() ? "recovering" : "up";

@@ -16,7 +16,8 @@ namespace {
 
 struct StoredMessageHeader {
   uint32_t magic = 0x4d4e5442;  // "BTNM"
-  uint32_t format_version = 1;
+  /// Version 1 has the same layout. Programs of 0.1.0 refuse version 2, whose fields they would misread.
+  uint32_t format_version = 2;
   uint32_t crc = 0;
 };
 
@@ -123,7 +124,7 @@ Status decode_stored_message(std::string_view bytes, google::protobuf::Message& 
     return make_error(StatusCode::kDataLoss, "stored {} has an invalid header", message.GetTypeName());
   }
   const auto header = load_value<StoredMessageHeader>(bytes.data());
-  if (header.format_version != kExpected.format_version) {
+  if (header.format_version == 0 || header.format_version > kExpected.format_version) {
     return make_error(StatusCode::kFailedPrecondition, "stored {} has the unknown format_version={}",
                       message.GetTypeName(), header.format_version);
   }

@@ -4,8 +4,8 @@
 #include <linux/netlink.h>
 #include <linux/sock_diag.h>
 #include <netinet/in.h>
-#include <pwd.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -13,7 +13,6 @@
 #include <array>
 #include <cstring>
 #include <optional>
-#include <vector>
 
 #include "common/file.h"
 
@@ -85,24 +84,6 @@ bool has_socket_diagnostics() {
   return kIsSupported;
 }
 
-std::vector<uid_t> list_package_users() {
-  std::vector<uid_t> user_ids;
-  for (const char* name : {"baton", "baton-agent"}) {
-    passwd entry = {};
-    passwd* result = nullptr;
-    std::array<char, 4096> buffer;
-    if (getpwnam_r(name, &entry, buffer.data(), buffer.size(), &result) == 0 && result != nullptr)
-      user_ids.push_back(entry.pw_uid);
-  }
-  return user_ids;
-}
-
-bool is_trusted_user(uid_t user_id) {
-  if (user_id == 0 || user_id == geteuid()) return true;
-  static const auto* const kPackageUserIds = new std::vector(list_package_users());
-  return std::ranges::count(*kPackageUserIds, user_id) > 0;
-}
-
 bool is_unmarked_process(const std::filesystem::path& process_directory) {
   constexpr std::string_view kLimitName = "Max file locks";
   const std::string limits = read_file(process_directory / "limits").value_or("");
@@ -136,14 +117,6 @@ bool has_unmarked_owner(const inet_diag_msg& client) {
 }
 
 }  // namespace
-
-bool is_trusted_local_server(int descriptor, const sockaddr* peer) {
-  if (!has_socket_diagnostics()) return true;
-  std::optional<inet_diag_msg> server = find_socket(make_endpoint(peer));
-  // The listener may have closed since it accepted the connection.
-  if (!server) server = find_socket(make_endpoint(peer), get_endpoint(descriptor, getsockname));
-  return server && is_trusted_user(server->idiag_uid);
-}
 
 Status mark_tenant_process() {
   // Linux does not enforce this limit, and an unprivileged process cannot raise it.

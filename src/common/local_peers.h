@@ -1,17 +1,11 @@
 #pragma once
 
-#include <sys/socket.h>
-
 #include "common/status.h"
 
-// Identifies the other end of a TCP connection on loopback by the kernel's socket diagnostics. If the kernel
-// lacks those, every peer counts as trusted.
+// Keeps tenants out of the console and metrics of `baton up`, which need no token. It identifies a client on
+// loopback by the kernel's socket diagnostics. If the kernel lacks those, every client counts as trusted.
 
 namespace baton {
-
-/// Returns whether root, the caller's user or a user of the package owns the server at `peer`, to which
-/// `descriptor` is connected or connecting.
-bool is_trusted_local_server(int descriptor, const sockaddr* peer);
 
 /// Irrevocably marks the calling process and its descendants as those of a tenant.
 Status mark_tenant_process();

@@ -56,6 +56,11 @@ std::string_view find_option(const Port* port, std::string_view name) {
   return rest.substr(0, rest.find(' '));
 }
 
+bool is_proxy_token(std::string_view token) {
+  return !token.empty() && (is_equal_in_constant_time(token, get_spec().proxy_token()) ||
+                            is_equal_in_constant_time(token, get_spec().second_proxy_token()));
+}
+
 void check_proxy_token(Port* port) {
   const char* parameter = take_parameter(port, kTokenParameter);
   const std::string_view token = parameter != nullptr ? parameter : find_option(port, kTokenParameter);
@@ -114,11 +119,6 @@ void init_client_admission() {
                           PGC_USERSET, 0, nullptr, nullptr, nullptr);
   scram_is_relayed = true;
   client_admission_hook = admit_client;
-}
-
-bool is_proxy_token(std::string_view token) {
-  return !token.empty() && (is_equal_in_constant_time(token, get_spec().proxy_token()) ||
-                            is_equal_in_constant_time(token, get_spec().second_proxy_token()));
 }
 
 int get_wait_timeout_ms() { return wait_timeout_ms; }

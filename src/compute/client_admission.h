@@ -8,9 +8,6 @@ namespace baton::compute {
 /// baton.proxy_token, and a replica holds it until baton.min_replay_lsn is replayed. Call it from _PG_init.
 void init_client_admission();
 
-/// Returns whether `token` proves that its sender is a proxy or the agent, and means this compute.
-bool is_proxy_token(std::string_view token);
-
 /// Returns the session's baton.wait_timeout_ms; 0 means no timeout.
 int get_wait_timeout_ms();
 

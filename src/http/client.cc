@@ -11,6 +11,7 @@
 
 #include "common/address.h"
 #include "common/name_cache.h"
+#include "common/version.h"
 
 namespace baton::http {
 namespace {
@@ -70,8 +71,10 @@ class Transfer {
 
   StatusOr<Response> take_result(CURLcode code) {
     if (code == CURLE_PEER_FAILED_VERIFICATION && has_identity_) {
-      return absl::UnavailableError(
-          "its certificate belongs to another cluster; both ends need the same cluster secret");
+      return make_error(
+          StatusCode::kUnavailable,
+          "its certificate belongs to another cluster; both ends need the same cluster secret, and {}",
+          kRequiredPeerVersion);
     }
     if (code != CURLE_OK) {
       return make_error(StatusCode::kUnavailable, "{}",

@@ -9,9 +9,8 @@
 #include <sys/sendfile.h>
 #include <sys/socket.h>
 
+#include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl/context.hpp>
-
-#include "rpc/tls_session.h"
 
 namespace baton::http {
 namespace {
@@ -85,11 +84,15 @@ bool Stream::accept_optional_tls(const TlsContext& context, TimePoint deadline) 
 }
 
 bool Stream::is_remote_plaintext() const {
-  sockaddr_storage storage{};
-  socklen_t size_bytes = sizeof(storage);
-  auto* peer = reinterpret_cast<sockaddr*>(&storage);
-  return tls_ == nullptr &&
-         (getpeername(socket_.get(), peer, &size_bytes) != 0 || rpc::requires_encryption(peer));
+  if (tls_ != nullptr) return false;
+  namespace ip = boost::asio::ip;
+  ip::tcp::endpoint peer;
+  socklen_t size_bytes = peer.capacity();
+  if (getpeername(socket_.get(), peer.data(), &size_bytes) != 0) return true;
+  const ip::address address = peer.address();
+  if (address.is_v6() && address.to_v6().is_v4_mapped())
+    return !ip::make_address_v4(ip::v4_mapped, address.to_v6()).is_loopback();
+  return !address.is_loopback();
 }
 
 size_t Stream::read(std::span<char> output, TimePoint deadline) {

@@ -15,7 +15,7 @@
 
 namespace baton::link {
 
-inline constexpr uint32_t kVersion = 1;
+inline constexpr uint32_t kVersion = 2;
 
 /// The first bytes of a link: a PostgreSQL start-up packet with the request code 1234.16980.
 inline constexpr std::string_view kPreamble{"\0\0\0\x08\x04\xd2\x42\x54", 8};

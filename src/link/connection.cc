@@ -19,8 +19,10 @@ std::string_view take_frame_payload(std::string_view& batch) {
 
 }  // namespace
 
-StatusOr<Connection> Connection::connect(std::string_view address, proto::link::Hello hello) {
-  ASSIGN_OR_RETURN(rpc::Channel channel, rpc::Channel::connect(address, {.token = hello.token()}, kPreamble));
+StatusOr<Connection> Connection::connect(std::string_view address, std::string token,
+                                         proto::link::Hello hello) {
+  ASSIGN_OR_RETURN(rpc::Channel channel,
+                   rpc::Channel::connect(address, {.token = std::move(token)}, kPreamble));
   Connection connection(std::move(channel));
   hello.set_version(kVersion);
   append_protobuf(connection.batch_, MessageType::kHello, 0, hello);

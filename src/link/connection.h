@@ -10,17 +10,16 @@
 namespace baton::link {
 
 /// One end of a link. It never blocks: the caller waits for get_descriptor() to be readable, and writable
-/// while has_pending_output(). Unless the peer has a loopback address, it is encrypted with a key that
-/// derives from the token. After any error it is unusable.
+/// while has_pending_output(). It is encrypted with a key that derives from the compute's token.
+/// After any error it is unusable.
 class Connection {
  public:
   /// Starts connecting to a compute's PostgreSQL address, and queues `hello` with the version filled in.
-  /// Blocks only to resolve a host name. A wrong token fails with Unauthenticated, or is refused in
-  /// HelloReply.
-  static StatusOr<Connection> connect(std::string_view address, proto::link::Hello hello);
-  /// Takes a socket whose preamble has been read. The caller still checks the token in Hello.
+  /// Blocks only to resolve a host name. A compute with another token closes the connection.
+  static StatusOr<Connection> connect(std::string_view address, std::string token, proto::link::Hello hello);
+  /// Takes a socket whose preamble has been read.
   static StatusOr<Connection> accept(FileDescriptor socket, const std::vector<std::string>& tokens);
-  /// Call it once the token is checked. The state of a moving session can be large.
+  /// Call it once Hello is accepted. The state of a moving session can be large.
   void allow_large_messages() { channel_.allow_large_frames(); }
 
   [[nodiscard]] int get_descriptor() const { return channel_.get_descriptor(); }

@@ -1,9 +1,8 @@
 #include "link/connection.h"
 
 #include <gtest/gtest.h>
+#include <netinet/in.h>
 #include <sys/socket.h>
-
-#include <array>
 
 #include "common/testing.h"
 
@@ -43,11 +42,44 @@ TEST(LinkCodecTest, RejectsEveryTruncatedMessage) {
   }
 }
 
+/// Returns the client's and the server's end of a link whose server has the token "token".
+std::pair<Connection, Connection> connect_pair(const std::string& client_token) {
+  const FileDescriptor listener(socket(AF_INET, SOCK_STREAM, 0));
+  sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t size_bytes = sizeof(address);
+  auto* generic_address = reinterpret_cast<sockaddr*>(&address);
+  BATON_CHECK(bind(listener.get(), generic_address, size_bytes) == 0 && listen(listener.get(), 1) == 0 &&
+              getsockname(listener.get(), generic_address, &size_bytes) == 0);
+  Connection client =
+      Connection::connect(fmt::format("127.0.0.1:{}", ntohs(address.sin_port)), client_token, {}).value();
+  FileDescriptor server_socket(accept(listener.get(), nullptr, nullptr));
+  std::string preamble(kPreamble.size(), '\0');
+  BATON_CHECK(client.flush().ok() &&
+              recv(server_socket.get(), preamble.data(), preamble.size(), MSG_WAITALL) > 0);
+  EXPECT_EQ(preamble, kPreamble);
+  return {std::move(client), Connection::accept(std::move(server_socket), {"token"}).value()};
+}
+
+StatusOr<Message> transfer_first_message(Connection& client, Connection& server) {
+  while (true) {
+    RETURN_IF_ERROR(client.flush());
+    RETURN_IF_ERROR(server.flush());
+    ASSIGN_OR_RETURN(const bool has_bytes, server.receive());
+    // As in an event loop, messages are read only after the socket was readable.
+    if (!has_bytes) continue;
+    ASSIGN_OR_RETURN(const std::optional<Message> message, server.read_message());
+    if (message) return *message;
+  }
+}
+
+TEST(LinkConnectionTest, ServerRefusesAnotherToken) {
+  auto [client, server] = connect_pair("other");
+  EXPECT_EQ(transfer_first_message(client, server).status().code(), StatusCode::kUnauthenticated);
+}
+
 TEST(LinkConnectionTest, BatchLargerThanTheSocketArrivesInOrder) {
-  std::array<int, 2> sockets{};
-  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()), 0);
-  Connection sender = Connection::accept(FileDescriptor(sockets[0]), {"token"}).value();
-  Connection receiver = Connection::accept(FileDescriptor(sockets[1]), {"token"}).value();
+  auto [receiver, sender] = connect_pair("token");
+  ASSERT_EQ(transfer_first_message(receiver, sender).value().type, MessageType::kHello);
   constexpr uint64_t kMessageCount = 100;
   const std::string body(50'000, 'x');
   for (uint64_t key = 0; key < kMessageCount; ++key)

@@ -6,6 +6,7 @@
 #include "common/crypto.h"
 #include "common/file.h"
 #include "common/local_peers.h"
+#include "common/version.h"
 #include "http/server.h"
 #include "rpc/server.h"
 
@@ -39,9 +40,16 @@ Task<http::Response> check_health(const Service* service) {
 
 Task<metrics::Snapshot> collect_metrics(const Node* node, const Service* service) {
   metrics::Snapshot snapshot;
-  snapshot.add_gauge(
-      "baton_node_info", "Always 1",
-      {{"id", node->get_id()}, {"role", node->record.role()}, {"zone", node->record.node().zone()}}, 1);
+  snapshot.add_gauge("baton_node_info", "Always 1",
+                     {{"id", node->get_id()},
+                      {"role", node->record.role()},
+                      {"zone", node->record.node().zone()},
+                      {"version", node->record.version()}},
+                     1);
+  snapshot.add_gauge("baton_node_feature_level", "The highest cluster feature level that the program knows",
+                     {}, get_program_feature_level());
+  snapshot.add_gauge("baton_node_cluster_feature_level", "The feature level at which the node writes", {},
+                     get_cluster_feature_level());
   snapshot.add_gauge("baton_node_is_recovering", "1 until the node has caught up on every tenant", {},
                      service->is_recovering());
   snapshot.add_gauge("baton_node_is_catalog_current", "0 while the node works from its cached catalog", {},

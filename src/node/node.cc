@@ -13,9 +13,11 @@
 
 #include "common/file.h"
 #include "common/name_cache.h"
+#include "common/version.h"
 #include "node/catalog_peers.h"
 #include "node/http_endpoint.h"
 #include "node/node_options.h"
+#include "node/registration.h"
 #include "node/wait_list.h"
 #include "protocol/echo.pb.h"
 #include "rpc/server.h"
@@ -37,25 +39,6 @@ void configure_process(const NodeOptions& options) {
     limit.rlim_cur = limit.rlim_max;
     setrlimit(RLIMIT_NOFILE, &limit);
   }
-}
-
-/// Locks the data directory, and refuses one that another node or another cluster has used.
-StatusOr<FileDescriptor> claim_data_directory(const Node& node) {
-  RETURN_IF_ERROR(make_directories(node.data_directory));
-  ASSIGN_OR_RETURN(auto lock, lock_file(node.data_directory / "node.lock"));
-  const std::string identity =
-      fmt::format("{} {} of cluster {}\n", node.record.role(), node.get_id(), node.secret.get_cluster_id());
-  const std::filesystem::path path = node.data_directory / "node.identity";
-  const auto stored_identity = read_file(path);
-  // A power loss empties the file if it was restored from a copy without a sync.
-  if (absl::IsNotFound(stored_identity.status()) || (stored_identity.ok() && stored_identity->empty())) {
-    RETURN_IF_ERROR(write_file_atomically(path, identity));
-  } else if (stored_identity != StatusOr<std::string>(identity)) {
-    RETURN_IF_ERROR(stored_identity.status());
-    return make_error(StatusCode::kFailedPrecondition, "data_dir {} belongs to {:?}, not to {:?}",
-                      node.data_directory.string(), *stored_identity, identity);
-  }
-  return lock;
 }
 
 StatusOr<std::shared_ptr<object_store::ObjectStore>> open_object_store(object_store::S3Options options,
@@ -110,16 +93,6 @@ void add_common_handlers(Node& node, const Service& service) {
         ? responder.reply(request.omits_records() ? node.catalog->get_header() : node.catalog->get_snapshot())
         : responder.fail(absl::UnavailableError("this node has no copy of the catalog yet"));
   });
-}
-
-Task<> register_in_catalog(Node* node) {
-  for (int attempt = 1;; ++attempt) {
-    const Status status = co_await run_blocking(
-        node->blocking_executor, [node] { return catalog::register_node(*node->etcd, node->record); });
-    if (status.ok()) co_return;
-    if (attempt == 10) spdlog::warn("not registered in the catalog yet: {}", status);
-    co_await sleep_for(attempt < 40 ? 50ms : 1s);
-  }
 }
 
 /// Lets a node with an empty disk work while etcd is down.
@@ -190,11 +163,15 @@ Status run_node(const std::string& role, ServiceFactory make_service, Settings s
   node->record.mutable_node()->set_zone(options.zone);
   node->record.mutable_node()->set_address(
       to_string(HostPort{options.advertised_host, listener.local_endpoint().port()}));
-  ASSIGN_OR_RETURN(const auto lock, claim_data_directory(*node));
+  node->record.set_version(std::string(get_program_version()));
+  node->record.set_feature_level(get_program_feature_level());
+  RETURN_IF_ERROR(make_directories(node->data_directory));
+  ASSIGN_OR_RETURN(const auto lock, lock_file(node->data_directory / "node.lock"));
   node->client = std::make_unique<rpc::Client>(node->executor, node->secret.get_cluster_credential());
   ASSIGN_OR_RETURN(auto etcd_identity, node->secret.get_etcd_identity());
   node->etcd = std::make_shared<catalog::EtcdClient>(options.etcd_endpoints, 2s,
                                                      http::TlsOptions{.identity = std::move(etcd_identity)});
+  RETURN_IF_ERROR(claim_data_directory(*node));
   node->catalog = std::make_shared<catalog::CatalogCache>(node->etcd, node->data_directory / "catalog.cache");
   // A first connection to a node then need not wait for a name server.
   node->catalog->add_node_listener([](const catalog::NodePtr& peer) {
@@ -214,7 +191,7 @@ Status run_node(const std::string& role, ServiceFactory make_service, Settings s
   spawn(node->executor,
         rpc::serve(std::make_shared<asio::ip::tcp::acceptor>(std::move(listener)), node->connection_executors,
                    node->secret, node->router, options.max_rpc_connection_count));
-  spawn(node->executor, register_in_catalog(node));
+  spawn(node->executor, maintain_registration(node));
   spawn(node->executor, load_catalog_from_peers(node, options.catalog_peers));
   spawn(node->executor, stop_on_signal(signals, node, service));
   spawn(node->executor, save_events(node));

@@ -60,39 +60,31 @@ StatusOr<Channel> Channel::connect(std::string_view address, const Credential& c
     return make_socket_error(fmt::format("connect to {}", address));
   }
   channel.output_ = preamble;
-  if (preamble.empty() ? requires_client_encryption(channel.socket_.get(), result->ai_addr, credential)
-                       : requires_encryption(result->ai_addr)) {
-    channel.tls_ = std::make_unique<TlsSession>(credential);
-    RETURN_IF_ERROR(channel.tls_->encrypt(channel.plaintext_, channel.output_));
-  }
-  if (preamble.empty()) append_handshake(channel.get_frame_output(), credential);
+  channel.is_client_ = true;
+  channel.tls_ = std::make_unique<TlsSession>(credential);
+  RETURN_IF_ERROR(channel.tls_->encrypt(channel.plaintext_, channel.output_));
+  if (preamble.empty()) append_hello_frame(channel.plaintext_);
   return channel;
 }
 
 StatusOr<Channel> Channel::accept(FileDescriptor socket, std::vector<Credential> credentials) {
-  sockaddr_storage peer{};
-  socklen_t peer_bytes = sizeof(peer);
-  if (getpeername(socket.get(), reinterpret_cast<sockaddr*>(&peer), &peer_bytes) != 0 ||
-      fcntl(socket.get(), F_SETFL, O_NONBLOCK) != 0) {
-    return make_socket_error("accept a connection");
-  }
+  if (fcntl(socket.get(), F_SETFL, O_NONBLOCK) != 0) return make_socket_error("accept a connection");
   configure_socket(socket.get());
   Channel channel;
   channel.socket_ = std::move(socket);
   channel.reader_.set_max_frame_bytes(kMaxRequestBytes);
-  if (requires_encryption(reinterpret_cast<sockaddr*>(&peer))) {
-    channel.tls_ = std::make_unique<TlsSession>(std::move(credentials));
-  }
+  channel.tls_ = std::make_unique<TlsSession>(std::move(credentials));
   return channel;
 }
 
 Status Channel::flush() {
-  if (tls_ && !tls_->is_established()) RETURN_IF_ERROR(receive().status());
+  // A server would also read the client's first frames, and its caller would get no event for them.
+  if (is_client_ && !tls_->is_established()) RETURN_IF_ERROR(receive().status());
   return write_output();
 }
 
 Status Channel::write_output() {
-  if (tls_) RETURN_IF_ERROR(tls_->encrypt(plaintext_, output_));
+  RETURN_IF_ERROR(tls_->encrypt(plaintext_, output_));
   if (output_.size() == sent_bytes_) return OkStatus();
   const ssize_t size =
       send(socket_.get(), output_.data() + sent_bytes_, output_.size() - sent_bytes_, MSG_NOSIGNAL);
@@ -103,16 +95,12 @@ Status Channel::write_output() {
 }
 
 StatusOr<bool> Channel::receive() {
-  const std::span<char> space = tls_ ? tls_->prepare_input() : reader_.prepare();
+  const std::span<char> space = tls_->prepare_input();
   const ssize_t size = recv(socket_.get(), space.data(), space.size(), 0);
   if (size == 0) return make_error(StatusCode::kUnavailable, "the peer closed the connection");
   if (size < 0)
     return errno == EAGAIN || errno == EINTR ? StatusOr<bool>(false) : make_socket_error("receive");
   has_received_bytes_ = true;
-  if (!tls_) {
-    reader_.commit(size);
-    return true;
-  }
   const bool was_established = tls_->is_established();
   RETURN_IF_ERROR(tls_->commit_input(size, reader_));
   if (!was_established) RETURN_IF_ERROR(write_output());

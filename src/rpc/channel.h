@@ -18,10 +18,10 @@ class Channel {
   /// Starts connecting and queues the handshake; frames may be queued at once. It fails while the
   /// name cache has no address for the host. After an attempt that has received no bytes, increment
   /// `address_index` to try the host's next address. A protocol with a handshake of its own passes a
-  /// `preamble`, which is sent unencrypted and replaces the handshake frame.
+  /// `preamble`, which is sent unencrypted and replaces the Hello frame.
   static StatusOr<Channel> connect(std::string_view address, const Credential& credential,
                                    std::string_view preamble = {}, size_t address_index = 0);
-  /// Returns the server's end of a connection. An encrypted one needs one of `credentials`.
+  /// Returns the server's end of a connection. The client needs one of `credentials`.
   static StatusOr<Channel> accept(FileDescriptor socket, std::vector<Credential> credentials);
 
   /// An accepted channel takes frames of kMaxRequestBytes until this call, and of kMaxReplyBytes afterwards.
@@ -38,16 +38,16 @@ class Channel {
 
   template <class Message>
   void queue_notification(const Message& message, Payload payload = {}) {
-    append_frame(get_frame_output(), FrameKind::kNotification, 0, message, payload);
+    append_frame(plaintext_, FrameKind::kNotification, 0, message, payload);
   }
   /// `request_id` must not be 0; the reply carries it.
   template <class Message>
   void queue_request(uint64_t request_id, const Message& message, Payload payload = {}) {
-    append_frame(get_frame_output(), FrameKind::kRequest, request_id, message, payload);
+    append_frame(plaintext_, FrameKind::kRequest, request_id, message, payload);
   }
 
-  /// Writes as much queued output as the socket accepts. On an encrypted channel, frames stay queued
-  /// until a call of `receive` or `flush` completes the TLS handshake.
+  /// Writes as much queued output as the socket accepts. Frames stay queued until `receive`, or on a
+  /// client `flush`, completes the TLS handshake.
   Status flush();
   /// Reads once from the socket and invalidates earlier frames. Returns whether bytes arrived.
   StatusOr<bool> receive();
@@ -55,17 +55,16 @@ class Channel {
   StatusOr<std::optional<Frame>> read_frame();
 
  private:
-  std::string& get_frame_output() { return tls_ ? plaintext_ : output_; }
   Status write_output();
 
   FileDescriptor socket_;
-  /// Null without TLS.
   std::unique_ptr<TlsSession> tls_;
   /// Frames that await encryption.
   std::string plaintext_;
   FrameReader reader_{kMaxReplyBytes};
   std::string output_;
   size_t sent_bytes_ = 0;
+  bool is_client_ = false;
   bool has_received_bytes_ = false;
 };
 

@@ -9,6 +9,7 @@
 
 #include "common/address.h"
 #include "common/name_cache.h"
+#include "common/version.h"
 #include "protocol/common.pb.h"
 #include "rpc/channel.h"
 #include "rpc/router.h"
@@ -28,14 +29,11 @@ constexpr Duration kHandshakeTimeout = 10s;
 constexpr size_t kEagerFlushBytes = 256 * kKiB;
 constexpr size_t kRetainedOutputBytes = 32 * kMiB;
 
-/// A frame has 't' at index 5. A client writes its ClientHello at once, so on loopback it arrives in one
-/// read.
-bool is_tls_client_hello(std::span<const char> input) {
-  constexpr char kHandshakeRecord = 22;
-  constexpr char kClientHello = 1;
-  constexpr size_t kMaxRecordBytes = 16 * kKiB;
-  return input.size() > 5 && input.size() <= kMaxRecordBytes && input[0] == kHandshakeRecord &&
-         input[5] == kClientHello;
+/// After the TLS handshake, only a server of 0.1.0 asks for a credential.
+Status explain_connection_error(const Status& error) {
+  if (!absl::IsUnauthenticated(error)) return error;
+  return make_error(StatusCode::kUnavailable, "the node runs Baton 0.1.0; both ends need {}",
+                    kRequiredPeerVersion);
 }
 
 void clear_buffer(std::string& buffer) {
@@ -110,6 +108,12 @@ Task<StatusOr<tcp::socket>> connect_socket(std::string address, Duration timeout
   co_return co_await connect_any_endpoint(peer, std::move(endpoints), deadline);
 }
 
+void send_refusal(tcp::socket& socket, const Status& reason) {
+  std::string frame;
+  append_error_frame(frame, 0, reason);
+  ::send(socket.native_handle(), frame.data(), frame.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+}
+
 struct Connection::PendingCall {
   asio::steady_timer timer;
   uint32_t reply_type;
@@ -118,8 +122,9 @@ struct Connection::PendingCall {
   std::optional<Status> result;
 };
 
-Connection::Connection(tcp::socket socket, std::shared_ptr<const Router> router, size_t max_frame_bytes)
-    : socket_(std::move(socket)), router_(std::move(router)), reader_(max_frame_bytes) {
+Connection::Connection(tcp::socket socket, std::shared_ptr<const Router> router,
+                       std::unique_ptr<TlsSession> tls, size_t max_frame_bytes)
+    : socket_(std::move(socket)), router_(std::move(router)), tls_(std::move(tls)), reader_(max_frame_bytes) {
   error_code error;
   const tcp::endpoint endpoint = socket_.remote_endpoint(error);
   peer_address_ = to_string(HostPort{endpoint.address().to_string(), endpoint.port()});
@@ -128,12 +133,10 @@ Connection::Connection(tcp::socket socket, std::shared_ptr<const Router> router,
 Task<StatusOr<ConnectionPtr>> Connection::connect(std::string address, Credential credential,
                                                   Duration timeout, std::shared_ptr<const Router> router) {
   CO_ASSIGN_OR_RETURN(auto socket, co_await connect_socket(std::move(address), timeout));
-  auto connection = std::make_shared<Connection>(std::move(socket), std::move(router), kMaxReplyBytes);
-  error_code error;
-  const tcp::endpoint peer = connection->socket_.remote_endpoint(error);
-  if (error || requires_client_encryption(connection->socket_.native_handle(), peer.data(), credential))
-    connection->tls_ = std::make_unique<TlsSession>(credential);
-  append_handshake(connection->get_frame_output(), credential);
+  auto connection =
+      std::make_shared<Connection>(std::move(socket), std::move(router),
+                                   std::make_unique<TlsSession>(std::move(credential)), kMaxReplyBytes);
+  append_hello_frame(connection->plaintext_);
   connection->schedule_flush();
   connection->start_read();
   co_return connection;
@@ -142,12 +145,12 @@ Task<StatusOr<ConnectionPtr>> Connection::connect(std::string address, Credentia
 ConnectionPtr Connection::accept(tcp::socket socket, const ClusterSecret& secret,
                                  std::shared_ptr<const Router> router) {
   configure_socket(socket.native_handle());
-  auto connection = std::make_shared<Connection>(std::move(socket), std::move(router), kMaxHandshakeBytes);
-  if (connection->is_peer_remote()) connection->tls_ = std::make_unique<TlsSession>(secret);
-  connection->handshake_secret_ = secret;
+  auto connection = std::make_shared<Connection>(std::move(socket), std::move(router),
+                                                 std::make_unique<TlsSession>(secret), kMaxHandshakeBytes);
+  connection->is_awaiting_hello_ = true;
   auto timer = std::make_shared<asio::steady_timer>(connection->get_executor(), kHandshakeTimeout);
   timer->async_wait([timer, weak_connection = connection->weak_from_this()](error_code) {
-    if (const auto self = weak_connection.lock(); self && self->handshake_secret_) {
+    if (const auto self = weak_connection.lock(); self && self->is_awaiting_hello_) {
       self->close(make_error(StatusCode::kDeadlineExceeded, "the peer sent no handshake"));
     }
   });
@@ -155,37 +158,26 @@ ConnectionPtr Connection::accept(tcp::socket socket, const ClusterSecret& secret
   return connection;
 }
 
-bool Connection::is_peer_remote() const {
-  error_code error;
-  const auto peer = socket_.remote_endpoint(error);
-  return error || requires_encryption(peer.data());
-}
-
 void Connection::start_read() {
-  const std::span<char> space = tls_ ? tls_->prepare_input() : reader_.prepare();
+  const std::span<char> space = tls_->prepare_input();
   socket_.async_read_some(asio::buffer(space.data(), space.size()),
-                          std::bind_front(&Connection::handle_input, shared_from_this(), space));
+                          std::bind_front(&Connection::handle_input, shared_from_this()));
 }
 
-void Connection::handle_input(std::span<char> space, error_code error, size_t size_bytes) {
+void Connection::handle_input(error_code error, size_t size_bytes) {
   if (error)
     close(make_error(StatusCode::kUnavailable, "lost the connection to {}: {}", peer_address_,
                      error.message()));
   if (!is_open()) return;
   // Replies of synchronous handlers leave right after the batch, without a posted flush.
   is_flush_scheduled_ = true;
-  if (!std::exchange(has_received_bytes_, true) && handshake_secret_ && !tls_ &&
-      is_tls_client_hello(space.first(size_bytes))) {
-    tls_ = std::make_unique<TlsSession>(*handshake_secret_);
-    std::ranges::copy(space.first(size_bytes), tls_->prepare_input().begin());
+  Status status = tls_->commit_input(size_bytes, reader_);
+  if (!status.ok() && is_awaiting_hello_ && !tls_->is_established()) {
+    spdlog::warn("rejected a connection from {}: {}", peer_address_, status);
+    send_refusal(socket_, status);
+    return close(status);
   }
-  Status status;
-  if (tls_) {
-    status = add_context(tls_->commit_input(size_bytes, reader_), peer_address_);
-  } else {
-    reader_.commit(size_bytes);
-  }
-  if (status.ok()) status = handle_frames();
+  status = status.ok() ? handle_frames() : add_context(status, peer_address_);
   if (!status.ok()) queue_error(0, status);
   flush();
   status.ok() ? start_read() : close(status);
@@ -196,10 +188,10 @@ Status Connection::handle_frames() {
     ASSIGN_OR_RETURN(const auto frame, reader_.read_frame());
     if (!frame) break;
     ++received_frame_count_;
-    if (handshake_secret_) {
-      RETURN_IF_ERROR(authenticate_peer(*frame));
+    if (is_awaiting_hello_) {
+      RETURN_IF_ERROR(handle_hello(*frame));
     } else if (frame->is_connection_error()) {
-      close(add_context(frame->get_error(), peer_address_));
+      close(add_context(explain_connection_error(frame->get_error()), peer_address_));
     } else if (frame->kind == FrameKind::kReply || frame->kind == FrameKind::kError) {
       complete_call(*frame);
     } else if (router_ != nullptr) {
@@ -214,15 +206,20 @@ Status Connection::handle_frames() {
   return OkStatus();
 }
 
-Status Connection::authenticate_peer(const Frame& frame) {
+Status Connection::handle_hello(const Frame& frame) {
   proto::Hello hello;
-  if (!frame.parse(hello).ok() ||
-      !handshake_secret_->is_valid({TimelineId(hello.timeline()), hello.token()})) {
-    spdlog::warn("rejected a connection from {}: invalid credential", peer_address_);
-    return make_error(StatusCode::kUnauthenticated, "the credential does not belong to this cluster");
+  RETURN_IF_ERROR(frame.parse(hello));
+  // A compute has its agent's version, and ends with that agent.
+  const uint32_t level = get_peer_timeline() == TimelineId() ? get_cluster_feature_level() : kMinFeatureLevel;
+  if (hello.feature_level() < level) {
+    Status refusal =
+        make_error(StatusCode::kUnavailable,
+                   "the client runs Baton {:?}, which lacks cluster_feature_level={}: upgrade it to {}",
+                   hello.version().empty() ? "0.1.0" : hello.version(), level, get_program_version());
+    spdlog::warn("rejected a connection from {}: {}", peer_address_, refusal);
+    return refusal;
   }
-  handshake_secret_.reset();
-  peer_timeline_ = TimelineId(hello.timeline());
+  is_awaiting_hello_ = false;
   reader_.set_max_frame_bytes(kMaxRequestBytes);
   return OkStatus();
 }
@@ -260,13 +257,13 @@ void Connection::queue_frame(FrameKind kind, uint32_t type, uint64_t request_id,
     close(make_error(StatusCode::kUnavailable, "{} does not read its connection", peer_address_));
   }
   if (!is_open()) return;
-  append_frame(get_frame_output(), kind, type, request_id, message, payload);
-  get_frame_output().size() >= kEagerFlushBytes ? flush() : schedule_flush();
+  append_frame(plaintext_, kind, type, request_id, message, payload);
+  plaintext_.size() >= kEagerFlushBytes ? flush() : schedule_flush();
 }
 
 void Connection::queue_error(uint64_t request_id, const Status& error) {
   if (!is_open()) return;
-  append_error_frame(get_frame_output(), request_id, error);
+  append_error_frame(plaintext_, request_id, error);
   schedule_flush();
 }
 
@@ -278,10 +275,8 @@ void Connection::schedule_flush() {
 void Connection::flush() {
   is_flush_scheduled_ = false;
   if (!output_in_flight_.empty() || !is_open()) return;
-  if (tls_) {
-    if (const Status status = tls_->encrypt(plaintext_, output_); !status.ok()) close(status);
-    if (plaintext_.empty()) clear_buffer(plaintext_);
-  }
+  if (const Status status = tls_->encrypt(plaintext_, output_); !status.ok()) close(status);
+  if (plaintext_.empty()) clear_buffer(plaintext_);
   if (output_.empty() || !is_open()) return;
   // The socket usually takes everything, which saves a completion handler. Errors recur in async_write.
   const ssize_t size =

@@ -31,7 +31,7 @@ struct Response {
   std::string payload;
 };
 
-/// An authenticated, ordered stream of frames in both directions, encrypted off loopback. It belongs to
+/// An authenticated, encrypted and ordered stream of frames in both directions. It belongs to
 /// one event loop: call it only there. Frames queued in one loop iteration leave in one system call. A peer
 /// that leaves over kMaxReplyBytes unread is disconnected.
 class Connection : public std::enable_shared_from_this<Connection> {
@@ -83,39 +83,34 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// Counts received frames; a change shows that the peer is responsive.
   [[nodiscard]] uint64_t get_received_frame_count() const { return received_frame_count_; }
   /// The only timeline that the peer may access, or 0 for a node of the cluster.
-  [[nodiscard]] TimelineId get_peer_timeline() const { return peer_timeline_; }
+  [[nodiscard]] TimelineId get_peer_timeline() const { return tls_->get_client_timeline(); }
   [[nodiscard]] Executor get_executor() { return socket_.get_executor(); }
 
-  Connection(asio::ip::tcp::socket socket, std::shared_ptr<const Router> router, size_t max_frame_bytes);
+  Connection(asio::ip::tcp::socket socket, std::shared_ptr<const Router> router,
+             std::unique_ptr<TlsSession> tls, size_t max_frame_bytes);
 
  private:
   struct PendingCall;
 
   Task<Status> exchange(uint32_t request_type, const google::protobuf::Message* request, uint32_t reply_type,
                         google::protobuf::Message* reply, std::string* reply_payload, Duration timeout);
-  std::string& get_frame_output() { return tls_ ? plaintext_ : output_; }
-  [[nodiscard]] bool is_peer_remote() const;
   void start_read();
-  void handle_input(std::span<char> space, boost::system::error_code error, size_t size_bytes);
+  void handle_input(boost::system::error_code error, size_t size_bytes);
   Status handle_frames();
-  Status authenticate_peer(const Frame& frame);
+  Status handle_hello(const Frame& frame);
   void complete_call(const Frame& frame);
   void schedule_flush();
 
   asio::ip::tcp::socket socket_;
   std::shared_ptr<const Router> router_;
   std::string peer_address_;
-  /// Set until the peer's handshake has been verified.
-  std::optional<ClusterSecret> handshake_secret_;
-  TimelineId peer_timeline_;
-  /// Null without TLS.
+  bool is_awaiting_hello_ = false;
   std::unique_ptr<TlsSession> tls_;
   FrameReader reader_;
   /// Frames that await encryption.
   std::string plaintext_;
   std::string output_;
   std::string output_in_flight_;
-  bool has_received_bytes_ = false;
   bool is_flush_scheduled_ = false;
   uint64_t received_frame_count_ = 0;
   uint64_t last_request_id_ = 0;
@@ -125,5 +120,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 };
 
 using ConnectionPtr = std::shared_ptr<Connection>;
+
+/// Tells a client that has no TLS session why its socket is about to be closed.
+void send_refusal(asio::ip::tcp::socket& socket, const Status& reason);
 
 }  // namespace baton::rpc

@@ -8,8 +8,6 @@
 
 #include "common/crypto.h"
 #include "common/file.h"
-#include "protocol/common.pb.h"
-#include "rpc/frame.h"
 
 namespace baton::rpc {
 namespace {
@@ -24,13 +22,6 @@ Status check_length(std::string_view secret) {
 }
 
 }  // namespace
-
-void append_handshake(std::string& output, const Credential& credential) {
-  proto::Hello hello;
-  hello.set_timeline(credential.timeline.value);
-  hello.set_token(credential.token);
-  append_frame(output, FrameKind::kNotification, 0, hello);
-}
 
 std::string ClusterSecret::generate_text() { return encode_hex(generate_random_bytes(32)); }
 
@@ -115,19 +106,13 @@ Credential ClusterSecret::get_timeline_credential(TimelineId timeline) const {
   return {timeline, derive_secret(fmt::format("rpc {}", timeline))};
 }
 
-bool ClusterSecret::is_valid(const Credential& credential) const {
-  return std::ranges::any_of(list_accepted_secrets(), [&](const ClusterSecret& secret) {
-    return is_equal_in_constant_time(credential.token,
-                                     secret.get_timeline_credential(credential.timeline).token);
-  });
-}
-
-std::string ClusterSecret::get_proxy_token(TimelineId timeline, Term term) const {
-  return derive_secret(fmt::format("proxy {} {}", timeline, term));
+std::string ClusterSecret::get_proxy_token(TimelineId timeline, Term term, uint64_t replica_nonce) const {
+  return derive_secret(fmt::format("proxy {} {} {}", timeline, term, replica_nonce));
 }
 
 StatusOr<TlsIdentity> ClusterSecret::get_etcd_identity(const std::vector<std::string>& hosts) const {
-  return derive_shared_identity("etcd", hosts, KeyType::kEd25519);
+  // 0.1.0 has another authority, so its programs can neither read nor change the catalog of a later version.
+  return derive_shared_identity("etcd 2", hosts, KeyType::kEd25519);
 }
 
 StatusOr<TlsIdentity> ClusterSecret::get_http_identity(const std::vector<std::string>& hosts) const {

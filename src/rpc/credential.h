@@ -10,15 +10,12 @@
 
 namespace baton::rpc {
 
-/// What a client presents when it connects.
+/// What a client proves to have when it connects. The token itself is never sent.
 struct Credential {
   /// 0 grants access to the whole cluster; any other value only to that timeline.
   TimelineId timeline;
   std::string token;
 };
-
-/// Appends the first frame of a connection.
-void append_handshake(std::string& output, const Credential& credential);
 
 /// The secret that the nodes of one cluster share. Computes never see it, only tokens derived from it.
 /// During a rotation there is a second secret, which is accepted from peers but never presented. Nodes whose
@@ -45,11 +42,10 @@ class ClusterSecret {
 
   [[nodiscard]] Credential get_cluster_credential() const { return get_timeline_credential(TimelineId()); }
   [[nodiscard]] Credential get_timeline_credential(TimelineId timeline) const;
-  [[nodiscard]] bool is_valid(const Credential& credential) const;
 
-  /// Returns the value of baton.proxy_token for the primary of `term`, or for replicas with term 0.
-  /// A compute that accepts it thereby proves its timeline and term to the proxy.
-  [[nodiscard]] std::string get_proxy_token(TimelineId timeline, Term term) const;
+  /// Returns the token of one compute process: the primary of `term`, or with term 0 the replica that has
+  /// `replica_nonce`. A compute that has the token thereby proves its identity to the proxy.
+  [[nodiscard]] std::string get_proxy_token(TimelineId timeline, Term term, uint64_t replica_nonce) const;
 
   /// Returns the identity with which etcd's members at `hosts` and their clients authenticate each other.
   [[nodiscard]] StatusOr<TlsIdentity> get_etcd_identity(const std::vector<std::string>& hosts = {

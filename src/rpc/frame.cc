@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "common/bytes.h"
+#include "common/version.h"
 #include "protocol/common.pb.h"
 
 namespace baton::rpc {
@@ -77,6 +78,13 @@ void append_error_frame(std::string& output, uint64_t request_id, const Status& 
   message.set_code(static_cast<int>(error.code()));
   message.set_message(std::string(error.message()));
   append_frame(output, FrameKind::kError, request_id, message);
+}
+
+void append_hello_frame(std::string& output) {
+  proto::Hello hello;
+  hello.set_feature_level(get_program_feature_level());
+  hello.set_version(std::string(get_program_version()));
+  append_frame(output, FrameKind::kNotification, 0, hello);
 }
 
 std::span<char> FrameReader::prepare() {

@@ -54,11 +54,11 @@ TEST_F(RpcTest, ReportsHandlerErrorsTimeoutsAndUnknownRequests) {
 }
 
 TEST_F(RpcTest, RejectsAnotherClustersCredential) {
-  EXPECT_EQ(
+  const Status status =
       call<proto::ReadWalReply>(ClusterSecret("other").get_cluster_credential(), proto::ReadWalRequest())
-          .status()
-          .code(),
-      StatusCode::kUnauthenticated);
+          .status();
+  EXPECT_EQ(status.code(), StatusCode::kUnavailable);
+  EXPECT_NE(status.message().find("both ends need the same cluster secret"), std::string::npos) << status;
 }
 
 TEST_F(RpcTest, TimelineCredentialReachesOnlyItsTimeline) {

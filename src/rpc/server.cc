@@ -46,16 +46,17 @@ Task<> serve(std::shared_ptr<tcp::acceptor> listener, std::vector<Executor> exec
   const auto count = std::make_shared<std::atomic<size_t>>();
   const auto handle_socket = [secret = std::move(secret), router = std::move(router), count,
                               max_connection_count](tcp::socket socket) {
-    const ConnectionPtr connection = Connection::accept(std::move(socket), secret, router);
-    connection->add_close_handler([count](const Status&) { --*count; });
-    if (++*count <= max_connection_count) return;
-    const Status refusal = make_error(StatusCode::kUnavailable, "the node has reached max_rpc_connections={}",
-                                      max_connection_count);
+    if (++*count <= max_connection_count) {
+      Connection::accept(std::move(socket), secret, router)->add_close_handler([count](const Status&) {
+        --*count;
+      });
+      return;
+    }
+    --*count;
     metrics::get_counter("baton_rpc_refused_connections_total", "Connections beyond max_rpc_connections.")
         .Increment();
-    connection->queue_error(0, refusal);
-    connection->flush();
-    connection->close(refusal);
+    send_refusal(socket, make_error(StatusCode::kUnavailable, "the node has reached max_rpc_connections={}",
+                                    max_connection_count));
   };
   return accept_sockets(std::move(listener), std::move(executors), handle_socket);
 }

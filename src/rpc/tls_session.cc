@@ -7,7 +7,7 @@
 #include <algorithm>
 
 #include "common/crypto.h"
-#include "common/local_peers.h"
+#include "common/version.h"
 
 namespace baton::rpc {
 namespace {
@@ -36,6 +36,19 @@ std::optional<Credential> find_credential(const ClusterSecret& cluster_secret, s
   return std::nullopt;
 }
 
+/// Returns the error in `input` if that is an unencrypted error frame. Anybody can have sent it, so its code
+/// is ignored.
+Status check_refusal(std::string_view input) {
+  constexpr size_t kMaxRefusalBytes = kKiB;
+  FrameReader reader(kMaxRefusalBytes);
+  const std::span<char> space = reader.prepare();
+  reader.commit(input.copy(space.data(), space.size()));
+  const std::optional<Frame> frame = reader.read_frame().value_or(std::nullopt);
+  if (!frame || !frame->is_connection_error()) return OkStatus();
+  return make_error(StatusCode::kUnavailable, "the peer refused the TLS handshake with {:?}",
+                    std::string(frame->get_error().message()));
+}
+
 void move_output(BIO* source, std::string& output) {
   const size_t size = BIO_ctrl_pending(source);
   output.resize(output.size() + size);
@@ -43,21 +56,6 @@ void move_output(BIO* source, std::string& output) {
 }
 
 }  // namespace
-
-bool requires_encryption(const sockaddr* peer) {
-  if (peer->sa_family == AF_UNIX) return false;
-  if (peer->sa_family == AF_INET) {
-    return ntohl(reinterpret_cast<const sockaddr_in*>(peer)->sin_addr.s_addr) >> 24 != IN_LOOPBACKNET;
-  }
-  const in6_addr& address = reinterpret_cast<const sockaddr_in6*>(peer)->sin6_addr;
-  return !IN6_IS_ADDR_LOOPBACK(&address) &&
-         !(IN6_IS_ADDR_V4MAPPED(&address) && address.s6_addr[12] == IN_LOOPBACKNET);
-}
-
-bool requires_client_encryption(int descriptor, const sockaddr* peer, const Credential& credential) {
-  return requires_encryption(peer) ||
-         (credential.timeline.value == 0 && !is_trusted_local_server(descriptor, peer));
-}
 
 SSL_CTX* TlsSession::get_context() {
   static SSL_CTX* const context = [] {
@@ -74,16 +72,21 @@ SSL_CTX* TlsSession::get_context() {
           identity[make_key_identity(credential).copy(identity, max_identity_bytes - 1)] = '\0';
           return copy_key(credential, key, max_key_bytes);
         });
-    SSL_CTX_set_psk_server_callback(
-        created, [](SSL* ssl, const char* identity, unsigned char* key, unsigned max_key_bytes) {
-          const TlsSession& session = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
-          for (const Credential& credential : session.accepted_credentials_) {
-            if (make_key_identity(credential) == identity) return copy_key(credential, key, max_key_bytes);
-          }
-          if (!session.server_secret_) return 0U;
-          const std::optional<Credential> credential = find_credential(*session.server_secret_, identity);
-          return credential ? copy_key(*credential, key, max_key_bytes) : 0;
-        });
+    SSL_CTX_set_psk_server_callback(created, [](SSL* ssl, const char* identity, unsigned char* key,
+                                                unsigned max_key_bytes) {
+      TlsSession& session = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
+      for (const Credential& credential : session.accepted_credentials_) {
+        if (make_key_identity(credential) == identity) return copy_key(credential, key, max_key_bytes);
+      }
+      if (!session.server_secret_) return 0U;
+      const std::optional<Credential> credential = find_credential(*session.server_secret_, identity);
+      if (!credential) return 0U;
+      // A client can offer several identities, and others after a HelloRetryRequest. Only one gets a key, so
+      // that a finished handshake proves that one.
+      if (session.client_credential_.token.empty()) session.client_credential_ = *credential;
+      return session.client_credential_.token == credential->token ? copy_key(*credential, key, max_key_bytes)
+                                                                   : 0;
+    });
     return created;
   }();
   return context;
@@ -122,8 +125,8 @@ Status TlsSession::check_result(int result) const {
   const char* reason = ERR_reason_error_string(ERR_get_error());
   ERR_clear_error();
   return make_error(is_established() ? StatusCode::kUnavailable : StatusCode::kUnauthenticated,
-                    "TLS failed ({}); both ends need the same cluster secret",
-                    reason != nullptr ? reason : "closed");
+                    "TLS failed ({}); both ends need the same cluster secret, and {}",
+                    reason != nullptr ? reason : "closed", kRequiredPeerVersion);
 }
 
 Status TlsSession::commit_input(size_t size_bytes, FrameReader& reader) {
@@ -132,7 +135,11 @@ Status TlsSession::commit_input(size_t size_bytes, FrameReader& reader) {
   while (true) {
     const std::span<char> space = reader.prepare();
     const int result = SSL_read(ssl_, space.data(), static_cast<int>(space.size()));
-    if (result <= 0) return check_result(result);
+    if (result <= 0) {
+      Status status = check_result(result);
+      if (absl::IsUnauthenticated(status)) RETURN_IF_ERROR(check_refusal({input_.data(), size_bytes}));
+      return status;
+    }
     reader.commit(result);
   }
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <openssl/types.h>
-#include <sys/socket.h>
 
 #include <memory>
 #include <optional>
@@ -13,14 +12,9 @@
 
 namespace baton::rpc {
 
-/// Returns whether a connection with `peer` must be encrypted: unless `peer` is a loopback address.
-bool requires_encryption(const sockaddr* peer);
-/// The same for a client that has connected `descriptor`. It also encrypts the cluster's token on loopback if
-/// another user may own the server, which must then prove that it has the token.
-bool requires_client_encryption(int descriptor, const sockaddr* peer, const Credential& credential);
-
 /// One end of a TLS 1.3 connection whose pre-shared key derives from the client's Credential, so both
 /// ends are authenticated without certificates. Performs no I/O. After an error it is unusable.
+/// A server that refuses a client before the handshake sends one unencrypted error frame instead.
 class TlsSession {
  public:
   explicit TlsSession(Credential client_credential);
@@ -30,6 +24,8 @@ class TlsSession {
   ~TlsSession();
 
   [[nodiscard]] bool is_established() const;
+  /// Returns the scope of the client's credential. On a server, it requires an established session.
+  [[nodiscard]] TimelineId get_client_timeline() const { return client_credential_.timeline; }
 
   /// Returns space for received bytes.
   std::span<char> prepare_input();

@@ -5,13 +5,14 @@
 
 // The state of logical replication, as files of a start-up archive; see docs/formats/wal-additions.md.
 
+#include "wal/baton_records.h"
+
 namespace baton::wal {
 
 /// Begins the main data of an XLOG_NOOP record. A file name, a zero byte and the file's content follow. A
 /// record without content removes the file.
 struct ReplicationFileHeader {
-  uint32_t magic = 0x50455242;  // "BREP"
-  uint32_t version = 1;
+  BatonRecordHeader header = {.type = 0x50455242};  // "BREP"
 };
 
 inline constexpr std::string_view kReplicationFilePrefix = "baton_replication_";

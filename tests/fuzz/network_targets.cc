@@ -61,7 +61,7 @@ bool parse_frames(std::string_view input) {
 
 std::vector<std::string> make_frames() {
   std::string bytes;
-  rpc::append_handshake(bytes, {TimelineId(1), "token"});
+  rpc::append_hello_frame(bytes);
   proto::Append append;
   append.set_timeline(1);
   rpc::append_frame(bytes, rpc::FrameKind::kRequest, 1, append, {"payload"});

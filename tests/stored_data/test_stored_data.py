@@ -1,17 +1,23 @@
 """Opens the stored cluster of every version."""
 
+import contextlib
 import json
 import shutil
+import socket
+import time
 import tomllib
 
 import pytest
 
 from stored_data.make_fixture import FIXTURE_DIRECTORY, get_fixture_path, make_fixture
-from support.addresses import lock_host
-from support.cluster import run_program
+from support.addresses import ETCD_PORT_OFFSET, lock_host
+from support.cluster import REPOSITORY, run_program
+from support.node_options import spawn_node
+from support.processes import kill_trees
 from support.waiting import wait_until
 
 FIXTURE_PATHS = sorted(FIXTURE_DIRECTORY.glob("*.tar.xz"))
+KILL_DELAYS_SECONDS = [0, 0.1, 0.2, 0.25, 0.3, 0.4, 0.6, 1, 2]
 
 
 def check_tenant(cluster, name, checks):
@@ -75,7 +81,51 @@ def restore_catalog(cluster):
     cluster.run("catalog", "restore")
 
 
-def open_fixture(cluster, fixture_path, is_catalog_lost):
+def interrupt_first_start(cluster):
+    """Kills every node repeatedly, at increasing times after the first one has upgraded its data directory."""
+
+    def has_upgraded_directory():
+        return any("feature_level" in path.read_text() for path in cluster.directory.glob("data/*/node.identity"))
+
+    (cluster.directory / "logs").mkdir(exist_ok=True)
+    # `baton up` has yet to generate the proxies' certificate.
+    node_ids = [node_id for node_id in cluster.list_local_node_ids() if not node_id.startswith("proxy")]
+    for delay_seconds in KILL_DELAYS_SECONDS:
+        with contextlib.ExitStack() as stack:
+            processes = [stack.enter_context(spawn_node(cluster, node_id)) for node_id in node_ids]
+            stack.callback(kill_trees, [process.pid for process in processes])
+            wait_until(has_upgraded_directory, "an upgraded data directory", interval=0.002)
+            time.sleep(delay_seconds)
+            assert [process.poll() for process in processes] == [None] * len(processes)
+
+
+def start_keeper_beside_earlier_etcd(cluster):
+    """The keeper must change no file. As under 0.1.0, this etcd has another certificate authority."""
+
+    def is_etcd_listening():
+        with socket.socket() as client:
+            return client.connect_ex((cluster.host, cluster.base_port + ETCD_PORT_OFFSET)) == 0
+
+    def read_files():
+        paths = (cluster.directory / "data/keeper-1").rglob("*")
+        return {path: path.read_bytes() for path in paths if path.is_file() and path.name != "node.lock"}
+
+    (cluster.directory / "logs").mkdir(exist_ok=True)
+    expected_files = read_files()
+    (cluster.directory / "other-secret").touch(mode=0o600)
+    (cluster.directory / "other-secret").write_text("x" * 32)
+    with contextlib.ExitStack() as stack:
+        etcd = stack.enter_context(spawn_node(cluster, "etcd-1", "--secret_file=other-secret", "--data_dir=other-etcd"))
+        stack.callback(etcd.terminate)
+        wait_until(is_etcd_listening, "etcd's start")
+        stack.callback(stack.enter_context(spawn_node(cluster, "keeper-1")).kill)
+        wait_until(lambda: "is of Baton 0.1.0" in cluster.read_log("keeper-1"), "the keeper's warning")
+    assert read_files() == expected_files
+
+
+def open_fixture(cluster, fixture_path, preparations=()):
+    """Runs the functions in `preparations` on the stopped cluster, then starts and checks it."""
+    is_catalog_lost = restore_catalog in preparations
     cluster.directory.mkdir()
     run_program("tar", "--extract", "--no-same-owner", "--file", fixture_path, "--directory", cluster.directory)
     expected = json.loads((cluster.directory / "expected.json").read_text())
@@ -84,8 +134,8 @@ def open_fixture(cluster, fixture_path, is_catalog_lost):
     cluster.host, cluster.base_port = layout["host"], int(layout["base_port"])
     with lock_host(cluster.host):
         try:
-            if is_catalog_lost:
-                restore_catalog(cluster)
+            for prepare_cluster in preparations:
+                prepare_cluster(cluster)
             cluster.start()
             check_cluster(cluster, expected)
             # The fixture of 0.1.0 predates these features, and the catalog's backup of 57b6eab has no retained history.
@@ -102,13 +152,21 @@ def open_fixture(cluster, fixture_path, is_catalog_lost):
 @pytest.mark.parametrize("is_catalog_lost", [False, True], ids=["every_disk", "journals_and_objects"])
 @pytest.mark.parametrize("fixture_path", FIXTURE_PATHS, ids=lambda path: path.name)
 def test_stored_cluster_opens(new_cluster, fixture_path, is_catalog_lost):
-    open_fixture(new_cluster, fixture_path, is_catalog_lost)
+    open_fixture(new_cluster, fixture_path, [restore_catalog] if is_catalog_lost else [])
 
 
-def test_current_version_has_a_fixture():
-    assert get_fixture_path() in FIXTURE_PATHS, "run `./baton make-fixture`"
+@pytest.mark.parametrize("fixture_path", sorted(FIXTURE_DIRECTORY.glob("0.1.0*.tar.xz")), ids=lambda path: path.name)
+def test_interrupted_upgrade_can_be_repeated(new_cluster, fixture_path):
+    open_fixture(new_cluster, fixture_path, [start_keeper_beside_earlier_etcd, interrupt_first_start])
+
+
+def test_released_version_has_a_fixture():
+    path = get_fixture_path()
+    heading = f"## {path.name.removesuffix('.tar.xz')} (unreleased)"
+    is_released = heading not in (REPOSITORY / "CHANGELOG.md").read_text().splitlines()
+    assert (path in FIXTURE_PATHS) == is_released, "run `./baton make-fixture` for a release, and only then"
 
 
 def test_new_fixture_opens(new_cluster, tmp_path):
     make_fixture(tmp_path / "new.tar")
-    open_fixture(new_cluster, tmp_path / "new.tar", is_catalog_lost=False)
+    open_fixture(new_cluster, tmp_path / "new.tar")

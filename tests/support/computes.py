@@ -25,7 +25,7 @@ def connect_to_compute(cluster, compute, name="main", token=None):
         cluster.get_url(name, admin=True),
         host=cluster.host,
         port=port,
-        sslmode="disable",
+        sslmode="require",
         options=f"-c baton.proxy_token={token}" if token else "",
         autocommit=True,
     )

@@ -6,13 +6,18 @@ import subprocess
 from support.cluster import BATON
 
 
+def spawn_node(cluster, node_id, *options, role=None):
+    """Returns the node as a child process, without waiting for its start."""
+    arguments = [BATON, "serve", role or node_id.rpartition("-")[0], f"--config=nodes/{node_id}.toml", *options]
+    with open(cluster.directory / "logs" / f"{node_id}.log", "a") as log:
+        return subprocess.Popen(arguments, cwd=cluster.directory, stderr=log)
+
+
 @contextlib.contextmanager
 def run_node_with_option(cluster, role, node_id, option):
     cluster.stop_node(node_id)
-    arguments = [BATON, "serve", role, f"--config=nodes/{node_id}.toml", option]
-    with open(cluster.directory / "logs" / f"{node_id}.log", "a") as log:
-        with subprocess.Popen(arguments, cwd=cluster.directory, stderr=log) as process:
-            try:
-                yield
-            finally:
-                process.terminate()
+    with spawn_node(cluster, node_id, option, role=role) as process:
+        try:
+            yield
+        finally:
+            process.terminate()

@@ -1,10 +1,12 @@
-"""A TCP relay in front of a page server on loopback, which withholds the page requests from the Nth on."""
+"""A TLS relay in front of a page server on loopback, which withholds the page requests from the Nth on."""
 
 import contextlib
+import select
 import socket
 import threading
 
-from support.rpc import HEADER, compute_crc32c
+from support.preshared_keys import make_server_context
+from support.rpc import HEADER, compute_crc32c, connect_with_token, derive_token
 
 CHECKSUM_BYTES = 4
 PAGE_REQUEST_TYPES = {
@@ -13,11 +15,11 @@ PAGE_REQUEST_TYPES = {
 
 
 class PageRequestRelay:
-    """Listens on `host` at the port of `server_address`, so `host` is that page server's advertise_host."""
+    """Listens on `host` at the `port` of a page server of `cluster`, so `host` is that server's advertise_host."""
 
-    def __init__(self, host, server_address):
-        self._server_address = server_address
-        self._listener = socket.create_server((host, server_address[1]))
+    def __init__(self, cluster, host, port):
+        self._cluster, self._server_address = cluster, f"{cluster.host}:{port}"
+        self._listener = socket.create_server((host, port))
         self._condition = threading.Condition()
         self._remaining_count = None
         self.is_withholding = False
@@ -50,25 +52,39 @@ class PageRequestRelay:
     def _accept_connections(self):
         with contextlib.suppress(OSError):
             while True:
-                threading.Thread(target=self._relay_requests, args=(self._listener.accept()[0],), daemon=True).start()
+                threading.Thread(target=self._relay_connection, args=(self._listener.accept()[0],), daemon=True).start()
 
-    def _relay_requests(self, client):
-        with contextlib.suppress(OSError), client, socket.create_connection(self._server_address) as server:
+    def _relay_connection(self, tcp_client):
+        timelines = []
+
+        def get_token(timeline):
+            timelines.append(timeline)
+            return derive_token(self._cluster, timeline)
+
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            client = stack.enter_context(make_server_context(get_token).wrap_socket(tcp_client, server_side=True))
+            token = derive_token(self._cluster, timelines[0])
+            server = stack.enter_context(connect_with_token(self._server_address, token, timelines[0]))
             for connection in (client, server):
                 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            threading.Thread(target=relay_replies, args=(server, client), daemon=True).start()
-            with client.makefile("rb") as stream:
-                while len(header := stream.read(CHECKSUM_BYTES + HEADER.size)) == CHECKSUM_BYTES + HEADER.size:
-                    _, _, _, message_type, message_bytes, payload_bytes, _ = HEADER.unpack(header[CHECKSUM_BYTES:])
-                    body = stream.read(message_bytes + payload_bytes)
-                    if message_type in PAGE_REQUEST_TYPES:
-                        self._admit_request()
-                    server.sendall(header + body)
-            server.shutdown(socket.SHUT_RDWR)
+            # Only this thread uses the TLS connections. Replies pass while the filter's thread withholds a request.
+            request_filter, filter_end = socket.socketpair()
+            stack.enter_context(request_filter)
+            threading.Thread(target=self._filter_requests, args=(filter_end,), daemon=True).start()
+            targets = {client: request_filter, request_filter: server, server: client}
+            while True:
+                for source in select.select(list(targets), [], [])[0]:
+                    # This size exceeds that of a TLS record, so no decrypted bytes stay buffered.
+                    if not (chunk := source.recv(1 << 16)):
+                        return
+                    targets[source].sendall(chunk)
 
-
-def relay_replies(server, client):
-    with contextlib.suppress(OSError):
-        while chunk := server.recv(1 << 16):
-            client.sendall(chunk)
-        client.shutdown(socket.SHUT_RDWR)
+    def _filter_requests(self, connection):
+        """Sends each frame back once it is admitted."""
+        with contextlib.suppress(OSError), connection, connection.makefile("rb") as stream:
+            while len(header := stream.read(CHECKSUM_BYTES + HEADER.size)) == CHECKSUM_BYTES + HEADER.size:
+                _, _, _, message_type, message_bytes, payload_bytes, _ = HEADER.unpack(header[CHECKSUM_BYTES:])
+                body = stream.read(message_bytes + payload_bytes)
+                if message_type in PAGE_REQUEST_TYPES:
+                    self._admit_request()
+                connection.sendall(header + body)

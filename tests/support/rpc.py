@@ -1,17 +1,22 @@
 """Calls a node of a test cluster directly, to set up states that no command produces."""
 
+import contextlib
 import hashlib
 import hmac
+import re
 import socket
+import ssl
 import struct
 import subprocess
 
 from support.cluster import REPOSITORY
+from support.preshared_keys import make_client_context
 from support.waiting import wait_until
 
 # See docs/formats/rpc.md. The checksum precedes these fields.
 HEADER = struct.Struct("<HBBIIIQ")
 NOTIFICATION, REQUEST, REPLY, ERROR = 0, 1, 2, 3
+FEATURE_LEVEL = int(re.search(r"BATON_FEATURE_LEVEL (\d+)", (REPOSITORY / "CMakeLists.txt").read_text())[1])
 
 
 def compute_crc32c(data):
@@ -30,7 +35,10 @@ def run_protoc(option, data):
 
 
 def make_frame(kind, name, text, payload=b""):
-    message = run_protoc(f"--encode=baton.proto.{name}", text.encode())
+    return encode_frame(kind, name, run_protoc(f"--encode=baton.proto.{name}", text.encode()), payload)
+
+
+def encode_frame(kind, name, message, payload=b""):
     message_type = compute_crc32c(f"baton.proto.{name}".encode())
     body = HEADER.pack(0x7442, 1, kind, message_type, len(message), len(payload), int(kind == REQUEST)) + message
     body += payload
@@ -43,8 +51,8 @@ def derive_token(cluster, timeline=0):
     return hmac.new(secret, f"rpc {timeline:016x}".encode(), hashlib.sha256).hexdigest()
 
 
-def make_hello(token, timeline=0):
-    return make_frame(NOTIFICATION, "Hello", f'timeline: {timeline} token: "{token}"')
+def make_hello(feature_level=FEATURE_LEVEL):
+    return make_frame(NOTIFICATION, "Hello", f"feature_level: {feature_level}")
 
 
 def connect_to_address(address):
@@ -52,9 +60,23 @@ def connect_to_address(address):
     return socket.create_connection((host, int(port)), timeout=30)
 
 
-def exchange_frames(address, frames):
-    """Returns the kind and the message of the first reply or error."""
-    with connect_to_address(address) as connection, connection.makefile("rb") as stream:
+def connect_with_token(address, token, timeline=0):
+    return make_client_context(token, timeline).wrap_socket(connect_to_address(address))
+
+
+def read_handshake_refusal(address, token, timeline=0):
+    """Starts a TLS handshake, and returns the message of the unencrypted error that must answer it."""
+    output = ssl.MemoryBIO()
+    with contextlib.suppress(ssl.SSLWantReadError):
+        make_client_context(token, timeline).wrap_bio(ssl.MemoryBIO(), output).do_handshake()
+    kind, message = exchange_frames(connect_to_address(address), output.read())
+    assert kind == ERROR
+    return message
+
+
+def exchange_frames(connection, frames):
+    """Returns the kind and the message of the first reply or error, and closes the connection."""
+    with connection, connection.makefile("rb") as stream:
         connection.sendall(frames)
         kind = NOTIFICATION
         while kind == NOTIFICATION:
@@ -65,8 +87,9 @@ def exchange_frames(address, frames):
 
 def call_node(cluster, node_id, request_name, request_text, reply_name, later_frames=b""):
     """Sends a request in protobuf text format, then later_frames, and returns the reply in that format."""
-    frames = make_hello(derive_token(cluster)) + make_frame(REQUEST, request_name, request_text)
-    kind, message = exchange_frames(cluster.get_node(node_id)["address"], frames + later_frames)
+    frames = make_hello() + make_frame(REQUEST, request_name, request_text)
+    connection = connect_with_token(cluster.get_node(node_id)["address"], derive_token(cluster))
+    kind, message = exchange_frames(connection, frames + later_frames)
     assert kind == REPLY, message
     return run_protoc(f"--decode=baton.proto.{reply_name}", message).decode()
 

@@ -123,8 +123,10 @@ Task<Status> Compute::install_archive(std::string archive, proto::AttachRequest 
   const auto secrets = context_.node.secret.list_accepted_secrets();
   const TimelineId timeline(spec_.timeline());
   const Term term(attach.writer().term());
-  spec_.set_proxy_token(secrets[0].get_proxy_token(timeline, term));
-  if (secrets.size() > 1) spec_.set_second_proxy_token(secrets[1].get_proxy_token(timeline, term));
+  if (is_replica()) replica_nonce_ = generate_random_id();
+  spec_.set_proxy_token(secrets[0].get_proxy_token(timeline, term, replica_nonce_));
+  if (secrets.size() > 1)
+    spec_.set_second_proxy_token(secrets[1].get_proxy_token(timeline, term, replica_nonce_));
   if (!is_replica()) {
     *spec_.mutable_keepers() = attach.configuration();
     *spec_.mutable_attach() = std::move(attach);
@@ -244,12 +246,7 @@ SqlConnection::Target Compute::get_control_target() const {
   const bool is_wildcard = local_.listen_host == "0.0.0.0" || local_.listen_host == "::";
   const std::string loopback_host = local_.listen_host == "::" ? "::1" : "127.0.0.1";
   const std::string host = is_wildcard ? loopback_host : local_.listen_host;
-  return {"",
-          host,
-          local_.port,
-          spec_.proxy_token(),
-          is_loopback_host(host) ? "" : directory_ / kAuthorityFile,
-          spec_.agent_password()};
+  return {"", host, local_.port, spec_.proxy_token(), directory_ / kAuthorityFile, spec_.agent_password()};
 }
 
 GatewayAddress Compute::get_gateway_address() const {
@@ -269,6 +266,7 @@ proto::ComputeInfo Compute::get_info() const {
   info.set_timeline(spec_.timeline());
   info.set_is_replica(is_replica());
   info.set_term(spec_.attach().writer().term());
+  info.set_replica_nonce(replica_nonce_);
   info.set_pid(pid_);
   info.set_address(to_string(HostPort{context_.node.advertised_host, local_.port}));
   info.set_data_directory(directory_);
@@ -304,16 +302,14 @@ Status Compute::create_directory() const {
   RETURN_IF_ERROR(context_.runtime.create_private_directory(directory_));
   RETURN_IF_ERROR(
       write_file_atomically(directory_ / "pg_hba.conf", make_hba_configuration(), Durability::kUnsynced));
-  if (!is_loopback_host(local_.listen_host)) {
-    ASSIGN_OR_RETURN(const TlsIdentity identity,
-                     context_.node.secret.get_compute_identity(TimelineId(spec_.timeline())));
-    RETURN_IF_ERROR(
-        write_file_atomically(directory_ / "server.crt", identity.certificate, Durability::kUnsynced));
-    RETURN_IF_ERROR(
-        write_file_atomically(directory_ / "server.key", identity.private_key, Durability::kUnsynced));
-    RETURN_IF_ERROR(write_file_atomically(directory_ / kAuthorityFile, identity.authority_certificate,
-                                          Durability::kUnsynced));
-  }
+  ASSIGN_OR_RETURN(const TlsIdentity identity,
+                   context_.node.secret.get_compute_identity(TimelineId(spec_.timeline())));
+  RETURN_IF_ERROR(
+      write_file_atomically(directory_ / "server.crt", identity.certificate, Durability::kUnsynced));
+  RETURN_IF_ERROR(
+      write_file_atomically(directory_ / "server.key", identity.private_key, Durability::kUnsynced));
+  RETURN_IF_ERROR(write_file_atomically(directory_ / kAuthorityFile, identity.authority_certificate,
+                                        Durability::kUnsynced));
   // PostgreSQL logs the absence of these.
   RETURN_IF_ERROR(write_file_atomically(directory_ / "pg_ident.conf", "", Durability::kUnsynced));
   return write_file_atomically(directory_ / "postgresql.auto.conf", "", Durability::kUnsynced);

@@ -124,6 +124,7 @@ class Compute : public std::enable_shared_from_this<Compute> {
   bool is_prestarted_ = false;
   bool is_at_gate_ = false;
   pid_t pid_ = 0;
+  uint64_t replica_nonce_ = 0;
   std::vector<pid_t> system_pids_;
   std::optional<ComputeGroup> group_;
   bool is_running_ = false;

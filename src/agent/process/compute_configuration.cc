@@ -44,7 +44,7 @@ catalog::Parameters make_compute_parameters(const proto::TenantRecord& record, c
   parameters["listen_addresses"] = local.listen_host;
   parameters["port"] = std::to_string(local.port);
   parameters["unix_socket_directories"] = "";
-  if (!is_loopback_host(local.listen_host)) parameters["ssl"] = "on";
+  parameters["ssl"] = "on";
   if (!tenant.settings().contains("shared_buffers")) {
     parameters["shared_buffers"] =
         format_size(catalog::find_buffers_bytes(tenant).value_or(local.shared_buffers_bytes));
@@ -64,11 +64,6 @@ catalog::Parameters make_compute_parameters(const proto::TenantRecord& record, c
   return parameters;
 }
 
-std::string make_hba_configuration() {
-  const auto admit = [](std::string_view addresses) {
-    return fmt::format("host all all {} scram-sha-256\n", addresses);
-  };
-  return admit("127.0.0.0/8") + admit("::1/128") + "hostnossl all all all reject\n" + admit("all");
-}
+std::string make_hba_configuration() { return "hostssl all all all scram-sha-256\n"; }
 
 }  // namespace baton::agent

@@ -13,12 +13,11 @@ template <class Command>
 Task<StatusOr<proto::link::GatewayStatus>> run_command(GatewayAddress gateway, link::MessageType type,
                                                        Command command, Duration duration = {}) {
   proto::link::Hello hello;
-  hello.set_token(gateway.token);
   hello.set_link_id(generate_random_id());
   hello.set_is_agent(true);
   CO_ASSIGN_OR_RETURN(
       link::Greeting greeting,
-      co_await link::greet_compute(gateway.address, hello, {Clock::now() + kResponseTimeout}));
+      co_await link::greet_compute(gateway.address, gateway.token, hello, {Clock::now() + kResponseTimeout}));
   link::append_protobuf(greeting.connection.get_batch(), type, 0, command);
   proto::link::GatewayStatus status;
   CO_RETURN_IF_ERROR(co_await link::receive_answer(&greeting.connection, link::MessageType::kGatewayStatus,

@@ -12,7 +12,7 @@ namespace baton::agent {
 struct GatewayAddress {
   /// host:port of the compute's PostgreSQL listener.
   std::string address;
-  /// ClusterSecret::get_proxy_token of the compute's timeline and term.
+  /// ClusterSecret::get_proxy_token of the compute.
   std::string token;
 };
 

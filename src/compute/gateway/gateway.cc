@@ -2,7 +2,6 @@
 
 #include <poll.h>
 
-#include "compute/client_admission.h"
 #include "compute/gateway/mailbox.h"
 #include "compute/log/reply_dependency.h"
 #include "compute/session/listen_channels.h"
@@ -141,9 +140,7 @@ Status Gateway::handle_hello(Link& link, const link::Message& message) {
     return absl::InvalidArgumentError("the first message is not Hello");
   RETURN_IF_ERROR(link::parse_protobuf(message.body, link.hello));
   proto::link::HelloReply reply;
-  if (!is_proxy_token(link.hello.token())) {
-    reply.set_refusal("the token belongs to another tenant or term");
-  } else if (link.hello.version() != link::kVersion) {
+  if (link.hello.version() != link::kVersion) {
     reply.set_refusal(
         fmt::format("the compute has link version {}, not {}", link::kVersion, link.hello.version()));
   } else if (handover_phase_ >= HandoverPhase::kFlushingWal && !link.hello.is_agent()) {

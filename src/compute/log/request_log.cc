@@ -9,6 +9,7 @@
 #include "common/lost_transaction.h"
 #include "compute/log/reply_dependency.h"
 #include "compute/session/session_state.h"
+#include "wal/baton_records.h"
 #include "wal/request_record.h"
 
 #include "compute/postgres_api.h"
@@ -90,7 +91,7 @@ void build_commit_trailer() {
 }
 
 Lsn insert_standalone_record(const wal::RequestRecord& record) {
-  standalone_record.clear();
+  standalone_record = view_bytes(wal::kRequestHeader);
   wal::append_request_record(record, standalone_record);
   XLogBeginInsert();
   XLogRegisterData(standalone_record.data(), standalone_record.size());

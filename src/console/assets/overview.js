@@ -35,7 +35,8 @@ function createNodeItem(node) {
   const activeState = node.is_draining && node.state === "up" ? "draining" : node.state;
   const state = node.error ? "unhealthy" : node.upload_error ? "uploads fail" : activeState;
   return createElement("li", { "data-node": node.id, title: node.error ?? node.upload_error ?? "" },
-    createElement("span", {}, node.id), createElement("code", { class: "muted" }, node.address), createBadge(state));
+    createElement("span", {}, node.id), createElement("code", { class: "muted" }, node.address),
+    createElement("span", { class: "muted" }, node.version ?? ""), createBadge(state));
 }
 
 function createZone(zone, nodes) {

@@ -5,10 +5,12 @@
 
 namespace baton::link {
 
-Task<StatusOr<Greeting>> greet_compute(std::string address, proto::link::Hello hello, Deadline deadline) {
+Task<StatusOr<Greeting>> greet_compute(std::string address, std::string token, proto::link::Hello hello,
+                                       Deadline deadline) {
   CO_ASSIGN_OR_RETURN(const auto endpoint, co_await rpc::resolve_address(address, deadline.time));
   const HostPort numeric_address{endpoint.address().to_string(), endpoint.port()};
-  CO_ASSIGN_OR_RETURN(Connection connection, Connection::connect(to_string(numeric_address), hello));
+  CO_ASSIGN_OR_RETURN(Connection connection,
+                      Connection::connect(to_string(numeric_address), std::move(token), hello));
   proto::link::HelloReply reply;
   CO_RETURN_IF_ERROR(co_await receive_answer(&connection, MessageType::kHelloReply, &reply, deadline));
   if (!reply.refusal().empty()) co_return absl::FailedPreconditionError(reply.refusal());

@@ -13,7 +13,8 @@ struct Greeting {
 };
 
 /// Connects to a compute and waits for its HelloReply. A refusal is FailedPrecondition.
-Task<StatusOr<Greeting>> greet_compute(std::string address, proto::link::Hello hello, Deadline deadline);
+Task<StatusOr<Greeting>> greet_compute(std::string address, std::string token, proto::link::Hello hello,
+                                       Deadline deadline);
 
 /// Sends the connection's batch, and parses the next message, which must have `expected_type`, into `answer`.
 Task<Status> receive_answer(Connection* connection, MessageType expected_type,

@@ -19,6 +19,8 @@ struct ComputeAddress {
   /// Set for a primary.
   std::string zone;
   std::string agent_id;
+  /// Set for a replica: ComputeInfo.replica_nonce, which tells it from a later one at the same address.
+  uint64_t replica_nonce = 0;
 
   [[nodiscard]] bool is_replica() const { return term == Term(); }
   auto operator<=>(const ComputeAddress&) const = default;

@@ -98,14 +98,13 @@ Task<StatusOr<std::unique_ptr<Transport>>> start_wal_sender(ComputeAddress compu
     co_return make_errno_error(errno, "cannot connect to " + compute.address);
   }
   AsyncSocket server(co_await asio::this_coro::executor, std::move(descriptor), kComputeKeepaliveIdleSeconds);
-  if (rpc::requires_encryption(endpoint.data())) {
-    CO_ASSIGN_OR_RETURN(const std::string public_key, co_await server.connect_tls(deadline));
-    if (!secret->is_compute_public_key(compute.timeline, public_key)) {
-      co_return make_error(StatusCode::kUnavailable, "the server at {} is not a compute of timeline {}",
-                           compute.address, compute.timeline);
-    }
+  CO_ASSIGN_OR_RETURN(const std::string public_key, co_await server.connect_tls(deadline));
+  if (!secret->is_compute_public_key(compute.timeline, public_key)) {
+    co_return make_error(StatusCode::kUnavailable, "the server at {} is not a compute of timeline {}",
+                         compute.address, compute.timeline);
   }
-  parameters.emplace_back(kProxyTokenParameter, secret->get_proxy_token(compute.timeline, compute.term));
+  parameters.emplace_back(kProxyTokenParameter,
+                          secret->get_proxy_token(compute.timeline, compute.term, compute.replica_nonce));
   CO_RETURN_IF_ERROR(co_await server.write_bytes(encode_startup_packet(parameters), deadline));
   co_return server.release_transport();
 }

@@ -174,15 +174,15 @@ Task<StatusOr<Destination>> ComputeConnector::try_replica(RelayLoop* loop, catal
   }
   // A replica cannot start from a log that no primary has written yet.
   if (primaries_.locate_primary(*tenant).is_stopped) primaries_.request_start(tenant);
-  CO_ASSIGN_OR_RETURN(const std::string address, co_await replicas_.select_replica(tenant, is_dump));
+  CO_ASSIGN_OR_RETURN(const ComputeAddress replica, co_await replicas_.select_replica(tenant, is_dump));
   const Duration timeout = get_attempt_timeout();
-  const auto link =
-      co_await links_.get_link(loop, tenant, {timeline, Term(), address}, {Clock::now() + timeout});
+  const auto link = co_await links_.get_link(loop, tenant, replica, {Clock::now() + timeout});
   // A lagging replica refuses before the attempt times out, and the next attempt tries another one.
   if (link.ok()) co_return Destination{*link, **min_replay_lsn, timeout / 2};
-  replicas_.report_failure(timeline, address);
+  replicas_.report_failure(timeline, replica.address);
   co_await sleep_for(kRetryDelay);
-  co_return make_error(StatusCode::kUnavailable, "cannot use the replica at {}: {}", address, link.status());
+  co_return make_error(StatusCode::kUnavailable, "cannot use the replica at {}: {}", replica.address,
+                       link.status());
 }
 
 Task<StatusOr<RoleLogin>> ComputeConnector::fetch_login(Destination destination, StartupPacket packet,

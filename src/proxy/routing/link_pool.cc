@@ -10,12 +10,19 @@ namespace {
 /// Detects a vanished compute machine within 5 s.
 constexpr int kKeepaliveIdleSeconds = 2;
 
-/// A compute of another timeline or term refuses the token, so a link proves the term of `compute`.
-proto::link::Hello make_hello(const rpc::ClusterSecret& secret, const ComputeAddress& compute) {
+proto::link::Hello make_hello() {
   proto::link::Hello hello;
-  hello.set_token(secret.get_proxy_token(compute.timeline, compute.term));
   hello.set_link_id(generate_random_id());
   return hello;
+}
+
+/// No other process has the token, so a link proves the identity of `compute`, whoever listens at its
+/// address.
+Task<StatusOr<link::Greeting>> greet_compute(const rpc::ClusterSecret& secret, const ComputeAddress& compute,
+                                             proto::link::Hello hello, Deadline deadline) {
+  return link::greet_compute(compute.address,
+                             secret.get_proxy_token(compute.timeline, compute.term, compute.replica_nonce),
+                             std::move(hello), std::move(deadline));
 }
 
 }  // namespace
@@ -43,9 +50,9 @@ Task<StatusOr<LinkPtr>> LinkPool::get_link(RelayLoop* loop, catalog::TenantPtr t
 
 Task<StatusOr<LinkPtr>> LinkPool::open_link(Key key, catalog::TenantPtr tenant, Deadline deadline) {
   const auto& [loop, compute] = key;
-  const proto::link::Hello hello = make_hello(node_.secret, compute);
+  const proto::link::Hello hello = make_hello();
   CO_ASSIGN_OR_RETURN(link::Greeting greeting,
-                      co_await link::greet_compute(compute.address, hello, deadline));
+                      co_await greet_compute(node_.secret, compute, hello, deadline));
   enable_keepalive(greeting.connection.get_descriptor(), kKeepaliveIdleSeconds);
   const auto link = std::make_shared<LinkHandle>(hello.link_id(), loop, std::move(tenant), compute);
   link->loop->add_link(link, std::move(greeting.connection));
@@ -53,17 +60,16 @@ Task<StatusOr<LinkPtr>> LinkPool::open_link(Key key, catalog::TenantPtr tenant, 
 }
 
 Task<StatusOr<proto::link::HelloReply>> LinkPool::retire_link(LinkPtr link, Deadline deadline) {
-  proto::link::Hello hello = make_hello(node_.secret, link->compute);
+  proto::link::Hello hello = make_hello();
   hello.add_retired_link_ids(link->id);
   hello.set_accepts_remaining_sessions(link->is_handed_over);
   CO_ASSIGN_OR_RETURN(const link::Greeting greeting,
-                      co_await link::greet_compute(link->compute.address, hello, deadline));
+                      co_await greet_compute(node_.secret, link->compute, hello, deadline));
   co_return greeting.reply;
 }
 
 Task<Status> LinkPool::probe_gateway(ComputeAddress compute, Deadline deadline) {
-  const Status status =
-      (co_await link::greet_compute(compute.address, make_hello(node_.secret, compute), deadline)).status();
+  const Status status = (co_await greet_compute(node_.secret, compute, make_hello(), deadline)).status();
   co_return absl::IsFailedPrecondition(status) ? OkStatus() : status;
 }
 

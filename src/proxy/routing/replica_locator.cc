@@ -11,7 +11,7 @@ constexpr Duration kExclusionTime = 5s;
 
 }  // namespace
 
-Task<StatusOr<std::string>> ReplicaLocator::select_replica(catalog::TenantPtr tenant, bool is_dump) {
+Task<StatusOr<ComputeAddress>> ReplicaLocator::select_replica(catalog::TenantPtr tenant, bool is_dump) {
   auto& slot = states_[TimelineId(tenant->timeline())];
   if (slot == nullptr) slot = std::make_shared<TenantState>(node_.executor);
   const std::shared_ptr<TenantState> state = slot;
@@ -21,28 +21,28 @@ Task<StatusOr<std::string>> ReplicaLocator::select_replica(catalog::TenantPtr te
     if (Clock::now() < agent.next_query_time || std::exchange(agent.is_query_running, true)) continue;
     spawn(node_.executor, query_agent(state, agent_id, tenant->timeline()));
   }
-  std::vector<std::string> candidates;
+  std::vector<ComputeAddress> candidates;
   const auto has_candidates = [&] { return !(candidates = list_candidates(*tenant, *state)).empty(); };
   if (!co_await state->changed.wait_until(has_candidates, Clock::now() + kQueryInterval)) {
     co_return make_error(StatusCode::kUnavailable, "no replica is ready on {}",
                          fmt::join(tenant->replica_agents(), ", "));
   }
-  if (is_dump && std::ranges::count(candidates, state->dump_address) > 0) co_return state->dump_address;
-  const std::string& address = candidates[state->selection_count++ % candidates.size()];
-  if (is_dump) state->dump_address = address;
-  co_return address;
+  if (is_dump && std::ranges::count(candidates, state->dump_replica) > 0) co_return state->dump_replica;
+  const ComputeAddress& replica = candidates[state->selection_count++ % candidates.size()];
+  if (is_dump) state->dump_replica = replica;
+  co_return replica;
 }
 
-std::vector<std::string> ReplicaLocator::list_candidates(const proto::TenantRecord& tenant,
-                                                         TenantState& state) {
+std::vector<ComputeAddress> ReplicaLocator::list_candidates(const proto::TenantRecord& tenant,
+                                                            TenantState& state) {
   absl::erase_if(state.exclusions,
                  [now = Clock::now()](const auto& exclusion) { return exclusion.second <= now; });
-  std::vector<std::string> preferred;
-  std::vector<std::string> excluded;
+  std::vector<ComputeAddress> preferred;
+  std::vector<ComputeAddress> excluded;
   for (const auto& [agent_id, agent] : state.agents) {
     if (std::ranges::find(tenant.replica_agents(), agent_id) == tenant.replica_agents().end()) continue;
-    for (const std::string& address : agent.replica_addresses) {
-      (state.exclusions.contains(address) ? excluded : preferred).push_back(address);
+    for (const ComputeAddress& replica : agent.replicas) {
+      (state.exclusions.contains(replica.address) ? excluded : preferred).push_back(replica);
     }
   }
   return preferred.empty() ? excluded : preferred;
@@ -66,9 +66,12 @@ Task<> ReplicaLocator::query_agent(std::shared_ptr<TenantState> state, std::stri
   agent.next_query_time = Clock::now() + kQueryInterval;
   // The replicas of an agent that does not answer may still work.
   if (!reply.ok()) co_return;
-  agent.replica_addresses.clear();
+  agent.replicas.clear();
   for (const proto::ComputeInfo& compute : reply->computes()) {
-    if (compute.is_replica() && compute.is_ready()) agent.replica_addresses.push_back(compute.address());
+    if (!compute.is_replica() || !compute.is_ready()) continue;
+    agent.replicas.push_back({.timeline = TimelineId(timeline),
+                              .address = compute.address(),
+                              .replica_nonce = compute.replica_nonce()});
   }
   state->changed.notify_all();
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "node/node.h"
+#include "proxy/relay/link_handle.h"
 
 namespace baton::proxy {
 
@@ -19,14 +20,14 @@ class ReplicaLocator {
 
   /// Returns the address of the next replica in rotation, or Unavailable after a short wait. Calls with
   /// `is_dump` return the same replica while it is ready, because a dump's connections share a snapshot.
-  Task<StatusOr<std::string>> select_replica(catalog::TenantPtr tenant, bool is_dump);
+  Task<StatusOr<ComputeAddress>> select_replica(catalog::TenantPtr tenant, bool is_dump);
   /// Excludes the replica for a few seconds, unless there is no other.
   void report_failure(TimelineId timeline, const std::string& address);
   void forget_timeline(TimelineId timeline) { states_.erase(timeline); }
 
  private:
   struct AgentState {
-    std::vector<std::string> replica_addresses;
+    std::vector<ComputeAddress> replicas;
     TimePoint next_query_time;
     bool is_query_running = false;
   };
@@ -38,10 +39,10 @@ class ReplicaLocator {
     /// By address: until when the replica is excluded.
     absl::flat_hash_map<std::string, TimePoint> exclusions;
     size_t selection_count = 0;
-    std::string dump_address;
+    ComputeAddress dump_replica;
   };
 
-  static std::vector<std::string> list_candidates(const proto::TenantRecord& tenant, TenantState& state);
+  static std::vector<ComputeAddress> list_candidates(const proto::TenantRecord& tenant, TenantState& state);
   Task<> query_agent(std::shared_ptr<TenantState> state, std::string agent_id, uint64_t timeline);
 
   node::Node& node_;

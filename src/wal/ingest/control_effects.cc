@@ -25,10 +25,7 @@ void RecordEffects::apply_xlog_record() {
     case XLOG_CHECKPOINT_ONLINE:
       return apply_online_checkpoint();
     case XLOG_NOOP:
-      if (const auto payload = parse_clean_stop(record_.main_data)) return apply_clean_stop(*payload);
-      if (record_.main_data.starts_with(view_bytes(ReplicationFileHeader()))) return apply_replication_file();
-      if (find_session_key(record_)) return;
-      return apply_xid_reservation();
+      return apply_baton_record();
     case XLOG_RESTORE_POINT:
       state_.keeps_clean_stop =
           record_.main_data.find(kKeptCleanStopName) == offsetof(xl_restore_point, rp_name);
@@ -93,6 +90,17 @@ void RecordEffects::apply_parameter_change() {
   if (change.wal_level < WAL_LEVEL_LOGICAL) drop_all_slots();
   control.wal_log_hints = reader_.read_value<uint8_t>() != 0;
   control.track_commit_timestamp = reader_.read_value<uint8_t>() != 0;
+}
+
+void RecordEffects::apply_baton_record() {
+  const std::string_view data = record_.main_data;
+  if (const auto payload = parse_clean_stop(data)) return apply_clean_stop(*payload);
+  if (data.starts_with(view_bytes(ReplicationFileHeader()))) return apply_replication_file();
+  if (data.starts_with(view_bytes(XidReservation::kHeader))) return apply_xid_reservation();
+  // A request record of 0.1.0 has no header.
+  if (find_session_key(record_)) return;
+  const auto header = reader_.read_value<BatonRecordHeader>();
+  if (!reader_.has_overrun() && (header.flags & BatonRecordHeader::kIgnorable) == 0) unknown_header_ = header;
 }
 
 void RecordEffects::apply_clean_stop(std::string_view payload) {

@@ -2,6 +2,7 @@
 
 #include "common/testing.h"
 #include "common/units.h"
+#include "wal/baton_records.h"
 #include "wal/ingest/cluster_state.h"
 #include "wal/testing/test_records.h"
 #include "wal/testing/test_timeline.h"
@@ -109,6 +110,22 @@ TEST_F(IngesterTest, StopsBeforeUnknownRecord) {
               HasSubstr("unsupported record type: resource_manager=128"));
   EXPECT_EQ(timeline_.get_log_end(), valid_end);
   EXPECT_EQ(timeline_.get_ingester().ingest({}, sink_).code(), StatusCode::kUnimplemented);
+}
+
+TEST_F(IngesterTest, SkipsOnlyIgnorableRecordsOfALaterVersion) {
+  constexpr uint32_t kLaterType = 0x57454e42;  // "BNEW"
+  Encoder encoder = timeline_.make_encoder();
+  const auto add_record = [&](const BatonRecordHeader& header) {
+    encoder.add_record(RM_XLOG_ID, XLOG_NOOP, 0, encode_main_data(view_bytes(header)));
+  };
+  add_record({.type = kLaterType, .flags = BatonRecordHeader::kIgnorable});
+  add_record({.type = XidReservation::kHeader.type, .version = 2, .flags = BatonRecordHeader::kIgnorable});
+  const Lsn valid_end = encoder.get_end_lsn();
+  add_record({.type = kLaterType});
+
+  EXPECT_THAT(timeline_.get_ingester().ingest(encoder.get_wal(), sink_).ToString(),
+              HasSubstr(R"(unknown type="BNEW" with version=1)"));
+  EXPECT_EQ(timeline_.get_log_end(), valid_end);
 }
 
 TEST_F(IngesterTest, MutatedRecordsAreAcceptedOrRejectedWithoutFault) {

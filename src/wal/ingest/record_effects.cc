@@ -36,6 +36,11 @@ Status RecordEffects::apply_all() {
       // The others change only the blocks that they reference, or serve standbys and logical decoding.
       break;
   }
+  if (unknown_header_) {
+    return make_error(StatusCode::kUnimplemented,
+                      "the record at {} has the unknown type={:?} with version={}, and is not ignorable",
+                      record_.start_lsn, view_bytes(unknown_header_->type), unknown_header_->version);
+  }
   return is_malformed_ || reader_.has_overrun() ? make_malformed_error(record_) : OkStatus();
 }
 

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "wal/baton_records.h"
 #include "wal/ingest/cluster_state.h"
 #include "wal/record/byte_reader.h"
 #include "wal/redo/page_delta.h"
@@ -27,6 +28,7 @@ class RecordEffects {
   void apply_shutdown_checkpoint();
   void apply_online_checkpoint();
   void apply_parameter_change();
+  void apply_baton_record();
   void apply_clean_stop(std::string_view payload);
   void apply_xid_reservation();
 
@@ -68,6 +70,7 @@ class RecordEffects {
   ByteReader reader_;
   /// For invalid values; `reader_` detects invalid lengths.
   bool is_malformed_ = false;
+  std::optional<BatonRecordHeader> unknown_header_;
   TimelineState& state_;
   PageDelta& delta_;
   VersionSink& sink_;

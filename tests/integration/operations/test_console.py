@@ -56,7 +56,7 @@ def test_console_follows_nodes_tenants_and_swaps(new_cluster, browser):
     new_cluster.create_tenant("depot-south", "--no-start")
     browser.get(re.search(r"Console: (\S+)", result.stderr)[1])
 
-    wait_for_text(browser, "#zones section", r"zone-2.*keeper-2")
+    wait_for_text(browser, "#zones section", r"zone-2.*keeper-2.*:\d+\s*\d+\.\d+\.\d+")
     wait_for_text(browser, "#tenant-rows tr", r"depot-south\s+suspended")
     frozen_processes = freeze_tree(new_cluster.get_node("keeper-3")["pid"])
     wait_for_text(browser, "[data-node=keeper-3]", "down")

@@ -39,8 +39,9 @@ def get_timeline(cluster, name):
     return int(cluster.get_tenant(name)["timeline"], 16)
 
 
-def send_request(address, hello, name, text):
-    return rpc.exchange_frames(address, hello + rpc.make_frame(rpc.REQUEST, name, text))
+def send_request(cluster, address, timeline, name, text):
+    connection = rpc.connect_with_token(address, rpc.derive_token(cluster, timeline), timeline)
+    return rpc.exchange_frames(connection, rpc.make_hello() + rpc.make_frame(rpc.REQUEST, name, text))
 
 
 @pytest.mark.parametrize("replica", [False, True])
@@ -66,13 +67,15 @@ def test_compute_refuses_token_of_another_tenant(tenants):
 def test_rpc_listener_refuses_missing_wrong_and_tenant_credential(tenants, role):
     address, timeline = tenants.list_nodes(role)[0]["address"], get_timeline(tenants, "main")
     tenant_token = rpc.derive_token(tenants, timeline)
-    for hello in (b"", rpc.make_hello(""), rpc.make_hello("0" * 64), rpc.make_hello(tenant_token)):
-        kind, message = send_request(address, hello, *STATUS_REQUEST)
-        assert kind == rpc.ERROR and b"does not belong to this cluster" in message
+    request = rpc.make_hello() + rpc.make_frame(rpc.REQUEST, *STATUS_REQUEST)
+    kind, message = rpc.exchange_frames(rpc.connect_to_address(address), request)
+    assert kind == rpc.ERROR and b"need the same cluster secret" in message
+    for token in ("", "0" * 64, tenant_token):
+        assert b"need the same cluster secret" in rpc.read_handshake_refusal(address, token)
     for name in ("GetNodeStatusRequest", "GetCatalogRequest"):
-        kind, message = send_request(address, rpc.make_hello(tenant_token, timeline), name, "")
+        kind, message = send_request(tenants, address, timeline, name, "")
         assert kind == rpc.ERROR and b"does not permit" in message
-    assert send_request(address, rpc.make_hello(rpc.derive_token(tenants)), *STATUS_REQUEST)[0] == rpc.REPLY
+    assert send_request(tenants, address, 0, *STATUS_REQUEST)[0] == rpc.REPLY
 
 
 @pytest.mark.parametrize(
@@ -82,15 +85,14 @@ def test_rpc_listener_refuses_missing_wrong_and_tenant_credential(tenants, role)
 )
 def test_compute_credential_does_not_reach_another_timeline(tenants, role, name):
     own, other = get_timeline(tenants, "main"), get_timeline(tenants, "other")
-    hello = rpc.make_hello(rpc.derive_token(tenants, own), own)
-    kind, message = send_request(tenants.list_nodes(role)[0]["address"], hello, name, f"timeline: {other}")
+    kind, message = send_request(tenants, tenants.list_nodes(role)[0]["address"], own, name, f"timeline: {other}")
     assert kind == rpc.ERROR and b"does not permit" in message
 
 
 def test_compute_credential_reaches_its_own_timeline(tenants):
     own = get_timeline(tenants, "main")
-    hello, address = rpc.make_hello(rpc.derive_token(tenants, own), own), tenants.get_node("keeper-1")["address"]
-    assert send_request(address, hello, "GetLogStateRequest", f"timeline: {own}")[0] == rpc.REPLY
+    address = tenants.get_node("keeper-1")["address"]
+    assert send_request(tenants, address, own, "GetLogStateRequest", f"timeline: {own}")[0] == rpc.REPLY
 
 
 @pytest.mark.parametrize("port_offset", [ETCD_PORT_OFFSET, ETCD_PORT_OFFSET + 1], ids=["client", "peer"])
@@ -193,16 +195,18 @@ def test_rpc_listener_enforces_its_limits(new_cluster):
     limit = 30
     new_cluster.start(node_options={"controller.max_rpc_connections": limit})
     address = new_cluster.get_node("controller-1")["address"]
-    hello, request = rpc.make_hello(rpc.derive_token(new_cluster)), rpc.make_frame(rpc.REQUEST, *STATUS_REQUEST)
+    token = rpc.derive_token(new_cluster)
+    hello, request = rpc.make_hello(), rpc.make_frame(rpc.REQUEST, *STATUS_REQUEST)
     for prefix, size_bytes in ((b"", 1025), (hello, 32 * 2**20 + 1)):
         header = struct.pack("<I", 0) + rpc.HEADER.pack(0x7442, 1, rpc.REQUEST, 0, 0, size_bytes, 1)
-        assert f"exceeds the limit of {size_bytes - 1}".encode() in rpc.exchange_frames(address, prefix + header)[1]
+        _, message = rpc.exchange_frames(rpc.connect_with_token(address, token), prefix + header)
+        assert f"exceeds the limit of {size_bytes - 1}".encode() in message
 
     with contextlib.ExitStack() as stack:
         silent_clients = [stack.enter_context(rpc.connect_to_address(address)) for _ in range(limit)]
-        assert f"max_rpc_connections={limit}".encode() in rpc.exchange_frames(address, b"")[1]
+        assert f"max_rpc_connections={limit}".encode() in rpc.exchange_frames(rpc.connect_to_address(address), b"")[1]
         # The handshake timeout frees the connections of clients without a credential.
         for client in silent_clients:
             while client.recv(4096):
                 pass
-        assert rpc.exchange_frames(address, hello + request)[0] == rpc.REPLY
+        assert rpc.exchange_frames(rpc.connect_with_token(address, token), hello + request)[0] == rpc.REPLY

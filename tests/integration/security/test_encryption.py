@@ -165,8 +165,7 @@ def test_unencrypted_connections_are_refused_despite_valid_credentials(deploymen
         deployment.connect("large", sslmode="disable", **target)
     for role in ("keeper", "pageserver", "agent", "proxy", "controller"):
         with rpc.connect_to_address(deployment.get_node(f"{role}-1")["address"]) as client:
-            client.sendall(rpc.make_hello(rpc.derive_token(deployment)))
-            client.sendall(rpc.make_frame(rpc.REQUEST, "GetNodeStatusRequest", ""))
+            client.sendall(rpc.make_hello() + rpc.make_frame(rpc.REQUEST, "GetNodeStatusRequest", ""))
             with contextlib.suppress(ConnectionError):
                 assert role.encode() not in client.recv(4096, socket.MSG_WAITALL)
 

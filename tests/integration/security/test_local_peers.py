@@ -1,44 +1,75 @@
 """What other processes of the machine get from a cluster on loopback."""
 
-import contextlib
-import ctypes
 import os
+import socket
+import tomllib
 
 import psutil
+import pytest
 
 from support.cluster import run_program
-from support.foreign_listener import FOREIGN_USER_ID, needs_root, receive_first_messages
+from support.computes import read_proxy_token
 from support.monitoring import get_http_addresses
-from support.rpc import derive_token
+from support.preshared_keys import make_client_context
+from support.processes import kill_tree
+from support.rpc import connect_to_address, derive_token
+from support.waiting import wait_until
 
-SYS_PIDFD_GETFD = 438
-
-
-def change_listener_owner(node):
-    port = int(node["address"].split(":")[1])
-    sockets = psutil.Process(node["pid"]).connections("tcp")
-    listener = next(entry for entry in sockets if entry.status == "LISTEN" and entry.laddr.port == port)
-    with contextlib.ExitStack() as stack:
-        stack.callback(os.close, process_descriptor := os.pidfd_open(node["pid"]))
-        stack.callback(os.close, copy := ctypes.CDLL(None).syscall(SYS_PIDFD_GETFD, process_descriptor, listener.fd, 0))
-        os.fchown(copy, FOREIGN_USER_ID, FOREIGN_USER_ID)
+FOREIGN_USER_ID = 54321
+LINK_PREAMBLE = b"\0\0\0\x08\x04\xd2\x42\x54"
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can change the owner of a socket")
 
 
-@needs_root
-def test_another_users_listener_on_a_stopped_nodes_port_gets_no_cluster_token(cluster):
-    assert derive_token(cluster).encode() not in receive_first_messages(cluster, "keeper-1")
+@pytest.mark.parametrize("user_id", [os.geteuid(), pytest.param(FOREIGN_USER_ID, marks=needs_root)])
+def test_listener_on_a_stopped_nodes_port_gets_no_token(cluster, user_id):
+    timelines = [0, int(cluster.wait_for_primary()["timeline"], 16)]
+    host, port = cluster.get_node("keeper-1")["address"].split(":")
+    cluster.stop_node("keeper-1")
+    messages = []
+
+    def receive_first_message():
+        """Returns whether 30 clients have connected, among them a node and the compute."""
+        with listener.accept()[0] as connection:
+            connection.settimeout(60)
+            messages.append(connection.recv(4096))
+        assert not any(derive_token(cluster, timeline).encode() in messages[-1] for timeline in timelines)
+        return len(messages) >= 30 and all(b"%016x/" % timeline in b"".join(messages) for timeline in timelines)
+
+    with socket.create_server((host, int(port))) as listener:
+        os.fchown(listener.fileno(), user_id, -1)
+        listener.settimeout(60)
+        wait_until(receive_first_message, "the handshakes of a node and of the compute", interval=0)
 
 
-@needs_root
-def test_nodes_of_another_user_stay_reachable(cluster):
-    for role in ("keeper", "controller", "pageserver"):
-        for node in cluster.list_nodes(role):
-            change_listener_owner(node)
-    cluster.stop_node("proxy-1")
-    cluster.start_node("proxy-1")
-    cluster.wait_until_up("proxy-1")
-    cluster.create_tenant("depot")
-    assert cluster.query("SELECT 1", name="depot") == [(1,)]
+def complete_link_handshake(address, token):
+    with connect_to_address(address) as connection:
+        connection.sendall(LINK_PREAMBLE)
+        make_client_context(token).wrap_socket(connection).close()
+
+
+def test_restarted_replica_refuses_the_links_of_its_predecessor(cluster):
+    def find_replica(previous_pid=None):
+        return next((entry for entry in cluster.get_tenant()["replicas"] if entry["pid"] != previous_pid), None)
+
+    cluster.run("tenant", "set", "main", "--replicas=1")
+    first = wait_until(find_replica, "a replica")
+    token = read_proxy_token(first)
+    complete_link_handshake(first["address"], token)
+    assert cluster.query("SELECT 1", replica=True) == [(1,)]
+
+    kill_tree(first["pid"])
+    second = wait_until(lambda: find_replica(first["pid"]), "the next replica")
+
+    complete_link_handshake(second["address"], read_proxy_token(second))
+    with pytest.raises(OSError, match="EOF|reset"):
+        complete_link_handshake(second["address"], token)
+    assert cluster.query("SELECT 1", replica=True) == [(1,)]
+
+
+def test_nodes_verify_the_certificate_of_the_local_blob_service(shared_cluster):
+    for node_id in ("controller-1", "keeper-1", "pageserver-1"):
+        settings = tomllib.loads((shared_cluster.directory / f"nodes/{node_id}.toml").read_text())
+        assert settings["object_store"]["endpoint"].startswith("https://")
 
 
 def test_only_a_tenants_process_needs_the_monitoring_token(cluster):

@@ -65,7 +65,7 @@ def test_secret_is_replaced_under_load_off_loopback(tmp_path):
 
 def test_backup_old_disks_and_new_nodes_work_after_a_rotation(cluster):
     cluster.query("CREATE TABLE parcel AS SELECT 7 AS id")
-    old_hello = rpc.make_hello(rpc.derive_token(cluster))
+    old_token = rpc.derive_token(cluster)
     cluster.stop_node("keeper-1")
     assert "keeper-1 does not answer" in cluster.run("rotate", "secret", check=False).stderr
     old_disk = shutil.copytree(cluster.directory / "data/keeper-1", cluster.directory / "old-disk")
@@ -80,7 +80,7 @@ def test_backup_old_disks_and_new_nodes_work_after_a_rotation(cluster):
         restart_node(cluster, "etcd-1")
     for node in cluster.get_status()["nodes"]:
         if node["role"] != "etcd":
-            assert b"does not belong to this cluster" in rpc.exchange_frames(node["address"], old_hello)[1]
+            assert b"need the same cluster secret" in rpc.read_handshake_refusal(node["address"], old_token)
 
     cluster.stop()
     for path in [*cluster.directory.rglob("catalog.cache")]:

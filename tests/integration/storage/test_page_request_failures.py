@@ -60,7 +60,7 @@ def check_statement(cluster, relay, connection, observer, statement):
 def test_failure_of_the_nth_page_request_has_no_effect(new_cluster):
     cluster, relay_host = new_cluster, reserve_loopback_host()
     with contextlib.ExitStack() as stack:
-        relay = PageRequestRelay(relay_host, (cluster.host, cluster.base_port + PAGESERVER_PORT_OFFSET))
+        relay = PageRequestRelay(cluster, relay_host, cluster.base_port + PAGESERVER_PORT_OFFSET)
         stack.callback(relay.close)
         cluster.start("--pageservers=1", node_options={"pageserver.advertise_host": relay_host})
         cluster.create_tenant("depot", settings={"baton.file_cache_size": "0", "autovacuum": "off"})
