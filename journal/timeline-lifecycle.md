@@ -29,7 +29,8 @@ Records were selected by name. Five bugs followed from that:
 
 ## What the design did not replace
 
-- `discarded_shard` stays, because moves and splits release shards of an `ACTIVE` timeline. It no longer takes a missing record for a purge.
+- `discarded_shard` stays, because moves and splits release shards of an `ACTIVE` timeline. It no longer takes a missing record for a purge,
+  and it now keeps memtables and local runs too: a split beside a frozen follower lost them in the same way as a deletion. That costs one sealed memtable per released shard.
 - `outdated_log` stays for flushes and branches of an `ACTIVE` timeline.
 - A restore and a split still wait for a repair of the bucket, since they copy its manifests. A deletion no longer does.
 
@@ -44,3 +45,11 @@ Records were selected by name. Five bugs followed from that:
 Nothing on the commit path. A silent keeper or page server keeps a deleted tenant's log on the other keepers until it answers or is
 drained. A sweep is about three LIST requests and three reads of etcd; by calculation there are about 30 in a tombstone's first week.
 Tombstones are part of every catalog backup, which will need its own object for them at some hundred thousand.
+
+Milliseconds on a busy machine, one pass per version:
+
+| Command | 4c35059, 1,000 rows | Now | 4c35059, 2 million rows | Now |
+| --- | --- | --- | --- | --- |
+| `delete` | 140, 198, 179 | 194, 197, 190 | 223 | 233 |
+| `undelete` | 453, 472, 454 | 469, 463, 498 | 385 | 536 |
+| `delete --purge` | 161, 126, 168 | 180, 193, 199 | 281 | 351 |

@@ -43,7 +43,7 @@ void discard_local_state(Context& context, rpc::Client& client, const ShardKey& 
   proto::LocalTimeline stored;
   LayerSet layers(context.cache, key);
   if (read_message_file(get_local_state_path(context, key), stored).ok()) layers.load(stored);
-  discard_shard(context, client, key, layers.get_manifest());
+  discard_shard(context, client, key, layers.encode());
   layers.release_files();
 }
 
@@ -179,6 +179,7 @@ Task<StatusOr<TimelinePtr>> Registry::attach_on_demand(ShardKey key) {
 }
 
 TimelinePtr Registry::attach_ended_shard(const ShardKey& key, const catalog::TenantPtr& tenant) {
+  ended_timelines_.request_read(key.timeline);
   Slot& slot = slots_[key];
   if (slot.timeline) {
     asio::post(slot.timeline->executor, [timeline = slot.timeline, tenant] { timeline->set_tenant(tenant); });
@@ -243,13 +244,15 @@ bool Registry::reconcile_ended_slot(const ShardKey& key, Slot& slot) {
   const auto [state, tenant] = ended_timelines_.follow_timeline(key.timeline);
   slot.is_writer_active = false;
   slot.retry_time = {};
+  const bool is_unassigned = tenant && get_role(*tenant, key.shard, context_.node_id) == Role::kUnassigned;
   if (slot.timeline) {
-    asio::post(slot.timeline->executor, [timeline = slot.timeline, state, detach_time = slot.detach_time] {
+    asio::post(slot.timeline->executor, [=, timeline = slot.timeline, detach_time = slot.detach_time] {
+      // This node may have missed a move or a split before the timeline's end.
+      if (is_unassigned) timeline->set_tenant(tenant);
       apply_end_state(*timeline, state, detach_time);
     });
     return true;
   }
-  const bool is_unassigned = tenant && get_role(*tenant, key.shard, context_.node_id) == Role::kUnassigned;
   if (state != proto::TIMELINE_PURGED && !is_unassigned) return true;
   discard_local_state(context_, *node_.client, key);
   return false;

@@ -44,7 +44,7 @@ Task<Status> repair_shard(Context* context, rpc::Client* client, TenantRecord te
   if (!absl::IsNotFound(stored_lsn.status())) {
     CO_RETURN_IF_ERROR(stored_lsn.status());
     if (*stored_lsn >= known_lsn) co_return OkStatus();
-    // Once a history's end is stored, the keepers delete its log.
+    // Once a history's end is stored, the keepers have uploaded its WAL.
     if (tenant.history_end().lsn() == 0) {
       CO_ASSIGN_OR_RETURN(const bool has_wal, co_await can_read_wal(context, client, tenant, *stored_lsn));
       if (has_wal)
@@ -106,9 +106,25 @@ Task<> release_files_after_repair(Context* context, rpc::Client* client, ShardKe
   for (const FilePtr& file : files) file->release(file_user);
 }
 
+/// Returns the manifest that an upload of the local runs of `state` would have written.
+proto::Manifest append_local_runs(const ShardKey& key, const proto::LocalTimeline& state) {
+  proto::Manifest manifest = state.manifest();
+  for (proto::RunInfo run : state.local_runs()) {
+    for (proto::LayerInfo& layer : *run.mutable_layers())
+      layer.set_object_key(
+          make_layer_key(to_string(key), {Lsn(run.end_lsn()), manifest.generation()}, layer.id()));
+    *manifest.add_runs() = std::move(run);
+    *manifest.mutable_read_position() = state.read_position();
+    manifest.clear_nonce();
+  }
+  return manifest;
+}
+
 /// Returns the retained files.
 std::vector<FilePtr> retain_files(Context& context, rpc::Client& client, const ShardKey& key,
-                                  const proto::Manifest& known, const std::filesystem::path& state_path) {
+                                  const proto::LocalTimeline& state,
+                                  const std::filesystem::path& state_path) {
+  const proto::Manifest known = append_local_runs(key, state);
   std::vector<FilePtr> files;
   if (known.runs().empty()) {
     remove_tree(state_path).IgnoreError();
@@ -123,18 +139,15 @@ std::vector<FilePtr> retain_files(Context& context, rpc::Client& client, const S
 
 }  // namespace
 
-void discard_shard(Context& context, rpc::Client& client, const ShardKey& key,
-                   const proto::Manifest& manifest) {
+void discard_shard(Context& context, rpc::Client& client, const ShardKey& key, proto::LocalTimeline state) {
   const std::filesystem::path path = get_local_state_path(context, key);
-  proto::LocalTimeline stored;
-  if (!manifest.runs().empty() || !read_message_file(path, stored).ok())
-    *stored.mutable_manifest() = manifest;
+  if (state.manifest().runs().empty() && !read_message_file(path, state).ok()) state.Clear();
   const std::filesystem::path discarded_path =
       get_discarded_directory(context) / fmt::format("{:016x}", generate_random_id());
   std::error_code error;
   std::filesystem::rename(path, discarded_path, error);
   if (error) remove_tree(path).IgnoreError();
-  retain_files(context, client, key, stored.manifest(), discarded_path);
+  retain_files(context, client, key, state, discarded_path);
 }
 
 Status resume_discarded_shards(Context& context, rpc::Client& client,
@@ -147,7 +160,7 @@ Status resume_discarded_shards(Context& context, rpc::Client& client,
     proto::LocalTimeline stored;
     if (!read_message_file(entry.path(), stored).ok()) stored.Clear();
     const ShardKey key{TimelineId(stored.timeline()), {stored.shard_index(), stored.shard_count()}};
-    for (const FilePtr& file : retain_files(context, client, key, stored.manifest(), entry.path()))
+    for (const FilePtr& file : retain_files(context, client, key, stored, entry.path()))
       layer_ids.insert(file->id);
   }
   return error ? make_errno_error(error.value(), "cannot list " + directory.string()) : OkStatus();

@@ -9,14 +9,6 @@ namespace {
 /// Below the controller's timeout. The work continues after it.
 constexpr Duration kWaitTimeout = 5s;
 
-Lsn get_local_lsn(const Timeline& timeline) {
-  const auto& frozen = timeline.layers.get_frozen_memtables();
-  const bool has_ingester = timeline.ingester && timeline.ingest_error.ok();
-  return std::max({timeline.layers.get_sealed_lsn(),
-                   frozen.empty() ? Lsn() : frozen.back().memtable->get_end_lsn(),
-                   has_ingester ? timeline.ingester->get_record_end_lsn() : Lsn()});
-}
-
 /// Succeeds once the stored manifest is no older than this node's.
 Task<Status> wait_for_current_manifest(TimelinePtr timeline, TimePoint deadline) {
   Status status = co_await timeline->refresh_manifest();
@@ -52,7 +44,7 @@ Task<StatusOr<proto::ShardCoverage>> archive_shard(TimelinePtr timeline) {
       !status.ok())
     co_return make_error(StatusCode::kUnavailable, "{}", status);
   CO_RETURN_IF_ERROR(co_await wait_for_current_manifest(timeline, deadline));
-  const Lsn local_lsn = get_local_lsn(*timeline);
+  const Lsn local_lsn = timeline->get_local_lsn();
   if (timeline->get_role() == Role::kOwner) {
     const auto is_uploaded = [&] { return timeline->layers.get_uploaded_lsn() >= local_lsn; };
     if (!is_uploaded()) timeline->freeze_memtable();

@@ -63,6 +63,10 @@ Timeline::~Timeline() { --context.attached_timeline_count; }
 
 bool Timeline::is_idle() const {
   const Role role = get_role();
+  // discard_shard retains only what the local state file lists.
+  const bool is_writing =
+      !layers.get_frozen_memtables().empty() || run_change_count != persisted_change_count;
+  if (is_writing && std::max(restart_lsn, layers.get_uploaded_lsn()) < released_lsn_) return false;
   // A follower outlasts the owner, so that it sees the owner's last upload.
   const Duration timeout = context.options.idle_timeout * (role == Role::kFollower ? 2 : 1);
   return (role == Role::kUnassigned || !is_writer_active) && Clock::now() - last_activity_time >= timeout;
@@ -75,6 +79,12 @@ bool Timeline::has_pending_work() const {
     return true;
   if (get_role() != Role::kOwner) return false;
   return !layers.get_local_runs().empty() || get_next_maintenance_us() <= get_unix_time_us();
+}
+
+Lsn Timeline::get_local_lsn() const {
+  const auto& frozen = layers.get_frozen_memtables();
+  return std::max({layers.get_sealed_lsn(), frozen.empty() ? Lsn() : frozen.back().memtable->get_end_lsn(),
+                   ingester && ingest_error.ok() ? ingester->get_record_end_lsn() : Lsn()});
 }
 
 Lsn Timeline::get_replica_start_lsn(bool is_suspended) const {
@@ -107,7 +117,12 @@ int64_t Timeline::get_next_maintenance_us() const {
 }
 
 void Timeline::set_tenant(catalog::TenantPtr record) {
+  const bool was_assigned = get_role() != Role::kUnassigned;
   tenant = std::move(record);
+  if (was_assigned && get_role() == Role::kUnassigned && is_running()) {
+    freeze_memtable();
+    released_lsn_ = get_local_lsn();
+  }
   retain_replica_start_files(*this);
   compaction.is_cancelled = !is_running() || get_role() != Role::kOwner;
   changed.notify_all();
@@ -118,7 +133,7 @@ void Timeline::stop(Phase final_phase, const Status& reason) {
   phase = final_phase;
   compaction.is_cancelled = true;
   if (phase == Phase::kDiscarded) {
-    discard_shard(context, client, key, layers.get_manifest());
+    discard_shard(context, client, key, layers.encode());
     layers.release_files();
   }
   handle_stop_({ingested_lsn, layers.get_local_runs().empty() ? get_next_maintenance_us() : 0});

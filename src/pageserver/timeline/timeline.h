@@ -99,6 +99,8 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
   [[nodiscard]] bool is_idle() const;
   /// Whether detaching would abandon data that is only in memory, an upload or a job.
   [[nodiscard]] bool has_pending_work() const;
+  /// Returns the end of the last WAL record that this node has, in memory or on its disk.
+  [[nodiscard]] Lsn get_local_lsn() const;
   /// Returns the position from which a new replica would start. One that is added to a suspended tenant
   /// starts from the checkpoint that resumes it.
   [[nodiscard]] Lsn get_replica_start_lsn(bool is_suspended) const;
@@ -182,6 +184,8 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
  private:
   std::function<void(IdleState)> handle_stop_;
   TimePoint next_skip_time_;
+  /// The result of get_local_lsn when a move or a split took the shard from this node.
+  Lsn released_lsn_;
 };
 
 using TimelinePtr = std::shared_ptr<Timeline>;

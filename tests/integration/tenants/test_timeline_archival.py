@@ -37,37 +37,61 @@ def upload_pages(cluster):
     call_node(cluster, tenant["pageservers"][0], "FlushTimelineRequest", request, "TimelineStatus")
 
 
-@pytest.mark.parametrize("command", ["delete", "restore"])
-def test_deleted_tenant_keeps_commits_that_only_a_frozen_memtable_has(new_cluster, command):
-    cluster = new_cluster
-    options = {"pageserver.seal_interval": "1h", "controller.failover_timeout": "1h", "controller.dead_timeout": "1h"}
+def leave_commits_in_one_memtable(cluster, pageserver_index):
+    """Returns that page server's id, the digest of the tenant, and an LSN before the commits."""
+    options = {"controller.failover_timeout": "1h", "controller.dead_timeout": "1h", "controller.balance": "false"}
+    options |= {"pageserver.seal_interval": "1h", "pageserver.idle_timeout": "3s"}
     cluster.start(node_options={**TRIMMING_OPTIONS, **options})
     cluster.create_tenant(TENANT)
     [(early_lsn,)] = cluster.query("SELECT pg_current_wal_flush_lsn()::text", name=TENANT)
     cluster.run("tenant", "flush", TENANT)
-    timeline = get_timeline(cluster, TENANT)
-    # A deletion loses the follower's copy, and a restore the owner's.
-    frozen_id, wiped_id = cluster.get_tenant(TENANT)["pageservers"][:: 1 if command == "delete" else -1]
+    timeline, node_ids = get_timeline(cluster, TENANT), cluster.get_tenant(TENANT)["pageservers"]
+    node_id, wiped_id = node_ids[pageserver_index], node_ids[1 - pageserver_index]
     with lose_uploads(cluster):
         object_count = len(list_objects(cluster, f"{timeline}/wal/"))
         create_items(cluster, TENANT, 3_000)
-        expected = get_digest(cluster, TENANT)
+        digest = get_digest(cluster, TENANT)
         [(lsn,)] = cluster.query("SELECT pg_current_wal_flush_lsn() - '0/0'", name=TENANT)
         wait_until(lambda: len(list_objects(cluster, f"{timeline}/wal/")) >= object_count + 2, "two more WAL objects")
         # The reply follows the ingestion of lsn.
         request = f"timeline: 0x{timeline} shard {{ count: 1 }} position {{ not_modified_since: {lsn} }}"
-        call_node(cluster, frozen_id, "GetDatabaseSizeRequest", request, "DatabaseSize")
+        call_node(cluster, node_id, "GetDatabaseSizeRequest", request, "DatabaseSize")
         cluster.kill_node(wiped_id, wipe=True)
     cluster.start_node(wiped_id)
-    with freeze_pageservers(cluster, [frozen_id]):
-        arguments = ["tenant", command, TENANT, *["--at", early_lsn] * (command == "restore")]
-        # A creation is retried until the controller considers a page server live.
-        cluster.create_tenant("later", "--no-start")
-        cluster.run(*arguments)
+    wait_until(lambda: cluster.get_node(wiped_id)["state"] != "down", f"the start of {wiped_id}")
+    return node_id, digest, early_lsn
 
-    arguments = ["undelete", TENANT] if command == "delete" else ["restore", TENANT, "--undo"]
-    wait_until(lambda: cluster.run("tenant", *arguments, check=False).returncode == 0, "the return of the history")
-    assert get_digest(cluster, TENANT) == expected
+
+def repeat_until_success(cluster, *arguments):
+    wait_until(lambda: cluster.run("tenant", *arguments, check=False).returncode == 0, f"tenant {arguments[0]}")
+
+
+def test_deleted_tenant_keeps_commits_that_only_a_frozen_memtable_has(new_cluster):
+    owner_id, expected, _ = leave_commits_in_one_memtable(new_cluster, 0)
+    with freeze_pageservers(new_cluster, [owner_id]):
+        new_cluster.run("tenant", "delete", TENANT)
+
+    repeat_until_success(new_cluster, "undelete", TENANT)
+    assert get_digest(new_cluster, TENANT) == expected
+
+
+def test_replaced_history_keeps_commits_that_only_a_frozen_follower_has(new_cluster):
+    follower_id, expected, early_lsn = leave_commits_in_one_memtable(new_cluster, 1)
+    with freeze_pageservers(new_cluster, [follower_id]):
+        new_cluster.run("tenant", "restore", TENANT, "--at", early_lsn)
+
+    repeat_until_success(new_cluster, "restore", TENANT, "--undo")
+    assert get_digest(new_cluster, TENANT) == expected
+
+
+def test_split_keeps_commits_that_only_a_frozen_memtable_has(new_cluster):
+    follower_id, expected, _ = leave_commits_in_one_memtable(new_cluster, 1)
+    with freeze_pageservers(new_cluster, [follower_id]):
+        new_cluster.run("tenant", "split", TENANT)
+
+    repeat_until_success(new_cluster, "flush", TENANT)
+    wipe_compute_and_pageservers(new_cluster, TENANT)
+    assert get_digest(new_cluster, TENANT) == expected
 
 
 def test_deletion_without_page_servers_retains_commits_that_exist_only_as_pages(new_cluster, tmp_path):
@@ -77,7 +101,7 @@ def test_deletion_without_page_servers_retains_commits_that_exist_only_as_pages(
     cluster.run("tenant", "delete", "main")
     start_nodes(cluster, ["pageserver-1", "pageserver-2", "agent-1", "agent-2"])
 
-    wait_until(lambda: cluster.run("tenant", "undelete", "main", check=False).returncode == 0, "the undeletion")
+    repeat_until_success(cluster, "undelete", "main")
     assert list_items(cluster.get_url()) == [1, 2]
 
 
