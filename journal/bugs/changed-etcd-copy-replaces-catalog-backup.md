@@ -16,4 +16,4 @@ so etcd is rejected, and `catalog restore` uses the backup. Options that were ch
 **Cost.** Each backup reads the catalog once more. Not measured.
 
 **Test.** `tests/integration/operations/test_diverged_etcd.py`, which failed without the fix.
-`tests/known_issues/test_open_machine_restore_bugs.py` shows the remaining bug.
+A [lineage](../etcd-lineage.md) has since replaced this fix and its limit.

@@ -11,6 +11,8 @@
 #include <shared_mutex>
 #include <thread>
 
+#include "catalog/lineage.h"
+
 namespace baton::catalog {
 namespace {
 
@@ -41,6 +43,7 @@ struct CatalogCache::Implementation {
   std::vector<std::function<void(NodePtr)>> node_listeners;
   /// Whether the records came from etcd since the last failure, so that revisions are comparable.
   std::atomic<bool> is_synchronized = false;
+  std::atomic<uint64_t> session = 0;
 
   mutable std::shared_mutex records_mutex;
   std::map<std::string, TenantPtr> tenants_by_name;
@@ -50,6 +53,9 @@ struct CatalogCache::Implementation {
   std::atomic<uint64_t> catalog_id = 0;
   std::atomic<uint32_t> restore_count = 0;
   std::atomic<int64_t> tenant_revision = 0;
+  /// Separate from `records_mutex`, which a snapshot holds for long.
+  mutable std::mutex lineage_mutex;
+  google::protobuf::Map<uint64_t, int64_t> lineage;
   /// Set after the records, unlike catalog_id.
   std::atomic<bool> is_loaded = false;
 
@@ -107,6 +113,8 @@ struct CatalogCache::Implementation {
       set_tenant(tenant.name(), std::make_shared<proto::TenantRecord>(tenant));
     }
     if (records.tenant_revision() != 0) tenant_revision = records.tenant_revision();
+    for (const std::lock_guard lock(lineage_mutex); const auto& [id, change_revision] : records.lineage())
+      lineage[id] = change_revision;
     if (records.restore_count() <= restore_count) return;
     // The revision of the lost etcd must never be seen with the new count.
     revision = 0;
@@ -129,6 +137,10 @@ struct CatalogCache::Implementation {
     for (const auto& node : snapshot.nodes()) removed_nodes.erase(node.node().id());
     for (const auto& [id, node] : removed_nodes) set_node(id, nullptr);
     tenant_revision = snapshot.tenant_revision();
+    {
+      const std::lock_guard lock(lineage_mutex);
+      lineage = snapshot.lineage();
+    }
     store_records(snapshot);
     finish_update(snapshot.revision());
   }
@@ -152,7 +164,7 @@ struct CatalogCache::Implementation {
     lock.lock();
     if (is_synchronized && snapshot.revision() < revision) return OkStatus();
     RETURN_IF_ERROR(check_catalog_id(snapshot.catalog_id()));
-    if (is_loaded && get_tenant_version(snapshot) < get_tenant_version(get_header()))
+    if (is_loaded && !descends_from(snapshot, get_header()))
       return absl::UnavailableError("a later copy of the catalog was adopted during the read from etcd");
     if (snapshot.catalog_id() == 0 && snapshot.tenant_revision() != 0) {
       return absl::FailedPreconditionError(
@@ -161,13 +173,14 @@ struct CatalogCache::Implementation {
     }
     replace_records(snapshot);
     verified_revision = snapshot.revision();
+    if (!is_synchronized) ++session;
     is_synchronized = true;
     return OkStatus();
   }
 
   /// Requires update_mutex.
   [[nodiscard]] size_t count_known_keys() const {
-    return tenants_by_name.size() + nodes.size() + (catalog_id != 0 ? 1 : 0) + (tenant_revision != 0 ? 1 : 0);
+    return tenants_by_name.size() + nodes.size() + (catalog_id != 0 ? 1 : 0) + lineage.size();
   }
 
   /// Returns false if the watch may have omitted a deletion. etcd 3.4 does so without an error if it compacts
@@ -207,7 +220,8 @@ struct CatalogCache::Implementation {
     ASSIGN_OR_RETURN(const proto::CatalogSnapshot records, decode_catalog(range));
     const std::lock_guard lock(update_mutex);
     if (range.revision <= revision) return true;
-    size_t key_count = count_known_keys() + (tenant_revision == 0 && records.tenant_revision() != 0 ? 1 : 0);
+    size_t key_count = count_known_keys();
+    for (const auto& [id, change_revision] : records.lineage()) key_count += lineage.contains(id) ? 0 : 1;
     for (const auto& tenant : records.tenants()) key_count += tenants_by_name.contains(tenant.name()) ? 0 : 1;
     for (const auto& node : records.nodes()) key_count += nodes.contains(node.node().id()) ? 0 : 1;
     if (key_count != range.key_count || records.catalog_id() != 0) return false;
@@ -310,6 +324,8 @@ struct CatalogCache::Implementation {
     header.set_revision(revision);
     header.set_tenant_revision(tenant_revision);
     header.set_catalog_id(catalog_id);
+    const std::lock_guard lock(lineage_mutex);
+    *header.mutable_lineage() = lineage;
     return header;
   }
 
@@ -392,6 +408,8 @@ proto::CatalogSnapshot CatalogCache::get_header() const { return implementation_
 
 bool CatalogCache::is_current() const { return implementation_->is_synchronized && is_loaded(); }
 
+uint64_t CatalogCache::get_session() const { return is_current() ? implementation_->session.load() : 0; }
+
 Status CatalogCache::refresh() { return implementation_->refresh(); }
 
 void CatalogCache::add_tenant_listener(TenantListener listener) {
@@ -418,7 +436,7 @@ void CatalogCache::adopt_tenant(const proto::TenantRecord& tenant) {
 bool CatalogCache::is_superseded_by(const proto::CatalogSnapshot& other) const {
   const proto::CatalogSnapshot header = get_header();
   return is_loaded() && !is_current() && header.catalog_id() == other.catalog_id() &&
-         get_tenant_version(header) < get_tenant_version(other);
+         descends_from(other, header) && !descends_from(header, other);
 }
 
 void CatalogCache::adopt_snapshot(const proto::CatalogSnapshot& snapshot) {

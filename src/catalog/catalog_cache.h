@@ -46,6 +46,8 @@ class CatalogCache {
   [[nodiscard]] proto::CatalogSnapshot get_header() const;
   /// Whether the copy follows etcd at this moment.
   [[nodiscard]] bool is_current() const;
+  /// Returns 0 unless is_current. The value increases each time that the copy starts to follow etcd again.
+  [[nodiscard]] uint64_t get_session() const;
 
   /// Returns once the copy has every change made before the call. Use it when a request names a tenant
   /// that the copy lacks. Concurrent calls share requests.

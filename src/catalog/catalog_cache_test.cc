@@ -251,6 +251,33 @@ TEST_F(CatalogCacheTest, IgnoresTenantsWithoutIdentity) {
   EXPECT_FALSE(cache_->is_loaded());
 }
 
+TEST_F(CatalogCacheTest, RejectsOlderEtcdThatTheSameWriterHasChangedAndCompacted) {
+  const std::filesystem::path etcd_directory = directory_.get_path() / "etcd";
+  start_members(1);
+  const std::shared_ptr<EtcdClient> writer = etcd_;
+  put_identity();
+  put_tenant("main", 1);
+  std::filesystem::copy(etcd_directory, directory_.get_path() / "copy",
+                        std::filesystem::copy_options::recursive);
+  const int64_t late_revision = put_tenant("late", 2);
+  start_cache();
+  ASSERT_OK(cache_->refresh());
+  cache_.reset();
+
+  kill_members();
+  ASSERT_OK(remove_tree(etcd_directory));
+  std::filesystem::rename(directory_.get_path() / "copy", etcd_directory);
+  start_members(1);
+  etcd_ = writer;
+  while (put_tenant("main", 1) <= late_revision) {
+  }
+  ASSERT_OK(etcd_->compact(put_tenant("main", 1)));
+  start_cache();
+
+  EXPECT_EQ(cache_->refresh().code(), StatusCode::kFailedPrecondition);
+  EXPECT_TRUE(cache_->find_tenant("late"));
+}
+
 TEST_F(CatalogCacheTest, LostEtcdDataIsNoDeletion) {
   start_members(1);
   put_identity();

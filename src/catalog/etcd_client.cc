@@ -5,6 +5,7 @@
 #include <atomic>
 #include <nlohmann/json.hpp>
 
+#include "catalog/lineage.h"
 #include "catalog/records.h"
 
 namespace baton::catalog {
@@ -96,6 +97,7 @@ struct EtcdClient::Implementation {
   http::Client client;
   /// The endpoint that is tried first. It advances when that endpoint fails.
   std::atomic<size_t> preferred_index = 0;
+  LineageWriter lineage;
 
   void demote_endpoint(size_t index) {
     preferred_index.compare_exchange_strong(index, (index + 1) % endpoints.size());
@@ -163,6 +165,33 @@ struct EtcdClient::Implementation {
     return alarms;
   }
 
+  /// Runs `transaction` together with the write of this process's lineage key.
+  StatusOr<Json> commit_tenant_change(const Json& transaction, Status& attempt_error) {
+    while (true) {
+      const auto [id, min_revision] = lineage.get_entry();
+      const std::string key = get_lineage_key(id);
+      Json request = transaction;
+      request["compare"].push_back(compare_revision(key, min_revision - 1));
+      request["compare"].back()["result"] = "GREATER";
+      request["success"].push_back({{"request_put", select_key(key)}});
+      request["failure"].push_back({{"request_range", select_key(key)}});
+      StatusOr<Json> reply = call("kv/txn", request, &attempt_error);
+      if (!attempt_error.ok()) lineage.abandon_id(id);
+      RETURN_IF_ERROR(reply.status());
+      if (get_member(*reply, "succeeded") == true) {
+        lineage.record_write(id, get_store_revision(*reply));
+        return reply;
+      }
+      Json& responses = (*reply)["responses"];
+      if (!responses.is_array() || responses.empty())
+        return absl::UnavailableError("etcd's reply lacks `responses`");
+      const KeyRange stored = parse_range(get_member(responses.back(), "response_range"));
+      responses.erase(responses.size() - 1);
+      if ((stored.entries.empty() ? 0 : stored.entries.front().revision) >= min_revision) return reply;
+      lineage.abandon_id(id);
+    }
+  }
+
   /// Stores `value` under `key`, or deletes the key without one.
   StatusOr<int64_t> write(const std::string& key, const std::optional<std::string>& value,
                           std::optional<int64_t> expected_revision, const std::optional<KeyValue>& guard) {
@@ -173,12 +202,12 @@ struct EtcdClient::Implementation {
     const bool changes_tenant = key.starts_with(kTenantPrefix) || key.starts_with(kDeletionPrefix);
     if (changes_tenant || key.starts_with(kCatalogPrefix))
       transaction["success"][1]["request_put"] = select_key(kLastChangeKey);
-    if (changes_tenant) transaction["success"][2]["request_put"] = select_key(kLastTenantChangeKey);
     if (expected_revision) transaction["compare"].push_back(compare_revision(key, *expected_revision));
     if (guard) transaction["compare"].push_back(compare_revision(guard->key, guard->revision));
     if (expected_revision || guard) transaction["failure"][0]["request_range"] = select_key(key);
     Status attempt_error;
-    ASSIGN_OR_RETURN(const Json reply, call("kv/txn", transaction, &attempt_error));
+    ASSIGN_OR_RETURN(const Json reply, changes_tenant ? commit_tenant_change(transaction, attempt_error)
+                                                      : call("kv/txn", transaction, &attempt_error));
     if (get_member(reply, "succeeded") == true) return get_store_revision(reply);
 
     KeyRange current;
@@ -232,6 +261,12 @@ StatusOr<int64_t> EtcdClient::put(const std::string& key, const std::string& val
 
 Status EtcdClient::remove(const std::string& key, std::optional<int64_t> expected_revision) {
   return implementation_->write(key, std::nullopt, expected_revision, std::nullopt).status();
+}
+
+bool EtcdClient::has_empty_member() { return implementation_->call(kEmptyMemberPath, Json::object()).ok(); }
+
+Status EtcdClient::request_first_start(const std::string& secret) {
+  return implementation_->call(kFirstStartPath, {{"secret", secret}}).status();
 }
 
 Status EtcdClient::compact(int64_t revision) {

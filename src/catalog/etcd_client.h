@@ -13,6 +13,12 @@
 
 namespace baton::catalog {
 
+/// Below /v3/, on a member of several that has no log; see cli/etcd_first_start.h.
+inline constexpr std::string_view kEmptyMemberPath = "baton/empty";
+inline constexpr std::string_view kFirstStartPath = "baton/first-start";
+/// For ClusterSecret::derive_secret.
+inline constexpr std::string_view kFirstStartPurpose = "etcd first start";
+
 struct KeyValue {
   std::string key;
   std::string value;
@@ -59,6 +65,11 @@ class EtcdClient {
                         std::optional<int64_t> expected_revision = std::nullopt,
                         const std::optional<KeyValue>& guard = std::nullopt);
   Status remove(const std::string& key, std::optional<int64_t> expected_revision = std::nullopt);
+
+  /// Returns whether a member reports that it has no log.
+  bool has_empty_member();
+  /// Makes the members form a new cluster. Fails unless every one of them answers and has no log.
+  Status request_first_start(const std::string& secret);
 
   /// Discards the history below `revision`. An already compacted revision is no error.
   Status compact(int64_t revision);

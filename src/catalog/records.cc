@@ -1,5 +1,6 @@
 #include "catalog/records.h"
 
+#include "catalog/lineage.h"
 #include "common/ids.h"
 
 namespace baton::catalog {
@@ -25,7 +26,7 @@ Status register_node(EtcdClient& etcd, const proto::NodeRecord& record) {
 Status reject_older_catalog(EtcdClient& etcd, const proto::CatalogSnapshot& current,
                             const proto::CatalogSnapshot& known, std::string_view location) {
   if (current.catalog_id() == 0 || current.catalog_id() != known.catalog_id() ||
-      get_tenant_version(current) >= get_tenant_version(known))
+      descends_from(current, known))
     return OkStatus();
   const auto remove_identity = [&](std::optional<proto::CatalogIdentity>& identity) {
     if (identity && identity->restore_count() == current.restore_count()) identity.reset();
@@ -33,9 +34,9 @@ Status reject_older_catalog(EtcdClient& etcd, const proto::CatalogSnapshot& curr
   };
   RETURN_IF_ERROR(modify_record<proto::CatalogIdentity>(etcd, kIdentityKey, remove_identity).status());
   return make_error(StatusCode::kFailedPrecondition,
-                    "etcd has tenant_revision={} but {} has tenant_revision={}: etcd lost its data, "
-                    "probably to an older copy; run `baton catalog restore`",
-                    current.tenant_revision(), location, known.tenant_revision());
+                    "etcd lacks a change of tenants that {} has: etcd lost its data, probably to an older "
+                    "copy; run `baton catalog restore`",
+                    location);
 }
 
 StatusOr<proto::CatalogSnapshot> decode_catalog(const KeyRange& range) {
@@ -46,8 +47,15 @@ StatusOr<proto::CatalogSnapshot> decode_catalog(const KeyRange& range) {
     if (entry.key.starts_with(kTenantPrefix)) record = snapshot.add_tenants();
     if (entry.key.starts_with(kNodePrefix)) record = snapshot.add_nodes();
     if (entry.key.starts_with(kDeletionPrefix)) record = snapshot.add_deletions();
+    if (entry.key.starts_with(kTombstonePrefix)) record = snapshot.add_tombstones();
     if (entry.key == kIdentityKey) record = &identity;
-    if (entry.key == kLastTenantChangeKey) snapshot.set_tenant_revision(entry.revision);
+    if (entry.key.starts_with(kLineagePrefix) || entry.key == kLastTenantChangeKey) {
+      const uint64_t id = entry.key == kLastTenantChangeKey
+                              ? 0
+                              : std::strtoull(&entry.key[entry.key.rfind('/') + 1], nullptr, 16);
+      (*snapshot.mutable_lineage())[id] = entry.revision;
+      snapshot.set_tenant_revision(std::max(snapshot.tenant_revision(), entry.revision));
+    }
     if (record != nullptr)
       RETURN_IF_ERROR(add_context(decode_stored_message(entry.value, *record), entry.key));
   }

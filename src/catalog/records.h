@@ -6,6 +6,7 @@
 
 #include "catalog/etcd_client.h"
 #include "common/file.h"
+#include "common/ids.h"
 #include "protocol/catalog.pb.h"
 
 /// The catalog's keys in etcd and blocking access to its records; see docs/formats/catalog.md.
@@ -17,15 +18,20 @@ inline constexpr const char* kCatalogPrefix = "/baton/v1/catalog/";
 /// is the catalog's.
 inline constexpr const char* kLastChangeKey = "/baton/v1/last_catalog_change";
 inline constexpr const char* kIdentityKey = "/baton/v1/catalog/identity";
-/// EtcdClient writes this key together with any key under kTenantPrefix or kDeletionPrefix. Its revision
-/// exposes an etcd that was restored from an older copy, however many nodes have registered there since.
+/// EtcdClient writes one of these keys together with any key under kTenantPrefix or kDeletionPrefix; see
+/// lineage.h.
+inline constexpr const char* kLineagePrefix = "/baton/v1/catalog/lineage/";
+/// The only lineage key of releases before 0.2.0. It has the id 0.
 inline constexpr const char* kLastTenantChangeKey = "/baton/v1/catalog/last_tenant_change";
 inline constexpr const char* kNodePrefix = "/baton/v1/catalog/nodes/";
 inline constexpr const char* kTenantPrefix = "/baton/v1/catalog/tenants/";
 inline constexpr const char* kDeletionPrefix = "/baton/v1/deletions/";
+inline constexpr const char* kTombstonePrefix = "/baton/v1/tombstones/";
 
 inline std::string get_node_key(const std::string& id) { return kNodePrefix + id; }
 inline std::string get_tenant_key(const std::string& name) { return kTenantPrefix + name; }
+inline std::string get_lineage_key(uint64_t id) { return fmt::format("{}{:016x}", kLineagePrefix, id); }
+inline std::string get_tombstone_key(TimelineId timeline) { return kTombstonePrefix + to_string(timeline); }
 std::string get_deletion_key(const proto::TenantRecord& tenant);
 
 template <class Record>
@@ -70,21 +76,16 @@ Status register_node(EtcdClient& etcd, const proto::NodeRecord& record);
 /// Decodes entries under kCatalogPrefix and kDeletionPrefix, and ignores any other key.
 StatusOr<proto::CatalogSnapshot> decode_catalog(const KeyRange& range);
 
-/// Orders copies of one catalog by the age of their tenant records.
-inline std::pair<uint32_t, int64_t> get_tenant_version(const proto::CatalogSnapshot& snapshot) {
-  return {snapshot.restore_count(), snapshot.tenant_revision()};
-}
+using Version = std::tuple<uint32_t, int64_t, int64_t>;
 
-using Version = std::pair<std::pair<uint32_t, int64_t>, int64_t>;
-
-/// Orders copies of one catalog by age.
+/// Orders two copies of one catalog by age, provided that one descends from the other.
 inline Version get_version(const proto::CatalogSnapshot& snapshot) {
-  return {get_tenant_version(snapshot), snapshot.revision()};
+  return {snapshot.restore_count(), snapshot.tenant_revision(), snapshot.revision()};
 }
 
-/// `current` must have been read from `etcd` after `known`, a copy at `location`. If it is older, etcd was
-/// restored from an older copy: this removes its identity, so that every node and command treats it as one
-/// that lost its data, and returns FailedPrecondition.
+/// `current` must have been read from `etcd` after `known`, a copy at `location`. Unless it descends from
+/// that, etcd was restored from an older copy: this removes its identity, so that every node and command
+/// treats it as one that lost its data, and returns FailedPrecondition.
 Status reject_older_catalog(EtcdClient& etcd, const proto::CatalogSnapshot& current,
                             const proto::CatalogSnapshot& known, std::string_view location);
 

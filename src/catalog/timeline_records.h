@@ -25,10 +25,6 @@ struct fmt::formatter<baton::TenantId> : fmt::formatter<baton::TimelineId> {
 
 namespace baton::catalog {
 
-inline constexpr const char* kTombstonePrefix = "/baton/v1/tombstones/";
-
-inline std::string get_tombstone_key(TimelineId timeline) { return kTombstonePrefix + to_string(timeline); }
-
 /// These three derive the value for a record from before release 0.2.0, so that no record needs a migration.
 /// The id of such a tenant is that of its first timeline.
 TenantId get_tenant_id(const proto::TenantRecord& tenant);

@@ -7,6 +7,7 @@
 
 #include <csignal>
 
+#include "catalog/etcd_client.h"
 #include "cli/etcd_membership.h"
 #include "common/process.h"
 #include "node/node_options.h"
@@ -66,15 +67,16 @@ bool sleep_unless_stopped() {
   return sigtimedwait(&stop_signals, nullptr, &kRestartDelay) <= 0;
 }
 
-StatusOr<EtcdStart> prepare_start(Settings& settings) {
+StatusOr<std::optional<std::string>> prepare_start(Settings& settings) {
   // With a log, etcd ignores how it is told to start.
   const fs::path log_directory = fs::path(settings.get_required_string("data_dir")) / "member/wal";
-  if (std::error_code error; fs::exists(log_directory, error)) return EtcdStart::kJoin;
+  if (std::error_code error; fs::exists(log_directory, error)) return kEtcdJoinArgument;
   EmptyEtcdMember self = {read_peer_url(settings), settings.get_required_string("peer_listen"),
-                          settings.get_list("members")};
+                          settings.get_required_string("listen"), settings.get_list("members")};
   for (std::string& url : self.configured_urls) url.erase(0, url.find('=') + 1);
   ASSIGN_OR_RETURN(const auto secret, rpc::ClusterSecret::load(settings.get_required_string("secret_file")));
-  ASSIGN_OR_RETURN(self.identity, secret.get_etcd_identity());
+  ASSIGN_OR_RETURN(self.identity, secret.get_etcd_identity({read_advertised_host(settings)}));
+  self.first_start_secret = secret.derive_secret(catalog::kFirstStartPurpose);
   return prepare_etcd_start(self, sleep_unless_stopped);
 }
 
@@ -82,9 +84,9 @@ StatusOr<EtcdStart> prepare_start(Settings& settings) {
 /// etcd. Requires that SIGTERM, SIGINT and SIGCHLD are blocked.
 Status run_member(Settings& settings, std::vector<std::string> arguments) {
   RETURN_IF_ERROR(write_identity(settings));
-  ASSIGN_OR_RETURN(const EtcdStart start, prepare_start(settings));
-  if (start == EtcdStart::kStopped) return OkStatus();
-  if (start == EtcdStart::kJoin) arguments.emplace_back("--initial-cluster-state=existing");
+  ASSIGN_OR_RETURN(const std::optional<std::string> start_argument, prepare_start(settings));
+  if (!start_argument) return OkStatus();
+  arguments.push_back(*start_argument);
   ASSIGN_OR_RETURN(const Process process, spawn_process({.arguments = arguments,
                                                          .output_descriptor = STDOUT_FILENO,
                                                          .error_descriptor = STDERR_FILENO,

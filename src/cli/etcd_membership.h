@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,21 +13,22 @@ struct EmptyEtcdMember {
   std::string peer_url;
   /// The "host:port" to bind for peer_url.
   std::string peer_listen;
+  std::string client_listen;
   /// Every member's peer URL.
   std::vector<std::string> configured_urls;
   TlsIdentity identity;
+  std::string first_start_secret;
 };
 
-enum class EtcdStart : uint8_t { kBootstrap, kJoin, kStopped };
+inline constexpr const char* kEtcdJoinArgument = "--initial-cluster-state=existing";
 
-/// Waits until a member without a log can start safely. `sleep_unless_stopped` runs between attempts, and
-/// ends the wait by returning false.
+/// Waits until a member without a log can start safely, and returns the argument that tells etcd how.
+/// `sleep_unless_stopped` runs between attempts, and ends the wait without a result by returning false.
 ///
-/// A member that lost its log must not vote under its former identifier. It therefore bootstraps only if a
-/// peer confirms that it has never run, or if no member has a log; to show that, a waiting member serves an
-/// empty member list. Otherwise a quorum of its peers removes that identifier and adds a new one. A new host
-/// replaces a member that is neither configured nor reachable.
-StatusOr<EtcdStart> prepare_etcd_start(const EmptyEtcdMember& self,
-                                       const std::function<bool()>& sleep_unless_stopped);
+/// A member that lost its log must not vote under its former identifier. Outside a cluster's first start
+/// (etcd_first_start.h), a quorum of its peers therefore removes that identifier and adds a new one. A new
+/// host replaces a member that is neither configured nor reachable.
+StatusOr<std::optional<std::string>> prepare_etcd_start(const EmptyEtcdMember& self,
+                                                        const std::function<bool()>& sleep_unless_stopped);
 
 }  // namespace baton::cli

@@ -1,3 +1,6 @@
+#include <thread>
+
+#include "catalog/records.h"
 #include "cli/commands.h"
 #include "cli/table.h"
 #include "cli/tenant_access.h"
@@ -6,6 +9,8 @@
 namespace baton::cli {
 namespace {
 
+constexpr Duration kRegistrationTimeout = 10s;
+constexpr Duration kFirstStartTimeout = 30s;
 constexpr Duration kRecoveryTimeout = 1h;
 
 struct RecoveryOptions {
@@ -15,7 +20,34 @@ struct RecoveryOptions {
   bool skips_unreachable_keepers = false;
 };
 
+/// Returns once the new cluster answers.
+Status start_new_etcd_cluster(ClusterClient& cluster) {
+  catalog::EtcdClient etcd = cluster.make_etcd_client(5s);
+  RETURN_IF_ERROR(
+      add_context(etcd.request_first_start(cluster.get_secret().derive_secret(catalog::kFirstStartPurpose)),
+                  "a new etcd cluster needs every member running with an empty data_dir"));
+  for (const TimePoint deadline = Clock::now() + kFirstStartTimeout;; std::this_thread::sleep_for(100ms)) {
+    if (Status status = etcd.get(catalog::kIdentityKey).status(); status.ok() || Clock::now() >= deadline)
+      return status;
+  }
+}
+
+/// A controller that started before etcd repeats its registration every second.
+void wait_for_controller_record(catalog::EtcdClient& etcd) {
+  for (const TimePoint deadline = Clock::now() + kRegistrationTimeout; Clock::now() < deadline;
+       std::this_thread::sleep_for(100ms)) {
+    const auto snapshot = catalog::read_catalog(etcd);
+    if (snapshot.ok() && std::ranges::count(snapshot->nodes(), "controller", &proto::NodeRecord::role) > 0)
+      return;
+  }
+}
+
 Status restore_catalog(ClusterClient& cluster, const RecoveryOptions& options) {
+  if (catalog::EtcdClient etcd = cluster.make_etcd_client(2s);
+      !etcd.get(catalog::kIdentityKey).ok() && etcd.has_empty_member()) {
+    RETURN_IF_ERROR(start_new_etcd_cluster(cluster));
+    wait_for_controller_record(etcd);
+  }
   proto::RestoreCatalogRequest request;
   request.set_skips_unreachable_keepers(options.skips_unreachable_keepers);
   ASSIGN_OR_RETURN(const auto result,
@@ -87,6 +119,9 @@ Status recover_tenant(ClusterClient& cluster, const RecoveryOptions& options) {
 
 void add_recovery_commands(CLI::App& app, CLI::App& tenant, CommandLine& command_line) {
   const auto options = std::make_shared<RecoveryOptions>();
+  command_line.add_cluster_command(add_group(app, "etcd", "Manage etcd"), "init",
+                                   "Let etcd members that are all empty form a new cluster",
+                                   start_new_etcd_cluster);
   command_line
       .add_cluster_command(add_group(app, "catalog", "Repair the catalog"), "restore",
                            "Rebuild the catalog in an etcd that lost its data",

@@ -25,29 +25,19 @@ Inventory Cluster::make_inventory() const {
 }
 
 Task<Status> Cluster::confirm_catalog() {
-  if (node.catalog->is_current() && Clock::now() >= backup_deadline_ &&
-      catalog::get_tenant_version(node.catalog->get_header()) >= catalog::get_tenant_version(backup_header_))
-    co_return OkStatus();
-  co_return co_await refresh_catalog();
+  return node.catalog->is_current() ? catalog_proof.check_not_behind() : refresh_catalog();
 }
 
-void Cluster::set_catalog_backup(const proto::CatalogSnapshot& backup) {
-  backup_header_.set_catalog_id(backup.catalog_id());
-  backup_header_.set_restore_count(backup.restore_count());
-  backup_header_.set_tenant_revision(backup.tenant_revision());
-  backup_deadline_ = {};
+Task<Status> Cluster::prove_catalog() {
+  CO_RETURN_IF_ERROR(co_await refresh_catalog());
+  co_return co_await catalog_proof.check_current();
 }
 
 Task<Status> Cluster::refresh_catalog() {
-  while (Clock::now() < backup_deadline_) co_await sleep_for(10ms);
   // The first controller of a new cluster creates the identity just after its start.
   for (const TimePoint deadline = Clock::now() + kIdentityTimeout;; co_await sleep_for(50ms)) {
-    const proto::CatalogSnapshot backup = backup_header_;
-    CO_RETURN_IF_ERROR(co_await call_etcd([&](catalog::EtcdClient& etcd) -> Status {
-      RETURN_IF_ERROR(node.catalog->refresh());
-      return catalog::reject_older_catalog(etcd, node.catalog->get_header(), backup, "the catalog's backup");
-    }));
-    if (node.catalog->is_loaded()) co_return OkStatus();
+    CO_RETURN_IF_ERROR(co_await call_etcd([&](catalog::EtcdClient&) { return node.catalog->refresh(); }));
+    if (node.catalog->is_loaded()) co_return co_await catalog_proof.check_not_behind();
     if (Clock::now() >= deadline)
       co_return absl::UnavailableError(
           "etcd has no catalog yet; if it lost its data, run `baton catalog restore`");

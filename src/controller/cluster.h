@@ -8,6 +8,7 @@
 #include "consensus/quorum.h"
 #include "controller/placement/inventory.h"
 #include "controller/placement/node_monitor.h"
+#include "controller/recovery/catalog_proof.h"
 #include "controller/tenant/parameter_validator.h"
 #include "node/node.h"
 
@@ -24,6 +25,7 @@ class Cluster {
 
   node::Node& node;
   NodeMonitor monitor;
+  CatalogProof catalog_proof{node};
   ParameterValidator validator;
   /// No tenant is created on fewer keepers.
   int64_t min_keeper_count = 0;
@@ -44,11 +46,11 @@ class Cluster {
   }
   /// Fails while etcd has no catalog, in which absence proves nothing.
   Task<Status> refresh_catalog();
-  /// Refreshes the catalog unless it is known to be current. A write to an etcd that was rolled back would
-  /// make its records look current.
+  /// Like refresh_catalog, but sends no request while the cache follows etcd.
   Task<Status> confirm_catalog();
-  /// From now on, those two reject an etcd that is older than `backup`, which is empty if none exists.
-  void set_catalog_backup(const proto::CatalogSnapshot& backup);
+  /// Like refresh_catalog, but returns Unavailable unless etcd is proven to be no older copy. Call it before
+  /// data is destroyed.
+  Task<Status> prove_catalog();
 
   /// Reads from etcd, not from the cache. Returns NotFound unless the tenant is ACTIVE.
   Task<StatusOr<proto::TenantRecord>> read_active_tenant(std::string name);
@@ -105,10 +107,6 @@ class Cluster {
 
   [[nodiscard]] NodeIds rank_pageservers(const proto::TenantRecord& tenant) const;
 
-  proto::CatalogSnapshot backup_header_;
-  /// The catalog is not used before set_catalog_backup or this time, because it must also change during an
-  /// outage of object storage.
-  TimePoint backup_deadline_ = Clock::now() + 3s;
   std::multiset<TimelineId> busy_timelines_;
   /// Concurrent writes share etcd's disk syncs.
   asio::thread_pool etcd_pool_{32};

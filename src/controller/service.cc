@@ -24,11 +24,21 @@
 namespace baton::controller {
 namespace {
 
+/// A fleet is new if neither this node nor object storage has a catalog.
+Status start_etcd_of_new_fleet(const node::Node& node) {
+  if (node.catalog->is_loaded() || !node.etcd->has_empty_member()) return OkStatus();
+  if (const Status status = node::read_backup(node).status(); !absl::IsNotFound(status)) return status;
+  return node.etcd->request_first_start(node.secret.derive_secret(catalog::kFirstStartPurpose));
+}
+
 /// Marks a new catalog. If this node or object storage has another one, etcd lost its data and stays
 /// unmarked.
 Task<Status> create_catalog_identity(Cluster* cluster) {
-  CO_RETURN_IF_ERROR(
-      co_await cluster->call_etcd([&](catalog::EtcdClient&) { return cluster->node.catalog->refresh(); }));
+  CO_RETURN_IF_ERROR(co_await cluster->call_etcd([&](catalog::EtcdClient&) {
+    Status status = cluster->node.catalog->refresh();
+    if (absl::IsUnavailable(status)) RETURN_IF_ERROR(start_etcd_of_new_fleet(cluster->node));
+    return status;
+  }));
   if (cluster->node.catalog->get_header().catalog_id() != 0) co_return OkStatus();
   const Status backup_status = (co_await read_catalog_backup(cluster)).status();
   if (!absl::IsNotFound(backup_status)) {
@@ -95,7 +105,6 @@ class ControllerService : public node::Service {
     election_ = std::make_unique<LeaderElection>(*cluster_);
     repairer_ = std::make_unique<Repairer>(*cluster_, *election_, repair_options_);
     spawn(node.executor, initialize_catalog(cluster_.get()));
-    spawn(node.executor, compare_etcd_with_backup(cluster_.get()));
     spawn(node.executor, back_up_catalog(cluster_.get(), election_.get()));
     spawn(node.executor, monitor_load(cluster_.get(), election_.get(), load_window_));
     spawn(node.executor, replace_lagging_owners(cluster_.get(), election_.get()));
@@ -105,6 +114,10 @@ class ControllerService : public node::Service {
     spawn(node.executor, compact_etcd_history(cluster_.get(), election_.get(), compaction_interval_));
     spawn(node.executor, repair_full_etcd(cluster_.get()));
     return OkStatus();
+  }
+
+  void collect_waits(std::vector<Wait>& waits) const override {
+    cluster_->catalog_proof.collect_waits(waits);
   }
 
  private:

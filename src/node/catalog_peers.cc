@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <random>
 
+#include "catalog/lineage.h"
 #include "catalog/records.h"
 #include "common/crypto.h"
 #include "node/node.h"
@@ -32,15 +33,17 @@ std::vector<std::string> sample_peer_addresses(const Node& node) {
 
 Task<StatusOr<proto::CatalogSnapshot>> fetch_cached_catalog(rpc::Client* client,
                                                             std::vector<std::string> addresses,
-                                                            Duration timeout) {
+                                                            Duration timeout,
+                                                            const proto::CatalogSnapshot* ancestor) {
   std::vector<Task<StatusOr<proto::CatalogSnapshot>>> calls;
   calls.reserve(addresses.size());
   for (const std::string& address : addresses) {
     calls.push_back(client->call<proto::CatalogSnapshot>(address, proto::GetCatalogRequest(), timeout));
   }
   // A copy without an identity may be of an etcd that lost its data.
-  const auto get_rank = [](const proto::CatalogSnapshot& copy) {
-    return std::pair(copy.catalog_id() != 0, catalog::get_version(copy));
+  const auto get_rank = [ancestor](const proto::CatalogSnapshot& copy) {
+    return std::tuple(copy.catalog_id() != 0, ancestor == nullptr || catalog::descends_from(copy, *ancestor),
+                      catalog::get_version(copy));
   };
   StatusOr<proto::CatalogSnapshot> newest = absl::UnavailableError("no node has a cached catalog");
   for (auto& snapshot : co_await await_all(std::move(calls))) {

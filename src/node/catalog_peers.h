@@ -11,9 +11,11 @@ namespace baton::node {
 struct Node;
 
 /// Returns the newest cached catalog among the nodes at `addresses` that answer within `timeout`.
+/// A copy that descends from `ancestor` precedes any that does not.
 Task<StatusOr<proto::CatalogSnapshot>> fetch_cached_catalog(rpc::Client* client,
                                                             std::vector<std::string> addresses,
-                                                            Duration timeout);
+                                                            Duration timeout,
+                                                            const proto::CatalogSnapshot* ancestor = nullptr);
 
 /// Unless the catalog of `node` follows etcd, replaces it by a later copy from a sample of the controllers
 /// and keepers. Runs on the node's main event loop.

@@ -1,5 +1,6 @@
 #include "controller/recovery/catalog_restoration.h"
 
+#include "catalog/lineage.h"
 #include "consensus/election.h"
 #include "consensus/membership.h"
 #include "controller/placement/placement.h"
@@ -87,7 +88,9 @@ class Restoration {
     if (backup.ok()) add_addresses(backup->snapshot);
     std::ranges::sort(addresses);
     addresses.erase(std::ranges::unique(addresses).begin(), addresses.end());
-    copy_ = (co_await node::fetch_cached_catalog(&client_, addresses, kRequestTimeout)).value_or(copy_);
+    copy_ = (co_await node::fetch_cached_catalog(&client_, addresses, kRequestTimeout,
+                                                 backup.ok() ? &backup->snapshot : nullptr))
+                .value_or(copy_);
     result_.set_source("the nodes' caches");
 
     if (!backup.ok()) {
@@ -97,7 +100,7 @@ class Restoration {
     } else if (copy_.catalog_id() != 0 && copy_.catalog_id() != backup->snapshot.catalog_id()) {
       co_return absl::FailedPreconditionError(
           "the nodes and object storage have copies of different catalogs");
-    } else if (copy_.catalog_id() == 0 ||
+    } else if (copy_.catalog_id() == 0 || !catalog::descends_from(copy_, backup->snapshot) ||
                catalog::get_version(backup->snapshot) >= catalog::get_version(copy_)) {
       copy_ = backup->snapshot;
       result_.set_source("object storage");
@@ -390,6 +393,10 @@ class Restoration {
         return etcd.put(catalog::get_deletion_key(deletion.tenant()), encode_stored_message(deletion))
             .status();
       }));
+    }
+    for (const proto::Tombstone& tombstone : backup_.tombstones()) {
+      writes.push_back(create_key(catalog::get_tombstone_key(TimelineId(tombstone.timeline())),
+                                  encode_stored_message(tombstone)));
     }
     for (const Status& status : co_await await_all(std::move(writes))) CO_RETURN_IF_ERROR(status);
     CO_RETURN_IF_ERROR(co_await create_key(catalog::kIdentityKey, encode_stored_message(identity)));

@@ -58,8 +58,7 @@ Task<Status> delete_archived_logs(Cluster* cluster, Deletion deletion) {
 
 Task<Status> delete_purged_data(Cluster* cluster, Deletion deletion) {
   const TenantRecord& tenant = deletion.tenant();
-  // A step of resume_deletions can start long after its list was read from an etcd that was rejected since.
-  CO_RETURN_IF_ERROR(co_await cluster->refresh_catalog());
+  CO_RETURN_IF_ERROR(co_await cluster->prove_catalog());
   if (deletion.has_objects()) announce_timeline_state(cluster, tenant);
   // A keeper may upload WAL until it learns of the deletion, so objects are deleted after each one.
   const NodeIds keeper_ids = co_await delete_logs(cluster, deletion);
@@ -93,6 +92,8 @@ Task<Status> resume_deletions(Cluster* cluster) {
   // No record is removed before this loop has finished, because former timelines depend on its retention.
   for (auto& [deletion, is_retained] : states) {
     if (is_retained || !deletion.tenant().has_history_end()) continue;
+    // A change that etcd has lost may have raised the retention.
+    CO_RETURN_IF_ERROR(co_await cluster->prove_catalog());
     CO_RETURN_IF_ERROR(co_await end_retention(cluster, deletion.tenant()));
     deletion.mutable_tenant()->clear_history_end();
     deletion.set_state(proto::TIMELINE_PURGED);

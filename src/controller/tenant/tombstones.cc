@@ -76,7 +76,8 @@ class Sweeper {
 
   /// The write that ends a purge follows that of its tombstone, and changes the tenant version.
   Task<Status> read_new_tombstones() {
-    const auto version = catalog::get_tenant_version(cluster_.node.catalog->get_header());
+    const proto::CatalogSnapshot header = cluster_.node.catalog->get_header();
+    const std::pair version(header.restore_count(), header.tenant_revision());
     if (version == known_version_) co_return OkStatus();
     // The revisions of a restored catalog start anew.
     const int64_t min_revision = version.first == known_version_.first ? read_revision_ + 1 : 0;
@@ -96,7 +97,7 @@ class Sweeper {
 
   Task<Status> sweep_tombstone(Tombstone* tombstone) {
     // An operator may have restored the catalog and the bucket.
-    CO_RETURN_IF_ERROR(co_await cluster_.confirm_catalog());
+    CO_RETURN_IF_ERROR(co_await cluster_.prove_catalog());
     CO_ASSIGN_OR_RETURN(const auto record, co_await cluster_.call_etcd([&](catalog::EtcdClient& etcd) {
       return catalog::read_timeline_record(*cluster_.node.catalog, etcd, TimelineId(tombstone->timeline()));
     }));

@@ -1,8 +1,7 @@
-"""Replacing one of three etcd members."""
+"""The first start of three etcd members, and the replacement of one."""
 
 import contextlib
 import http.server
-import itertools
 import json
 import ssl
 import subprocess
@@ -13,6 +12,7 @@ from support.addresses import BASE_PORT, reserve_loopback_host
 from support.cluster import BATON, Cluster, run_program
 from support.control_plane import call_etcd, encode_base64
 from support.processes import freeze_tree, kill_tree, resume_processes
+from support.rpc import run_protoc
 from support.waiting import wait_until
 
 # With this, the members have the client port that call_etcd expects.
@@ -45,6 +45,9 @@ class Members:
             self.processes[host] = subprocess.Popen(command, cwd=machine.directory, stdout=log, stderr=log)
         return machine
 
+    def start_cluster(self):
+        wait_until(lambda: self.site.run("etcd", "init", check=False).returncode == 0, "the first start")
+
     def kill_member(self, host):
         kill_tree(self.processes[host].pid)
         self.processes.pop(host).wait()
@@ -70,6 +73,7 @@ def wait_for_reply(machine, path, request):
 def test_empty_member_replaces_the_lost_one(members, has_new_host):
     key = {"key": encode_base64("depot")}
     machines = list(map(members.start_empty_member, members.hosts))
+    members.start_cluster()
     for machine in machines:
         wait_for_reply(machine, "kv/put", {**key, "value": encode_base64("north")})
     old_id = wait_for_reply(machines[0], "kv/range", key)["header"]["member_id"]
@@ -102,25 +106,30 @@ def test_empty_members_found_no_cluster_while_another_may_have_a_log(members):
             in (machine.directory / "log").read_text(),
             f"{machine.host} to wait for only the absent member",
         )
+    assert absent_host in members.site.run("etcd", "init", check=False).stderr
+    machines.append(members.start_empty_member(absent_host))
+    for machine in machines:
+        wait_until(lambda: "every member is empty" in (machine.directory / "log").read_text(), "three empty members")
+    assert "header" not in call_etcd(machines[0], "baton/first-start", {"secret": "wrong"})
     assert not any((machine.directory / "data/etcd-1/member").exists() for machine in machines)
-    for machine in [*machines, members.start_empty_member(absent_host)]:
+    members.start_cluster()
+    for machine in machines:
         wait_for_reply(machine, "kv/put", {"key": encode_base64("depot"), "value": encode_base64("north")})
 
 
 @pytest.mark.parametrize("has_replayed_members", [False, True])
 def test_empty_members_do_not_bootstrap_while_another_replays_its_log(members, has_replayed_members):
-    """A mock member repeats the replies of an etcd that crashes during each start."""
+    """A mock member repeats the reply of an etcd that stalls during its start."""
     *hosts, mock_host = members.hosts
     entries = [
         {"id": index + 1, "name": host, "peerURLs": [f"https://{host}:{MACHINE_BASE_PORT + 3}"]}
         for index, host in enumerate(members.hosts)
     ]
-    bodies = itertools.cycle([json.dumps(entries if has_replayed_members else None)] * 3 + [""])
+    body = json.dumps(entries if has_replayed_members else None)
     request_paths = []
 
     class MemberHandler(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
-            body = next(bodies)
             self.wfile.write(
                 f"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
             )
@@ -140,3 +149,29 @@ def test_empty_members_do_not_bootstrap_while_another_replays_its_log(members, h
         server.socket = context.wrap_socket(server.socket, server_side=True)
         server.timeout = 0.1
         wait_until(serve_request, "12 requests for the member list")
+
+
+def test_controller_starts_etcd_only_for_a_new_fleet(members):
+    machines = list(map(members.start_empty_member, members.hosts))
+    host = machines[0].host
+    machines[0].run("configure", "controller", "--host", host, "--listen-host", host, "--base-port", MACHINE_BASE_PORT)
+    command = [BATON, "serve", "controller", "--config", "controller.toml", "--data_dir=data/controller"]
+    members.processes["controller"] = subprocess.Popen(command, cwd=machines[0].directory)
+    identity = {"key": encode_base64("/baton/v1/catalog/identity")}
+    wait_until(lambda: "kvs" in wait_for_reply(machines[0], "kv/range", identity), "a catalog")
+    cache_path = machines[0].directory / "data/controller/catalog.cache"
+    wait_until(
+        lambda: cache_path.exists()
+        and b"catalog_id" in run_protoc("--decode=baton.proto.CatalogSnapshot", cache_path.read_bytes()[12:]),
+        "the controller's copy of the catalog",
+    )
+
+    for name in list(members.processes):
+        members.kill_member(name)
+    members.processes["controller"] = subprocess.Popen(command, cwd=machines[0].directory)
+    machines = list(map(members.start_empty_member, members.hosts))
+    for machine in machines:
+        wait_until(lambda: "every member is empty" in (machine.directory / "log").read_text(), "three empty members")
+    assert not any((machine.directory / "data/etcd-1/member").exists() for machine in machines)
+    assert "Restored 0 tenants" in members.site.run("catalog", "restore", "--skip-unreachable").stdout
+    assert "kvs" in wait_for_reply(machines[0], "kv/range", identity)
