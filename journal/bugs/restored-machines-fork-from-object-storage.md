@@ -21,4 +21,4 @@ restart of every machine during an outage, after which a primary must start.
 that a follower serves takes up to 500 ms longer. Not measured.
 
 **Test.** `test_machines_that_are_older_than_object_storage_refuse_writes_until_a_recovery` in `tests/integration/log/test_diverged_logs.py`.
-It failed without the fix. The open case is in `tests/known_issues/test_open_tenant_bugs.py`.
+It failed without the fix. [Cold logs](../cold-logs.md) have since replaced this fix and closed the open cases.

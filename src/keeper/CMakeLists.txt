@@ -1,4 +1,4 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cc journal/*.cc recovery/*.cc serving/*.cc store/*.cc)
+file(GLOB sources CONFIGURE_DEPENDS *.cc cold/*.cc journal/*.cc recovery/*.cc serving/*.cc store/*.cc)
 baton_add_library(keeper SOURCES ${sources} DEPENDS baton_consensus baton_log_client baton_node
                   TEST_DEPENDS baton_keeper_testing)
 

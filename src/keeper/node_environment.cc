@@ -24,8 +24,9 @@ Task<> notify_peer(rpc::Client* client, std::string address, proto::UploadProgre
 
 }  // namespace
 
-NodeEnvironment::NodeEnvironment(node::Node& node)
+NodeEnvironment::NodeEnvironment(node::Node& node, std::function<bool(TimelineId)> is_log_cold)
     : node_(node),
+      is_log_cold_(std::move(is_log_cold)),
       storage_(node.data_directory),
       local_witness_(node.data_directory),
       control_plane_(node.etcd, node.catalog, node.get_id()) {

@@ -15,7 +15,7 @@ namespace baton::keeper {
 /// The Environment of a real node: its main event loop, thread pools, files, etcd and RPC connections.
 class NodeEnvironment : public Environment {
  public:
-  explicit NodeEnvironment(node::Node& node);
+  NodeEnvironment(node::Node& node, std::function<bool(TimelineId)> is_log_cold);
 
   /// Returns the identifier of `connection`. `handle_close` runs once when it closes.
   ConnectionId register_connection(const rpc::ConnectionPtr& connection,
@@ -29,6 +29,7 @@ class NodeEnvironment : public Environment {
   ControlPlane& get_control_plane() override { return control_plane_; }
   std::shared_ptr<object_store::ObjectStore> get_object_store() override { return node_.object_store; }
   Status check_bucket(TimelineId timeline) override;
+  bool is_log_cold(TimelineId timeline) override { return is_log_cold_(timeline); }
   void defer(std::function<void()> action) override;
   void start_work(WorkKind kind, std::function<void()> work, std::function<void()> finish) override;
   void send_notification(ConnectionId connection, const google::protobuf::Message& message) override;
@@ -41,6 +42,7 @@ class NodeEnvironment : public Environment {
 
  private:
   node::Node& node_;
+  std::function<bool(TimelineId)> is_log_cold_;
   FileStorage storage_;
   SharedMemoryWitness local_witness_;
   EtcdControlPlane control_plane_;

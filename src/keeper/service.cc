@@ -1,5 +1,6 @@
 #include "keeper/service.h"
 
+#include "keeper/cold/cold_logs.h"
 #include "keeper/keeper.h"
 #include "keeper/node_environment.h"
 #include "keeper/serving/tenant_metrics.h"
@@ -61,10 +62,13 @@ class KeeperService : public node::Service {
       return make_error(StatusCode::kInvalidArgument, "a keeper needs object storage");
     node_ = &node;
     options_.keeper_id = node.get_id();
-    environment_ = std::make_unique<NodeEnvironment>(node);
+    environment_ = std::make_unique<NodeEnvironment>(
+        node, [this](TimelineId timeline) { return cold_logs_->is_cold(timeline); });
     keeper_ = std::make_unique<Keeper>(options_, *environment_);
+    cold_logs_ = std::make_unique<ColdLogs>(node, *keeper_);
     RETURN_IF_ERROR(
         add_context(keeper_->start(), "cannot open the journal in " + node.data_directory.string()));
+    RETURN_IF_ERROR(cold_logs_->start());
     ASSIGN_OR_RETURN(const uint64_t free_bytes, environment_->get_storage().get_free_bytes());
     node.record.set_capacity_bytes(options_.disk_quota_bytes != 0
                                        ? options_.disk_quota_bytes
@@ -86,6 +90,8 @@ class KeeperService : public node::Service {
     collect_tenant_metrics(*keeper_, *node_->catalog, snapshot);
   }
 
+  void collect_waits(std::vector<Wait>& waits) const override { cold_logs_->collect_waits(waits); }
+
   Task<> stop() override {
     auto stopped = std::make_shared<AsyncCondition>(node_->executor);
     keeper_->stop([this, stopped] {
@@ -96,10 +102,21 @@ class KeeperService : public node::Service {
   }
 
  private:
+  /// Returns the error with which a cold log refuses `request`.
+  Status check_admission(const auto& /*request*/) { return OkStatus(); }
+  Status check_admission(const proto::VoteRequest& request) {
+    return cold_logs_->check_warm(TimelineId(request.timeline()));
+  }
+  Status check_admission(const proto::ReadWalRequest& request) { return cold_logs_->check_readable(request); }
+  Status check_admission(const proto::UploadLogRequest& request) {
+    return cold_logs_->check_compared(TimelineId(request.timeline()));
+  }
+
   template <Access kAccess = Access::kCluster, class Request, class Reply>
   void add_handler(void (Keeper::*method)(const Request&, ReplyHandler<Reply>)) {
     node_->router->add_handler<Request, kAccess>(
         [this, method](const Responder& responder, Request&& request, std::string_view) {
+          if (const Status status = check_admission(request); !status.ok()) return responder.fail(status);
           (*keeper_.*method)(request, make_reply_handler<Reply>(responder));
         });
   }
@@ -108,6 +125,7 @@ class KeeperService : public node::Service {
   void add_handler(void (Keeper::*method)(const Request&, PayloadReplyHandler<Reply>)) {
     node_->router->add_handler<Request, kAccess>(
         [this, method](const Responder& responder, Request&& request, std::string_view) {
+          if (const Status status = check_admission(request); !status.ok()) return responder.fail(status);
           (*keeper_.*method)(request, [responder](const StatusOr<Reply>& reply, std::string_view payload) {
             reply.ok() ? responder.reply(*reply, {payload}) : responder.fail(reply.status());
           });
@@ -137,6 +155,15 @@ class KeeperService : public node::Service {
     node_->router->add_handler<proto::ListLogHealthRequest>(
         [this](const Responder& responder, proto::ListLogHealthRequest&& request, std::string_view) {
           responder.reply(list_log_health(*keeper_, TimelineId(request.timeline())));
+        });
+    node_->router->add_handler<proto::ListWarmLogsRequest>(
+        [this](const Responder& responder, proto::ListWarmLogsRequest&& request, std::string_view) {
+          responder.reply(cold_logs_->list_warm_logs(request));
+        });
+    node_->router->add_handler<proto::ReleaseColdWalRequest>(
+        [this](const Responder& responder, proto::ReleaseColdWalRequest&& request, std::string_view) {
+          cold_logs_->release_wal(TimelineId(request.timeline()));
+          responder.reply(proto::Empty());
         });
     node_->router->add_handler<proto::CreateLogRequest>(
         [this](const Responder& responder, proto::CreateLogRequest&& request, std::string_view) {
@@ -174,7 +201,12 @@ class KeeperService : public node::Service {
     const TimePoint deadline = Clock::now() + kCreationWait;
     while (request.is_new() && !keeper_->can_create_logs() && Clock::now() < deadline)
       co_await sleep_for(10ms);
-    keeper_->handle_create_log(request, make_reply_handler<proto::LogState>(responder));
+    keeper_->handle_create_log(
+        request, [this, responder, is_new = request.is_new()](const StatusOr<proto::LogState>& state) {
+          if (is_new && state.ok() && state->term() == 0)
+            cold_logs_->add_new_log(TimelineId(state->timeline()));
+          responder.reply(state);
+        });
   }
 
   /// Sets the quota of a log that was created after its catalog record last changed.
@@ -216,6 +248,7 @@ class KeeperService : public node::Service {
   node::Node* node_ = nullptr;
   std::unique_ptr<NodeEnvironment> environment_;
   std::unique_ptr<Keeper> keeper_;
+  std::unique_ptr<ColdLogs> cold_logs_;
   bool is_stopped_ = false;
 };
 

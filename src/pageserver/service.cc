@@ -3,6 +3,7 @@
 #include "pageserver/read_handlers.h"
 #include "pageserver/remote/condition_checking_store.h"
 #include "pageserver/store/postgres_redo.h"
+#include "pageserver/stored_ends_handler.h"
 #include "pageserver/timeline_handlers.h"
 
 namespace baton::pageserver {
@@ -34,6 +35,7 @@ class PageServer final : public node::Service {
     node.connection_executors = node::start_event_loops("ps-serve", options_.serving_thread_count);
     add_read_handlers(*node.router, *context_, *registry_);
     add_state_handlers(*node.router, *context_, *registry_);
+    add_stored_ends_handler(*node.router, *context_, *registry_);
     add_lifecycle_handlers(node, *context_, *registry_, *template_);
     spawn(node::start_event_loops("ps-cache", 1).front(), sweep_cache());
     return OkStatus();

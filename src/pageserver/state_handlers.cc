@@ -2,7 +2,6 @@
 
 #include "pageserver/read_handlers.h"
 #include "pageserver/remote/restoration.h"
-#include "pageserver/timeline/log_end_check.h"
 #include "pageserver/timeline_handlers.h"
 #include "wal/startup/startup.h"
 
@@ -90,12 +89,11 @@ class StateHandlers {
     const Lsn lsn(request.lsn());
     std::shared_ptr<const wal::StartupState> state;
     CO_RETURN_IF_ERROR(co_await run_on_timeline(key, lsn, [&](TimelinePtr timeline) -> Task<Status> {
-      if (!request.is_replica()) CO_RETURN_IF_ERROR(co_await check_log_end(timeline, lsn));
       CO_RETURN_IF_ERROR(co_await wait_for_ingester(timeline, lsn));
       if (!request.is_replica() && timeline->ingested_lsn != lsn) {
-        co_return make_error(StatusCode::kFailedPrecondition,
-                             "the log of timeline {} extends to {}, beyond lsn={}", key.timeline,
-                             timeline->ingested_lsn, lsn);
+        co_return make_error(StatusCode::kOutOfRange,
+                             "timeline {} is stored up to {}, beyond the keepers' log at lsn={}",
+                             key.timeline, timeline->ingested_lsn, lsn);
       }
       state = request.is_replica() ? timeline->ingester->get_replica_state()
                                    : timeline->ingester->get_primary_state();
@@ -137,11 +135,6 @@ class StateHandlers {
       status = get_status(*timeline);
       if (request.checks_manifest())
         status.set_is_repairing_rollback(co_await start_rollback_repair(timeline));
-      if (request.finds_stored_lsn()) {
-        co_await wait_for_stored_lsn(timeline);
-        status.set_stored_lsn(get_stored_lsn(*timeline).value);
-        status.set_is_stored_lsn_incomplete(!has_read_object_storage(*timeline));
-      }
       if (!request.requires_wal_access()) co_return OkStatus();
       CO_RETURN_IF_ERROR(timeline->gate.get_error());
       co_return timeline->has_keeper_access ? OkStatus() : absl::UnavailableError("no keeper answers");

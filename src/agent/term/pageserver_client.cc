@@ -38,7 +38,7 @@ Task<> call_server(rpc::Client* client, proto::NodeAddress server, Request reque
       co_await client->call_with_payload<Reply>(server.address(), request, deadline - Clock::now());
   if (is_retryable(response.status())) call->retryable_servers.push_back(server);
   const Status status = response.ok() ? check_reply(response->message) : response.status();
-  if (absl::IsAlreadyExists(status)) {
+  if (absl::IsOutOfRange(status)) {
     call->refusal = add_context(status, server.id());
   } else if (!status.ok()) {
     call->error = add_context(status, server.id());

@@ -322,7 +322,7 @@ Task<> Primary::publish_credentials_version(std::shared_ptr<Primary> self) {
 void Primary::handle_phase_change(Phase previous_phase) {
   const consensus::TermSequence& sequence = driver_->get_sequence();
   if (sequence.get_phase() == Phase::kAbandoned) {
-    abandon(sequence.get_error());
+    abandon(driver_->get_error());
     return;
   }
   if (!was_ready_ && previous_phase != Phase::kStartingCompute) record_step(get_phase_name(previous_phase));

@@ -50,7 +50,13 @@ void TermDriver::start() {
 
 Task<Status> TermDriver::wait_for_phase(Phase phase) {
   co_await phase_changed_.wait_until([&] { return sequence_.get_phase() >= phase; });
-  co_return sequence_.get_error();
+  co_return get_error();
+}
+
+Status TermDriver::get_error() const {
+  const Status& error = sequence_.get_error();
+  if (!absl::IsDeadlineExceeded(error) || sequence_.is_elected() || vote_error_.ok()) return error;
+  return make_error(error.code(), "{}: {}", error, vote_error_);
 }
 
 void TermDriver::append_term_start(std::string wal) {
@@ -153,6 +159,7 @@ Task<> TermDriver::request_vote(std::shared_ptr<TermDriver> self, consensus::Ele
   if (reply.ok()) {
     self->sequence_.get_election().handle_reply(request, *reply, Clock::now());
   } else {
+    self->vote_error_ = reply.status();
     self->sequence_.get_election().handle_error(request, Clock::now());
   }
   self->poll_sequence();

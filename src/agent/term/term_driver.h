@@ -31,6 +31,8 @@ class TermDriver : public std::enable_shared_from_this<TermDriver> {
   void abandon(Status cause);
 
   [[nodiscard]] const consensus::TermSequence& get_sequence() const { return sequence_; }
+  /// As in TermSequence, with the latest error of a vote if the election has timed out.
+  [[nodiscard]] Status get_error() const;
 
  private:
   struct Link {
@@ -62,6 +64,7 @@ class TermDriver : public std::enable_shared_from_this<TermDriver> {
   /// By the proposer's keeper index.
   std::vector<LinkPtr> links_;
   std::string term_start_wal_;
+  Status vote_error_;
 };
 
 }  // namespace baton::agent

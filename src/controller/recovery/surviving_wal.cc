@@ -8,6 +8,7 @@
 #include "controller/recovery/damaged_wal.h"
 #include "controller/recovery/log_sealing.h"
 #include "controller/recovery/surviving_pages.h"
+#include "controller/tenant/outdated_log.h"
 #include "log_client/log_reader.h"
 #include "protocol/keeper_peer.pb.h"
 
@@ -46,6 +47,7 @@ Task<bool> has_quorum_up_to(Cluster* cluster, proto::TenantRecord tenant, Lsn mi
 /// Every quorum has all committed WAL, so one that ends before object storage was restored from a backup.
 Task<bool> has_usable_quorum(Cluster* cluster, proto::TenantRecord tenant) {
   if (!co_await has_quorum_up_to(cluster, tenant, Lsn())) co_return false;
+  if (absl::IsFailedPrecondition(co_await check_log_is_current(cluster, tenant))) co_return false;
   const Lsn stored_lsn = co_await find_stored_lsn(cluster, tenant);
   co_return co_await has_quorum_up_to(cluster, tenant, stored_lsn);
 }

@@ -8,6 +8,7 @@
 #include "controller/tenant/branch_point.h"
 #include "controller/tenant/current_passwords.h"
 #include "controller/tenant/deletion_records.h"
+#include "controller/tenant/outdated_log.h"
 #include "controller/tenant/tenant_creation.h"
 #include "controller/tenant/tenant_deletion.h"
 #include "controller/tenant/tenant_flush.h"
@@ -100,6 +101,7 @@ Task<Status> create_successor(Cluster* cluster, TenantRecord tenant, proto::Crea
                               TenantRecord* successor) {
   request.set_timeline(successor->timeline());
   request.set_shard_count(successor->shards_size());
+  co_await release_cold_wal(cluster, tenant);
   CO_ASSIGN_OR_RETURN(const auto branch, co_await cluster->call_any_pageserver<proto::TimelineCreated>(
                                              tenant, request, kBranchTimeout));
   successor->set_start_lsn(branch.start_lsn());

@@ -8,4 +8,7 @@ namespace baton::controller {
 /// `tenant`, as after all its keepers were restored from a backup. Returns Unavailable if that is unknown.
 Task<Status> check_log_is_current(Cluster* cluster, proto::TenantRecord tenant);
 
+/// Lets page servers read the WAL of `tenant` from those of its keepers on which the log is cold.
+Task<> release_cold_wal(Cluster* cluster, proto::TenantRecord tenant);
+
 }  // namespace baton::controller

@@ -1,7 +1,6 @@
 #include <spdlog/spdlog.h>
 
 #include "log_client/log_reader.h"
-#include "pageserver/timeline/log_end_check.h"
 #include "pageserver/timeline/tasks.h"
 #include "runtime/metrics.h"
 
@@ -264,7 +263,6 @@ class IngestTask {
 }  // namespace
 
 Task<> run_ingest(TimelinePtr timeline) {
-  if (timeline->key.shard.index == 0) spawn(timeline->executor, read_archived_lsn(timeline));
   IngestTask task(*timeline);
   co_await task.run();
 }

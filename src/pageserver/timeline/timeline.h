@@ -169,11 +169,6 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
   Lsn ingested_lsn;
   /// Stored with the runs, so that a forced recovery can tell whether a keeper's WAL continues them.
   proto::CommittedPosition read_position;
-  /// Shard 0 only: the end of the WAL in object storage, as first listed after attachment_time.
-  std::optional<Lsn> archived_lsn;
-  const TimePoint attachment_time = Clock::now();
-  /// The position of the first request for a primary's start-up archive.
-  Lsn first_start_lsn;
   /// False while no keeper answers. Ingest may still advance from object storage, but seconds behind the log.
   bool has_keeper_access = true;
 

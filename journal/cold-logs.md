@@ -1,0 +1,26 @@
+# Cold logs
+
+**Problem.** After a restore of all machines, a page server compared the keepers' log with shard 0's data. It gave up after 2 s or one
+error of object storage, compared only LSNs, and one server's answer was enough. Each of these let a primary write a second history.
+The check could not simply wait, because it ran for every term, also during a routine outage.
+
+**Decision.** Wait, but only if all keepers may have been restored. [The rules](../src/keeper/cold/README.md) are in the keeper.
+
+| Option | Result |
+| --- | --- |
+| The agent asks the stores before its election | A suspended tenant would stay cold for weeks, and its resume would then wait for a page server that is down for routine reasons. Restored keepers would also upload and serve a longer fork first, which erases the evidence |
+| A cold log reports `RECOVERING` | A log that is behind could then never be sealed, so its tenant could not be deleted |
+| A cold log refuses votes, reads and background uploads, and the keeper collects evidence from its start | Chosen |
+| A clean stop counts as a reboot, since it removed the marker in shared memory | Restarting three processes during an outage would stop all tenants. The marker now stays with a flag: it shows continuity, but makes no disk stale |
+| Compare LSNs and terms | The first design. Two restores of one backup grant the same term at the same position, so terms also carry their election's nonce |
+| Await the page servers that the catalog assigns now | The controller's `dead_timeout` would then decide the verdict. The keeper stores whom it awaits |
+
+**Cost.** Nothing on the commit path; one hash lookup for each vote and WAL read; 24 bytes in each WAL object. After one reboot, one request
+to each peer. After a reboot of all machines, each keeper causes one GET per shard, one LIST and one range GET for each log, and
+tenants wait for a page server or a bucket that is down. Each keeper leaves one page in `/dev/shm` until the next reboot.
+
+**Limits.** A restored memory snapshot looks warm. A page server that is replaced before any keeper has started is not awaited. Only the last
+WAL object is compared. A fork that is shorter than the stored history counts as behind, and a recovery or deletion may upload its WAL.
+
+**Tests.** `src/log_client/stored_ends_test.cc` generates trees of backups and silences every subset of the stores.
+`tests/integration/log/test_cold_logs.py` does so with the programs.

@@ -1,0 +1,299 @@
+#include "keeper/cold/cold_logs.h"
+
+#include "consensus/election.h"
+#include "consensus/quorum.h"
+
+namespace baton::keeper {
+namespace {
+
+constexpr const char* kFileName = "warm_logs";
+constexpr Duration kRoundInterval = 50ms;
+/// With many cold logs, a round is followed by a delay of this many times its duration.
+constexpr int kRoundDelayFactor = 20;
+constexpr Duration kIdleRoundInterval = 1s;
+/// After one machine's reboot, the peers usually answer before any store is asked.
+constexpr Duration kFirstSurveyDelay = 40ms;
+constexpr Duration kSurveyRetryDelay = 100ms;
+/// An operator may replace a store that is ahead of the log.
+constexpr Duration kBehindSurveyDelay = 10s;
+constexpr Duration kMinReportedWait = 1s;
+constexpr Duration kSaveInterval = 20ms;
+constexpr size_t kMaxSurveyCount = 64;
+
+proto::LogState make_durable_state(const Log& log) {
+  proto::LogState state;
+  state.set_timeline(log.timeline.value);
+  *state.mutable_history() = log.durable_metadata.history();
+  state.set_term(log.durable_metadata.term());
+  state.set_start_lsn(log.durable_metadata.start_lsn());
+  state.set_uploaded_lsn(log.uploaded_lsn.value);
+  state.set_commit_lsn(log.readable_lsn.value);
+  state.set_flush_lsn(log.flush_lsn.value);
+  return state;
+}
+
+/// A keeper that has voted copies nothing until that term attaches, but its disk postdates the peer's WAL.
+bool is_as_recent_as_peer(const proto::LogState& log, const proto::WarmLog& peer) {
+  return log_client::contains_end(log, peer.end()) || log.term() > peer.last_log_term();
+}
+
+std::string describe_outdated_log(const Log& log, const log_client::StoreReports& reports) {
+  return fmt::format(
+      "timeline {} is stored up to {}, beyond the keepers' log at lsn={}; if their disks were restored from "
+      "a backup, run `baton tenant recover`",
+      log.timeline, log_client::find_greatest_end(reports), log.flush_lsn);
+}
+
+}  // namespace
+
+Status ColdLogs::start() {
+  if (!read_message_file(node_.data_directory / kFileName, file_).ok()) file_.Clear();
+  if (!keeper_.has_continuous_journal()) {
+    // After the next local marker, the journal is continuous again.
+    RETURN_IF_ERROR(remove_tree(node_.data_directory / kFileName));
+    file_.clear_proven_lsns();
+    has_unsaved_changes_ = true;
+  }
+  spawn(node_.executor, run_rounds());
+  spawn(node_.executor, save_changes());
+  return OkStatus();
+}
+
+Status ColdLogs::check_warm(TimelineId timeline) {
+  const ColdLogPtr cold_log = is_cold(timeline) ? track_log(keeper_.find_log(timeline)) : nullptr;
+  if (cold_log) evaluate_evidence(*cold_log);
+  if (!cold_log || !is_cold(timeline)) return OkStatus();
+  if (cold_log->verdict.get_kind() == Verdict::kBehind)
+    return absl::UnavailableError(describe_outdated_log(*keeper_.find_log(timeline), cold_log->reports));
+  return make_error(StatusCode::kUnavailable,
+                    "{} awaits {} to prove that timeline {} was not restored from a backup", node_.get_id(),
+                    fmt::join(cold_log->verdict.get_awaited_nodes(), ", "), timeline);
+}
+
+Status ColdLogs::check_compared(TimelineId timeline) {
+  const Status status = check_warm(timeline);
+  return status.ok() || cold_logs_.at(timeline)->has_finished_survey ? OkStatus() : status;
+}
+
+Status ColdLogs::check_readable(const proto::ReadWalRequest& request) {
+  const TimelineId timeline(request.timeline());
+  Status status = check_warm(timeline);
+  if (status.ok() || !request.is_local_only()) return status;
+  if (cold_logs_.at(timeline)->is_released) return OkStatus();
+  return keeper_.find_log(timeline)->acceptor.get_term() == consensus::kFinalTerm ? check_compared(timeline)
+                                                                                  : status;
+}
+
+void ColdLogs::release_wal(TimelineId timeline) {
+  if (const ColdLogPtr cold_log = track_log(keeper_.find_log(timeline))) cold_log->is_released = true;
+}
+
+void ColdLogs::confirm_disk() {
+  track_all_logs();
+  for (const auto& [timeline, cold_log] : cold_logs_) cold_log->is_confirmed = true;
+}
+
+proto::WarmLogList ColdLogs::list_warm_logs(const proto::ListWarmLogsRequest& request) const {
+  proto::WarmLogList list;
+  for (const uint64_t timeline : request.timelines()) {
+    const Log* log = keeper_.find_log(TimelineId(timeline));
+    if (log == nullptr || log->is_removed()) continue;
+    if (is_cold(log->timeline)) {
+      const auto entry = cold_logs_.find(log->timeline);
+      if (entry != cold_logs_.end() && entry->second->verdict.get_kind() == Verdict::kBehind &&
+          log->is_active())
+        (*list.mutable_outdated_log_errors())[timeline] = describe_outdated_log(*log, entry->second->reports);
+      continue;
+    }
+    const Lsn lsn = std::max(log->readable_lsn, Lsn(file_.proven_lsns().at(timeline)));
+    proto::WarmLog& entry = (*list.mutable_logs())[timeline];
+    entry.set_last_log_term(log->get_position().last_log_term.value);
+    entry.mutable_end()->set_lsn(lsn.value);
+    if (lsn > log->readable_lsn) continue;
+    const proto::TermStart& end_term = consensus::find_end_term(log->durable_metadata.history(), lsn);
+    entry.mutable_end()->set_term(end_term.term());
+    entry.mutable_end()->set_nonce(end_term.nonce());
+  }
+  return list;
+}
+
+void ColdLogs::collect_waits(std::vector<Wait>& waits) const {
+  for (const auto& [timeline, cold_log] : cold_logs_) {
+    if (!is_cold(timeline) || Clock::now() < cold_log->start_time + kMinReportedWait ||
+        cold_log->peer_report || !node_.catalog->find_tenant(timeline))
+      continue;
+    if (cold_log->verdict.get_kind() == Verdict::kUnknown) {
+      waits.push_back(
+          {timeline, cold_log->verdict.get_awaited_nodes(),
+           "prove that the keepers were not restored from a backup",
+           fmt::format("if they were not, `baton node confirm-disk {}` ends the wait", node_.get_id()),
+           true});
+    } else if (keeper_.find_log(timeline)->is_active()) {
+      waits.push_back({timeline,
+                       {"an operator"},
+                       "recover commits that are stored beyond the keepers' log",
+                       "if every keeper reports this, run `baton tenant recover`",
+                       true});
+    }
+  }
+}
+
+ColdLogs::ColdLogPtr ColdLogs::track_log(const Log* log) {
+  if (log == nullptr) return nullptr;
+  if (log->is_removed()) has_unsaved_changes_ |= file_.mutable_proven_lsns()->erase(log->timeline.value) > 0;
+  if (log->is_removed() || log->is_diverged() || !is_cold(log->timeline)) {
+    if (cold_logs_.erase(log->timeline) > 0) file_.mutable_awaited_pageservers()->erase(log->timeline.value);
+    return nullptr;
+  }
+  ColdLogPtr& cold_log = cold_logs_[log->timeline];
+  if (!cold_log) {
+    cold_log = std::make_shared<ColdLog>(
+        ColdLog{.timeline = log->timeline, .survey_time = Clock::now() + kFirstSurveyDelay});
+    log_added_.notify_all();
+  }
+  return cold_log;
+}
+
+void ColdLogs::track_all_logs() {
+  for (const auto& [timeline, log] : keeper_.get_logs()) track_log(log.get());
+}
+
+void ColdLogs::mark_warm(TimelineId timeline, Lsn proven_lsn) {
+  (*file_.mutable_proven_lsns())[timeline.value] = proven_lsn.value;
+  file_.mutable_awaited_pageservers()->erase(timeline.value);
+  has_unsaved_changes_ = true;
+  file_changed_.notify_all();
+}
+
+AwaitedNodes ColdLogs::update_stores(const proto::TenantRecord& tenant) {
+  auto& server_ids = *(*file_.mutable_awaited_pageservers())[tenant.timeline()].mutable_ids();
+  for (const proto::ShardPlacement& shard : tenant.shards()) {
+    for (const std::string& server_id : shard.pageservers()) {
+      if (std::ranges::count(server_ids, server_id) > 0) continue;
+      *server_ids.Add() = server_id;
+      has_unsaved_changes_ = true;
+      file_changed_.notify_all();
+    }
+  }
+  AwaitedNodes stores = {kAwaitedObjectStorage};
+  // Only an operator unregisters a node.
+  std::ranges::copy_if(server_ids, std::inserter(stores, stores.end()),
+                       [this](const std::string& id) { return node_.catalog->find_node(id) != nullptr; });
+  return stores;
+}
+
+void ColdLogs::evaluate_evidence(ColdLog& cold_log) {
+  const TimelineId timeline = cold_log.timeline;
+  const Log& log = *keeper_.find_log(timeline);
+  if (!is_cold(timeline) || log.is_removed() || log.is_diverged()) return;
+  const proto::LogState state = make_durable_state(log);
+  if (cold_log.peer_report) {
+    if (is_as_recent_as_peer(state, *cold_log.peer_report))
+      mark_warm(timeline, Lsn(cold_log.peer_report->end().lsn()));
+    return;
+  }
+  const catalog::TenantPtr tenant = node_.catalog->find_tenant(timeline);
+  if (!tenant || survey_.is_record_outdated(*tenant)) {
+    cold_log.verdict = Verdict::make_unknown({kAwaitedEtcd});
+    cold_log.reports.clear();
+    return;
+  }
+  cold_log.verdict = log_client::compare_with_stores(state, update_stores(*tenant), cold_log.reports);
+  if (cold_log.verdict.get_kind() == Verdict::kBehind) {
+    if (const auto fork_lsn = log_client::find_fork_with_stores(state, cold_log.reports))
+      keeper_.record_fork(timeline, *fork_lsn);
+  } else if (cold_log.verdict.get_kind() == Verdict::kCurrent ||
+             (cold_log.is_confirmed && cold_log.has_finished_survey)) {
+    mark_warm(timeline, log_client::find_greatest_end(cold_log.reports));
+  }
+}
+
+void ColdLogs::start_requests() {
+  std::map<std::string, std::pair<proto::NodeAddress, proto::ListWarmLogsRequest>> requests;
+  for (const auto& [timeline, cold_log] : cold_logs_) {
+    evaluate_evidence(*cold_log);
+    if (!is_cold(timeline) || cold_log->peer_report) continue;
+    for (const proto::NodeAddress& peer :
+         consensus::list_keepers(keeper_.find_log(timeline)->acceptor.get_configuration())) {
+      if (peer.id() == node_.get_id() || queried_peer_ids_.contains(peer.id())) continue;
+      requests.try_emplace(peer.id(), peer, proto::ListWarmLogsRequest())
+          .first->second.second.add_timelines(timeline.value);
+    }
+    if (Clock::now() < cold_log->survey_time) continue;
+    cold_log->survey_time = TimePoint::max();
+    survey_queue_.push_back(cold_log);
+  }
+  for (auto& [peer_id, entry] : requests) {
+    queried_peer_ids_.insert(peer_id);
+    spawn(node_.executor, query_peer(std::move(entry.first), std::move(entry.second)));
+  }
+  for (size_t count = std::min(survey_queue_.size(), kMaxSurveyCount - survey_count_); count > 0; --count) {
+    ++survey_count_;
+    spawn(node_.executor, run_surveys());
+  }
+}
+
+Task<> ColdLogs::query_peer(proto::NodeAddress peer, proto::ListWarmLogsRequest request) {
+  const auto list = co_await node_.client->call<proto::WarmLogList>(peer.address(), std::move(request), 2s);
+  queried_peer_ids_.erase(peer.id());
+  if (!list.ok()) co_return;
+  for (const auto& [timeline, report] : list->logs()) {
+    const ColdLogPtr cold_log = track_log(keeper_.find_log(TimelineId(timeline)));
+    if (!cold_log || cold_log->peer_report) continue;
+    cold_log->peer_report = report;
+    cold_log->verdict = Verdict::make_unknown({peer.id()});
+    evaluate_evidence(*cold_log);
+  }
+}
+
+Task<> ColdLogs::run_surveys() {
+  while (!survey_queue_.empty()) {
+    const ColdLogPtr cold_log = survey_queue_.front();
+    survey_queue_.pop_front();
+    if (!is_cold(cold_log->timeline) || cold_log->peer_report) continue;
+    if (const catalog::TenantPtr tenant = node_.catalog->find_tenant(cold_log->timeline)) {
+      // Only a store's new report replaces one that is ahead of the log.
+      log_client::StoreReports new_reports;
+      const bool is_behind = cold_log->verdict.get_kind() == Verdict::kBehind;
+      co_await survey_.request_reports(tenant, update_stores(*tenant),
+                                       is_behind ? &new_reports : &cold_log->reports);
+      for (auto& [store, report] : new_reports) cold_log->reports[store] = std::move(report);
+    }
+    cold_log->has_finished_survey = true;
+    evaluate_evidence(*cold_log);
+    const bool is_final =
+        cold_log->verdict.get_kind() == Verdict::kBehind && keeper_.find_log(cold_log->timeline)->is_active();
+    cold_log->survey_time = Clock::now() + (is_final ? kBehindSurveyDelay : kSurveyRetryDelay);
+  }
+  --survey_count_;
+}
+
+Task<> ColdLogs::run_rounds() {
+  while (true) {
+    const TimePoint start_time = Clock::now();
+    track_all_logs();
+    start_requests();
+    if (cold_logs_.empty()) {
+      co_await log_added_.wait(Clock::now() + kIdleRoundInterval);
+    } else {
+      co_await sleep_for(std::clamp<Duration>(kRoundDelayFactor * (Clock::now() - start_time), kRoundInterval,
+                                              kIdleRoundInterval));
+    }
+  }
+}
+
+Task<> ColdLogs::save_changes() {
+  for (Status status;; co_await sleep_for(status.ok() ? kSaveInterval : kIdleRoundInterval)) {
+    co_await file_changed_.wait_until([&] { return has_unsaved_changes_ || !status.ok(); });
+    has_unsaved_changes_ = false;
+    // A reboot makes every log cold, so only the awaited page servers must survive one.
+    const Durability durability =
+        file_.awaited_pageservers().empty() ? Durability::kUnsynced : Durability::kSynced;
+    const std::string content = encode_stored_message(file_);
+    status = co_await run_blocking(node_.blocking_executor, [&] {
+      return write_file_atomically(node_.data_directory / kFileName, content, durability);
+    });
+  }
+}
+
+}  // namespace baton::keeper
