@@ -175,10 +175,7 @@ int put_message(char type, const char* data, size_t size_bytes) {
 }
 
 int flush_output() {
-  if (is_writing || reply_bytes.empty()) return 0;
-  is_writing = true;
-  send_partial_reply();
-  is_writing = false;
+  if (!is_writing && !reply_bytes.empty()) send_reply_chunk();
   return 0;
 }
 
@@ -215,6 +212,12 @@ size_t read_input(SessionSlot& session, std::span<char> output) {
 void redirect_output(void (*handle_ready_for_query)()) {
   ready_for_query_handler = handle_ready_for_query;
   PqCommMethods = &kOutputMethods;
+}
+
+void send_reply_chunk() {
+  is_writing = true;
+  send_partial_reply();
+  is_writing = false;
 }
 
 void queue_event(EventKind kind, uint32_t argument) {

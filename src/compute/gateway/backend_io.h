@@ -21,6 +21,9 @@ inline SessionSlot* volatile claimed_session = nullptr;
 /// ReadyForQuery of a session is sent.
 void redirect_output(void (*handle_ready_for_query)());
 
+/// Sends the buffered output, even if it is empty. The proxy releases queued state updates with that chunk.
+void send_reply_chunk();
+
 /// These buffer an event until publish_events().
 void queue_event(EventKind kind, uint32_t argument = 0);
 void queue_state_update(std::string_view key, std::optional<std::string_view> value);

@@ -2,14 +2,12 @@
 
 #include <algorithm>
 #include <array>
-#include <atomic>
 #include <span>
 #include <utility>
 #include <vector>
 
 #include "common/lost_transaction.h"
 #include "compute/gateway/backend_io.h"
-#include "compute/shared_memory.h"
 
 #include "compute/postgres_api.h"
 
@@ -27,14 +25,43 @@ extern "C" {
 namespace baton::compute {
 namespace {
 
-/// The slots whose pending_reader_count includes this process, each with its creation_count.
-std::vector<std::pair<ReplicationSlot*, uint64_t>> pending_slots;
-
 constexpr Duration kDeliveryTimeout = 2s;
+/// As a rewind_lsn, it selects the slot's undelivered_lsn.
+constexpr XLogRecPtr kEarliestLsn = 1;
 
-/// A bit for each slot whose undelivered result was lost. The slot's mutex orders its changes. A set bit
-/// counts as a pending reader, so that a call that is already decoding does not confirm that result.
-std::atomic<uint64_t>* lost_slot_mask = nullptr;
+/// A slot can be dropped at any time, and its array entry reused.
+struct SlotReference {
+  ReplicationSlot* slot;
+  uint64_t creation_count;
+
+  bool operator==(const SlotReference&) const = default;
+
+  /// Calls `update` under the slot's mutex, unless the entry has been reused.
+  void update_slot(absl::FunctionRef<void(ReplicationSlot&)> update) const {
+    SpinLockAcquire(&slot->mutex);
+    if (slot->creation_count == creation_count) update(*slot);
+    SpinLockRelease(&slot->mutex);
+  }
+};
+
+/// One call's change of a slot's confirmed_flush.
+struct SlotMove {
+  SlotReference reference;
+  XLogRecPtr start_lsn;
+  XLogRecPtr end_lsn;
+  /// False for pg_replication_slot_advance.
+  bool returns_changes;
+  /// The abort of this or an earlier open subtransaction reverts the move. Invalid once the move is final.
+  SubTransactionId subtransaction_id;
+};
+
+/// The slots whose pending_reader_count includes this process, and its moves of them.
+std::vector<SlotReference> pending_slots;
+std::vector<SlotMove> pending_moves;
+/// An error has aborted a subtransaction of the current transaction.
+bool has_failed_subtransaction = false;
+/// The running procedure has committed since the last move, and returns no row.
+bool has_procedure_committed = false;
 object_access_hook_type previous_access_hook = nullptr;
 
 std::span<ReplicationSlot> get_slots() {
@@ -47,9 +74,21 @@ size_t get_slot_index(const ReplicationSlot& slot) { return &slot - get_slots().
 /// A tenant has at most 32 slots.
 uint64_t get_slot_bit(const ReplicationSlot& slot) { return uint64_t{1} << get_slot_index(slot); }
 
+bool is_acquired_by_other_process(const ReplicationSlot& slot) {
+  return slot.active_pid != 0 && slot.active_pid != MyProcPid;
+}
+
 /// The caller holds the slot's mutex.
 void remove_pending_reader(ReplicationSlot& slot) {
   slot.pending_reader_count = std::max(slot.pending_reader_count - 1, 0);
+}
+
+/// Makes the next reader start at `lsn`. Until then the request counts as a pending reader, so that a call
+/// that is already decoding confirms nothing. The caller holds the slot's mutex.
+void request_rewind(ReplicationSlot& slot, XLogRecPtr lsn) {
+  const bool is_first_request = XLogRecPtrIsInvalid(slot.rewind_lsn);
+  if (is_first_request) ++slot.pending_reader_count;
+  slot.rewind_lsn = is_first_request ? lsn : std::min(slot.rewind_lsn, lsn);
 }
 
 /// Both the gateway and the backend call this after their changes to `session`, so one of them sees both.
@@ -57,41 +96,33 @@ void mark_lost_results(const gateway::SessionSlot& session) {
   const uint64_t read_slot_mask = session.read_slot_mask;
   if (read_slot_mask == 0 || session.slot_read_request_number < session.lost_request_number) return;
   for (ReplicationSlot& slot : get_slots()) {
-    const uint64_t bit = get_slot_bit(slot);
-    if ((read_slot_mask & bit) == 0) continue;
+    if ((read_slot_mask & get_slot_bit(slot)) == 0) continue;
     SpinLockAcquire(&slot.mutex);
-    slot.has_failed_reader = true;
-    if ((lost_slot_mask->fetch_or(bit) & bit) == 0) ++slot.pending_reader_count;
+    request_rewind(slot, kEarliestLsn);
     SpinLockRelease(&slot.mutex);
   }
 }
 
 /// Returns whether the slot has moved back. The caller holds its mutex, and no other process has acquired it.
 bool rewind_slot(ReplicationSlot& slot) {
-  const uint64_t bit = get_slot_bit(slot);
-  if ((lost_slot_mask->fetch_and(~bit) & bit) == 0) return false;
+  const XLogRecPtr rewind_lsn = std::exchange(slot.rewind_lsn, InvalidXLogRecPtr);
+  if (XLogRecPtrIsInvalid(rewind_lsn)) return false;
   remove_pending_reader(slot);
-  if (XLogRecPtrIsInvalid(slot.undelivered_lsn)) return false;
-  return std::exchange(slot.data.confirmed_flush, slot.undelivered_lsn) != slot.undelivered_lsn;
+  const XLogRecPtr lsn = std::max(rewind_lsn, slot.undelivered_lsn);
+  if (XLogRecPtrIsInvalid(slot.undelivered_lsn) || lsn >= slot.data.confirmed_flush) return false;
+  slot.data.confirmed_flush = lsn;
+  return true;
 }
 
-/// Calls `update` with each slot of `pending_slots`, under its mutex.
 void update_pending_slots(absl::FunctionRef<void(ReplicationSlot&)> update) {
-  for (const auto& [slot, creation_count] : pending_slots) {
-    SpinLockAcquire(&slot->mutex);
-    // The slot may have been dropped and its entry reused.
-    if (slot->creation_count == creation_count) update(*slot);
-    SpinLockRelease(&slot->mutex);
-  }
-}
-
-void mark_failed_reads() {
-  update_pending_slots([](ReplicationSlot& slot) { slot.has_failed_reader = true; });
+  for (const SlotReference& reference : pending_slots) reference.update_slot(update);
 }
 
 void release_pending_slots() {
   update_pending_slots(remove_pending_reader);
   pending_slots.clear();
+  pending_moves.clear();
+  has_failed_subtransaction = has_procedure_committed = false;
 }
 
 /// Makes `session` a pending reader of this process's slots until its proxy has released the current reply.
@@ -119,27 +150,120 @@ void release_session_slots(gateway::SessionSlot& session) {
   }
 }
 
-void handle_transaction_event(XactEvent event, void* /*argument*/) {
-  if (event != XACT_EVENT_ABORT && event != XACT_EVENT_COMMIT) return;
-  if (event == XACT_EVENT_ABORT) mark_failed_reads();
-  // A background worker or a procedure can consume a slot indefinitely, and must not retain all its WAL.
-  if (MyClientTransport == nullptr || ActivePortal != nullptr) release_pending_slots();
+/// Ends the committed reads of a procedure, which can run indefinitely and must not retain all its WAL. It
+/// may have sent their results as notices, so this waits until the proxy has released its output.
+void finish_procedure_reads() {
+  gateway::SessionSlot& session = *gateway::claimed_session;
+  const std::optional<std::string_view> reply = gateway::get_retained_reply();
+  if (reply && reply->empty()) return release_pending_slots();
+  request_acknowledgement(session);
+  release_pending_slots();
+  gateway::send_reply_chunk();
+  for (const TimePoint deadline = Clock::now() + kDeliveryTimeout;
+       session.unacknowledged_reply_count == 1 && Clock::now() < deadline; pg_usleep(200))
+    CHECK_FOR_INTERRUPTS();
 }
 
-void handle_exit(int /*code*/, Datum /*argument*/) {
-  mark_failed_reads();
+void revert_move(const SlotMove& move) {
+  move.reference.update_slot([&](ReplicationSlot& slot) { request_rewind(slot, move.start_lsn); });
+}
+
+/// An advance has no result to deliver, so the next checkpoint may store its position.
+void finalize_move(SlotMove& move) {
+  move.subtransaction_id = InvalidSubTransactionId;
+  if (move.returns_changes) return;
+  move.reference.update_slot([&](ReplicationSlot& slot) {
+    if (XLogRecPtrIsInvalid(slot.undelivered_lsn)) return;
+    slot.undelivered_lsn = std::max(slot.undelivered_lsn, std::min(move.end_lsn, slot.data.confirmed_flush));
+    slot.dirty = slot.just_dirtied = true;
+  });
+}
+
+/// Releases the WAL before each advance. That is irreversible, so a transaction that has yet to write its
+/// commit record leaves it to the slot's next reader.
+void confirm_advances() {
+  if (TransactionIdIsValid(GetTopTransactionIdIfAny())) return;
+  for (SlotMove& move : pending_moves) {
+    if (move.returns_changes || move.subtransaction_id == InvalidSubTransactionId) continue;
+    std::optional<NameData> name;
+    move.reference.update_slot([&](const ReplicationSlot& slot) {
+      if (slot.in_use && !is_acquired_by_other_process(slot)) name = slot.data.name;
+    });
+    if (!name) continue;
+    ReplicationSlotAcquire(NameStr(*name), /*nowait=*/true);
+    finalize_move(move);
+    LogicalConfirmReceivedLocation(move.end_lsn);
+    ReplicationSlotRelease();
+  }
+}
+
+/// An abort reverts its moves, with one exception. Drivers and pools roll back the transactions of clients
+/// that only read, and such a consumer would otherwise get the same changes forever.
+void abort_moves(SubTransactionId subtransaction_id, bool is_requested_by_client, TransactionId xid) {
+  const bool keeps_moves = is_requested_by_client && !has_failed_subtransaction && !TransactionIdIsValid(xid);
+  // The parent transaction can still fail.
+  if (keeps_moves && subtransaction_id != TopSubTransactionId) return;
+  const auto is_aborted = [&](const SlotMove& move) { return move.subtransaction_id >= subtransaction_id; };
+  for (SlotMove& move : pending_moves) {
+    if (is_aborted(move)) keeps_moves ? finalize_move(move) : revert_move(move);
+  }
+  std::erase_if(pending_moves, is_aborted);
+}
+
+/// Call it during an abort. After an error, the status changes only when the abort is complete.
+bool is_executing_rollback() { return TransactionBlockStatusCode() == 'E'; }
+
+void commit_moves() {
+  const bool is_in_procedure = MyClientTransport != nullptr && ActivePortal != nullptr;
+  // A procedure that has written nothing has the result only in its variables, which an error discards.
+  const bool is_result_volatile = is_in_procedure && !TransactionIdIsValid(GetTopTransactionIdIfAny());
+  for (SlotMove& move : pending_moves) {
+    if (move.subtransaction_id == InvalidSubTransactionId) continue;
+    move.subtransaction_id = TopSubTransactionId;
+    if (!is_result_volatile || !move.returns_changes) finalize_move(move);
+  }
+  has_procedure_committed = is_in_procedure && ActivePortal->tupDesc == nullptr;
+}
+
+void handle_transaction_event(XactEvent event, void* /*argument*/) {
+  if (pending_slots.empty()) return;
+  if (event == XACT_EVENT_PRE_COMMIT) return confirm_advances();
+  if (event != XACT_EVENT_ABORT && event != XACT_EVENT_COMMIT && event != XACT_EVENT_PREPARE) return;
+  event == XACT_EVENT_ABORT
+      ? abort_moves(TopSubTransactionId, is_executing_rollback(), GetTopTransactionIdIfAny())
+      : commit_moves();
+  has_failed_subtransaction = false;
+  if (MyClientTransport == nullptr) release_pending_slots();
+}
+
+void handle_subtransaction_event(SubXactEvent event, SubTransactionId subtransaction_id,
+                                 SubTransactionId /*parent_id*/, void* /*argument*/) {
+  if (pending_slots.empty() || event != SUBXACT_EVENT_ABORT_SUB) return;
+  // Decoding aborts a subtransaction for each transaction that it replays.
+  has_failed_subtransaction |= !is_executing_rollback() && MyReplicationSlot == nullptr;
+  abort_moves(subtransaction_id, is_executing_rollback(), GetCurrentTransactionIdIfAny());
+}
+
+/// Runs before PostgreSQL aborts the open transaction. `exit_code` is 0 after a disconnect. After a fatal
+/// error, even the result of a committed move may be lost.
+void handle_exit(int exit_code, Datum /*argument*/) {
+  if (exit_code == 0) {
+    abort_moves(TopSubTransactionId, /*is_requested_by_client=*/true, GetTopTransactionIdIfAny());
+  } else {
+    std::ranges::for_each(pending_moves, revert_move);
+  }
   release_pending_slots();
 }
 
 void add_pending_slot(ReplicationSlot& slot) {
   static bool has_callbacks = false;
   if (!std::exchange(has_callbacks, true)) {
-    RegisterXactCallback(handle_transaction_event, nullptr);
+    RegisterSubXactCallback(handle_subtransaction_event, nullptr);
     before_shmem_exit(handle_exit, 0);
   }
-  const std::pair<ReplicationSlot*, uint64_t> identity(&slot, slot.creation_count);
-  if (std::ranges::count(pending_slots, identity) > 0) return;
-  pending_slots.push_back(identity);
+  const SlotReference reference = {&slot, slot.creation_count};
+  if (std::ranges::count(pending_slots, reference) > 0) return;
+  pending_slots.push_back(reference);
   SpinLockAcquire(&slot.mutex);
   ++slot.pending_reader_count;
   SpinLockRelease(&slot.mutex);
@@ -165,7 +289,7 @@ void prepare_slot_read(ObjectAccessType access, Oid class_id, Oid object_id, int
       is_decoding && session != nullptr && session->consumed_input_bytes <= session->pipelined_input_bytes;
   for (ReplicationSlot& slot : get_slots()) {
     SpinLockAcquire(&slot.mutex);
-    if (slot.active_pid == 0) rewind_slot(slot);
+    if (!is_acquired_by_other_process(slot)) rewind_slot(slot);
     SpinLockRelease(&slot.mutex);
     if (is_pipelined && (session->read_slot_mask & get_slot_bit(slot)) != 0) add_pending_slot(slot);
   }
@@ -174,14 +298,14 @@ void prepare_slot_read(ObjectAccessType access, Oid class_id, Oid object_id, int
 }  // namespace
 
 void init_undelivered_changes() {
-  register_shared_state("baton lost slot results", &lost_slot_mask);
+  // Callbacks run in reverse order of registration, so this one follows the commits on foreign servers.
+  RegisterXactCallback(handle_transaction_event, nullptr);
   previous_access_hook = std::exchange(object_access_hook, prepare_slot_read);
 }
 
-void consume_changes(uint64_t end_lsn) {
+void consume_changes(uint64_t end_lsn, bool returns_changes) {
   ReplicationSlot& slot = *MyReplicationSlot;
-  // A temporary slot ends with its term.
-  if (slot.data.persistency != RS_PERSISTENT) return LogicalConfirmReceivedLocation(end_lsn);
+  if (has_procedure_committed) finish_procedure_reads();
   const XLogRecPtr start_lsn = slot.data.confirmed_flush;
   SpinLockAcquire(&slot.mutex);
   const bool is_previous_result_delivered = slot.pending_reader_count == 0;
@@ -195,11 +319,12 @@ void consume_changes(uint64_t end_lsn) {
   }
   if (is_previous_result_delivered) LogicalConfirmReceivedLocation(start_lsn);
   add_pending_slot(slot);
-  SpinLockAcquire(&slot.mutex);
-  if (XLogRecPtrIsInvalid(slot.undelivered_lsn)) {
-    slot.undelivered_lsn = start_lsn;
-    slot.has_failed_reader = false;
+  if (end_lsn > start_lsn) {
+    pending_moves.push_back(
+        {{&slot, slot.creation_count}, start_lsn, end_lsn, returns_changes, GetCurrentSubTransactionId()});
   }
+  SpinLockAcquire(&slot.mutex);
+  if (XLogRecPtrIsInvalid(slot.undelivered_lsn)) slot.undelivered_lsn = start_lsn;
   slot.data.confirmed_flush = std::max(start_lsn, end_lsn);
   SpinLockRelease(&slot.mutex);
   if (gateway::SessionSlot* session = gateway::claimed_session) {
@@ -253,7 +378,8 @@ void finish_slot_reads() {
 void confirm_delivered_changes() {
   for (ReplicationSlot& slot : get_slots()) {
     SpinLockAcquire(&slot.mutex);
-    if (slot.pending_reader_count == 0 && !slot.has_failed_reader) slot.undelivered_lsn = InvalidXLogRecPtr;
+    rewind_slot(slot);
+    if (slot.pending_reader_count == 0) slot.undelivered_lsn = InvalidXLogRecPtr;
     SpinLockRelease(&slot.mutex);
   }
 }

@@ -2,9 +2,9 @@
 
 #include <cstdint>
 
-// pg_logical_slot_get_changes advances its slot before the client has the result. The stored slot therefore
-// stays at least one call behind, so that the next term repeats a result that may have been lost.
-// Within a term, the slot returns to that position if a session ends without having delivered its result.
+// pg_logical_slot_get_changes and pg_replication_slot_advance move a slot before their transaction commits,
+// and before the client has the result. Invariant: a move is stored only after both have happened. The slot
+// moves back if the transaction fails or the reply is lost, and the next term starts at the stored position.
 
 namespace baton::compute {
 
@@ -17,7 +17,7 @@ void init_undelivered_changes();
 
 /// Advances MyReplicationSlot to `end_lsn` in memory, and confirms the earlier results unless a request or
 /// transaction that has read one of them is still running, or its proxy has not released the reply.
-void consume_changes(uint64_t end_lsn);
+void consume_changes(uint64_t end_lsn, bool returns_changes);
 
 /// Called when the reply to a client's request is complete.
 void finish_slot_reads();

@@ -11,18 +11,11 @@ from support.computes import crash_primary
 from support.libpq_requests import start_sleeping_query
 from support.pgbench_tables import execute_on
 from support.processes import freeze_tree, resume_processes
+from support.slots import create_slot
 from support.waiting import wait_until
 from support.wire import encode_message
 
 GET_CHANGES = "SELECT data FROM pg_logical_slot_get_changes('feed', NULL, NULL) WHERE data LIKE 'table%'"
-
-
-def create_slot(cluster, name):
-    cluster.create_tenant(name, settings={"wal_level": "logical", "shared_buffers": "32MB"})
-    url = cluster.get_url(name, admin=True)
-    execute_on(url, "CREATE TABLE parcel (id int)")
-    execute_on(url, "SELECT pg_create_logical_replication_slot('feed', 'test_decoding')")
-    return url
 
 
 def insert_row(url, row_id):

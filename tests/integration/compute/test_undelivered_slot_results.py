@@ -12,19 +12,12 @@ from support.cluster import run_program
 from support.computes import wait_for_event
 from support.pgbench_tables import execute_on
 from support.processes import freeze_tree
+from support.slots import create_slot
 from support.waiting import wait_until
 from support.wire import encode_message
 
 GET_CHANGES = "SELECT data FROM pg_logical_slot_get_changes('feed', NULL, NULL) WHERE data LIKE 'table%'"
 LIST_READER_STATES = "SELECT state FROM pg_stat_activity WHERE application_name = 'reader'"
-
-
-def create_slot(cluster, name):
-    cluster.create_tenant(name, settings={"wal_level": "logical", "shared_buffers": "32MB"})
-    url = cluster.get_url(name, admin=True)
-    execute_on(url, "CREATE TABLE parcel (id int)")
-    execute_on(url, "SELECT pg_create_logical_replication_slot('feed', 'test_decoding')")
-    return url
 
 
 def insert_row(url, row_id):

@@ -7,30 +7,13 @@ from psycopg import errors
 
 from support.computes import wait_for_event
 from support.libpq_requests import read_result, send_query
+from support.quota import exhaust_quota
 from support.storage import get_value
-from support.waiting import wait_until
-
-
-def try_insert(connection, size_bytes=1):
-    try:
-        connection.execute("INSERT INTO filler VALUES (repeat('x', %s))", [size_bytes])
-        return True
-    except errors.DiskFull:
-        return False
-
-
-@contextlib.contextmanager
-def exhaust_quota(cluster, connection):
-    cluster.run("blob", "fault", "--outage")
-    wait_until(lambda: not try_insert(connection, 500_000) and not try_insert(connection), "an exhausted quota")
-    yield
-    cluster.run("blob", "fault", "--clear")
-    wait_until(lambda: try_insert(connection), "an accepted write")
 
 
 @pytest.fixture
 def connection(cluster):
-    cluster.create_tenant("limited", "--log-quota=16MB")
+    cluster.create_tenant("limited", "--log-quota=16MB", settings={"wal_level": "logical"})
     with cluster.connect("limited", admin=True) as connection:
         connection.execute("CREATE TABLE filler (payload text STORAGE EXTERNAL)")
         yield connection
@@ -84,3 +67,18 @@ def test_concurrent_removals_finish_after_their_first_commit(cluster, connection
         assert [result.error_message for result in results] == [b"", b""]
         assert [session.pgconn.get_result() for session in sessions] == [None, None]
     assert connection.execute("SELECT count(*), to_regclass('label_id') FROM pg_inherits").fetchone() == (0, None)
+
+
+def test_rejected_transactions_consume_no_change_of_a_slot(cluster, connection):
+    connection.execute("CREATE TABLE parcel (id int); CREATE TABLE audit (data text)")
+    connection.execute("SELECT pg_create_logical_replication_slot('feed', 'test_decoding')")
+    connection.execute("INSERT INTO parcel SELECT generate_series(1, 100)")
+    read = "SELECT data FROM pg_logical_slot_get_changes('feed', NULL, NULL) WHERE data ^@ 'table public.parcel'"
+    advance = "SELECT pg_replication_slot_advance('feed', pg_current_wal_lsn())"
+    tag = "SELECT baton.tag_transaction('audit')"
+    with exhaust_quota(cluster, connection):
+        for request in (f"INSERT INTO audit {read}", f"{read}; {tag}", f"{advance}; {tag}"):
+            with pytest.raises(errors.DiskFull):
+                connection.execute(request)
+
+    assert connection.execute(f"INSERT INTO audit {read}").rowcount == 100
