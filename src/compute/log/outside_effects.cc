@@ -4,12 +4,15 @@
 #include <span>
 #include <string_view>
 
+#include "compute/log/remote_commits.h"
 #include "compute/log/reply_dependency.h"
 #include "compute/log/request_log.h"
+#include "compute/sql/outcomes.h"
 
 #include "compute/postgres_api.h"
 
 extern "C" {
+#include "access/commit_hook.h"
 #include "access/htup_details.h"
 #include "access/xact.h"
 #include "access/xlog.h"
@@ -53,8 +56,10 @@ constexpr std::string_view kLocalLibraries[] = {"amcheck",
                                                 "uuid-ossp",
                                                 "baton_saved_state"};
 
-/// The last transaction that used a foreign-data wrapper.
-LocalTransactionId foreign_transaction_id = InvalidLocalTransactionId;
+/// The last transaction that has already had an outside effect, as far as this compute can tell.
+LocalTransactionId immediate_effect_transaction_id = InvalidLocalTransactionId;
+/// The last transaction whose commit can have one: it used a foreign-data wrapper or advanced a slot.
+LocalTransactionId deferred_effect_transaction_id = InvalidLocalTransactionId;
 /// The last transaction that called a function whose WAL may take effect without a commit record.
 LocalTransactionId unrepeatable_transaction_id = InvalidLocalTransactionId;
 needs_fmgr_hook_type previous_needs_function_hook = nullptr;
@@ -75,6 +80,18 @@ void prepare_outside_effect() {
   require_durable_observations();
 }
 
+void prepare_immediate_effect() {
+  immediate_effect_transaction_id = MyProc->vxid.lxid;
+  prepare_outside_effect();
+}
+
+/// Orders the steps of a commit, so that none fails with 53100 or 58030 after an outside effect.
+void begin_commit() {
+  if (MyProc->vxid.lxid == immediate_effect_transaction_id) MyXactFlags |= XACT_FLAGS_IRREVERSIBLE;
+  insert_tagged_tokens();
+  if (MyProc->vxid.lxid == deferred_effect_transaction_id) begin_remote_commits();
+}
+
 std::string_view get_text_attribute(HeapTuple function, AttrNumber attribute) {
   const text* value = DatumGetTextPP(SysCacheGetAttrNotNull(PROCOID, function, attribute));
   return {VARDATA_ANY(value), VARSIZE_ANY_EXHDR(value)};
@@ -92,6 +109,8 @@ bool is_trusted_language(Oid language_id) {
 bool can_act_outside(HeapTuple function) {
   const auto* form = reinterpret_cast<Form_pg_proc>(GETSTRUCT(function));
   if (form->provolatile != PROVOLATILE_VOLATILE || form->prolang == INTERNALlanguageId) return false;
+  // handle_wrapper_use covers these, whose effects wait for the commit.
+  if (form->prorettype == FDW_HANDLEROID) return false;
   if (form->prolang != ClanguageId) return !is_trusted_language(form->prolang);
   std::string_view library = get_text_attribute(function, Anum_pg_proc_probin);
   library.remove_prefix(library.rfind('/') + 1);
@@ -117,7 +136,7 @@ bool needs_function_hook(Oid function_id) {
 }
 
 void handle_function_event(FmgrHookEventType event, FmgrInfo* function, Datum* argument) {
-  if (event == FHET_START && can_act_outside(function->fn_oid)) prepare_outside_effect();
+  if (event == FHET_START && can_act_outside(function->fn_oid)) prepare_immediate_effect();
   if (previous_function_hook != nullptr) previous_function_hook(event, function, argument);
 }
 
@@ -145,6 +164,8 @@ void handle_object_access(ObjectAccessType access, Oid class_id, Oid object_id, 
                           void* argument) {
   if (previous_access_hook != nullptr)
     previous_access_hook(access, class_id, object_id, subobject_id, argument);
+  if (access == OAT_FUNCTION_EXECUTE && object_id == F_PG_REPLICATION_SLOT_ADVANCE)
+    deferred_effect_transaction_id = MyProc->vxid.lxid;
   if (access == OAT_FUNCTION_EXECUTE && changes_replication_state(object_id)) prepare_outside_effect();
   if (access == OAT_FUNCTION_EXECUTE && (object_id == F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT_BOOL ||
                                          object_id == F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA_BOOL)) {
@@ -158,8 +179,9 @@ bool can_act_outside(const Node* statement) {
          IsA(statement, DropSubscriptionStmt);
 }
 
-void handle_wrapper_use() {
-  foreign_transaction_id = MyProc->vxid.lxid;
+void handle_wrapper_use(Relation table) {
+  if (table != nullptr) record_foreign_table_use(table);
+  deferred_effect_transaction_id = MyProc->vxid.lxid;
   prepare_outside_effect();
 }
 
@@ -167,7 +189,7 @@ void handle_utility(PlannedStmt* statement, const char* query, bool is_tree_read
                     ProcessUtilityContext context, ParamListInfo parameters, QueryEnvironment* environment,
                     DestReceiver* destination, QueryCompletion* completion) {
   const Node* node = statement->utilityStmt;
-  if (can_act_outside(node)) prepare_outside_effect();
+  if (can_act_outside(node)) prepare_immediate_effect();
   // The records of two-phase transactions have no room for a trailer. This one precedes them in the WAL.
   if (IsA(node, TransactionStmt) && reinterpret_cast<const TransactionStmt*>(node)->gid != nullptr)
     log_no_repeat_record();
@@ -183,12 +205,15 @@ void init_outside_effects() {
   previous_utility_hook = std::exchange(ProcessUtility_hook, handle_utility);
   previous_access_hook = std::exchange(object_access_hook, handle_object_access);
   fdw_use_hook = handle_wrapper_use;
+  before_commit_callbacks_hook = begin_commit;
+  init_remote_commits();
   RegisterXactCallback(handle_transaction_event, nullptr);
 }
 
 void continue_outside_effects() {
   // A transaction keeps its local id in a failed subtransaction, from which it can still commit.
-  if (LocalTransactionIdIsValid(foreign_transaction_id) && MyProc->vxid.lxid == foreign_transaction_id)
+  if (LocalTransactionIdIsValid(deferred_effect_transaction_id) &&
+      MyProc->vxid.lxid == deferred_effect_transaction_id)
     prepare_outside_effect();
 }
 

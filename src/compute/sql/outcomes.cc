@@ -4,6 +4,8 @@
 // commits. Whoever else obtains that lock therefore finds either a final row or no transaction that
 // could still write one. See journal/outcome-tokens.md.
 
+#include "compute/sql/outcomes.h"
+
 #include "common/import_subscription.h"
 #include "compute/spec.h"
 
@@ -32,7 +34,6 @@ PG_FUNCTION_INFO_V1(baton_purge_tokens);
 namespace baton::compute {
 namespace {
 
-constexpr int kMaxTokenBytes = 1024;
 // Classes of advisory locks. The SQL functions for advisory locks use 1 and 2.
 constexpr uint16 kTokenLockClass = 0xBA70;
 constexpr uint16 kPurgeLockClass = 0xBA71;
@@ -47,10 +48,8 @@ struct TransactionTags {
 TransactionTags tags;
 
 void handle_transaction_event(XactEvent event, void* /*argument*/) {
-  if (event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE) {
-    for (int index = 0; index < list_length(tags.tokens); ++index) {
-      insert_committed_token(static_cast<text*>(list_nth(tags.tokens, index)));
-    }
+  if (event == XACT_EVENT_PRE_PREPARE) {
+    insert_tagged_tokens();
   } else if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_PREPARE || event == XACT_EVENT_ABORT) {
     tags = {};
   }
@@ -174,6 +173,11 @@ int64_t purge_tokens(Datum older_than) {
 }
 
 }  // namespace
+
+void insert_tagged_tokens() {
+  for (int index = 0; index < list_length(tags.tokens); ++index)
+    insert_committed_token(static_cast<text*>(list_nth(tags.tokens, index)));
+}
 
 extern "C" Datum baton_tag_transaction(PG_FUNCTION_ARGS) {
   begin_token_call("baton.tag_transaction()");

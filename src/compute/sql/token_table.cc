@@ -27,17 +27,6 @@ namespace {
 
 enum Column : AttrNumber { kTokenColumn = 1, kIsCommittedColumn, kResolvedAtColumn };
 
-Relation open_token_table() {
-  const Oid table_id = get_relname_relid("tokens", get_namespace_oid("baton", /*missing_ok=*/false));
-  Relation table = try_table_open(table_id, RowExclusiveLock);
-  // This file relies on the table's columns, so it never accepts a table that a user has defined.
-  if (table == nullptr || !superuser_arg(table->rd_rel->relowner)) {
-    ereport(ERROR, errcode(ERRCODE_UNDEFINED_TABLE),
-            errmsg("the extension's table baton.tokens does not exist"));
-  }
-  return table;
-}
-
 ItemPointerData insert_row(Relation table, text* token, bool is_committed,
                            TimestampTz resolution_time = GetCurrentTimestamp()) {
   Datum values[] = {PointerGetDatum(token), BoolGetDatum(is_committed), TimestampTzGetDatum(resolution_time)};
@@ -113,6 +102,13 @@ struct FingerprintRow {
   std::array<Fingerprint, kMaxFingerprintsPerRow> descending_fingerprints = {};
 };
 
+FingerprintRow decode_fingerprints(const text* token) {
+  FingerprintRow row;
+  row.count = std::min((VARSIZE_ANY_EXHDR(token) - 1) / sizeof(Fingerprint), kMaxFingerprintsPerRow);
+  std::memcpy(row.descending_fingerprints.data(), VARDATA_ANY(token) + 1, row.count * sizeof(Fingerprint));
+  return row;
+}
+
 /// Returns the first row whose greatest fingerprint is at least `fingerprint`.
 FingerprintRow find_fingerprint_row(Relation table, const Fingerprint& fingerprint) {
   text* lower_bound = encode_fingerprints({&fingerprint, 1});
@@ -128,11 +124,8 @@ FingerprintRow find_fingerprint_row(Relation table, const Fingerprint& fingerpri
   FingerprintRow result;
   while (HeapTuple row = systable_getnext_ordered(scan, ForwardScanDirection)) {
     if (!TIMESTAMP_IS_NOEND(DatumGetTimestampTz(get_column(table, row, kResolvedAtColumn)))) continue;
-    const text* token = DatumGetTextPP(get_column(table, row, kTokenColumn));
+    result = decode_fingerprints(DatumGetTextPP(get_column(table, row, kTokenColumn)));
     result.id = row->t_self;
-    result.count = std::min((VARSIZE_ANY_EXHDR(token) - 1) / sizeof(Fingerprint), kMaxFingerprintsPerRow);
-    std::memcpy(result.descending_fingerprints.data(), VARDATA_ANY(token) + 1,
-                result.count * sizeof(Fingerprint));
     break;
   }
   systable_endscan_ordered(scan);
@@ -170,6 +163,17 @@ void store_fingerprints(Relation table, std::span<Fingerprint> fingerprints) {
 }
 
 }  // namespace
+
+Relation open_token_table(LOCKMODE lock_mode) {
+  const Oid table_id = get_relname_relid("tokens", get_namespace_oid("baton", /*missing_ok=*/false));
+  Relation table = try_table_open(table_id, lock_mode);
+  // This file relies on the table's columns, so it never accepts a table that a user has defined.
+  if (table == nullptr || !superuser_arg(table->rd_rel->relowner)) {
+    ereport(ERROR, errcode(ERRCODE_UNDEFINED_TABLE),
+            errmsg("the extension's table baton.tokens does not exist"));
+  }
+  return table;
+}
 
 bool is_purged_commit(text* token) {
   Relation table = open_token_table();
@@ -209,6 +213,19 @@ void insert_aborted_token(text* token) {
   XLogFlush(freeze_row(table, row_id));
   RESUME_INTERRUPTS();
   table_close(table, NoLock);
+}
+
+bool merge_token_row(Relation table, text* token, bool is_committed, TimestampTz resolution_time) {
+  if (TIMESTAMP_IS_NOEND(resolution_time)) {
+    FingerprintRow row = decode_fingerprints(token);
+    store_fingerprints(table, std::span(row.descending_fingerprints).first(row.count));
+    return true;
+  }
+  const Outcome outcome = find_outcome(token);
+  if (outcome != Outcome::kUnresolved) return is_committed == (outcome == Outcome::kCommitted);
+  if (!is_committed && is_purged_commit(token)) return false;
+  insert_row(table, token, is_committed, resolution_time);
+  return true;
 }
 
 int64_t delete_tokens_before(TimestampTz time) {

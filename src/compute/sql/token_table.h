@@ -6,13 +6,19 @@
 
 extern "C" {
 #include "datatype/timestamp.h"
+#include "storage/lockdefs.h"
+#include "utils/relcache.h"
 }
 
 // The table baton.tokens of the current database. Callers hold the lock of the token that they pass.
 
 namespace baton::compute {
 
+inline constexpr int kMaxTokenBytes = 1024;
+
 enum class Outcome { kUnresolved, kCommitted, kAborted };
+
+Relation open_token_table(LOCKMODE lock_mode = RowExclusiveLock);
 
 /// Returns the latest committed state, whatever the transaction's snapshot.
 Outcome find_outcome(text* token);
@@ -22,6 +28,10 @@ void insert_committed_token(text* token);
 
 /// Inserts a row that is durable on return, whether or not the current transaction commits.
 void insert_aborted_token(text* token);
+
+/// Adds a row of another database's table. An existing verdict is final, so this returns false if one
+/// contradicts the row. The caller holds an ExclusiveLock on `table` instead of the token's lock.
+bool merge_token_row(Relation table, text* token, bool is_committed, TimestampTz resolution_time);
 
 /// Deletes the tokens resolved before `time` and returns their count. Calls must not run concurrently.
 int64_t delete_tokens_before(TimestampTz time);
