@@ -34,7 +34,7 @@ the same transaction.
 As an ordinary extension, `baton` would put `CREATE EXTENSION baton` into every dump, which stock PostgreSQL cannot
 restore. Dumping the tokens too would need privileges on the table for the owner, who could then forge verdicts.
 The template creates the extension in single-user mode, where object ids stay below 16384. `pg_dump` takes such an
-extension for built in and omits it.
+extension for built in and omits it. Omitting the tokens [was a mistake](bugs/dump-turns-committed-token-into-aborted.md).
 
 ## Positions
 

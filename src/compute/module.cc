@@ -27,6 +27,7 @@
 #include "compute/sql/commit_visibility.h"
 #include "compute/sql/lost_transaction.h"
 #include "compute/sql/positions.h"
+#include "compute/sql/token_dumps.h"
 #include "compute/sql/unsupported.h"
 #include "compute/start_gate.h"
 #include "compute/statistics.h"
@@ -66,6 +67,7 @@ void init_compute() {
   init_allowed_extensions();
   init_lost_transactions();
   init_positions();
+  init_token_dumps();
   init_full_disk_handling();
   init_storage();
   init_statistics();

@@ -205,7 +205,7 @@ def test_dump_omits_the_extension_and_restores_into_a_further_database(shared_cl
     run_program("psql", "--set=ON_ERROR_STOP=1", target, input=dump)
     with psycopg.connect(target, autocommit=True) as restored:
         assert get_value(restored, "SELECT id FROM dumped") == 7
-        assert get_outcome(restored, token) == "aborted"
+        assert get_outcome(restored, token) == "committed"
     assert get_outcome(owner, token) == "committed"
 
 

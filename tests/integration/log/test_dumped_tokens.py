@@ -1,0 +1,139 @@
+"""A restored dump gives each token the outcome that it has in the source."""
+
+import random
+
+import psycopg
+import pytest
+from psycopg import errors
+from psycopg.conninfo import make_conninfo
+
+from support.cluster import run_program
+from support.pgbench_tables import execute_on
+from support.plain_postgres import run_plain_postgres
+from support.storage import get_value
+
+
+def get_database_url(cluster, database, name="main", admin=False):
+    return make_conninfo(cluster.get_url(name, admin), dbname=database, options=f"-c baton.tenant={name}")
+
+
+def create_database(cluster, database, options=""):
+    cluster.query(f"CREATE DATABASE {database} {options}")
+    return get_database_url(cluster, database)
+
+
+def get_outcomes(url, tokens):
+    def get_outcome(token):
+        try:
+            return get_value(connection, "SELECT baton.get_outcome(%s)", [token])
+        except errors.ObjectNotInPrerequisiteState:
+            return "purged"
+
+    with psycopg.connect(url, autocommit=True, client_encoding="UTF8") as connection:
+        return {token: get_outcome(token) for token in tokens}
+
+
+def add_random_tokens(url, seed, count):
+    """Returns the outcome of each token. Half of the committed ones are purged."""
+    generator, outcomes = random.Random(seed), {}
+    with psycopg.connect(url, autocommit=True, client_encoding="UTF8") as connection:
+        for outcome, function in (
+            ("purged", "tag_transaction"),
+            ("committed", "tag_transaction"),
+            ("aborted", "get_outcome"),
+        ):
+            for _ in range(count):
+                token = "".join(generator.choices("ab'\"\\.;$%\t\n\r\1é ", k=generator.choice([12, 500])))
+                connection.execute(f"SELECT baton.{function}(%s)", [token])
+                outcomes[token] = outcome
+            if outcome == "purged":
+                connection.execute("SELECT baton.purge_tokens('0')")
+    return outcomes
+
+
+@pytest.fixture(scope="module")
+def outcomes(shared_cluster):
+    shared_cluster.query("CREATE TABLE payment AS SELECT 1 AS id")
+    return add_random_tokens(shared_cluster.get_url(), seed=0, count=120)
+
+
+def restore_script(url, *dump_arguments, directory):
+    run_program("pg_dump", "--file", directory / "dump.sql", *dump_arguments)
+    return run_program("psql", "--set=ON_ERROR_STOP=1", "--file", directory / "dump.sql", url)
+
+
+@pytest.mark.parametrize(
+    "database, argument",
+    [
+        ("plain", "--no-owner"),
+        ("one_table", "--table=payment"),
+        ("latin", "--encoding=LATIN1"),
+        ("inserts", "--inserts"),
+    ],
+)
+def test_script_adds_its_tokens_to_those_of_the_target(shared_cluster, outcomes, tmp_path, database, argument):
+    url = create_database(shared_cluster, database)
+    expected_outcomes = outcomes | add_random_tokens(url, seed=1, count=40)
+    restore_script(url, argument, shared_cluster.get_url(), directory=tmp_path)
+
+    aborted_token = next(token for token, outcome in outcomes.items() if outcome == "aborted")
+    with psycopg.connect(url, client_encoding="UTF8") as connection, pytest.raises(errors.ObjectNotInPrerequisiteState):
+        connection.execute("SELECT baton.tag_transaction(%s)", [aborted_token])
+    assert get_outcomes(url, expected_outcomes) == expected_outcomes
+
+
+def test_parallel_dump_restores_its_tokens_into_a_database_from_template0(shared_cluster, outcomes, tmp_path):
+    url = create_database(shared_cluster, "bare", "TEMPLATE template0")
+    run_program("pg_dump", "--format=directory", "--jobs=2", "--file", tmp_path / "dump", shared_cluster.get_url())
+    run_program("pg_restore", "--jobs=2", "--dbname", url, tmp_path / "dump")
+    admin_url = get_database_url(shared_cluster, "bare", admin=True)
+    repetition = run_program(
+        "pg_restore", "--data-only", "--disable-triggers", "--dbname", admin_url, tmp_path / "dump"
+    )
+
+    assert repetition.stderr == ""
+    assert get_outcomes(url, outcomes) == outcomes
+
+
+def test_dump_with_tokens_restores_into_stock_postgres(shared_cluster, outcomes, tmp_path):
+    with run_plain_postgres("app") as url:
+        restore_script(url, shared_cluster.get_url(), directory=tmp_path)
+        assert execute_on(url, "TABLE payment") == [(1,)]
+
+
+def test_restore_keeps_a_final_verdict_and_refuses_invalid_rows(shared_cluster):
+    with psycopg.connect(create_database(shared_cluster, "verdicts"), autocommit=True) as connection:
+        warnings = []
+        connection.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
+        assert get_value(connection, "SELECT baton.get_outcome('a')") == "aborted"
+        connection.execute("SET outcome_tokens.restore = 'a\tt\t2020-01-01'")
+        assert get_value(connection, "SELECT baton.get_outcome('a')") == "aborted" and "differs" in warnings[0]
+        for row in ("b", "\tt\tinfinity", "\\N\tt\tepoch", "b\t\\N\tepoch", "b" * 1025 + "\tt\tepoch"):
+            with pytest.raises(psycopg.DataError):
+                connection.execute(f"SET outcome_tokens.restore = '{row}'")
+
+
+def test_dump_by_a_role_that_may_not_read_tokens_warns(shared_cluster, outcomes):
+    shared_cluster.query("CREATE ROLE reader; GRANT SELECT ON payment TO reader", admin=True)
+    result = run_program("pg_dump", "--role=reader", shared_cluster.get_url(admin=True))
+
+    assert "omits baton.tokens" in result.stderr and "outcome_tokens" not in result.stdout
+    copy = run_program(
+        "psql", "-c", "SET ROLE reader; COPY baton.tokens TO STDOUT", shared_cluster.get_url(admin=True), check=False
+    )
+    assert "permission denied" in copy.stderr
+
+
+def test_publication_of_a_database_from_template0_omits_tokens(shared_cluster):
+    shared_cluster.create_tenant("published", settings={"wal_level": "logical"})
+    shared_cluster.query("CREATE DATABASE bare TEMPLATE template0", name="published")
+    url = get_database_url(shared_cluster, "bare", "published", admin=True)
+    execute_on(url, "CREATE TABLE payment (id int); CREATE PUBLICATION feed FOR ALL TABLES")
+    execute_on(url, "SELECT pg_create_logical_replication_slot('feed', 'pgoutput')")
+    execute_on(url, "CREATE EXTENSION baton; SELECT baton.tag_transaction('a'); INSERT INTO payment VALUES (1)")
+    execute_on(url, "SELECT baton.get_outcome('b'), baton.purge_tokens('0')")
+
+    assert execute_on(url, "SELECT tablename FROM pg_publication_tables") == [("payment",)]
+    list_message_types = """SELECT string_agg(chr(get_byte(data, 0)), '') FROM pg_logical_slot_get_binary_changes(
+                              'feed', NULL, NULL, 'proto_version', '1', 'publication_names', 'feed')"""
+    assert execute_on(url, list_message_types) == [("BRIC",)]
