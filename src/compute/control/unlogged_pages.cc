@@ -3,26 +3,34 @@
 #include <filesystem>
 #include <optional>
 
+#include "common/units.h"
 #include "compute/control/control_session.h"
 #include "compute/control/relation_files.h"
 #include "compute/spec.h"
 #include "compute/storage/omitted_files.h"
+#include "compute/storage/page_digests.h"
 #include "compute/storage/unlogged_relations.h"
 #include "wal/startup/relation_filter.h"
-
-#include "compute/postgres_api.h"
+// clang-format off
+#include "compute/storage/postgres_storage_api.h"
+// clang-format on
 
 extern "C" {
+#include "access/xact.h"
 #include "access/xloginsert.h"
 #include "catalog/pg_control.h"
 #include "catalog/storage_xlog.h"
 #include "storage/bufmgr.h"
+#include "storage/lmgr.h"
+#include "utils/relfilenumbermap.h"
 }
 
 namespace baton::compute {
 namespace {
 
 constexpr BlockNumber kProgressBlockCount = 128;
+/// No suspension or automatic move copies more than this.
+constexpr uint64_t kMaxEarlyCopyBytes = 256 * kMiB;
 
 RelFileLocator make_locator(const RelationFile& file) {
   return {file.tablespace, file.database, file.relation};
@@ -42,20 +50,44 @@ std::optional<uint64_t> find_main_fork_bytes(const RelationFile& file) {
   }
 }
 
-/// The free space map and the visibility map are only hints, which the next vacuum rebuilds.
-void log_main_fork(RelFileLocator locator, BlockNumber block_count, BufferAccessStrategy strategy) {
-  log_smgrcreate(&locator, MAIN_FORKNUM);
+/// Logs the pages that differ from those on the page servers. The free space map and the visibility map are
+/// only hints, which the next vacuum rebuilds.
+void log_main_fork(RelFileLocator locator, BlockNumber block_count, void (*report_progress)()) {
+  const ForkId fork = make_fork_id(locator, MAIN_FORKNUM);
+  if (const uint32_t digest_count = count_page_digests(fork);
+      digest_count == 0 || digest_count > block_count) {
+    // This record empties the page servers' fork.
+    remove_page_digests(fork);
+    log_smgrcreate(&locator, MAIN_FORKNUM);
+  }
+  BufferAccessStrategy strategy = GetAccessStrategy(BAS_BULKREAD);
   for (BlockNumber block = 0; block < block_count; ++block) {
-    if (block % kProgressBlockCount == 0) report_command_progress();
+    if (block % kProgressBlockCount == 0) report_progress();
     CHECK_FOR_INTERRUPTS();
     const Buffer buffer =
         ReadBufferWithoutRelcache(locator, MAIN_FORKNUM, block, RBM_NORMAL, strategy, false);
-    // Logging sets the LSN, which the buffer must keep in case this primary resumes.
+    // Logging sets the LSN, which the buffer must keep in case this primary continues.
     PGAlignedBlock copy;
+    LockBuffer(buffer, BUFFER_LOCK_SHARE);
     std::memcpy(copy.data, BufferGetPage(buffer), BLCKSZ);
-    ReleaseBuffer(buffer);
-    log_newpage(&locator, MAIN_FORKNUM, block, copy.data, false);
+    UnlockReleaseBuffer(buffer);
+    if (update_page_digest(fork, block, copy.data))
+      log_newpage(&locator, MAIN_FORKNUM, block, copy.data, false);
   }
+  FreeAccessStrategy(strategy);
+}
+
+/// Skips a relation that is being created, truncated or dropped, or that exceeds `max_bytes`. Returns the
+/// size of a logged one.
+uint64_t log_relation_in_use(const RelationFile& file, uint64_t max_bytes) {
+  const Oid relation_id = RelidByRelfilenumber(file.tablespace, file.relation);
+  if (!OidIsValid(relation_id) || !ConditionalLockRelationOid(relation_id, AccessShareLock)) return 0;
+  const bool is_current = RelidByRelfilenumber(file.tablespace, file.relation) == relation_id;
+  uint64_t size_bytes = is_current ? find_main_fork_bytes(file).value_or(0) : 0;
+  if (size_bytes > max_bytes) size_bytes = 0;
+  if (size_bytes > 0) log_main_fork(make_locator(file), size_bytes / BLCKSZ, [] {});
+  UnlockRelationOid(relation_id, AccessShareLock);
+  return size_bytes;
 }
 
 }  // namespace
@@ -74,12 +106,11 @@ void save_unlogged_relations(proto::CleanStopState& state) {
   std::erase_if(block_counts, [](const auto& entry) {
     return !wal::may_contain_relation(get_omitted_files().unlogged_filter(), entry.first[2]);
   });
-  BufferAccessStrategy strategy = GetAccessStrategy(BAS_BULKREAD);
   for (const RelationFile& file : list_relation_files("_init")) {
     const std::optional<uint64_t> size_bytes = find_main_fork_bytes(file);
     if (!size_bytes) continue;
     block_counts[{file.tablespace, file.database, file.relation}] = *size_bytes / BLCKSZ;
-    log_main_fork(make_locator(file), *size_bytes / BLCKSZ, strategy);
+    log_main_fork(make_locator(file), *size_bytes / BLCKSZ, report_command_progress);
   }
   for (const auto& [key, block_count] : block_counts) {
     proto::CleanStopState::UnloggedRelation& relation = *state.add_unlogged_relations();
@@ -89,6 +120,18 @@ void save_unlogged_relations(proto::CleanStopState& state) {
     relation.set_block_count(block_count);
   }
   state.set_unlogged_lsn(GetFakeLSNForUnloggedRel());
+}
+
+void log_unlogged_relations_early() {
+  const bool is_in_transaction = IsTransactionState();
+  MemoryContext context = CurrentMemoryContext;
+  if (!is_in_transaction) StartTransactionCommand();
+  uint64_t remaining_bytes = kMaxEarlyCopyBytes;
+  for (const RelationFile& file : list_relation_files("_init")) {
+    if (file.database == MyDatabaseId) remaining_bytes -= log_relation_in_use(file, remaining_bytes);
+  }
+  if (!is_in_transaction) CommitTransactionCommand();
+  MemoryContextSwitchTo(context);
 }
 
 void restore_unlogged_relations(const proto::CleanStopState& state) {

@@ -1,5 +1,6 @@
 #include "compute/logical/logical_replication.h"
 
+#include "compute/control/unlogged_pages.h"
 #include "compute/log/reply_dependency.h"
 #include "compute/logical/slot_reader.h"
 #include "compute/logical/stored_state.h"
@@ -14,6 +15,7 @@ extern "C" {
 #include "catalog/objectaccess.h"
 #include "nodes/replnodes.h"
 #include "replication/external_state.h"
+#include "replication/slot.h"
 #include "utils/fmgroids.h"
 #include "utils/guc.h"
 }
@@ -62,6 +64,14 @@ bool is_wal_limit_confirmed() {
   return confirmed_version != 0 && std::strtoul(version, nullptr, 10) >= confirmed_version;
 }
 
+/// The next clean stop would log the existing unlogged rows, for which a new slot must not retain WAL. Beside
+/// an older slot, an early copy could only add to the WAL that the older one retains.
+void prepare_wal_reservation() {
+  if (MyReplicationSlot->data.persistency != RS_TEMPORARY &&
+      XLogRecPtrIsInvalid(ReplicationSlotsComputeLogicalRestartLSN()))
+    log_unlogged_relations_early();
+}
+
 constexpr ReplicationHooks kHooks = {.read_wal = read_slot_wal,
                                      .save_slot = save_slot,
                                      .remove_slot = remove_slot,
@@ -72,7 +82,8 @@ constexpr ReplicationHooks kHooks = {.read_wal = read_slot_wal,
                                      .drop_slot = request_slot_drop,
                                      .drop_expired_slots = drop_expired_slots,
                                      .consume_changes = consume_changes,
-                                     .is_wal_limit_confirmed = is_wal_limit_confirmed};
+                                     .is_wal_limit_confirmed = is_wal_limit_confirmed,
+                                     .prepare_wal_reservation = prepare_wal_reservation};
 
 }  // namespace
 

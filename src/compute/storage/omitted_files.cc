@@ -76,8 +76,8 @@ void download_file(const ForkId& fork, BlockRange blocks, const char* path, off_
   for (uint32_t offset = written_bytes / BLCKSZ; offset < blocks.count; offset += kBlocksPerRequest) {
     const BlockRange batch = {blocks.first + offset, std::min(blocks.count - offset, kBlocksPerRequest)};
     const size_t size_bytes = fetch_unmodified_pages(fork, batch).copy(pages, size_t{batch.count} * BLCKSZ);
-    for (size_t start = 0; options.adjust_page != nullptr && start < size_bytes; start += BLCKSZ)
-      options.adjust_page(pages + start);
+    for (size_t start = 0; options.process_page != nullptr && start < size_bytes; start += BLCKSZ)
+      options.process_page(fork, batch.first + start / BLCKSZ, pages + start);
     write_bytes(temporary_path.data(), {pages, size_bytes}, offset_bytes + off_t{offset} * BLCKSZ);
   }
   pfree(pages);

@@ -15,8 +15,8 @@ void init_omitted_files();
 const proto::OmittedFiles& get_omitted_files();
 
 struct DownloadOptions {
-  /// Changes each page before it is written.
-  void (*adjust_page)(char* page) = nullptr;
+  /// Gets each page before it is written, and may change it.
+  void (*process_page)(const ForkId& fork, uint32_t block, char* page) = nullptr;
   /// The caller excludes concurrent downloads of the file, so this one continues where a canceled one
   /// stopped.
   bool is_exclusive = false;

@@ -7,6 +7,7 @@
 
 #include "compute/storage/file_cache.h"
 #include "compute/storage/fork_sizes.h"
+#include "compute/storage/page_digests.h"
 #include "compute/storage/page_reader.h"
 #include "compute/storage/page_verifier.h"
 #include "compute/storage/partition_prefetch.h"
@@ -168,6 +169,7 @@ void unlink_fork(RelFileLocatorBackend locator, ForkNumber fork_number, bool is_
   if (is_temporary || access(path, F_OK) == 0) mdunlink(locator, fork_number, is_redo);
   pfree(path);
   if (is_temporary) return;
+  if (fork_number == MAIN_FORKNUM) remove_page_digests(fork);
   record_drop(fork, get_change_lsn());
   remove_spilled_pages(fork, 0, InvalidBlockNumber, WARNING);
 }

@@ -4,6 +4,7 @@
 
 #include "compute/storage/fork_sizes.h"
 #include "compute/storage/omitted_files.h"
+#include "compute/storage/page_digests.h"
 #include "wal/startup/relation_filter.h"
 // clang-format off
 #include "compute/storage/postgres_storage_api.h"
@@ -28,6 +29,11 @@ void reset_split_sequence_number(char* page) {
   }
 }
 
+void process_downloaded_page(const ForkId& source, uint32_t block, char* page) {
+  reset_split_sequence_number(page);
+  if (source.fork == MAIN_FORKNUM) update_page_digest(source, block, page);
+}
+
 /// The first segment file comes last, so its existence shows that the fork is complete.
 void download_fork(const ForkId& source, uint32_t block_count, const ForkId& target,
                    bool is_exclusive = false) {
@@ -37,8 +43,7 @@ void download_fork(const ForkId& source, uint32_t block_count, const ForkId& tar
     if (access(segment_path, F_OK) == 0) continue;
     const uint32_t first_block = segment * RELSEG_SIZE;
     download_file(source, {first_block, std::min<uint32_t>(block_count - first_block, RELSEG_SIZE)},
-                  segment_path, 0,
-                  {.adjust_page = reset_split_sequence_number, .is_exclusive = is_exclusive});
+                  segment_path, 0, {.process_page = process_downloaded_page, .is_exclusive = is_exclusive});
   }
   pfree(path);
 }
