@@ -13,8 +13,10 @@
 #include "agent/term/current_passwords.h"
 #include "agent/term/handover.h"
 #include "agent/term/pageserver_client.h"
+#include "agent/term/predecessor.h"
 #include "catalog/tenant_size.h"
 #include "protocol/disaster_recovery.pb.h"
+#include "protocol/planned_swap.pb.h"
 #include "runtime/metrics.h"
 
 namespace baton::agent {
@@ -57,6 +59,7 @@ class AgentService : public node::Service {
   void schedule_update_of_all_tenants();
   Task<StatusOr<proto::Writer>> start_primary(proto::StartPrimaryRequest request);
   Task<StatusOr<proto::StopProgress>> stop_primary(proto::StopPrimaryRequest request);
+  Task<StatusOr<proto::SwapResult>> get_swap_result(proto::GetSwapResultRequest request);
   Task<StatusOr<proto::TermEnd>> get_term_end(proto::GetTermEndRequest request);
   Task<StatusOr<proto::Empty>> check_options_applied(proto::CheckOptionsAppliedRequest request);
   Task<StatusOr<proto::Empty>> check_pageserver_access(TimelineId timeline);
@@ -196,6 +199,8 @@ void AgentService::add_handlers(node::Node& node) {
       [this](proto::StartPrimaryRequest request) { return start_primary(std::move(request)); });
   node.router->add_async_handler<proto::StopPrimaryRequest>(
       std::bind_front(&AgentService::stop_primary, this));
+  node.router->add_async_handler<proto::GetSwapResultRequest>(
+      std::bind_front(&AgentService::get_swap_result, this));
   node.router->add_async_handler<proto::GetTermEndRequest>(
       std::bind_front(&AgentService::get_term_end, this));
   node.router->add_async_handler<proto::CheckOptionsAppliedRequest>(
@@ -300,6 +305,21 @@ Task<StatusOr<proto::Writer>> AgentService::start_primary(proto::StartPrimaryReq
   co_return co_await supervisor->start_primary(
       Term(request.replaces_term()), request.reason(),
       {std::chrono::milliseconds(request.drain_timeout_ms()), request.is_optional()});
+}
+
+Task<StatusOr<proto::SwapResult>> AgentService::get_swap_result(proto::GetSwapResultRequest request) {
+  const SupervisorPtr supervisor = find_supervisor(request.timeline());
+  // Another agent can learn from the keepers that the primary is ready before this one does.
+  for (const TimePoint deadline = Clock::now() + 2s; !supervisor || !supervisor->get_primary();) {
+    if (Clock::now() >= deadline)
+      co_return make_error(StatusCode::kUnavailable, "{} runs no primary", context_->node.get_id());
+    co_await sleep_for(10ms);
+  }
+  CO_ASSIGN_OR_RETURN(const bool has_emptied,
+                      has_emptied_unlogged_relations(*supervisor->get_primary()->get_compute()));
+  proto::SwapResult result;
+  result.set_has_emptied_unlogged_relations(has_emptied);
+  co_return result;
 }
 
 Task<StatusOr<proto::TermEnd>> AgentService::get_term_end(proto::GetTermEndRequest request) {

@@ -13,6 +13,7 @@
 #include "protocol/agent.pb.h"
 #include "protocol/controller.pb.h"
 #include "protocol/disaster_recovery.pb.h"
+#include "protocol/planned_swap.pb.h"
 
 namespace baton::cli {
 namespace {
@@ -37,6 +38,7 @@ struct Arguments {
   bool lists_deleted = false;
   bool purges_history = false;
   bool skips_start = false;
+  bool forces_swap = false;
   bool rotates_passwords = false;
 };
 
@@ -250,6 +252,24 @@ StatusOr<proto::Writer> request_primary(ClusterClient& cluster, std::vector<prot
   return make_error(StatusCode::kUnavailable, "{}", fmt::join(errors, "; "));
 }
 
+/// A primary can crash or be fenced during its clean stop. That is an error if `expects_clean_stop`.
+Status report_emptied_tables(ClusterClient& cluster, const proto::TenantRecord& tenant,
+                             const proto::NodeAddress& agent, bool expects_clean_stop) {
+  proto::GetSwapResultRequest request;
+  request.set_timeline(tenant.timeline());
+  const auto result = cluster.run(cluster.get_client().call<proto::SwapResult>(agent.address(), request, 5s));
+  if (!result.ok()) {
+    fmt::print(stderr, "warning: cannot tell whether the swap kept unlogged tables: {}\n", result.status());
+  } else if (result->has_emptied_unlogged_relations()) {
+    const std::string message =
+        fmt::format("{} has a new primary, but empty unlogged tables: the previous one did not stop cleanly",
+                    tenant.name());
+    if (expects_clean_stop) return absl::DataLossError(message);
+    fmt::print(stderr, "warning: {}\n", message);
+  }
+  return OkStatus();
+}
+
 Status swap_primary(ClusterClient& cluster, const Arguments& arguments) {
   ASSIGN_OR_RETURN(const auto tenant, cluster.find_tenant(arguments.name));
   ASSIGN_OR_RETURN(const auto states,
@@ -275,8 +295,16 @@ Status swap_primary(ClusterClient& cluster, const Arguments& arguments) {
   request.set_timeline(tenant.timeline());
   request.set_replaces_term(newest.term());
   request.set_reason("baton tenant swap");
-  request.set_drain_timeout_ms(to_milliseconds(consensus::kForcedDrain.timeout));
+  request.set_drain_timeout_ms(
+      to_milliseconds((arguments.forces_swap ? consensus::kUrgentDrain : consensus::kForcedDrain).timeout));
   ASSIGN_OR_RETURN(const auto writer, request_primary(cluster, std::move(candidates), request));
+  const auto agent =
+      std::ranges::find(agents, writer.agent_id(), [](const auto& record) { return record.node().id(); });
+  if (agent != agents.end()) {
+    const bool was_silent = std::ranges::all_of(states, &proto::LogState::is_writer_silent);
+    RETURN_IF_ERROR(
+        report_emptied_tables(cluster, tenant, agent->node(), !arguments.forces_swap && !was_silent));
+  }
   arguments.is_json
       ? print_json({{"name", tenant.name()}, {"term", writer.term()}, {"agent", writer.agent_id()}})
       : fmt::print("{}: term {} on {}\n", tenant.name(), writer.term(), writer.agent_id());
@@ -415,8 +443,10 @@ void add_tenant_commands(CLI::App& tenant, CommandLine& command_line) {
   add_name(add_command("split", "Double the number of page server shards, online", split_tenant))
       ->add_option("--shards", arguments->shard_count, "Double until the tenant has this many")
       ->check(CLI::IsMember({1, 2, 4, 8, 16, 32, 64}));
-  add_name(add_command("swap", "Replace the primary in a new term", swap_primary))
-      ->add_option("--agent", arguments->agent_id, "The agent to start it on (default: another candidate)");
+  CLI::App* swap = add_name(add_command("swap", "Replace the primary in a new term", swap_primary));
+  swap->add_option("--agent", arguments->agent_id, "The agent to start it on (default: another candidate)");
+  swap->add_flag("--force", arguments->forces_swap,
+                 "Wait under a second for a clean stop, even if that empties unlogged tables");
 }
 
 }  // namespace baton::cli

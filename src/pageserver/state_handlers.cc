@@ -3,6 +3,7 @@
 #include "pageserver/read_handlers.h"
 #include "pageserver/remote/restoration.h"
 #include "pageserver/timeline_handlers.h"
+#include "protocol/planned_swap.pb.h"
 #include "wal/startup/startup.h"
 
 namespace baton::pageserver {
@@ -113,6 +114,19 @@ class StateHandlers {
     co_return response;
   }
 
+  Task<StatusOr<proto::StoredUnloggedRelations>> find_unlogged_relations(
+      proto::FindStoredUnloggedRelationsRequest request) {
+    CO_ASSIGN_OR_RETURN(const ShardKey key, parse_shard(request.timeline(), request.shard()));
+    const Lsn lsn(request.lsn());
+    proto::StoredUnloggedRelations relations;
+    CO_RETURN_IF_ERROR(co_await run_on_timeline(key, lsn, [&](TimelinePtr timeline) -> Task<Status> {
+      CO_RETURN_IF_ERROR(co_await wait_for_ingester(timeline, lsn));
+      relations.set_exist(wal::has_unlogged_relations(*timeline->ingester->get_primary_state()));
+      co_return OkStatus();
+    }));
+    co_return relations;
+  }
+
   Task<StatusOr<proto::DatabaseSize>> get_database_size(proto::GetDatabaseSizeRequest request) {
     CO_ASSIGN_OR_RETURN(const ShardKey key, parse_shard(request.timeline(), request.shard()));
     const Lsn lsn(request.position().not_modified_since());
@@ -194,6 +208,8 @@ void add_state_handlers(rpc::Router& router, Context& context, Registry& registr
   const auto handlers = std::make_shared<StateHandlers>(context, registry);
   router.add_async_handler<proto::GetStartupArchiveRequest>(
       std::bind_front(&StateHandlers::get_startup_archive, handlers));
+  router.add_async_handler<proto::FindStoredUnloggedRelationsRequest>(
+      std::bind_front(&StateHandlers::find_unlogged_relations, handlers));
   router.add_async_handler<proto::GetDatabaseSizeRequest, rpc::Access::kTimeline>(
       std::bind_front(&StateHandlers::get_database_size, handlers));
   router.add_async_handler<proto::GetTimelineStatusRequest, rpc::Access::kTimeline>(

@@ -5,8 +5,6 @@ namespace {
 
 /// Covers the successor's election.
 constexpr Duration kLeaseDuration = 3s;
-constexpr Duration kReplyDelay = 250ms;
-constexpr Duration kMaxRequestTimeout = 2s;
 constexpr Duration kResumeRetryDelay = 100ms;
 constexpr consensus::DrainOptions kSuspensionDrain{.timeout = 100ms, .is_optional = true};
 /// Clients wait while unlogged relations are copied into the WAL.
@@ -47,6 +45,7 @@ Task<StatusOr<std::optional<Lsn>>> CleanStop::request_stop(Mode mode) {
   if (!std::exchange(attempt_, attempt)) spawn(context_.node.executor, run_attempt(self));
   if (!co_await changed_.wait_until([&] { return attempt->result.has_value(); }, deadline))
     co_return std::nullopt;
+  attempt->has_notified_successor = mode && attempt->result->ok();
   co_return *attempt->result;
 }
 
@@ -58,6 +57,9 @@ Task<> CleanStop::run_attempt(std::shared_ptr<CleanStop> self) {
   self->changed_.notify_all();
   while (attempt.result->ok() && is_running() && Clock::now() < attempt.lease_expiry)
     co_await sleep_for(kResumeRetryDelay);
+  // The successor may still win its election, which would then be a crash. It cannot replace a later term.
+  if (attempt.has_notified_successor && is_running() && self->compute_->may_have_unlogged_relations())
+    self->compute_->kill(absl::AbortedError("no successor was elected after the clean stop"));
   self->is_resuming_ = true;
   if (is_running()) self->is_complete_ = false;
   while (is_running() && !(co_await self->resume_compute()).ok()) co_await sleep_for(kResumeRetryDelay);
@@ -108,33 +110,6 @@ Status CleanStop::handle_stall(int interval_count) {
     changed_.notify_all();
   }
   return compute_->get_end_cause();
-}
-
-Task<Status> stop_predecessor(Context* context, TimelineId timeline, Term replaces_term,
-                              const consensus::DrainOptions* drain) {
-  proto::StopPrimaryRequest request;
-  request.set_timeline(timeline.value);
-  for (TimePoint deadline = TimePoint::max(); drain->timeout > 0s && Clock::now() < deadline;) {
-    if (*drain == consensus::kUrgentDrain) deadline = std::min(deadline, Clock::now() + 3 * drain->timeout);
-    request.set_drain_timeout_ms(to_milliseconds(drain->timeout));
-    request.set_is_optional(drain->is_optional);
-    const consensus::QuorumView* view = context->watcher.find_view(timeline);
-    const proto::Writer* writer = view == nullptr ? nullptr : consensus::find_ready_writer(*view);
-    if (writer == nullptr || Term(writer->term()) > replaces_term) break;
-    const catalog::NodePtr agent = context->node.catalog->find_node(writer->agent_id());
-    if (!agent) break;
-    request.set_term(writer->term());
-    const auto progress = co_await context->node.client->call<proto::StopProgress>(
-        agent->node().address(), request, std::min(kReplyDelay + drain->timeout, kMaxRequestTimeout));
-    if (progress.ok() && !progress->is_complete()) continue;
-    const Status status =
-        add_context(progress.status(), fmt::format("cannot stop term {} cleanly", request.term()));
-    const bool protects_rows = absl::IsDataLoss(status) && *drain != consensus::kUrgentDrain;
-    if (status.ok() || drain->is_optional || protects_rows) co_return status;
-    spdlog::warn("timeline {}: {}", timeline, status);
-    break;
-  }
-  co_return OkStatus();
 }
 
 }  // namespace baton::agent

@@ -8,12 +8,16 @@
 namespace baton::agent {
 
 /// Drives the clean stops of one primary (compute/control/clean_stop.h). A stop is a lease: unless the
-/// compute ends, it resumes a few seconds after the last request. Safety never depends on it, only on
-/// fencing.
+/// compute ends, it resumes a few seconds after the last request. If it has unlogged relations and a
+/// successor knows of the stop, it restarts in a new term instead. Committed data never depends on this, only
+/// on fencing.
 class CleanStop : public std::enable_shared_from_this<CleanStop> {
  public:
   /// Unset for a suspension, which stops only a compute without sessions.
   using Mode = std::optional<consensus::DrainOptions>;
+
+  /// The longest wait of request_stop.
+  static constexpr Duration kReplyDelay = 250ms;
 
   CleanStop(Context& context, std::shared_ptr<Compute> compute);
 
@@ -33,6 +37,7 @@ class CleanStop : public std::enable_shared_from_this<CleanStop> {
     Mode mode;
     TimePoint lease_expiry;
     std::optional<StatusOr<Lsn>> result;
+    bool has_notified_successor = false;
   };
 
   static Task<> run_attempt(std::shared_ptr<CleanStop> self);
@@ -50,12 +55,5 @@ class CleanStop : public std::enable_shared_from_this<CleanStop> {
   bool is_complete_ = false;
   AsyncCondition changed_;
 };
-
-/// The successor's side: has the live writer of `timeline` stopped, if its term is at most `replaces_term`.
-/// Returns an error for an optional drain, and for a forced one if the primary responds and would lose
-/// unlogged rows. Otherwise a primary that cannot stop is treated as crashed.
-/// `*drain` may become more urgent meanwhile.
-Task<Status> stop_predecessor(Context* context, TimelineId timeline, Term replaces_term,
-                              const consensus::DrainOptions* drain);
 
 }  // namespace baton::agent

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/planned_swap.pb.h"
+
 namespace baton::agent {
 namespace {
 
@@ -26,6 +28,7 @@ struct HedgedCall {
 };
 
 Status check_reply(const proto::StartupReply&) { return OkStatus(); }
+Status check_reply(const proto::StoredUnloggedRelations&) { return OkStatus(); }
 Status check_reply(const proto::TimelineStatus& status) {
   if (status.ingest_error().empty()) return OkStatus();
   return make_error(StatusCode::kFailedPrecondition, "ingest has stopped: {}", status.ingest_error());
@@ -120,6 +123,15 @@ Task<Status> check_pageservers(node::Node* node, catalog::TenantPtr tenant, Dura
   }
   for (const auto& response : co_await await_all(std::move(calls))) CO_RETURN_IF_ERROR(response.status());
   co_return OkStatus();
+}
+
+Task<StatusOr<bool>> find_stored_unlogged_relations(node::Node* node, catalog::TenantPtr tenant, Lsn lsn,
+                                                    Duration timeout) {
+  proto::FindStoredUnloggedRelationsRequest request;
+  request.set_lsn(lsn.value);
+  CO_ASSIGN_OR_RETURN(const auto response, co_await call_any_server<proto::StoredUnloggedRelations>(
+                                               node, tenant, 0, request, Clock::now() + timeout));
+  co_return response.message.exist();
 }
 
 Task<StatusOr<rpc::Response<proto::StartupReply>>> fetch_startup_archive(node::Node* node,

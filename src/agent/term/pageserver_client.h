@@ -18,6 +18,10 @@ std::vector<proto::ShardRoute> make_shard_routes(const catalog::CatalogCache& ca
 Task<Status> check_pageservers(node::Node* node, catalog::TenantPtr tenant, Duration timeout,
                                bool requires_wal_access = false);
 
+/// Returns whether the tenant has an unlogged relation, as of `lsn` or later.
+Task<StatusOr<bool>> find_stored_unlogged_relations(node::Node* node, catalog::TenantPtr tenant, Lsn lsn,
+                                                    Duration timeout);
+
 /// Returns the first start-up archive that a page server of shard 0 builds. A slow server is not waited
 /// for, and retryable errors are retried until `timeout`.
 Task<StatusOr<rpc::Response<proto::StartupReply>>> fetch_startup_archive(node::Node* node,

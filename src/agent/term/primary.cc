@@ -3,6 +3,7 @@
 #include "agent/health/proposer_starvation.h"
 #include "agent/term/maintenance.h"
 #include "agent/term/pageserver_client.h"
+#include "agent/term/predecessor.h"
 #include "agent/term/slot_protection.h"
 #include "common/crypto.h"
 #include "consensus/term_check.h"
@@ -104,12 +105,11 @@ Task<Status> Primary::start_term() {
     record_step("prestart");
     // Waiting for the old primary's transactions must not delay other starts.
     start_permit_.reset();
-    CO_RETURN_IF_ERROR(co_await stop_predecessor(&context_, TimelineId(tenant_->timeline()),
-                                                 parameters_.decision.replaces_term,
-                                                 &parameters_.decision.drain));
-    if (end_cause_) co_return *end_cause_;
-    record_step("clean_stop");
   }
+  CO_ASSIGN_OR_RETURN(parameters_.decision.replaces_term,
+                      co_await stop_predecessor(&context_, tenant_, &parameters_.decision));
+  if (end_cause_) co_return *end_cause_;
+  if (parameters_.decision.is_planned) record_step("clean_stop");
   start_election();
   CO_RETURN_IF_ERROR(co_await driver_->wait_for_phase(Phase::kCommittingTail));
   spawn(context_.node.executor, watch_start_progress(shared_from_this()));

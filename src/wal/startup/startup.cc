@@ -223,4 +223,6 @@ StatusOr<Startup> build_startup(const StartupState& state, const PageReader& rea
                           : build_primary_startup(state, read_pages, scope, keeps_clean_stop);
 }
 
+bool has_unlogged_relations(const StartupState& state) { return !state.init_forks.empty(); }
+
 }  // namespace baton::wal

@@ -42,4 +42,6 @@ StatusOr<Startup> build_startup(const StartupState& state, const PageReader& rea
 StatusOr<std::string> create_template(const PostgresRuntime& runtime,
                                       const std::filesystem::path& scratch_directory, VersionSink& sink);
 
+bool has_unlogged_relations(const StartupState& state);
+
 }  // namespace baton::wal

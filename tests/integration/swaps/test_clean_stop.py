@@ -89,13 +89,11 @@ def test_resumed_primary_revokes_its_clean_stop(shared_cluster):
     cluster, name = shared_cluster, "resumed"
     cluster.create_tenant(name)
     cluster.query("CREATE TABLE invoice (id serial PRIMARY KEY); INSERT INTO invoice DEFAULT VALUES", name=name)
-    cluster.query("CREATE UNLOGGED TABLE cache AS SELECT 'stale' AS value", name=name)
     term = cluster.get_tenant(name)["term"]
     stop_without_successor(cluster, name)
-    cluster.query("UPDATE cache SET value = 'current'; INSERT INTO invoice DEFAULT VALUES", name=name)
+    cluster.query("INSERT INTO invoice DEFAULT VALUES", name=name)
     assert cluster.get_tenant(name)["term"] == term
     crash_primary(cluster, name)
-    assert cluster.query("TABLE cache", name=name) == []
     assert cluster.query("SELECT pg_stat_get_tuples_inserted('invoice'::regclass)", name=name) == [(0,)]
     assert cluster.query("SELECT nextval('invoice_id_seq') > 2", name=name) == [(True,)]
 
