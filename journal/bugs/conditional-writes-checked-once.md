@@ -12,4 +12,4 @@ operation fails as in an outage, and is repeated later. A store that changes bet
 
 **Cost.** One refused PUT and one GET per manifest write and per batch of deletions. The added latency was not measured.
 
-**Test.** `tests/integration/storage/test_ignored_conditions.py`. It failed without the fix.
+**Test.** `tests/integration/storage/test_third_party_stores.py`. It failed without the fix.

@@ -17,6 +17,7 @@
 #include "node/catalog_peers.h"
 #include "node/http_endpoint.h"
 #include "node/node_options.h"
+#include "node/object_storage.h"
 #include "node/registration.h"
 #include "node/wait_list.h"
 #include "protocol/echo.pb.h"
@@ -39,14 +40,6 @@ void configure_process(const NodeOptions& options) {
     limit.rlim_cur = limit.rlim_max;
     setrlimit(RLIMIT_NOFILE, &limit);
   }
-}
-
-StatusOr<std::shared_ptr<object_store::ObjectStore>> open_object_store(object_store::S3Options options,
-                                                                       const rpc::ClusterSecret& secret) {
-  // The blob role's certificate derives from the cluster secret.
-  ASSIGN_OR_RETURN(TlsIdentity identity, secret.get_http_identity());
-  options.extra_authorities = std::move(identity.authority_certificate);
-  return object_store::make_s3_store(std::move(options));
 }
 
 Task<StatusOr<proto::EventList>> list_events(Node* node, proto::ListEventsRequest request) {
@@ -178,9 +171,7 @@ Status run_node(const std::string& role, ServiceFactory make_service, Settings s
     if (const auto address = parse_address(peer->node().address()); address.ok())
       find_host_addresses(address->host);
   });
-  if (options.object_store) {
-    ASSIGN_OR_RETURN(node->object_store, open_object_store(*options.object_store, node->secret));
-  }
+  if (options.object_store) RETURN_IF_ERROR(open_object_store(*node, *options.object_store));
   node->events = std::make_unique<EventLog>(options.id, node->data_directory / "events");
 
   auto signals = std::make_shared<asio::signal_set>(*context, SIGTERM, SIGINT);

@@ -12,7 +12,7 @@
 #include "common/verdict.h"
 #include "http/message.h"
 #include "node/event_log.h"
-#include "object_store/object_store.h"
+#include "object_store/checked_store.h"
 #include "rpc/client.h"
 #include "rpc/router.h"
 #include "runtime/async.h"
@@ -46,7 +46,7 @@ struct Node {
   std::shared_ptr<catalog::EtcdClient> etcd;
   std::shared_ptr<catalog::CatalogCache> catalog;
   /// Null for roles that are configured without object storage.
-  std::shared_ptr<object_store::ObjectStore> object_store;
+  std::shared_ptr<object_store::CheckedStore> object_store;
 
   std::unique_ptr<EventLog> events;
   /// Service::start may add handlers of GET requests, by path. They receive the query, run on the

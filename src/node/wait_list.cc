@@ -1,12 +1,14 @@
 #include "node/wait_list.h"
 
+#include "node/object_storage.h"
 #include "protocol/waits.pb.h"
 
 namespace baton::node {
 namespace {
 
-Task<StatusOr<proto::WaitList>> list_waits(const Service* service, TimelineId timeline) {
+Task<StatusOr<proto::WaitList>> list_waits(const Node* node, const Service* service, TimelineId timeline) {
   std::vector<Wait> waits;
+  collect_object_store_wait(*node, TimelineId(), waits);
   service->collect_waits(waits);
   proto::WaitList list;
   std::map<std::tuple<AwaitedNodes, std::string, std::string, bool>, proto::WaitGroup*> groups;
@@ -31,7 +33,7 @@ Task<StatusOr<proto::WaitList>> list_waits(const Service* service, TimelineId ti
 
 void add_wait_list_handler(Node& node, const Service& service) {
   node.router->add_async_handler<proto::ListWaitsRequest>([&node, &service](proto::ListWaitsRequest request) {
-    return run_on(node.executor, list_waits(&service, TimelineId(request.timeline())));
+    return run_on(node.executor, list_waits(&node, &service, TimelineId(request.timeline())));
   });
 }
 

@@ -27,9 +27,14 @@ bool is_transient(const http::Response& response) {
          response.status == 409 || response.status == 429;
 }
 
-http::Fields make_payload_headers(std::string_view body) {
-  if (body.size() <= kMaxHashedPayloadBytes) return {{kPayloadHashHeader, encode_hex(compute_sha256(body))}};
-  return {{kPayloadHashHeader, kUnsignedPayload}, {kCrc32cHeader, encode_crc32c(compute_crc32c(body))}};
+http::Fields make_payload_headers(const S3Request& request) {
+  const bool is_hashed = request.body.size() <= kMaxHashedPayloadBytes;
+  http::Fields headers = {
+      {kPayloadHashHeader, is_hashed ? encode_hex(compute_sha256(request.body)) : kUnsignedPayload}};
+  // A bucket with Object Lock refuses a PUT without a checksum.
+  if (!is_hashed || request.method == "PUT")
+    headers[kCrc32cHeader] = encode_crc32c(compute_crc32c(request.body));
+  return headers;
 }
 
 /// S3 can fail a write after it has sent the status 200. Only an ETag confirms that an object is stored.
@@ -68,7 +73,7 @@ S3Transport::S3Transport(S3Options options)
 StatusOr<http::Response> S3Transport::send(const S3Request& request) {
   SignedRequest signed_request{request.method, request.key.empty() ? "" : "/" + request.key, request.query,
                                request.headers};
-  signed_request.headers.merge(make_payload_headers(request.body));
+  signed_request.headers.merge(make_payload_headers(request));
 
   const TimePoint deadline = Clock::now() + options_.retry_timeout;
   for (Duration backoff = kInitialBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {

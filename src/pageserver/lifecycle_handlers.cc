@@ -99,11 +99,8 @@ class LifecycleHandlers {
   }
 
   Task<StatusOr<proto::Empty>> probe_object_storage(proto::ProbeObjectStorageRequest) {
-    CO_RETURN_IF_ERROR(co_await context_.download_pool.run(TimelineId(), [&]() -> Status {
-      const std::string key = get_condition_check_key();
-      RETURN_IF_ERROR(context_.objects->put(key, context_.node_id));
-      return context_.objects->get(key).status();
-    }));
+    CO_RETURN_IF_ERROR(co_await context_.download_pool.run(
+        TimelineId(), [&] { return node_.object_store->check_conditions(); }));
     co_return proto::Empty();
   }
 

@@ -1,7 +1,7 @@
 #include "pageserver/service.h"
 
+#include "node/object_storage.h"
 #include "pageserver/read_handlers.h"
-#include "pageserver/remote/condition_checking_store.h"
 #include "pageserver/store/postgres_redo.h"
 #include "pageserver/stored_ends_handler.h"
 #include "pageserver/timeline_handlers.h"
@@ -20,9 +20,9 @@ class PageServer final : public node::Service {
       return make_error(StatusCode::kInvalidArgument, "a page server needs object storage");
     ASSIGN_OR_RETURN(const PostgresRuntime runtime, PostgresRuntime::open(options_.postgres_user));
     context_ = std::make_unique<Context>(
-        options_, node.data_directory,
-        make_condition_checking_store(node.object_store, get_condition_check_key()),
+        options_, node.data_directory, node.object_store,
         std::make_unique<PostgresRedo>(runtime, std::max<Duration>(options_.idle_timeout, 1s)));
+    node_ = &node;
     context_->node_id = node.get_id();
     context_->zone = node.record.node().zone();
     context_->catalog = &*node.catalog;
@@ -43,6 +43,12 @@ class PageServer final : public node::Service {
 
   [[nodiscard]] bool is_recovering() const override { return registry_->is_recovering(); }
   void collect_metrics(metrics::Snapshot& snapshot) const override { registry_->collect_metrics(snapshot); }
+  void collect_waits(std::vector<Wait>& waits) const override {
+    for (const TimelinePtr& timeline : registry_->list_timelines()) {
+      if (timeline->sync.is_object_storage_failing)
+        node::collect_object_store_wait(*node_, timeline->key.timeline, waits);
+    }
+  }
 
  private:
   /// Blocks its own event loop.
@@ -54,6 +60,7 @@ class PageServer final : public node::Service {
   }
 
   Options options_;
+  const node::Node* node_ = nullptr;
   std::unique_ptr<Context> context_;
   std::unique_ptr<TenantTemplate> template_;
   std::unique_ptr<Registry> registry_;

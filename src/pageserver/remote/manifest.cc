@@ -163,24 +163,6 @@ StatusOr<StoredManifest> write_manifest(ObjectStore& objects, const std::string&
   return StoredManifest{std::move(manifest), std::move(new_etag)};
 }
 
-Status check_condition(ObjectStore& objects, const std::string& key, WriteCondition condition) {
-  const bool is_match = condition == WriteCondition::kIfMatch;
-  const auto etag = is_match ? std::optional(fmt::format("\"{:032x}\"", 0)) : std::nullopt;
-  // The first write with If-None-Match succeeds if it creates the object.
-  for (int write_count = is_match ? 1 : 2; write_count > 0; --write_count) {
-    const Status status = objects.put_conditionally(key, std::to_string(generate_random_id()), etag).status();
-    if (!status.ok()) return absl::IsFailedPrecondition(status) ? OkStatus() : status;
-  }
-  return make_error(StatusCode::kFailedPrecondition,
-                    "object storage ignores the header {}, so it cannot fence page servers",
-                    is_match ? "If-Match" : "If-None-Match");
-}
-
-Status check_conditional_writes(ObjectStore& objects, const std::string& key) {
-  RETURN_IF_ERROR(check_condition(objects, key, WriteCondition::kIfNoneMatch));
-  return check_condition(objects, key, WriteCondition::kIfMatch);
-}
-
 StatusOr<StoredManifest> acquire_manifest(ObjectStore& objects, const ShardKey& key, uint64_t owner_epoch,
                                           ManifestVersion known) {
   ASSIGN_OR_RETURN(StoredManifest stored, read_active_manifest(objects, key, known));

@@ -90,13 +90,6 @@ StatusOr<StoredManifest> read_active_manifest(ObjectStore& objects, const ShardK
 StatusOr<StoredManifest> write_manifest(ObjectStore& objects, const std::string& prefix,
                                         proto::Manifest manifest, const std::optional<std::string>& etag);
 
-enum class WriteCondition { kIfMatch, kIfNoneMatch };
-/// Returns FailedPrecondition if the store performs a write whose condition is false, as some S3 servers do.
-/// Overwrites the object `key`, which nothing deletes.
-Status check_condition(ObjectStore& objects, const std::string& key, WriteCondition condition);
-/// Checks both conditions.
-Status check_conditional_writes(ObjectStore& objects, const std::string& key);
-
 /// Starts a new generation, which fences every earlier writer and its delayed requests. Returns
 /// PermissionDenied if the manifest has a higher epoch than `owner_epoch`.
 StatusOr<StoredManifest> acquire_manifest(ObjectStore& objects, const ShardKey& key, uint64_t owner_epoch,

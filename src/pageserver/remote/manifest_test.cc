@@ -223,34 +223,6 @@ TEST_F(ManifestTest, SplitShardsShareFilesUntilBothHaveRewrittenThem) {
   EXPECT_THAT(list_objects(to_string(kKey) + "/"), IsEmpty());
 }
 
-/// Treats a write with If-Match, or one with If-None-Match, as unconditional.
-class UnconditionalStore : public object_store::MemoryStore {
- public:
-  explicit UnconditionalStore(bool ignores_if_match) : ignores_if_match_(ignores_if_match) {}
-
-  StatusOr<std::string> put_conditionally(const std::string& key, std::string_view content,
-                                          const std::optional<std::string>& expected_etag) override {
-    if (expected_etag.has_value() != ignores_if_match_)
-      return MemoryStore::put_conditionally(key, content, expected_etag);
-    RETURN_IF_ERROR(put(key, content));
-    return "etag";
-  }
-
- private:
-  bool ignores_if_match_;
-};
-
-TEST(ConditionCheckTest, RefusesAStoreThatIgnoresEitherCondition) {
-  object_store::MemoryStore conforming_store;
-  for (int attempt = 0; attempt < 2; ++attempt) EXPECT_OK(check_conditional_writes(conforming_store, "key"));
-
-  for (const bool ignores_if_match : {false, true}) {
-    UnconditionalStore store(ignores_if_match);
-    EXPECT_THAT(check_conditional_writes(store, "key").ToString(),
-                testing::HasSubstr(ignores_if_match ? "If-Match" : "If-None-Match"));
-  }
-}
-
 /// Runs `interleave` once, after a listing was taken and before its caller receives it.
 class InterleavingStore : public object_store::MemoryStore {
  public:

@@ -20,8 +20,6 @@ std::string get_template_prefix() {
 
 }  // namespace
 
-std::string get_condition_check_key() { return get_template_prefix() + "/condition-check"; }
-
 StatusOr<StoredManifest> TenantTemplate::create_template() {
   const absl::Cleanup remove_scratch = [&] { remove_tree(scratch_directory_).IgnoreError(); };
   RETURN_IF_ERROR(runtime_.create_private_directory(scratch_directory_));
@@ -56,14 +54,10 @@ StatusOr<StoredManifest> TenantTemplate::create_template() {
 StatusOr<StoredManifest> TenantTemplate::obtain_manifest() {
   ObjectStore& objects = storage_.layers.get_objects();
   // The manifest is not cached: a bucket that was replaced by an older copy may lack the template.
-  if (has_checked_conditions_) {
-    auto stored = read_manifest(objects, get_template_prefix());
-    if (!absl::IsNotFound(stored.status())) return stored;
-  }
-  const std::lock_guard lock(mutex_);
-  if (!has_checked_conditions_) RETURN_IF_ERROR(check_conditional_writes(objects, get_condition_check_key()));
-  has_checked_conditions_ = true;
   auto stored = read_manifest(objects, get_template_prefix());
+  if (!absl::IsNotFound(stored.status())) return stored;
+  const std::lock_guard lock(mutex_);
+  stored = read_manifest(objects, get_template_prefix());
   if (!absl::IsNotFound(stored.status())) return stored;
   spdlog::info("creating {}", get_template_prefix());
   return create_template();

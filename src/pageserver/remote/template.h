@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <filesystem>
 #include <mutex>
 
@@ -9,9 +8,6 @@
 #include "pageserver/store/view.h"
 
 namespace baton::pageserver {
-
-/// Returns the object on which page servers call check_condition.
-std::string get_condition_check_key();
 
 /// The base run from which every new tenant starts: one per bucket and PostgreSQL catalog version.
 /// Methods block and are thread-safe.
@@ -33,7 +29,6 @@ class TenantTemplate {
   PostgresRuntime runtime_;
   std::filesystem::path scratch_directory_;
   std::mutex mutex_;
-  std::atomic<bool> has_checked_conditions_ = false;
 };
 
 }  // namespace baton::pageserver
