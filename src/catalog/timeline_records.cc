@@ -1,4 +1,5 @@
 #include "catalog/timeline_records.h"
+#include "common/postgres_version.h"
 
 namespace baton {
 
@@ -15,8 +16,6 @@ namespace baton::catalog {
 namespace {
 
 using proto::TenantRecord;
-
-constexpr uint32_t kUnrecordedPostgresMajorVersion = 17;
 
 /// Searches the timelines that have no Deletion yet.
 TimelineRecord find_timeline(const TenantPtr& tenant, TimelineId timeline) {

@@ -14,6 +14,8 @@ constexpr Duration kCommitTimeout = 20s;
 constexpr Duration kFlushTimeout = 30min;
 /// Each attempt rereads the placement, so a flush follows a failover.
 constexpr Duration kAttemptTimeout = 15s;
+/// A shard with lost data searches the manifests of the other shards once a second.
+constexpr Duration kSharedLayerDiscoveryDelay = 5s;
 /// An outage of object storage delays a move, a split and a restore by these.
 constexpr Duration kManifestCheckTimeout = 5s;
 constexpr Duration kRollbackRepairTimeout = 20s;
@@ -38,7 +40,10 @@ Task<Status> attempt_flush(Cluster* cluster, proto::TenantRecord original, Lsn l
   uploads.push_back(upload_log(cluster, tenant, lsn));
   for (int index = 0; index < tenant.shards_size(); ++index)
     uploads.push_back(upload_shard(cluster, tenant, index, lsn, kAttemptTimeout));
-  for (const Status& status : co_await await_all(std::move(uploads))) CO_RETURN_IF_ERROR(status);
+  std::vector<Status> statuses = co_await await_all(std::move(uploads));
+  // A shard that is still uploading may restore layers that another one has reported as lost.
+  std::ranges::stable_partition(statuses, [](const Status& status) { return !absl::IsDataLoss(status); });
+  for (const Status& status : statuses) CO_RETURN_IF_ERROR(status);
   co_return co_await check_log_is_current(cluster, tenant);
 }
 
@@ -46,8 +51,12 @@ Task<Status> flush_within(Cluster* cluster, proto::TenantRecord tenant, Duration
   CO_ASSIGN_OR_RETURN(const Lsn commit_lsn, co_await log_client::find_current_commit_lsn(
                                                 cluster->node.client.get(), TimelineId(tenant.timeline()),
                                                 tenant.keepers(), kCommitTimeout));
-  co_return co_await retry_until(Clock::now() + timeout,
-                                 [&] { return attempt_flush(cluster, tenant, commit_lsn); });
+  const TimePoint deadline = Clock::now() + timeout;
+  const auto flush_shards = [&] { return attempt_flush(cluster, tenant, commit_lsn); };
+  const Status status = co_await retry_until(deadline, flush_shards);
+  if (!absl::IsDataLoss(status) || tenant.shards_size() == 1) co_return status;
+  co_await sleep_for(kSharedLayerDiscoveryDelay);
+  co_return co_await retry_until(deadline, flush_shards);
 }
 
 Task<StatusOr<std::vector<ShardCheck>>> check_shards(Cluster* cluster, proto::TenantRecord tenant) {

@@ -35,7 +35,16 @@ Status make_lost_layer_error(const Layer& layer, const Status& cause) {
   return status;
 }
 
+uint64_t get_transfer_rate(const Layer& layer, uint64_t rate_bytes) {
+  return rate_bytes == 0 ? 0 : std::max(rate_bytes, layer.info.size_bytes() / kMaxPacedSeconds);
+}
+
+}  // namespace
+
 Status verify_layer(const proto::LayerInfo& info, std::string_view content) {
+  if (content.size() != info.size_bytes())
+    return make_error(StatusCode::kDataLoss, "size_bytes={} differs from {}", content.size(),
+                      info.size_bytes());
   ASSIGN_OR_RETURN(const LayerIndex index, LayerIndex::decode(info, content.substr(info.index_offset())));
   for (size_t block = 0; block < index.get_block_count(); ++block) {
     const std::string_view stored = content.substr(index.get_offset(block), index.get_stored_bytes(block));
@@ -45,12 +54,6 @@ Status verify_layer(const proto::LayerInfo& info, std::string_view content) {
   }
   return OkStatus();
 }
-
-uint64_t get_transfer_rate(const Layer& layer, uint64_t rate_bytes) {
-  return rate_bytes == 0 ? 0 : std::max(rate_bytes, layer.info.size_bytes() / kMaxPacedSeconds);
-}
-
-}  // namespace
 
 bool is_local_layer_lost(const Status& status) { return status.GetPayload(kLostLayerPayload).has_value(); }
 

@@ -79,4 +79,7 @@ class LayerStore {
   ChunkBuffer chunks_;
 };
 
+/// Checks the size and all checksums of a layer file.
+Status verify_layer(const proto::LayerInfo& info, std::string_view content);
+
 }  // namespace baton::pageserver

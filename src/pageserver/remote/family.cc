@@ -264,6 +264,20 @@ StatusOr<std::set<std::string>> find_unlisted_layers(ObjectStore& objects, Timel
   return candidates.get_keys();
 }
 
+StatusOr<bool> is_family_member(ObjectStore& objects, TimelineId family, const ShardKey& key) {
+  ASSIGN_OR_RETURN(const std::set<ShardKey> members, list_members(objects, family, to_string(key)));
+  return members.contains(key);
+}
+
+StatusOr<std::vector<proto::Manifest>> read_active_manifests(ObjectStore& objects, TimelineId family) {
+  std::vector<proto::Manifest> manifests;
+  RETURN_IF_ERROR(visit_active_manifests(objects, family, [&](const proto::Manifest& manifest) {
+    manifests.push_back(manifest);
+    return OkStatus();
+  }));
+  return manifests;
+}
+
 StatusOr<std::map<uint64_t, std::set<std::string>>> list_layer_keys_by_id(ObjectStore& objects,
                                                                           TimelineId family) {
   std::map<uint64_t, std::set<std::string>> keys_by_id;

@@ -45,6 +45,9 @@ Status remove_unreferenced_objects(ObjectStore& objects, TimelineId family,
 StatusOr<std::set<std::string>> find_unlisted_layers(ObjectStore& objects, TimelineId family,
                                                      const std::vector<std::string>& layer_keys);
 
+StatusOr<bool> is_family_member(ObjectStore& objects, TimelineId family, const ShardKey& key);
+StatusOr<std::vector<proto::Manifest>> read_active_manifests(ObjectStore& objects, TimelineId family);
+
 /// Returns the object keys of the layers in the runs of the ACTIVE members, by layer id.
 StatusOr<std::map<uint64_t, std::set<std::string>>> list_layer_keys_by_id(ObjectStore& objects,
                                                                           TimelineId family);

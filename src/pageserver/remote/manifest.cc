@@ -6,6 +6,7 @@
 
 #include "common/crypto.h"
 #include "common/file.h"
+#include "common/postgres_version.h"
 
 namespace baton::pageserver {
 namespace {
@@ -13,6 +14,15 @@ namespace {
 constexpr const char* kRollbackPayload = "baton/manifest-rollback";
 /// One page of a listing. A later generation finds the rest.
 constexpr size_t kMaxExpiredOrphanCount = 1000;
+
+Status check_postgres_version(const proto::Manifest& manifest) {
+  const uint32_t version = manifest.postgres_major_version() == 0 ? kUnrecordedPostgresMajorVersion
+                                                                  : manifest.postgres_major_version();
+  if (version == kPostgresMajorVersion) return OkStatus();
+  return make_error(StatusCode::kFailedPrecondition,
+                    "it holds data of PostgreSQL {}, but this build of Baton runs PostgreSQL {}", version,
+                    kPostgresMajorVersion);
+}
 
 Status check_layers(const proto::RunInfo& run) {
   for (const proto::LayerInfo& layer : run.layers()) {
@@ -23,15 +33,6 @@ Status check_layers(const proto::RunInfo& run) {
     }
   }
   return OkStatus();
-}
-
-Status check_manifest(const proto::Manifest& manifest) {
-  for (const proto::PendingRun& pending : manifest.pending_runs()) {
-    if (pending.next_key().size() != sizeof(PageKey))
-      return absl::DataLossError("a pending run has an invalid next_key");
-    RETURN_IF_ERROR(check_layers(pending.run()));
-  }
-  return check_runs(manifest.runs());
 }
 
 std::string make_object_key(const std::string& prefix, std::string_view kind, ObjectOrigin origin,
@@ -59,6 +60,16 @@ Status check_runs(const RunInfoList& runs) {
   if (!runs.empty() && !runs[0].is_base()) return absl::DataLossError("the first run is not a base run");
   for (const proto::RunInfo& run : runs) RETURN_IF_ERROR(check_layers(run));
   return OkStatus();
+}
+
+Status check_manifest(const proto::Manifest& manifest) {
+  RETURN_IF_ERROR(check_postgres_version(manifest));
+  for (const proto::PendingRun& pending : manifest.pending_runs()) {
+    if (pending.next_key().size() != sizeof(PageKey))
+      return absl::DataLossError("a pending run has an invalid next_key");
+    RETURN_IF_ERROR(check_layers(pending.run()));
+  }
+  return check_runs(manifest.runs());
 }
 
 ManifestVersion get_version(const proto::Manifest& manifest) {
@@ -157,6 +168,7 @@ StatusOr<StoredManifest> read_active_manifest(ObjectStore& objects, const ShardK
 StatusOr<StoredManifest> write_manifest(ObjectStore& objects, const std::string& prefix,
                                         proto::Manifest manifest, const std::optional<std::string>& etag) {
   manifest.set_sequence(manifest.sequence() + 1);
+  manifest.set_postgres_major_version(kPostgresMajorVersion);
   manifest.set_nonce(generate_random_id());
   ASSIGN_OR_RETURN(std::string new_etag, objects.put_conditionally(get_manifest_key(prefix),
                                                                    encode_stored_message(manifest), etag));

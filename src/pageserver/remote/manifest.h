@@ -80,6 +80,8 @@ bool is_rollback(const Status& status);
 
 /// Checks what decode_runs and get_current_runs assert, so that one tenant's objects cannot stop the process.
 Status check_runs(const RunInfoList& runs);
+/// Also returns FailedPrecondition for another major version of PostgreSQL.
+Status check_manifest(const proto::Manifest& manifest);
 
 StatusOr<StoredManifest> read_manifest(ObjectStore& objects, const std::string& prefix);
 /// Returns NotFound unless the manifest is ACTIVE, or the error of check_not_rolled_back.

@@ -8,6 +8,7 @@
 #include "pageserver/remote/branch.h"
 #include "pageserver/remote/family.h"
 #include "pageserver/remote/history.h"
+#include "pageserver/remote/layer_copies.h"
 #include "pageserver/remote/manifest_edit.h"
 
 namespace baton::pageserver {
@@ -53,24 +54,32 @@ StatusOr<LayerInfos> find_missing_layers(ObjectStore& objects, const ShardKey& k
   return infos;
 }
 
-/// Returns the missing layers that the disk cache lacks too. The others keep their names, under which
-/// branches may list them.
-StatusOr<LayerInfos> upload_missing_layers(LayerStore& layers, const ShardKey& key) {
+/// Returns the missing layers that have no copy. The others keep their names, under which branches may list
+/// them.
+StatusOr<LayerInfos> upload_missing_layers(LayerStore& layers, TimelineId family, const ShardKey& key) {
   ASSIGN_OR_RETURN(const LayerInfos missing_infos, find_missing_layers(layers.get_objects(), key));
+  LayerCopies copies(layers, family, key);
   LayerInfos lost_infos;
   for (const auto& [object_key, info] : missing_infos) {
-    const Layer layer{info, layers.get_cache().get_file(info.id())};
-    if (LayerStore::is_downloaded(layer)) {
-      Status status = layers.upload(layer, object_key).status();
-      if (status.ok()) {
-        spdlog::warn("object storage lacked {}, which was uploaded again", object_key);
-        continue;
-      }
-      if (!is_local_layer_lost(status)) return status;
+    const Status status = copies.upload_layer(info, object_key);
+    if (absl::IsDataLoss(status)) {
+      lost_infos.emplace(object_key, info);
+      continue;
     }
-    lost_infos.emplace(object_key, info);
+    RETURN_IF_ERROR(status);
+    spdlog::warn("object storage lacked {}, which was uploaded again", object_key);
   }
   return lost_infos;
+}
+
+/// Without the member object of `key`, its relatives would delete the layers that they share with it.
+Status restore_membership(ObjectStore& objects, TimelineId family, const ShardKey& key) {
+  ASSIGN_OR_RETURN(const bool is_member, is_family_member(objects, family, key));
+  if (is_member) return OkStatus();
+  // A deletion replaces the manifest before it removes the member object.
+  RETURN_IF_ERROR(read_active_manifest(objects, key).status());
+  spdlog::warn("object storage lacked the member object of {}, which is written again", to_string(key));
+  return register_family_member(objects, family, key);
 }
 
 /// Returns the current layers of `known` that the disk cache lacks.
@@ -95,7 +104,7 @@ Status adopt_restored_keys(LayerStore& layers, proto::Manifest& known) {
       if (!lost_infos.contains(info.object_key())) continue;
       std::set<std::string>& keys = keys_by_id[info.id()];
       keys.erase(info.object_key());
-      if (!keys.empty()) info.set_object_key(*keys.begin());
+      if (!keys.empty()) rename_layer(info, *keys.begin());
     }
   }
   return OkStatus();
@@ -111,7 +120,7 @@ void adopt_stored_keys(const proto::Manifest& stored, proto::Manifest& known) {
   for (proto::RunInfo& run : *known.mutable_runs()) {
     for (proto::LayerInfo& info : *run.mutable_layers()) {
       if (const auto entry = keys_by_id.find(info.id()); entry != keys_by_id.end())
-        info.set_object_key(entry->second);
+        rename_layer(info, entry->second);
     }
   }
 }
@@ -151,17 +160,22 @@ StatusOr<uint32_t> find_ancestor_count(ObjectStore& objects, const ShardKey& key
 class Restoration {
  public:
   /// `stored_keys` are the layers that need no upload.
-  Restoration(LayerStore& layers, const ShardKey& key, const proto::Manifest& stored,
+  Restoration(LayerStore& layers, TimelineId family, const ShardKey& key, const proto::Manifest& stored,
               absl::flat_hash_set<std::string> stored_keys)
-      : layers_(layers), key_(key), stored_(stored), stored_keys_(std::move(stored_keys)) {}
+      : layers_(layers),
+        copies_(layers, family, key),
+        key_(key),
+        stored_(stored),
+        stored_keys_(std::move(stored_keys)) {}
 
   StatusOr<proto::Manifest> build_manifest(proto::Manifest known, uint64_t generation) {
     const Lsn uploaded_lsn = get_uploaded_lsn(known);
     known.set_generation(generation);
-    *known.mutable_runs() = get_inherited_runs(known.runs(), uploaded_lsn);
+    known.mutable_runs()->DeleteSubrange(0, find_first_restored_run(known));
     *known.mutable_unlinked_objects() = stored_.unlinked_objects();
     known.clear_pending_runs();
-    if (const size_t lost_count = count_lost_layers(known); lost_count > 0) {
+    ASSIGN_OR_RETURN(const size_t lost_count, count_lost_layers(known));
+    if (lost_count > 0) {
       return make_error(StatusCode::kDataLoss, "{} layers up to lsn={} are not on this page server's disk",
                         lost_count, uploaded_lsn);
     }
@@ -172,17 +186,31 @@ class Restoration {
   }
 
  private:
-  [[nodiscard]] Layer get_cached_layer(const proto::LayerInfo& info) const {
-    return {info, layers_.get_cache().get_file(info.id())};
+  [[nodiscard]] bool is_stored_or_cached(const proto::LayerInfo& info) const {
+    return stored_keys_.contains(info.object_key()) || copies_.is_cached(info);
   }
 
-  [[nodiscard]] size_t count_lost_layers(const proto::Manifest& manifest) const {
+  /// Returns the index of the last base run, or of an earlier one if lost runs from before a split or branch
+  /// follow it. A relative may have no other copy of those.
+  [[nodiscard]] int find_first_restored_run(const proto::Manifest& known) const {
+    const int first_index = find_base_run(known.runs(), get_uploaded_lsn(known));
+    bool has_shared_run = false;
+    for (int index = first_index - 1; index >= 0; --index) {
+      const proto::RunInfo& run = known.runs(index);
+      if (!std::ranges::all_of(run.layers(), std::bind_front(&Restoration::is_stored_or_cached, this))) break;
+      has_shared_run |=
+          Lsn(run.end_lsn()) > get_uploaded_lsn(stored_) && find_run_writer(run).value_or(key_) != key_;
+      if (has_shared_run && run.is_base()) return index;
+    }
+    return first_index;
+  }
+
+  StatusOr<size_t> count_lost_layers(const proto::Manifest& manifest) {
     size_t lost_count = 0;
-    for (const proto::RunInfo& run : manifest.runs()) {
-      lost_count += std::ranges::count_if(run.layers(), [&](const proto::LayerInfo& info) {
-        return !stored_keys_.contains(info.object_key()) &&
-               !LayerStore::is_downloaded(get_cached_layer(info));
-      });
+    for (const auto& [object_key, info] : list_required_layers(manifest)) {
+      if (is_stored_or_cached(info)) continue;
+      ASSIGN_OR_RETURN(const auto copy_keys, copies_.find_object_keys(info));
+      if (copy_keys.empty()) ++lost_count;
     }
     return lost_count;
   }
@@ -191,10 +219,10 @@ class Restoration {
     for (proto::LayerInfo& info : *run.mutable_layers()) {
       if (stored_keys_.contains(info.object_key())) continue;
       // An object that has the old name may be about to be deleted.
-      info.set_object_key(make_layer_key(to_string(key_), {Lsn(run.end_lsn()), generation}, info.id()));
-      const Status status = layers_.upload(get_cached_layer(info), info.object_key()).status();
-      if (is_local_layer_lost(status)) return absl::DataLossError(status.message());
-      RETURN_IF_ERROR(status);
+      const std::string object_key =
+          make_layer_key(to_string(key_), {Lsn(run.end_lsn()), generation}, info.id());
+      RETURN_IF_ERROR(copies_.upload_layer(info, object_key));
+      rename_layer(info, object_key);
     }
     return OkStatus();
   }
@@ -223,6 +251,7 @@ class Restoration {
   }
 
   LayerStore& layers_;
+  LayerCopies copies_;
   ShardKey key_;
   const proto::Manifest& stored_;
   absl::flat_hash_set<std::string> stored_keys_;
@@ -232,6 +261,7 @@ class Restoration {
 
 StatusOr<proto::Manifest> restore_manifest(LayerStore& layers, const ShardKey& key, proto::Manifest known) {
   ObjectStore& objects = layers.get_objects();
+  const TimelineId family(known.family());
   StatusOr<StoredManifest> stored = read_manifest(objects, to_string(key));
   std::optional<std::string> etag;
   if (absl::IsNotFound(stored.status())) {
@@ -249,7 +279,7 @@ StatusOr<proto::Manifest> restore_manifest(LayerStore& layers, const ShardKey& k
   }
   if (!inherited_keys.empty()) {
     // The first search only keeps a repair that cannot succeed from blocking the family's deletions.
-    ASSIGN_OR_RETURN(stored, join_family(objects, TimelineId(known.family()), key));
+    ASSIGN_OR_RETURN(stored, join_family(objects, family, key));
     etag = stored->etag;
     ASSIGN_OR_RETURN(inherited_keys, find_inherited_layers(layers, known));
     if (stored->manifest.state() == proto::Manifest::ACTIVE) inherited_keys.clear();
@@ -261,7 +291,7 @@ StatusOr<proto::Manifest> restore_manifest(LayerStore& layers, const ShardKey& k
   const uint64_t generation = std::max(known.generation(), manifest.generation()) + 1;
   LayerInfos lost_infos;
   if (manifest.state() == proto::Manifest::ACTIVE) {
-    ASSIGN_OR_RETURN(lost_infos, upload_missing_layers(layers, key));
+    ASSIGN_OR_RETURN(lost_infos, upload_missing_layers(layers, family, key));
   }
   if (get_uploaded_lsn(manifest) < get_uploaded_lsn(known) ||
       (get_uploaded_lsn(manifest) == get_uploaded_lsn(known) && !lost_infos.empty())) {
@@ -269,9 +299,8 @@ StatusOr<proto::Manifest> restore_manifest(LayerStore& layers, const ShardKey& k
     absl::flat_hash_set<std::string> stored_keys = get_layer_keys(manifest.runs());
     stored_keys.insert(inherited_keys.begin(), inherited_keys.end());
     for (const auto& [object_key, info] : lost_infos) stored_keys.erase(object_key);
-    ASSIGN_OR_RETURN(
-        manifest,
-        Restoration(layers, key, stored->manifest, std::move(stored_keys)).build_manifest(known, generation));
+    ASSIGN_OR_RETURN(manifest, Restoration(layers, family, key, stored->manifest, std::move(stored_keys))
+                                   .build_manifest(known, generation));
   }
   manifest.set_generation(generation);
   manifest.set_sequence(std::max(known.sequence(), stored->manifest.sequence()));
@@ -280,8 +309,41 @@ StatusOr<proto::Manifest> restore_manifest(LayerStore& layers, const ShardKey& k
   return std::move(stored->manifest);
 }
 
+Status upload_cached_layers(LayerStore& layers, const ShardKey& key, proto::Manifest known) {
+  known.clear_pending_runs();
+  LayerCopies copies(layers, TimelineId(known.family()), key);
+  const ObjectOrigin origin{get_uploaded_lsn(known), known.generation()};
+  for (const auto& [object_key, info] : list_required_layers(known)) {
+    if (!copies.is_cached(info)) continue;
+    ASSIGN_OR_RETURN(const auto copy_keys, copies.find_object_keys(info));
+    if (!copy_keys.empty()) continue;
+    const Status status = copies.upload_layer(info, make_layer_key(to_string(key), origin, info.id()));
+    if (!absl::IsDataLoss(status)) RETURN_IF_ERROR(status);
+  }
+  return OkStatus();
+}
+
+StatusOr<bool> restore_shared_runs(LayerStore& layers, const ShardKey& key, Lsn lsn) {
+  ASSIGN_OR_RETURN(StoredManifest stored, read_active_manifest(layers.get_objects(), key));
+  proto::Manifest& manifest = stored.manifest;
+  if (get_uploaded_lsn(manifest) > lsn) return true;
+  ASSIGN_OR_RETURN(*manifest.mutable_runs(),
+                   find_shared_runs(layers.get_objects(), TimelineId(manifest.family()), key));
+  if (get_uploaded_lsn(manifest) <= lsn) return false;
+  manifest.set_sequence(manifest.sequence() + 1);
+  const Status status = restore_manifest(layers, key, manifest).status();
+  if (absl::IsDataLoss(status)) return false;
+  RETURN_IF_ERROR(status);
+  spdlog::warn("restored {} up to lsn={} from the layers of a relative", to_string(key),
+               get_uploaded_lsn(manifest));
+  return true;
+}
+
 Status restore_missing_layers(LayerStore& layers, const ShardKey& key) {
-  ASSIGN_OR_RETURN(const LayerInfos lost_infos, upload_missing_layers(layers, key));
+  ASSIGN_OR_RETURN(const StoredManifest stored, read_active_manifest(layers.get_objects(), key));
+  const TimelineId family(stored.manifest.family());
+  RETURN_IF_ERROR(restore_membership(layers.get_objects(), family, key));
+  ASSIGN_OR_RETURN(const LayerInfos lost_infos, upload_missing_layers(layers, family, key));
   if (lost_infos.empty()) return OkStatus();
   return make_error(
       StatusCode::kDataLoss,

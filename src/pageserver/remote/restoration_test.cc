@@ -1,5 +1,9 @@
 #include "pageserver/remote/restoration.h"
 
+#include <random>
+
+#include "common/file.h"
+#include "pageserver/remote/branch.h"
 #include "pageserver/testing/test_family.h"
 
 namespace baton::pageserver {
@@ -93,13 +97,119 @@ TEST_F(BranchRestorationTest, ContinuesAfterItsCreationWasAborted) {
   expect_cold_content(kBranchKey, branch_lsn_);
 }
 
-TEST_F(BranchRestorationTest, RefusesInheritedLayersThatAreBeingDeleted) {
+TEST_F(BranchRestorationTest, CopiesInheritedLayersThatAreBeingDeleted) {
   lose_branch();
   ASSERT_OK(bucket_->remove({get_manifest_key(to_string(kKey))}));
+
+  ASSERT_OK(restore_branch());
+
+  ASSERT_OK(bucket_->remove(list_objects(to_string(kKey) + "/")));
+  expect_cold_content(kBranchKey, branch_lsn_);
+}
+
+TEST_F(BranchRestorationTest, RefusesDamagedCopies) {
+  lose_branch();
+  ASSERT_OK(bucket_->remove({get_manifest_key(to_string(kKey))}));
+  ASSERT_OK(bucket_->put(list_objects(to_string(kKey) + "/layer-").back(), "damaged"));
 
   EXPECT_EQ(restore_branch().code(), StatusCode::kDataLoss);
 
   EXPECT_EQ(read_manifest(*bucket_, to_string(kBranchKey)).status().code(), StatusCode::kNotFound);
+}
+
+TEST_F(RestorationTest, FlushRestoresAMissingMemberObject) {
+  write_run();
+  create_branch(kKey, kBranchKey, shard_.lsn);
+  ASSERT_OK(bucket_->remove(list_objects(fmt::format("{}/family/{}", kKey.timeline, kBranchKey.timeline))));
+
+  ASSERT_OK(restore_missing_layers(node_.layers, kBranchKey));
+
+  ASSERT_OK(delete_shards(*bucket_, kKey.timeline));
+  expect_cold_content(kBranchKey, shard_.lsn);
+}
+
+TEST_F(RestorationTest, CombinesThePartialCachesOfTwoNodes) {
+  write_run();
+  copy_bucket();
+  write_run();
+  TestNode other_node(bucket_);
+  TestShard other_shard(other_node, kKey);
+  other_shard.history = shard_.history;
+  other_shard.write_page(make_page_key(0), 1, /*should_initialize=*/true);
+  ASSERT_OK(other_shard.flush());
+  const proto::Manifest known = other_shard.stored.manifest;
+  roll_back_bucket();
+  for (TestNode* node : {&node_, &other_node})
+    ASSERT_EQ(restore_manifest(node->layers, kKey, known).status().code(), StatusCode::kDataLoss);
+
+  ASSERT_OK(upload_cached_layers(node_.layers, kKey, known));
+  ASSERT_OK(restore_manifest(other_node.layers, kKey, known));
+
+  shard_.history = other_shard.history;
+  expect_cold_content(kKey, other_shard.lsn);
+}
+
+/// A relative, which is another shard or a branch, continues with random writes and base runs. Only its disk
+/// survives.
+class SharedRunsTest : public RestorationTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SharedRunsTest, RestoreAShardExactlyUpToItsSeparationFromARelative) {
+  std::mt19937 random(GetParam());
+  const bool is_split = GetParam() % 2 == 0;
+  const ShardKey lost_key = is_split ? ShardKey{kKey.timeline, {GetParam() / 2 % 2U, 2}} : kKey;
+  const ShardKey relative_key =
+      is_split ? ShardKey{kKey.timeline, {1 - lost_key.shard.index, 2}} : kBranchKey;
+  const auto split_shard = [&] {
+    for (const ShardKey& key : {lost_key, relative_key}) ASSERT_OK(create_split_shard(*bucket_, key));
+    ASSERT_OK(delete_shards(*bucket_, kKey.timeline, 1));
+  };
+  write_run();
+  copy_bucket();
+  const Lsn copied_lsn = shard_.lsn;
+  for (size_t count = 1 + random() % 3; count > 0; --count) {
+    write_run();
+    if (random() % 2 == 0) shard_.compact(/*is_base=*/random() % 2 == 0);
+  }
+  is_split ? split_shard() : create_branch(kKey, kBranchKey, shard_.lsn);
+  TestShard relative(node_, relative_key);
+  relative.history = shard_.history;
+  relative.acquire();
+  for (size_t count = random() % 4; count > 0; --count) {
+    if (random() % 2 == 0) relative.compact(/*is_base=*/true);
+    write_all_pages(relative);
+    ASSERT_OK(relative.flush());
+  }
+  roll_back_bucket();
+  if (is_split) split_shard();
+  TestNode empty_node(bucket_);
+  ASSERT_EQ(restore_shared_runs(empty_node.layers, lost_key, copied_lsn), StatusOr<bool>(false));
+  ASSERT_OK(restore_manifest(node_.layers, relative_key, relative.stored.manifest));
+
+  ASSERT_EQ(restore_shared_runs(empty_node.layers, lost_key, copied_lsn), StatusOr<bool>(true));
+
+  EXPECT_EQ(restore_shared_runs(empty_node.layers, lost_key, shard_.lsn), StatusOr<bool>(false));
+  EXPECT_EQ(get_uploaded_lsn(get_value(read_active_manifest(*bucket_, lost_key)).manifest), shard_.lsn);
+  ASSERT_OK(bucket_->remove(list_objects(to_string(relative_key) + "/")));
+  expect_cold_content(lost_key, shard_.lsn);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SharedRunsTest, testing::Range(0, 40));
+
+TEST_F(RestorationTest, NeitherReadsNorReplacesAManifestOfAnotherPostgresVersion) {
+  write_run();
+  proto::Manifest manifest = shard_.stored.manifest;
+  EXPECT_EQ(manifest.postgres_major_version(), 17);
+  const auto store_version = [&](uint32_t version) {
+    manifest.set_postgres_major_version(version);
+    ASSERT_OK(bucket_->put(get_manifest_key(to_string(kKey)), encode_stored_message(manifest)));
+  };
+  store_version(0);
+  EXPECT_OK(read_stored_manifest());
+
+  store_version(18);
+
+  for (const Status& status : {read_stored_manifest(), restore(), delete_shards(*bucket_, kKey.timeline)})
+    EXPECT_THAT(status.ToString(), testing::HasSubstr("holds data of PostgreSQL 18"));
 }
 
 TEST_F(RestorationTest, DetectsAnOldManifestThatAnotherOwnerHasRewritten) {

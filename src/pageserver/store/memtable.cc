@@ -83,7 +83,10 @@ char* Memtable::allocate(size_t size_bytes) {
 }
 
 void Memtable::add_version(const PageKey& key, const Version& version) {
-  if (!is_stored_by_shard(key, shard_)) return;
+  if (!is_stored_by_shard(key, shard_)) {
+    has_ignored_version_ = true;
+    return;
+  }
   BATON_CHECK(version.bytes.size() <= kMaxVersionBytes, "a version has {} bytes", version.bytes.size());
   char* memory = allocate(get_entry_bytes(version.bytes.size()));
   auto* entry = new (memory) Entry{nullptr, version.lsn, static_cast<uint32_t>(version.bytes.size()),

@@ -66,6 +66,7 @@ class Memtable final : public wal::VersionSink {
   [[nodiscard]] Lsn get_start_lsn() const { return start_lsn_; }
   /// Only after `freeze`.
   [[nodiscard]] Lsn get_end_lsn() const { return end_lsn_; }
+  [[nodiscard]] bool has_ignored_version() const { return has_ignored_version_; }
   [[nodiscard]] uint64_t get_logical_bytes() const { return logical_bytes_; }
   [[nodiscard]] uint64_t get_size_bytes() const { return size_bytes_; }
 
@@ -87,6 +88,7 @@ class Memtable final : public wal::VersionSink {
   char* allocate(size_t size_bytes);
 
   ShardId shard_;
+  bool has_ignored_version_ = false;
   Lsn start_lsn_;
   Lsn end_lsn_;
   uint64_t logical_bytes_ = 0;

@@ -22,6 +22,7 @@ constexpr Duration kQuietReadInterval = 100ms;
 constexpr size_t kSliceBytes = 512 * kKiB;
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kReplayRetryDelay = 30s;
+constexpr Duration kRelativeSearchInterval = 1s;
 constexpr Duration kProgressInterval = 100ms;
 /// Applies after kBatchBytes of progress. Writers measure the ingest rate by these reports.
 constexpr Duration kBulkProgressInterval = 5ms;
@@ -153,6 +154,11 @@ class IngestTask {
 
   /// WAL is deleted only below the manifest's runs, so ingest continues from a current manifest.
   Task<Status> handle_missing_wal(Lsn lsn) {
+    if (timeline_.get_role() == Role::kOwner && Clock::now() >= relative_search_time_) {
+      const Status status = co_await restore_from_relatives(timeline_.shared_from_this(), lsn);
+      relative_search_time_ = Clock::now() + kRelativeSearchInterval;
+      if (is_retryable(status)) co_return status;
+    }
     if (const Status status = co_await timeline_.refresh_manifest(); !status.ok())
       co_return make_error(StatusCode::kUnavailable, "{}", status);
     if (lsn >= timeline_.layers.get_sealed_lsn()) {
@@ -254,6 +260,7 @@ class IngestTask {
   TimePoint next_read_time_;
   TimePoint chunk_time_;
   TimePoint request_time_;
+  TimePoint relative_search_time_;
   TimePoint replay_retry_time_;
   TimePoint memtable_start_time_ = Clock::now();
   proto::ReaderProgress progress_;

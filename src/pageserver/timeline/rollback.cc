@@ -2,6 +2,7 @@
 
 #include "catalog/timeline_records.h"
 #include "log_client/log_reader.h"
+#include "pageserver/remote/layer_copies.h"
 #include "pageserver/remote/restoration.h"
 #include "pageserver/timeline/tasks.h"
 
@@ -55,6 +56,21 @@ Status restore_assigned_shard(const Context& context, const ShardKey& key) {
   return make_error(StatusCode::kNotFound, "{} is no longer assigned to this node", to_string(key));
 }
 
+Task<Status> restore_from_relatives(TimelinePtr timeline, Lsn lsn) {
+  Context& context = timeline->context;
+  const ShardKey key = timeline->key;
+  const TimelineId family(timeline->layers.get_manifest().family());
+  CO_ASSIGN_OR_RETURN(const RunInfoList runs, co_await context.upload_pool.run(key.timeline, [&] {
+    return find_shared_runs(*context.objects, family, key);
+  }));
+  if (runs.empty() || Lsn(runs.rbegin()->end_lsn()) <= lsn) co_return OkStatus();
+  // Replaces the DataLoss of an earlier search, at which a flush would give up.
+  timeline->gate.set_error(
+      make_error(StatusCode::kUnavailable, "{} copies the layers of a relative", to_string(key)));
+  co_return co_await context.upload_pool.run(
+      key.timeline, [&] { return restore_shared_runs(context.layers, key, lsn).status(); });
+}
+
 Task<Status> repair_rollback(TimelinePtr timeline, Status cause) {
   Context& context = timeline->context;
   const ShardKey key = timeline->key;
@@ -85,6 +101,15 @@ Task<Status> repair_rollback(TimelinePtr timeline, Status cause) {
   CO_ASSIGN_OR_RETURN(const std::optional<Lsn> gap_lsn,
                       co_await find_wal_gap(timeline, get_uploaded_lsn(known)));
   if (gap_lsn) {
+    const StatusOr<bool> has_advanced =
+        co_await context.upload_pool.run(key.timeline, [&]() -> StatusOr<bool> {
+          RETURN_IF_ERROR(upload_cached_layers(context.layers, key, known));
+          return restore_shared_runs(context.layers, key, *gap_lsn);
+        });
+    if (!absl::IsNotFound(has_advanced.status())) CO_RETURN_IF_ERROR(has_advanced.status());
+    if (has_advanced.value_or(false))
+      co_return make_error(StatusCode::kUnavailable, "{}. The repair continues after lsn={}", cause.message(),
+                           *gap_lsn);
     co_return make_error(
         StatusCode::kDataLoss,
         "{}. It cannot be repaired here: {}, and the WAL from lsn={} no longer exists. Restore a "

@@ -26,8 +26,9 @@ Task<Status> load_stored_manifest(TimelinePtr timeline) {
 
 Task<Status> load_layers(TimelinePtr timeline) {
   proto::LocalTimeline stored;
-  const Status status = co_await timeline->context.read_pool.run(timeline->key.timeline, [&] {
-    return read_message_file(get_local_state_path(timeline->context, timeline->key), stored);
+  const Status status = co_await timeline->context.read_pool.run(timeline->key.timeline, [&]() -> Status {
+    RETURN_IF_ERROR(read_message_file(get_local_state_path(timeline->context, timeline->key), stored));
+    return check_manifest(stored.manifest());
   });
   if (!status.ok()) {
     if (!absl::IsNotFound(status))
@@ -56,8 +57,13 @@ Task<StatusOr<RunPtr>> write_memtable(TimelinePtr timeline, MemtablePtr memtable
       metrics::get_latency_histogram("baton_pageserver_seal_seconds", "Time to write a memtable");
   Context& context = timeline->context;
   const ViewPtr view = timeline->layers.make_view();
-  const RunJob job{context.storage, *view, make_syncer(context.layers),
-                   !timeline->sync.is_object_storage_failing};
+  const auto handle_layer = [&](const LayerPtr& layer) {
+    const auto marked_layer = std::make_shared<Layer>(*layer);
+    marked_layer->info.set_covers_all_shards(timeline->key.shard.count > 1 &&
+                                             !memtable->has_ignored_version());
+    return make_syncer(context.layers)(marked_layer);
+  };
+  const RunJob job{context.storage, *view, handle_layer, !timeline->sync.is_object_storage_failing};
   const bool is_keeping_up = timeline->layers.get_frozen_memtables().size() == 1;
   co_return co_await context.seal_pool.run(timeline->key.timeline, [&] {
     const LowPriority priority(is_keeping_up);

@@ -20,6 +20,8 @@ Task<> run_compaction(TimelinePtr timeline);
 /// Downloads what a compute reads at start-up, then all current runs as far as the cache has room.
 Task<> run_warming(TimelinePtr timeline);
 
+/// Runs restore_shared_runs for a shard whose ingest has found no WAL at `lsn`.
+Task<Status> restore_from_relatives(TimelinePtr timeline, Lsn lsn);
 /// Returns NotFound unless etcd assigns `key` to this node. Then runs restore_split_shards. Blocks.
 Status restore_assigned_shard(const Context& context, const ShardKey& key);
 /// Returns whether a keeper or object storage has intact WAL of `tenant` at `lsn`.

@@ -1,5 +1,8 @@
+#include "common/postgres_version.h"
 #include "wal/ingest/map_forks.h"
 #include "wal/ingest/record_effects.h"
+
+static_assert(baton::kPostgresMajorVersion == PG_MAJORVERSION_NUM);
 
 namespace baton::wal {
 namespace {

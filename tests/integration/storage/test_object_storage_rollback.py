@@ -287,3 +287,35 @@ def test_deleted_tenant_returns_from_a_copy_that_lacks_a_split_shard(new_cluster
     cluster.run("tenant", "undelete", TENANT)
 
     assert get_digest(cluster, TENANT) == expected
+
+
+def test_shard_without_a_disk_is_restored_from_the_layers_of_another_shard(new_cluster):
+    cluster = new_cluster
+    start_with_items(cluster, {**TRIMMING_OPTIONS, **LARGE_LAYER_OPTIONS}, "--set=autovacuum=off")
+    owner, follower = cluster.get_tenant(TENANT)["pageservers"]
+    timeline = get_timeline(cluster, TENANT)
+    with lose_uploads(cluster):
+        expected = rewrite_items(cluster, 2)
+        emit_message = "SELECT pg_logical_emit_message(true, 'test', '')"
+        # The first execution can prune catalog pages. The WAL of the second is lost too, but changes no page.
+        cluster.query(emit_message, name=TENANT)
+        cluster.run("tenant", "flush", TENANT)
+        cluster.run("tenant", "split", TENANT)
+        cluster.query(emit_message, name=TENANT)
+        cluster.run("tenant", "flush", TENANT)
+        state_path = cluster.directory / f"data/{owner}/timelines/{timeline}-0-2"
+        last_key = max(list_objects(cluster, f"{timeline}/shard-0-2/layer-")).encode()
+        wait_until(lambda: state_path.exists() and last_key in state_path.read_bytes(), "the local state of shard 0")
+        cluster.kill_node(follower, wipe=True)
+        cluster.stop_node(owner)
+        for path in (cluster.directory / f"data/{owner}").glob("*/*"):
+            if path.parent.name in ("timelines", "discarded") and path != state_path:
+                path.unlink()
+    cluster.start_node(owner)
+
+    cluster.run("tenant", "flush", TENANT, timeout=60)
+
+    assert "from the layers of a relative" in cluster.read_log(owner)
+    cluster.start_node(follower)
+    wipe_compute_and_pageservers(cluster, TENANT)
+    assert get_digest(cluster, TENANT) == expected
