@@ -301,9 +301,10 @@ Status swap_primary(ClusterClient& cluster, const Arguments& arguments) {
   const auto agent =
       std::ranges::find(agents, writer.agent_id(), [](const auto& record) { return record.node().id(); });
   if (agent != agents.end()) {
-    const bool was_silent = std::ranges::all_of(states, &proto::LogState::is_writer_silent);
+    const bool was_live = newest.writer().phase() == proto::Writer::READY &&
+                          !std::ranges::all_of(states, &proto::LogState::is_writer_silent);
     RETURN_IF_ERROR(
-        report_emptied_tables(cluster, tenant, agent->node(), !arguments.forces_swap && !was_silent));
+        report_emptied_tables(cluster, tenant, agent->node(), !arguments.forces_swap && was_live));
   }
   arguments.is_json
       ? print_json({{"name", tenant.name()}, {"term", writer.term()}, {"agent", writer.agent_id()}})

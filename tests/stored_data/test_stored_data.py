@@ -42,6 +42,14 @@ def check_logical_replication(cluster, slot_changes):
     wait_until(lambda: cluster.query(statement, name="subscriber") == [([1, 2, 3],)], "the subscription's rows")
 
 
+def check_dumped_token(cluster):
+    """Both databases have the extension as the stored version created it."""
+    cluster.query("SELECT baton.tag_transaction('dumped')")
+    dump = run_program("pg_dump", "--data-only", "--exclude-schema=public", cluster.get_url()).stdout
+    run_program("psql", "--set=ON_ERROR_STOP=1", cluster.get_url("history"), input=dump)
+    assert cluster.query("SELECT baton.get_outcome('dumped')", name="history") == [("committed",)]
+
+
 def check_retained_histories(cluster, checks_by_tenant):
     cluster.run("tenant", "undelete", "deleted")
     cluster.run("tenant", "restore", "restored", "--undo")
@@ -144,6 +152,7 @@ def open_fixture(cluster, fixture_path, preparations=()):
                 check_logical_replication(cluster, expected["slot_changes"])
                 if not (is_catalog_lost and fixture_path.name == "0.1.0-57b6eab.tar.xz"):
                     check_retained_histories(cluster, expected["retained_checks"])
+            check_dumped_token(cluster)
             check_further_writes(cluster, list(expected["tenants"]))
         finally:
             cluster.stop()

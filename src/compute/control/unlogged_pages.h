@@ -13,7 +13,7 @@ void measure_unlogged_relations(proto::ControlStatus& status);
 void save_unlogged_relations(proto::CleanStopState& state);
 
 /// Logs the changed pages of the current database now, so that the next clean stop logs only later changes.
-/// Other transactions may run.
+/// Other transactions may run, but no second call: a page's last record must match its digest.
 void log_unlogged_relations_early();
 
 /// Call it in the postmaster, after the start gate.

@@ -1,5 +1,8 @@
 #include "compute/logical/logical_replication.h"
 
+#include <algorithm>
+#include <span>
+
 #include "compute/control/unlogged_pages.h"
 #include "compute/log/reply_dependency.h"
 #include "compute/logical/slot_reader.h"
@@ -67,9 +70,12 @@ bool is_wal_limit_confirmed() {
 /// The next clean stop would log the existing unlogged rows, for which a new slot must not retain WAL. Beside
 /// an older slot, an early copy could only add to the WAL that the older one retains.
 void prepare_wal_reservation() {
-  if (MyReplicationSlot->data.persistency != RS_TEMPORARY &&
-      XLogRecPtrIsInvalid(ReplicationSlotsComputeLogicalRestartLSN()))
-    log_unlogged_relations_early();
+  // The count includes slots that are being created, so at most one process copies at a time.
+  LWLockAcquire(ReplicationSlotControlLock, LW_SHARED);
+  const auto slot_count = std::ranges::count_if(
+      std::span(ReplicationSlotCtl->replication_slots, max_replication_slots), &ReplicationSlot::in_use);
+  LWLockRelease(ReplicationSlotControlLock);
+  if (slot_count == 1 && MyReplicationSlot->data.persistency != RS_TEMPORARY) log_unlogged_relations_early();
 }
 
 constexpr ReplicationHooks kHooks = {.read_wal = read_slot_wal,
