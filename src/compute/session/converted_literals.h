@@ -1,45 +1,44 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <string_view>
 
 struct List;
-struct QueryEnvironment;
-struct CachedPlanSource;
-struct RawStmt;
 
-// Parse analysis converts literals such as 'now' and '01/02/2003' to constants, which a dedicated backend
-// keeps until it invalidates the plan. A literal record lets another backend do the same. It has the time
-// and the settings of the conversion, and a fingerprint of the analyzed statement and of what it depends on.
-// It is empty if no literal depends on the time or a setting.
+// Parse analysis converts literals such as 'now', '01/02/2003' and an enum's label to constants, which a
+// dedicated backend keeps until it invalidates the plan. A literal record lets another backend do the same.
+// It has the result of each conversion that is not known to be repeatable, and a fingerprint
+// (statement_fingerprint.h). It is empty if there was no such conversion.
 //
-// Returned records are valid until the current memory context is reset.
+// Invariant: an analysis uses the recorded values only if it then has the recorded fingerprint. Otherwise a
+// dedicated backend would have invalidated the plan, and every literal is converted again.
 
 namespace baton::compute::session {
 
-void install_literal_hook();
+void install_literal_hooks();
 
-/// Returns the literal record of `source`, whose first analysis has just ended.
-std::string_view make_literal_record(const CachedPlanSource& source);
-
-/// Analyzes and rewrites `statement`, the parse tree of `source`, with the current time and settings.
-List* analyze_statement(const CachedPlanSource& source, RawStmt* statement, QueryEnvironment* environment);
+/// Increases with each conversion that a record would include.
+uint64_t get_conversion_count();
 
 struct RecordedAnalysis {
   List* queries;
+  /// Valid until the current memory context is reset.
   std::string_view record;
+  /// The previous record was still valid.
+  bool is_replayed = false;
 };
 
-/// Like analyze_statement(), but returns the result that `record` describes if its time and settings still
-/// give its fingerprint. Otherwise a dedicated backend would have invalidated the plan. The fingerprint
-/// includes `function_version`.
-RecordedAnalysis analyze_with_literal_record(const CachedPlanSource& source, RawStmt* statement,
-                                             QueryEnvironment* environment, std::string_view record,
-                                             uint64_t function_version = 0);
+enum class AnalysisKind { kStatement, kGenericPlan };
 
-/// Returns the generic plan of `queries`, the analyzed statement of `source`, which the planner may modify.
-/// The literals of inlined functions follow `record`, as in analyze_with_literal_record().
-RecordedAnalysis plan_with_literal_record(const CachedPlanSource& source, List* queries,
-                                          std::string_view record, uint64_t statement_version);
+/// Calls `analyze` with the values of `record`, which may be empty, and again without them if the result has
+/// another fingerprint. `analyze` may modify its argument, which is the node `input` or a copy.
+RecordedAnalysis analyze_with_record(AnalysisKind kind, std::string_view record, void* input,
+                                     absl::FunctionRef<List*(void*)> analyze,
+                                     absl::FunctionRef<uint64_t(List*)> get_fingerprint);
+
+/// Returns 0 for an empty record only.
+uint64_t hash_literal_record(std::string_view record);
 
 }  // namespace baton::compute::session

@@ -10,17 +10,18 @@ namespace baton::compute::session {
 
 /// Sessions move between computes of different releases, so a change of any entry's format needs a
 /// new version. The identity entry carries it.
-inline constexpr uint8_t kEntryFormatVersion = 1;
+inline constexpr uint8_t kEntryFormatVersion = 2;
 
 /// The first byte of an entry's key.
 enum class EntryKind : char {
-  /// With a suffix, the entry is a literal record: earlier releases ignore it, and would refuse a new kind.
   kIdentity = 'i',
   kSettings = 's',
   kLibraries = 'l',
   /// The statement's name follows.
   kNamedStatement = 'p',
   kUnnamedStatement = 'u',
+  /// The record's key follows.
+  kLiteralRecord = 't',
   /// The sequence's oid follows.
   kSequenceValue = 'c',
   kLastSequence = 'v',

@@ -66,10 +66,6 @@ std::string_view get_literal_record(const StoredStatement& statement) {
   return std::string_view(statement.entry).substr(statement.literal_record_offset);
 }
 
-uint64_t hash_literal_record(std::string_view record) {
-  return record.empty() ? 0 : absl::HashOf(record) | 1;
-}
-
 StoredStatement make_stored_statement(std::string_view entry) {
   EntryReader reader(entry);
   reader.read_value<TimestampTz>();
@@ -104,7 +100,7 @@ void store_statement(const char* name, CachedPlanSource* source, bool is_from_sq
   append_statement_definition(entry, *source,
                               {is_from_sql, is_top_level_prepare ? had_standard_strings_at_request_start
                                                                  : standard_conforming_strings});
-  entry.append(make_literal_record(*source));
+  entry.append(get_first_record(*source));
   StoredStatement statement = make_stored_statement(entry);
 
   save_counters();
@@ -162,7 +158,7 @@ void drop_statement(const char* name) {
                                              : std::pair(statements.begin(), statements.end());
   for (auto stored = first; stored != last; ++stored) {
     release_cached_statement(stored->second.digest);
-    discard_plan_record(compute_statement_key(stored->first));
+    discard_plan_records(compute_statement_key(stored->first));
     attached_session->statement_bytes -= stored->second.entry.size();
     changed_names.emplace(stored->first.c_str());
   }
@@ -180,11 +176,9 @@ void install_named_statement_hooks() {
 
 List* analyze_named_statement(CachedPlanSource* source, RawStmt* statement, QueryEnvironment* environment,
                               bool was_owned) {
-  const auto is_counted = [&] { return counted_statement != nullptr && counted_source == source; };
-  if (!is_counted()) return analyze_statement(*source, statement, environment);
-  const auto [queries, record] = analyze_with_literal_record(
+  const auto [queries, record, is_replayed] = analyze_statement(
       *source, statement, environment, was_owned ? "" : get_literal_record(*counted_statement));
-  if (!is_counted()) return queries;
+  if (counted_statement == nullptr || counted_source != source) return queries;
   set_literal_record(counted_name, *counted_statement, record);
   update_cached_literals(*counted_statement, source);
   return queries;
@@ -192,7 +186,7 @@ List* analyze_named_statement(CachedPlanSource* source, RawStmt* statement, Quer
 
 bool identify_named_statement(const CachedPlanSource* source, ExpressionIdentity* identity) {
   if (counted_statement == nullptr || counted_source != source) return false;
-  *identity = {compute_statement_key(counted_name), load_value<uint64_t>(counted_statement->entry.data())};
+  *identity = {.key = compute_statement_key(counted_name)};
   return true;
 }
 

@@ -12,10 +12,10 @@ namespace baton::compute::session {
 
 void install_named_statement_hooks();
 void restore_named_statement(std::string_view name, std::string_view entry);
-/// Implements reanalysis_hook. Uses a literal record only if `source` is the last fetched named statement.
+/// Implements reanalysis_hook for the last fetched named statement.
 List* analyze_named_statement(CachedPlanSource* source, RawStmt* statement, QueryEnvironment* environment,
                               bool was_owned);
-/// Returns false unless `source` is the last fetched named statement. Its version is its prepare time.
+/// Returns false unless `source` is the last fetched named statement.
 bool identify_named_statement(const CachedPlanSource* source, ExpressionIdentity* identity);
 void discard_named_literal_records();
 /// Call it when the attached session's settings are installed.

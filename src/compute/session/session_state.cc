@@ -116,9 +116,9 @@ void restore_entry(const Entry& entry) {
     case EntryKind::kRandomState:
       attached_session->random_state = value.read_value<std::array<uint64_t, 2>>();
       return;
+    case EntryKind::kLiteralRecord:
+      return restore_literal_record(key.get_remaining(), entry.value);
     case EntryKind::kIdentity:
-      if (!key.is_at_end()) restore_literal_record(key.get_remaining(), entry.value);
-      return;
     case EntryKind::kListenChannels:
       return;
   }

@@ -38,7 +38,7 @@ struct StoredStatement {
   uint64_t number = 0;
   StatementDigest digest = {};
   PlanCounters counters;
-  /// The prepare time, the definition, then the literal record, which earlier releases ignore.
+  /// The prepare time, the definition, then the literal record.
   SharedString entry;
   size_t literal_record_offset = 0;
   /// 0 for an empty record.
@@ -106,7 +106,7 @@ struct StoredSession {
   SharedString unnamed_statement;
   /// Increases whenever the client replaces or closes the unnamed statement.
   uint64_t unnamed_statement_version = 0;
-  /// Those of the unnamed statement and of PL/pgSQL expressions. None is empty.
+  /// The records of literal_records.h. None is empty.
   SharedMap<uint64_t, SharedString> literal_records;
   size_t literal_record_bytes = 0;
 

@@ -256,6 +256,76 @@ def test_literals_of_all_types_keep_their_values(connect, shared_cluster, kind):
         session.execute(request)
 
 
+def prepare_in_each_way(connect, name, expression):
+    """Returns pairs of a session and a request that evaluates `expression`, in which $1 is an integer."""
+    connect().query(
+        f"""CREATE FUNCTION interpret_{name}(int) RETURNS text LANGUAGE plpgsql
+          AS $$ BEGIN RETURN (SELECT {expression} WHERE $1 > 0); END $$;
+        CREATE FUNCTION inline_{name}(int) RETURNS text LANGUAGE sql AS $$ SELECT ({expression})::text $$"""
+    )
+    executions = []
+    statements = [("s", expression), ("", expression), ("s", f"interpret_{name}($1)"), ("s", f"inline_{name}($1)")]
+    for statement_name, column in statements:
+        session = connect()
+        session.query(encode_parse(statement_name, f"SELECT {column} WHERE $1 > 0", [23]) + SYNC)
+        executions.append((session, encode_execution(statement_name, "1") + SYNC))
+    return executions
+
+
+def execute_on_other_backends(connect, cluster, executions):
+    """Returns the distinct results."""
+    results = set()
+    for move in (lambda: None, lambda: crash_primary(cluster)):
+        move()
+        for session, request in executions:
+            connect().pooled.query("BEGIN; SELECT 1")  # It occupies the backend that was used last.
+            results.update(session.query(request))
+    return results
+
+
+def test_literals_keep_denoting_renamed_objects(connect, shared_cluster):
+    owner = connect()
+    owner.query(
+        """CREATE TYPE state AS ENUM ('sent', 'lost'); CREATE TYPE parcel AS (id int, state state);
+        CREATE DOMAIN final_state AS state; CREATE TYPE states AS RANGE (subtype = state);
+        CREATE FUNCTION weigh() RETURNS int RETURN 1; CREATE TEXT SEARCH CONFIGURATION labels (COPY = simple)"""
+    )
+    literals = (
+        "concat_ws(' ', state 'sent', '{lost,sent}'::state[], parcel '(1,sent)', final_state 'sent',"
+        " states '[sent,lost]', regproc 'weigh', regconfig 'labels')"
+    )
+    executions = prepare_in_each_way(connect, "renamed", literals)
+    # The sixth execution builds the generic plan.
+    for session, request in executions * 6:
+        session.query(request)
+    owner.query(
+        """ALTER TYPE state RENAME VALUE 'sent' TO 'shipped'; ALTER TYPE state RENAME VALUE 'lost' TO 'sent';
+        ALTER FUNCTION weigh RENAME TO measure; ALTER TEXT SEARCH CONFIGURATION labels RENAME TO tags"""
+    )
+
+    expected = "shipped {sent,shipped} (1,shipped) shipped [shipped,sent] measure tags"
+    assert execute_on_other_backends(connect, shared_cluster, executions) == {(expected,)}
+
+
+@pytest.mark.parametrize("execution_count, expected_day", [(3, "1"), (6, "2")])
+def test_statement_gets_its_generic_plan_at_the_same_execution(connect, shared_cluster, execution_count, expected_day):
+    name = f"day_{execution_count}"
+    connect().query(
+        f"CREATE FUNCTION {name}() RETURNS int LANGUAGE sql AS $$ SELECT extract(day FROM date '01/02/2003') $$"
+    )
+    executions = prepare_in_each_way(connect, name, f"{name}()")
+    for session, request in executions * execution_count:
+        session.query(request)
+
+    for date_style in ("DMY", "DMY", "MDY"):
+        for session, _ in executions:
+            # A new generic plan would cost more than the earlier custom plans.
+            settings = f"set_config('DateStyle', '{date_style}', false)"
+            settings += ", set_config('cpu_tuple_cost', '1e6', false)" * (execution_count > 5)
+            execute_and_keep_unnamed_statement(session, f"SELECT {settings}")
+        assert execute_on_other_backends(connect, shared_cluster, executions) == {(expected_day,)}
+
+
 def test_each_expression_of_a_function_keeps_its_literal_for_each_session(connect):
     day = "extract(day FROM '01/02/2003'::date)"
     creation = f"""CREATE OR REPLACE FUNCTION get_day(is_first bool) RETURNS int LANGUAGE plpgsql

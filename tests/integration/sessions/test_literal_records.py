@@ -1,4 +1,4 @@
-"""The literal 'now' keeps its value wherever a dedicated backend would keep its plan."""
+"""A literal keeps its value wherever a dedicated backend would keep its plan."""
 
 import itertools
 
@@ -95,3 +95,23 @@ def test_inlined_function_keeps_the_settings_of_each_prepared_statement(shared_c
 
     session.execute("DEALLOCATE first; PREPARE first AS SELECT get_time()")
     assert get_value(session, "EXECUTE first").day == 1
+
+
+def test_prepared_statement_keeps_a_renamed_enum_label_after_a_swap(shared_cluster, tenant_name, session):
+    session.execute("CREATE TYPE state AS ENUM ('sent')")
+    session.execute("PREPARE read_state AS SELECT state 'sent'")
+    session.execute("ALTER TYPE state RENAME VALUE 'sent' TO 'shipped'; EXECUTE read_state")
+    shared_cluster.run("tenant", "swap", tenant_name)
+    assert get_value(session, "EXECUTE read_state") == "shipped"
+
+
+def test_value_that_ddl_has_made_invalid_is_converted_again(shared_cluster, tenant_name, session):
+    create_configuration = "CREATE SCHEMA search; CREATE TEXT SEARCH CONFIGURATION search.own (COPY = english)"
+    session.execute(f"{create_configuration}; CREATE TYPE pair AS (id int, label int)")
+    session.execute("PREPARE parse_text AS SELECT to_tsvector('search.own', 'parcels')")
+    session.execute("PREPARE read_pair AS SELECT '(1,2000000000)'::pair::text")
+    session.execute(f"DROP SCHEMA search CASCADE; {create_configuration}")
+    session.execute("ALTER TYPE pair ALTER ATTRIBUTE label TYPE text")
+    shared_cluster.swap(tenant_name)
+    assert get_value(session, "EXECUTE parse_text") == "'parcel':1"
+    assert get_value(session, "EXECUTE read_pair") == "(1,2000000000)"

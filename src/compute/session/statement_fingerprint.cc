@@ -1,0 +1,136 @@
+#include "compute/session/statement_fingerprint.h"
+
+#include "compute/session/stored_session.h"
+
+extern "C" {
+#include "access/htup_details.h"
+#include "access/relation.h"
+#include "catalog/namespace.h"
+#include "catalog/pg_inherits.h"
+#include "common/hashfn.h"
+#include "nodes/nodeFuncs.h"
+#include "nodes/plannodes.h"
+#include "optimizer/optimizer.h"
+#include "storage/lmgr.h"
+#include "utils/datum.h"
+#include "utils/plancache.h"
+#include "utils/rel.h"
+#include "utils/rls.h"
+#include "utils/syscache.h"
+}
+
+namespace baton::compute::session {
+namespace {
+
+/// The text of a longer statement's query tree could exceed the 1 GB of a string.
+constexpr size_t kMaxStatementBytes = 4 << 20;
+
+/// Calls `Visit` for each node of a query tree.
+template <void (*Visit)(Node*, void*)>
+bool walk_queries(Node* node, void* context) {
+  if (node == nullptr) return false;
+  if (IsA(node, Query))
+    return query_tree_walker_impl(castNode(Query, node), walk_queries<Visit>, context,
+                                  QTW_EXAMINE_RTES_BEFORE);
+  Visit(node, context);
+  return !IsA(node, RangeTblEntry) && expression_tree_walker_impl(node, walk_queries<Visit>, context);
+}
+
+/// Appends the id of the transaction that wrote `row`, a row of the system cache or null, and releases it.
+void append_row_version(StringInfo description, HeapTuple row) {
+  if (!HeapTupleIsValid(row)) return;
+  appendStringInfo(description, " %u", HeapTupleHeaderGetRawXmin(row->t_data));
+  ReleaseSysCache(row);
+}
+
+void append_function_versions(Node* node, void* description) {
+  const auto append_version = [](Oid function_id, void* output) {
+    if (function_id >= FirstUnpinnedObjectId)
+      append_row_version(static_cast<StringInfo>(output), SearchSysCache1(PROCOID, function_id));
+    return false;
+  };
+  check_functions_in_node(node, append_version, description);
+}
+
+void append_relation_version(StringInfo description, Oid relation_id) {
+  HeapTuple row = SearchSysCache1(RELOID, relation_id);
+  if (!HeapTupleIsValid(row)) return;
+  // VACUUM and ANALYZE update the row in place.
+  appendBinaryStringInfo(description, GETSTRUCT(row), CLASS_TUPLE_SIZE);
+  append_row_version(description, row);
+  // A constant of the type regclass takes no lock.
+  if (!CheckRelationOidLockedByMe(relation_id, AccessShareLock, /*orstronger=*/true)) return;
+  Relation relation = relation_open(relation_id, NoLock);
+  for (int number = 1; number <= RelationGetNumberOfAttributes(relation); ++number)
+    append_row_version(description, SearchSysCache2(ATTNUM, relation_id, number));
+  appendStringInfo(description, " %s %s %s", nodeToString(RelationGetIndexList(relation)),
+                   nodeToString(RelationGetStatExtList(relation)),
+                   nodeToString(find_inheritance_children(relation_id, NoLock)));
+  for (int index = 0; relation->trigdesc != nullptr && index < relation->trigdesc->numtriggers; ++index) {
+    const Trigger& trigger = relation->trigdesc->triggers[index];
+    appendStringInfo(description, " %u%c", trigger.tgoid, trigger.tgenabled);
+  }
+  relation_close(relation, NoLock);
+}
+
+void clear_transition_table_size(Node* node, void* /*context*/) {
+  if (IsA(node, RangeTblEntry)) castNode(RangeTblEntry, node)->enrtuples = 0;
+}
+
+void append_node_summary(Node* node, void* description) {
+  uint32_t summary = nodeTag(node);
+  if (IsA(node, Const)) {
+    const Const* constant = castNode(Const, node);
+    summary = constant->consttype;
+    if (!constant->constisnull)
+      summary ^= datum_image_hash(constant->constvalue, constant->constbyval, constant->constlen);
+  }
+  appendBinaryStringInfo(static_cast<StringInfo>(description), &summary, sizeof(summary));
+}
+
+void append_queries(StringInfo description, const CachedPlanSource& source, List* queries) {
+  if (strnlen(source.query_string, kMaxStatementBytes) == kMaxStatementBytes) {
+    walk_queries<append_node_summary>(reinterpret_cast<Node*>(queries), description);
+    return;
+  }
+  auto* copy = static_cast<Node*>(copyObjectImpl(queries));
+  walk_queries<clear_transition_table_size>(copy, nullptr);
+  appendStringInfoString(description, nodeToString(copy));
+}
+
+/// Omits the oid of the temporary schema, which a session releases whenever that schema is empty.
+void append_search_path(StringInfo description) {
+  const List* schema_ids = GetSearchPathMatcher(CurrentMemoryContext)->schemas;
+  for (int index = 0; index < list_length(schema_ids); ++index) {
+    if (const Oid schema_id = list_nth_oid(schema_ids, index); !isTempNamespace(schema_id))
+      appendStringInfo(description, " %u", schema_id);
+  }
+  if (SessionHadTempNamespace || OidIsValid(MyProc->tempNamespaceId)) {
+    appendStringInfo(description, " temporary %s",
+                     strcasestr(namespace_search_path, "pg_temp") != nullptr ? namespace_search_path : "");
+  }
+}
+
+}  // namespace
+
+uint64_t compute_fingerprint(const CachedPlanSource& source, List* queries, List* plans, uint64_t version) {
+  List* relation_ids = NIL;
+  List* other_dependencies = NIL;
+  bool depends_on_role = false;
+  extract_query_dependencies(reinterpret_cast<Node*>(queries), &relation_ids, &other_dependencies,
+                             &depends_on_role);
+  for (int index = 0; index < list_length(plans); ++index)
+    relation_ids = list_concat(relation_ids, list_nth_node(PlannedStmt, plans, index)->relationOids);
+  list_sort(relation_ids, list_oid_cmp);
+  list_deduplicate_oid(relation_ids);
+  StringInfo description = makeStringInfo();
+  append_queries(description, source, queries);
+  append_search_path(description);
+  if (depends_on_role) appendStringInfo(description, " %u %d", GetUserId(), row_security);
+  for (int index = 0; index < list_length(relation_ids); ++index)
+    append_relation_version(description, list_nth_oid(relation_ids, index));
+  walk_queries<append_function_versions>(reinterpret_cast<Node*>(queries), description);
+  return hash_bytes_extended(reinterpret_cast<unsigned char*>(description->data), description->len, version);
+}
+
+}  // namespace baton::compute::session

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstdint>
+
+struct CachedPlanSource;
+struct List;
+
+namespace baton::compute::session {
+
+/// The result is equal in all processes, and changes with `version` and when PostgreSQL would invalidate the
+/// plan of `queries` for their own objects, for the relations of `plans` or for the search path.
+uint64_t compute_fingerprint(const CachedPlanSource& source, List* queries, List* plans, uint64_t version);
+
+}  // namespace baton::compute::session
