@@ -10,7 +10,6 @@
 #include "agent/process/memory_limit.h"
 #include "agent/process/settings_trial.h"
 #include "agent/tenant_supervisor.h"
-#include "agent/term/current_passwords.h"
 #include "agent/term/handover.h"
 #include "agent/term/pageserver_client.h"
 #include "agent/term/predecessor.h"
@@ -208,11 +207,6 @@ void AgentService::add_handlers(node::Node& node) {
   node.router->add_async_handler<proto::FlushWalRequest>(std::bind_front(&AgentService::flush_wal, this));
   node.router->add_async_handler<proto::FindUnloggedRelationsRequest>(
       std::bind_front(&AgentService::find_unlogged_relations, this));
-  node.router->add_async_handler<proto::ReadPasswordsRequest>(
-      [this](const proto::ReadPasswordsRequest& request) {
-        const SupervisorPtr supervisor = find_supervisor(request.timeline());
-        return read_passwords(supervisor ? supervisor->get_primary() : nullptr, request.locks_roles());
-      });
   node.router->add_async_handler<proto::CheckSettingsRequest>(
       std::bind_front(&SettingsTrial::check_settings, &*settings_trial_));
   node.router->add_handler<proto::DegradationReport>(

@@ -36,6 +36,7 @@ class PageServer final : public node::Service {
     add_read_handlers(*node.router, *context_, *registry_);
     add_state_handlers(*node.router, *context_, *registry_);
     add_stored_ends_handler(*node.router, *context_, *registry_);
+    add_role_handlers(node, *context_, *registry_);
     add_lifecycle_handlers(node, *context_, *registry_, *template_);
     spawn(node::start_event_loops("ps-cache", 1).front(), sweep_cache());
     return OkStatus();

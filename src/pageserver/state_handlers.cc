@@ -23,8 +23,8 @@ proto::TimelineStatus get_status(const Timeline& timeline) {
   return status;
 }
 
-/// Readers can use runs that ingest has not reached; this waits for the ingester itself. Runs on the
-/// timeline's event loop.
+}  // namespace
+
 Task<Status> wait_for_ingester(TimelinePtr timeline, Lsn lsn) {
   const TimePoint deadline = Clock::now() + timeline->context.options.read_wait_timeout;
   while (!timeline->ingester || timeline->ingested_lsn < lsn) {
@@ -36,6 +36,8 @@ Task<Status> wait_for_ingester(TimelinePtr timeline, Lsn lsn) {
   }
   co_return timeline->ingest_error;
 }
+
+namespace {
 
 Task<Status> upload_through(TimelinePtr timeline, Lsn lsn) {
   CO_RETURN_IF_ERROR(co_await wait_for_ingester(timeline, lsn));

@@ -1,44 +1,16 @@
-"""The open bugs of sessions and logins."""
+"""The open bugs of sessions."""
 
 import contextlib
-import time
 
 import psycopg
 from psycopg.conninfo import conninfo_to_dict
 
 from support.computes import crash_primary
-from support.items import run_sql
 from support.known_issues import expect_bug, mark_open_bug
 from support.processes import freeze_tree, resume_processes
 from support.storage import get_value
-from support.waiting import wait_until
 
 SETTINGS = {"shared_buffers": "16MB"}
-
-
-def can_log_in(cluster, name, **options):
-    try:
-        cluster.connect(name, **options).close()
-    except psycopg.OperationalError as error:
-        if "password authentication failed" not in str(error):
-            raise
-        return False
-    return True
-
-
-@mark_open_bug()
-def test_wrong_password_does_not_resume_a_tenant_with_many_roles(shared_cluster):
-    shared_cluster.create_tenant("roles", settings=SETTINGS)
-    roles = "".join(f"CREATE ROLE courier_{index} LOGIN PASSWORD 'secret';" for index in range(1100))
-    run_sql(shared_cluster.get_url("roles", admin=True), f"SET scram_iterations = 1; {roles}")
-    shared_cluster.run("tenant", "set", "roles", "--suspend-after=1s")
-    wait_until(lambda: shared_cluster.get_tenant("roles")["state"] == "suspended", "the suspension")
-    suspended_term = shared_cluster.get_tenant("roles")["term"]
-    assert not can_log_in(shared_cluster, "roles", user="courier_7", password="wrong")
-    with expect_bug():
-        for _ in range(100):  # The reported term may lag behind the election.
-            assert shared_cluster.get_tenant("roles")["term"] == suspended_term
-            time.sleep(0.1)
 
 
 @mark_open_bug()
@@ -82,15 +54,3 @@ def test_every_session_keeps_its_empty_temporary_schema(shared_cluster):
             stack.enter_context(shared_cluster.connect("small")).execute("BEGIN; SELECT 1")  # Takes an idle backend.
         with expect_bug():
             assert len(schema_oids) == 1
-
-
-@mark_open_bug()
-def test_prepared_statement_keeps_a_renamed_enum_label_after_a_swap(shared_cluster):
-    shared_cluster.create_tenant("labels", settings=SETTINGS)
-    with shared_cluster.connect("labels") as session:
-        session.execute("CREATE TYPE state AS ENUM ('sent')")
-        session.execute("PREPARE read_state AS SELECT state 'sent'")
-        session.execute("ALTER TYPE state RENAME VALUE 'sent' TO 'shipped'; EXECUTE read_state")
-        shared_cluster.run("tenant", "swap", "labels")
-        with expect_bug():
-            assert get_value(session, "EXECUTE read_state") == "shipped"

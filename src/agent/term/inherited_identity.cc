@@ -1,43 +1,19 @@
 #include "agent/term/inherited_identity.h"
 
-#include <algorithm>
-#include <sstream>
-
 namespace baton::agent {
 namespace {
 
 /// With "_TIMELINE", a name then has PostgreSQL's maximum of 63 bytes.
 constexpr size_t kMaxNamePrefixLength = 46;
 
-bool is_own_timeline(const proto::TenantRecord& tenant, TimelineId timeline) {
-  return timeline.value == tenant.timeline() ||
-         std::ranges::count(tenant.former_timelines(), timeline.value) > 0;
-}
-
 }  // namespace
 
-ProvisioningMarker ProvisioningMarker::parse(const std::string& text) {
-  ProvisioningMarker marker;
-  std::istringstream words(text);
-  for (std::string key; words >> key;) {
-    if (key == "timeline") words >> std::hex >> marker.timeline.value;
-    if (key == "credentials_version") words >> std::dec >> marker.credentials_version;
-    if (key == "database") words >> marker.database_name;
-  }
-  return marker;
-}
-
-std::string ProvisioningMarker::format_text() const {
-  return fmt::format("timeline {} credentials_version {} database {}", timeline, credentials_version,
-                     database_name);
-}
-
 Task<StatusOr<std::string>> make_rename_script(SqlConnection* connection, catalog::TenantPtr tenant,
-                                               ProvisioningMarker marker) {
+                                               roles::ProvisioningMarker marker) {
   // The marker's name comes first, because a source that never ran still has the name of its own source. The
   // template and version 0.1.0 record no name.
   const std::string& source_name =
-      is_own_timeline(*tenant, marker.timeline) ? tenant->name() : tenant->source_name();
+      roles::is_own_timeline(*tenant, marker.timeline) ? tenant->name() : tenant->source_name();
   CO_ASSIGN_OR_RETURN(
       const auto database_oid,
       co_await connection->fetch_number(
@@ -53,11 +29,6 @@ Task<StatusOr<std::string>> make_rename_script(SqlConnection* connection, catalo
       *database_oid, connection->quote_literal(tenant->name()),
       connection->quote_literal(fmt::format("{}_{}", tenant->name().substr(0, kMaxNamePrefixLength),
                                             TimelineId(tenant->timeline()))));
-}
-
-bool has_foreign_passwords(const proto::TenantRecord& tenant, const ProvisioningMarker& marker) {
-  return !tenant.source_name().empty() && !is_own_timeline(tenant, marker.timeline) &&
-         std::ranges::count(tenant.password_timelines(), marker.timeline.value) == 0;
 }
 
 }  // namespace baton::agent

@@ -16,17 +16,15 @@ Task<bool> needs_wraparound_vacuum(SqlConnection* connection) {
 
 }  // namespace
 
-Task<std::optional<IdleMonitor::FinalState>> maintain_primary(Context* context,
-                                                              std::shared_ptr<Compute> compute,
-                                                              std::shared_ptr<CleanStop> clean_stop,
-                                                              Provisioner* provisioner,
-                                                              SpareCoordinator* spares) {
+Task<std::optional<Lsn>> maintain_primary(Context* context, std::shared_ptr<Compute> compute,
+                                          std::shared_ptr<CleanStop> clean_stop, Provisioner* provisioner,
+                                          SpareCoordinator* spares) {
   SqlConnection connection = compute->make_connection("postgres");
   std::error_code ignored_error;
   SavedState saved_state(
       &connection, context->prewarm_worker_count,
       std::filesystem::exists(compute->get_directory() / wal::kCleanStopFile, ignored_error));
-  IdleMonitor idle_monitor(compute, std::move(clean_stop), &connection, &saved_state);
+  IdleMonitor idle_monitor(compute, std::move(clean_stop), &saved_state);
   // Prewarming starts now.
   Status error = co_await saved_state.synchronize();
   // With restored statistics, autovacuum starts no worker in a term that is much shorter than its naptime.
@@ -39,11 +37,11 @@ Task<std::optional<IdleMonitor::FinalState>> maintain_primary(Context* context,
     if (auto hot_pages = saved_state.take_hot_pages()) spares->set_hot_pages(*std::move(hot_pages));
     error.Update(add_context(co_await provisioner->provision_tenant(), "cannot change passwords"));
     error.Update(add_context(co_await provisioner->update_marker(), "cannot record its provisioning"));
-    const auto final_state = co_await idle_monitor.try_stop_compute();
-    if (final_state.ok() && *final_state) co_return *final_state;
+    const auto stop_lsn = co_await idle_monitor.try_stop_compute();
+    if (stop_lsn.ok() && *stop_lsn) co_return *stop_lsn;
     compute->set_autovacuum_expedited(idle_monitor.is_waiting_for_autovacuum() ||
                                       Clock::now() < vacuum_end_time);
-    error.Update(add_context(final_state.status(), "cannot suspend"));
+    error.Update(add_context(stop_lsn.status(), "cannot suspend"));
     if (!error.ok() && compute->get_end_cause().ok() && std::exchange(last_error, error) != error)
       spdlog::warn("{}: {}", compute->get_label(), error);
     error = OkStatus();

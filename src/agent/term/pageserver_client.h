@@ -3,15 +3,12 @@
 #include <string>
 #include <vector>
 
-#include "node/node.h"
-#include "protocol/compute.pb.h"
+#include "node/shard_call.h"
 #include "protocol/pageserver.pb.h"
 
 namespace baton::agent {
 
-/// Returns the route of each shard: its assigned page servers, then a few that would attach on demand.
-std::vector<proto::ShardRoute> make_shard_routes(const catalog::CatalogCache& catalog,
-                                                 const proto::TenantRecord& tenant);
+using node::make_shard_routes;
 
 /// Succeeds once some page server of every shard has the timeline attached and is ingesting.
 /// With `requires_wal_access`, a server that cannot read the log does not count.

@@ -251,16 +251,11 @@ Task<> Primary::supervise_compute() {
 }
 
 Task<> Primary::maintain_compute(std::shared_ptr<Primary> self) {
-  auto final_state = co_await maintain_primary(&self->context_, self->compute_, self->clean_stop_,
-                                               &*self->provisioner_, &self->spares_);
-  if (!final_state) co_return;
-  proto::Writer writer = self->describe_writer();
-  if (final_state->logins) {
-    *writer.mutable_logins() = *std::move(final_state->logins);
-    writer.mutable_logins()->set_credentials_version(writer.credentials_version());
-  }
+  auto stop_lsn = co_await maintain_primary(&self->context_, self->compute_, self->clean_stop_,
+                                            &*self->provisioner_, &self->spares_);
+  if (!stop_lsn) co_return;
   self->compute_->kill(absl::CancelledError("the tenant is being suspended"));
-  self->driver_->suspend(final_state->commit_lsn, writer);
+  self->driver_->suspend(*stop_lsn, self->describe_writer());
 }
 
 Status Primary::check_options_applied(const proto::CheckOptionsAppliedRequest& request) const {

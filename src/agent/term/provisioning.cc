@@ -10,6 +10,7 @@ namespace baton::agent {
 namespace {
 
 constexpr std::string_view kLockTimeoutState = "55P03";
+constexpr Duration kFinalPasswordsTimeout = 30s;
 
 /// The lock waits for an inherited prepared transaction that would create a role, or set a password, later.
 constexpr std::string_view kRemovePasswords =
@@ -30,52 +31,15 @@ StatusOr<std::string> make_password_statement(const SqlConnection& connection,
   return fmt::format("ALTER ROLE {} PASSWORD {};", role, connection.quote_literal(verifier));
 }
 
-StatusOr<std::string> make_renamed_roles_statement(const SqlConnection& connection,
-                                                   const proto::TenantRecord& tenant) {
-  ASSIGN_OR_RETURN(const std::string admin_verifier, connection.make_scram_verifier(tenant.admin_password()));
-  ASSIGN_OR_RETURN(const std::string owner_verifier, connection.make_scram_verifier(tenant.owner_password()));
-  return fmt::format(
-      "UPDATE pg_authid AS renamed SET rolpassword = CASE oid WHEN 10 THEN {} ELSE {} END WHERE {};",
-      connection.quote_literal(admin_verifier), connection.quote_literal(owner_verifier),
-      make_renamed_role_condition());
-}
-
-/// Another history may have given an oid of 16384 or more to an unrelated role.
-std::string make_inheritance_script(const SqlConnection& connection, const proto::LoginVerifiers& inherited) {
-  std::string script;
-  for (const auto& [oid, verifier] : inherited.verifiers_by_oid()) {
-    script += fmt::format(
-        "UPDATE pg_authid SET rolpassword = nullif({}, '') WHERE oid = {} AND (oid < 16384 OR rolname IN "
-        "('{}', '{}'));",
-        connection.quote_literal(verifier), oid, kOwnerRole, kAdminRole);
+StatusOr<std::string> make_change_statement(const SqlConnection& connection,
+                                            const proto::TenantRecord& tenant, const proto::Role& role,
+                                            roles::Credential credential) {
+  if (credential.password) {
+    if (roles::has_default_name(role)) return make_password_statement(connection, tenant, role.name());
+    ASSIGN_OR_RETURN(credential.verifier, connection.make_scram_verifier(*credential.password));
   }
-  return script;
-}
-
-/// For a restored kOwnerRole or kAdminRole that was renamed later, and must not get the password of the role
-/// that took its name. On another timeline than `restored_timeline`, its oid may denote an unrelated role. It
-/// then keeps the restored password, unless a rotation may have replaced that.
-Task<StatusOr<std::string>> make_former_roles_script(SqlConnection* connection, catalog::TenantPtr tenant,
-                                                     TimelineId restored_timeline,
-                                                     bool has_current_credentials) {
-  const proto::LoginVerifiers& inherited = tenant->inherited_verifiers();
-  if (inherited.other_verifiers_by_oid().empty()) co_return "";
-  CO_ASSIGN_OR_RETURN(const auto roles,
-                      co_await connection->fetch_rows(
-                          fmt::format("SELECT oid, rolpassword FROM pg_authid WHERE rolname IN ('{}', '{}')",
-                                      kOwnerRole, kAdminRole),
-                          2));
-  std::string script;
-  for (const auto& role : roles) {
-    uint32_t oid = 0;
-    if (!absl::SimpleAtoi(role[0], &oid) || !inherited.other_verifiers_by_oid().contains(oid)) continue;
-    std::string verifier = inherited.other_verifiers_by_oid().at(oid);
-    if (inherited.timeline() != restored_timeline.value && verifier != role[1])
-      verifier = has_current_credentials ? role[1] : "";
-    script += fmt::format("UPDATE pg_authid SET rolpassword = nullif({}, '') WHERE oid = {};",
-                          connection->quote_literal(verifier), oid);
-  }
-  co_return script;
+  return fmt::format("UPDATE pg_authid SET rolpassword = nullif({}, '') WHERE oid = {};",
+                     connection.quote_literal(credential.verifier), role.oid());
 }
 
 /// pg_dumpall omits this comment, and only a superuser can change it.
@@ -91,84 +55,62 @@ Task<StatusOr<std::string>> read_comment(SqlConnection* connection, const char* 
   co_return rows.empty() ? "" : rows[0][0];
 }
 
-/// Returns the later provisioning. An agent of an earlier release updates only `role_marker`, and a loaded
-/// dump can replace that with an older one or with that of another timeline.
-ProvisioningMarker merge_markers(ProvisioningMarker marker, const ProvisioningMarker& role_marker,
-                                 const proto::TenantRecord& tenant) {
-  if (role_marker.timeline == marker.timeline) {
-    marker.credentials_version = std::max(marker.credentials_version, role_marker.credentials_version);
-    return marker;
+/// Returns what roles::read_role_catalog would read from the pages, as far as a provisioning needs it.
+Task<StatusOr<proto::RoleCatalog>> query_role_catalog(SqlConnection* connection) {
+  proto::RoleCatalog catalog;
+  CO_ASSIGN_OR_RETURN(*catalog.mutable_tablespace_comment(), co_await read_comment(connection, kReadMarker));
+  CO_ASSIGN_OR_RETURN(*catalog.mutable_agent_comment(), co_await read_comment(connection, kReadRoleComment));
+  const std::string query = fmt::format(
+      "SELECT oid, rolname, rolsuper, rolcreatedb, rolpassword IS NOT NULL, left(rolpassword, {}) FROM "
+      "pg_authid "
+      "WHERE rolname IN ('{}', '{}', '{}') OR oid < {} AND rolname !~ '^pg_' LIMIT 8",
+      roles::kMaxVerifierBytes + 1, kOwnerRole, kAdminRole, kAgentRole, roles::kFirstUserOid);
+  CO_ASSIGN_OR_RETURN(const auto rows, co_await connection->fetch_rows(query, 6));
+  for (const auto& row : rows) {
+    uint32_t oid = 0;
+    if (!absl::SimpleAtoi(row[0], &oid)) continue;
+    proto::Role& role = *catalog.add_roles();
+    role.set_oid(oid);
+    role.set_name(row[1]);
+    role.set_is_superuser(row[2] == "t");
+    role.set_can_create_databases(row[3] == "t");
+    role.set_has_password(row[4] == "t");
+    if (roles::is_usable_verifier(row[5])) role.set_verifier(row[5]);
   }
-  const bool is_role_marker_later =
-      marker.timeline.value == 0 || role_marker.timeline.value == tenant.timeline() ||
-      (has_foreign_passwords(tenant, marker) && !has_foreign_passwords(tenant, role_marker));
-  return is_role_marker_later ? role_marker : marker;
+  co_return catalog;
 }
 
 Task<Status> apply_changes(SqlConnection* connection, catalog::TenantPtr tenant, uint64_t* applied_version) {
   const TimelineId timeline(tenant->timeline());
-  CO_ASSIGN_OR_RETURN(const std::string marker_text, co_await read_comment(connection, kReadMarker));
+  CO_ASSIGN_OR_RETURN(const proto::RoleCatalog catalog, co_await query_role_catalog(connection));
+  const roles::ProvisioningPlan plan = roles::plan_provisioning(*tenant, catalog, *applied_version);
+  *applied_version = plan.applied_version;
   const std::string new_marker_text =
-      ProvisioningMarker{timeline, tenant->credentials_version(), tenant->name()}.format_text();
-  const bool is_marker_current = marker_text == new_marker_text;
-  CO_ASSIGN_OR_RETURN(const std::string role_comment, co_await read_comment(connection, kReadRoleComment));
-  const ProvisioningMarker marker =
-      merge_markers(ProvisioningMarker::parse(marker_text), ProvisioningMarker::parse(role_comment), *tenant);
-  if (marker.timeline == timeline) *applied_version = std::max(*applied_version, marker.credentials_version);
+      roles::ProvisioningMarker{timeline, tenant->credentials_version(), tenant->name()}.format_text();
+  const bool is_marker_current = catalog.tablespace_comment() == new_marker_text;
   const std::string write_marker =
       fmt::format("COMMENT ON TABLESPACE pg_global IS {};", connection->quote_literal(new_marker_text));
   if (*applied_version == tenant->credentials_version() && !is_marker_current)
     co_return (co_await connection->execute(write_marker)).status();
-  // An agent with an outdated catalog must not bring back an old password.
   if (*applied_version >= tenant->credentials_version()) co_return OkStatus();
   const bool is_new_timeline = *applied_version == 0;
 
   std::string script;
   // `baton catalog restore` names a tenant after its timeline if the original name is lost.
   if (is_new_timeline || tenant->name().ends_with(to_string(timeline))) {
-    CO_ASSIGN_OR_RETURN(script, co_await make_rename_script(connection, tenant, marker));
+    CO_ASSIGN_OR_RETURN(script, co_await make_rename_script(connection, tenant, plan.marker));
   }
   if (is_new_timeline) script += kDetachSubscriptions;
-  if (is_new_timeline && has_foreign_passwords(*tenant, marker)) script += kRemovePasswords;
-  CO_ASSIGN_OR_RETURN(const auto roles,
-                      co_await connection->fetch_rows(
-                          fmt::format("SELECT rolname FROM pg_authid WHERE rolname IN ('{}', '{}', '{}')",
-                                      kOwnerRole, kAdminRole, kAgentRole),
-                          1));
-  // The inherited data has had this version applied, so SQL may have changed its passwords since.
-  const bool has_current_credentials =
-      marker.credentials_version == tenant->credentials_version() &&
-      std::ranges::count(tenant->credentials_timelines(), marker.timeline.value) > 0;
-  const proto::LoginVerifiers& inherited = tenant->inherited_verifiers();
-  const bool inherits_verifiers =
-      is_new_timeline && inherited.credentials_version() == tenant->credentials_version();
-  bool has_agent_role = false;
-  for (const auto& role : roles) {
-    has_agent_role |= role[0] == kAgentRole;
-    if (role[0] == kAgentRole) continue;
-    // The later statements override this if the role's oid is recorded, which that of a dropped role is not.
-    if (inherits_verifiers && inherited.roles().contains(role[0])) {
-      script += fmt::format("UPDATE pg_authid SET rolpassword = nullif({}, '') WHERE rolname = '{}';",
-                            connection->quote_literal(inherited.roles().at(role[0])), role[0]);
-    } else if (!has_current_credentials) {
-      CO_ASSIGN_OR_RETURN(const std::string statement,
-                          make_password_statement(*connection, *tenant, role[0]));
-      script += statement;
-    }
+  if (plan.removes_passwords) script += kRemovePasswords;
+  for (const proto::Role& role : catalog.roles()) {
+    if (!plan.changes.contains(role.oid())) continue;
+    CO_ASSIGN_OR_RETURN(const std::string statement,
+                        make_change_statement(*connection, *tenant, role, plan.get_credential(role)));
+    script += statement;
   }
-  CO_ASSIGN_OR_RETURN(const std::string renamed_roles_statement,
-                      make_renamed_roles_statement(*connection, *tenant));
-  if (!has_current_credentials) script += renamed_roles_statement;
-  if (inherits_verifiers) {
-    CO_ASSIGN_OR_RETURN(
-        const std::string former_roles_script,
-        co_await make_former_roles_script(connection, tenant, marker.timeline, has_current_credentials));
-    script += make_inheritance_script(*connection, inherited) + former_roles_script;
-  }
-  if (!has_agent_role) script += fmt::format("CREATE ROLE {} LOGIN SUPERUSER;", kAgentRole);
+  if (roles::find_role(catalog, kAgentRole) == nullptr)
+    script += fmt::format("CREATE ROLE {} LOGIN SUPERUSER;", kAgentRole);
   script += write_marker;
-  // During a rolling upgrade, the next primary may read only this comment.
-  script += fmt::format("COMMENT ON ROLE {} IS {}", kAgentRole, connection->quote_literal(new_marker_text));
   CO_RETURN_IF_ERROR((co_await connection->execute(std::move(script))).status());
   *applied_version = tenant->credentials_version();
   co_return OkStatus();
@@ -176,17 +118,13 @@ Task<Status> apply_changes(SqlConnection* connection, catalog::TenantPtr tenant,
 
 }  // namespace
 
-std::string make_renamed_role_condition() {
-  // Only the template's roles have oids below 16384: kAdminRole has 10, and kAgentRole is a superuser without
-  // CREATEDB.
-  return fmt::format(
-      "oid < 16384 AND rolpassword IS NOT NULL AND (oid = 10 OR rolcreatedb OR NOT rolsuper) "
-      "AND rolname NOT IN ('{0}', '{1}') AND NOT EXISTS (SELECT FROM pg_authid "
-      "WHERE rolname = CASE renamed.oid WHEN 10 THEN '{0}' ELSE '{1}' END)",
-      kAdminRole, kOwnerRole);
-}
-
 Task<Status> Provisioner::provision_tenant() {
+  for (const TimePoint deadline = Clock::now() + kFinalPasswordsTimeout; applied_version_ == 0;
+       co_await sleep_for(10ms)) {
+    last_result_ = roles::check_passwords_are_final(*compute_->get_tenant());
+    if (last_result_.ok()) break;
+    if (Clock::now() > deadline) co_return last_result_;
+  }
   const catalog::TenantPtr tenant = compute_->get_tenant();
   if (applied_version_ >= tenant->credentials_version()) co_return OkStatus();
   last_result_ = co_await connect_and_provision(tenant);

@@ -38,8 +38,4 @@ class Provisioner {
   Status last_result_;
 };
 
-/// Returns the condition on `pg_authid AS renamed` for the roles of the template that have another name, and
-/// whose own name no role has taken. A rotation reaches them too.
-std::string make_renamed_role_condition();
-
 }  // namespace baton::agent

@@ -1,7 +1,5 @@
 #include "agent/term/suspension.h"
 
-#include "agent/term/current_passwords.h"
-
 namespace baton::agent {
 namespace {
 
@@ -9,7 +7,7 @@ constexpr int kSamplesPerTimeout = 8;
 
 }  // namespace
 
-Task<StatusOr<std::optional<IdleMonitor::FinalState>>> IdleMonitor::try_stop_compute() {
+Task<StatusOr<std::optional<Lsn>>> IdleMonitor::try_stop_compute() {
   CO_ASSIGN_OR_RETURN(const bool is_idle, co_await is_idle_timeout_reached());
   if (!is_idle) {
     autovacuum_start_.reset();
@@ -23,14 +21,7 @@ Task<StatusOr<std::optional<IdleMonitor::FinalState>>> IdleMonitor::try_stop_com
   if (absl::IsFailedPrecondition(stop_lsn.status())) co_return std::nullopt;
   if (!stop_lsn.ok()) idle_start_.reset();
   CO_RETURN_IF_ERROR(stop_lsn.status());
-  // Without these, a restore would revive replaced passwords.
-  const StatusOr<proto::LoginVerifiers> logins = co_await read_final_logins(connection_);
-  if (!logins.ok()) idle_start_.reset();
-  CO_RETURN_IF_ERROR(logins.status());
-  const FinalState state{*stop_lsn, *logins};
-  // Another position means that the compute resumed meanwhile.
-  if (co_await wait_for_clean_stop() != stop_lsn) co_return std::nullopt;
-  co_return state;
+  co_return *stop_lsn;
 }
 
 Task<StatusOr<bool>> IdleMonitor::is_idle_timeout_reached() {

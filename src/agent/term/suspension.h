@@ -15,22 +15,13 @@ inline constexpr Duration kAutovacuumRoundDuration = 2500ms;
 /// Decides when an idle primary can be suspended, and stops it so that no client is cut off.
 class IdleMonitor {
  public:
-  /// The state in which the compute was stopped.
-  struct FinalState {
-    Lsn commit_lsn;
-    std::optional<proto::LoginVerifiers> logins;
-  };
-
   IdleMonitor(std::shared_ptr<Compute> compute, std::shared_ptr<CleanStop> clean_stop,
-              SqlConnection* connection, SavedState* saved_state)
-      : compute_(std::move(compute)),
-        clean_stop_(std::move(clean_stop)),
-        connection_(connection),
-        saved_state_(saved_state) {}
+              SavedState* saved_state)
+      : compute_(std::move(compute)), clean_stop_(std::move(clean_stop)), saved_state_(saved_state) {}
 
-  /// Call it periodically. With a result, the compute has no client and has stopped cleanly: the caller
-  /// kills it at once.
-  Task<StatusOr<std::optional<FinalState>>> try_stop_compute();
+  /// Call it periodically. With a result, the compute has no client and has stopped cleanly at that position:
+  /// the caller kills it at once.
+  Task<StatusOr<std::optional<Lsn>>> try_stop_compute();
   /// While this holds, the caller expedites autovacuum.
   [[nodiscard]] bool is_waiting_for_autovacuum() const;
 
@@ -42,7 +33,6 @@ class IdleMonitor {
 
   std::shared_ptr<Compute> compute_;
   std::shared_ptr<CleanStop> clean_stop_;
-  SqlConnection* connection_;
   SavedState* saved_state_;
   TimePoint sample_time_ = TimePoint::min();
   std::optional<TimePoint> idle_start_;

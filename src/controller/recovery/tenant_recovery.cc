@@ -6,8 +6,8 @@
 #include "controller/recovery/serving_nodes.h"
 #include "controller/recovery/surviving_wal.h"
 #include "controller/tenant/branch_point.h"
-#include "controller/tenant/current_passwords.h"
 #include "controller/tenant/deletion_records.h"
+#include "controller/tenant/inherited_verifiers.h"
 #include "controller/tenant/outdated_log.h"
 #include "controller/tenant/tenant_creation.h"
 #include "controller/tenant/tenant_deletion.h"
@@ -70,7 +70,7 @@ void adopt_successor(TenantRecord& tenant, const TenantRecord& successor, const 
   tenant.set_timeline(successor.timeline());
   tenant.set_start_lsn(successor.start_lsn());
   tenant.set_created_at_us(get_unix_time_us());
-  *tenant.mutable_inherited_verifiers() = successor.inherited_verifiers();
+  set_inherited_verifiers(tenant, successor.inherited_verifiers());
   *tenant.mutable_keepers() = successor.keepers();
   *tenant.mutable_shards() = successor.shards();
   *tenant.mutable_agents() = successor.agents();
@@ -120,10 +120,10 @@ Task<StatusOr<TenantRecord>> activate_successor(Cluster* cluster, TenantRecord t
   CO_RETURN_IF_ERROR(co_await check_writers_can_be_stopped(cluster, tenant, TimelineId(successor.timeline()),
                                                            replacement.stopped_ids));
   if (replacement.is_restore) {
-    *successor.mutable_inherited_verifiers() =
-        co_await read_current_passwords(cluster, tenant, /*locks_roles=*/true);
+    CO_ASSIGN_OR_RETURN(*successor.mutable_inherited_verifiers(),
+                        co_await read_provisional_verifiers(cluster, tenant, successor));
     co_await save_unlogged_relations(cluster, tenant);
-  } else if (successor.start_lsn() == tenant.start_lsn()) {
+  } else if (successor.start_lsn() == tenant.start_lsn() || tenant.inherited_verifiers().is_pending()) {
     *successor.mutable_inherited_verifiers() = tenant.inherited_verifiers();
   }
   const auto replace_record = [&](OptionalTenant& current) {

@@ -6,12 +6,13 @@
 
 #include "catalog/tenant_size.h"
 #include "common/crypto.h"
+#include "common/postgres_version.h"
 #include "consensus/quorum.h"
 #include "controller/placement/placement.h"
 #include "controller/recovery/catalog_backup.h"
 #include "controller/tenant/branch_point.h"
-#include "controller/tenant/current_passwords.h"
 #include "controller/tenant/deleted_tenants.h"
+#include "controller/tenant/inherited_verifiers.h"
 #include "controller/tenant/tenant_deletion.h"
 #include "controller/tenant/tenant_options.h"
 #include "protocol/pageserver.pb.h"
@@ -22,7 +23,6 @@ namespace {
 
 using proto::TenantRecord;
 
-constexpr uint32_t kPostgresMajorVersion = 17;
 constexpr uint64_t kDefaultRetentionSeconds = 7 * 24 * 3600;
 constexpr uint64_t kDefaultSuspendAfterSeconds = 5 * 60;
 /// How long each step repeats after transient errors.
@@ -35,6 +35,7 @@ struct Creation {
   TenantRecord tenant;
   OptionalTenant source;
   proto::CreateTimelineRequest timeline_request;
+  bool starts_at_end = false;
 };
 
 Status make_exists_error(const TenantRecord& tenant) {
@@ -102,17 +103,8 @@ Task<StatusOr<Creation>> plan_creation(Cluster* cluster, proto::CreateTenantRequ
                         co_await select_branch_point(cluster, *creation.source, request));
   }
   TenantRecord& tenant = creation.tenant = make_initial_record(request.name(), creation.source);
-  if (creation.source && request.keep_passwords()) {
-    const TenantRecord& source = *creation.source;
-    inherit_passwords(source, tenant);
-    // At the end of a source that has run, the data has its current passwords.
-    if (request.has_source_lsn() || request.has_source_time_us() ||
-        creation.timeline_request.source_lsn() == source.start_lsn()) {
-      *tenant.mutable_inherited_verifiers() = source.inherited_verifiers();
-      if (!request.is_undeletion())
-        *tenant.mutable_inherited_verifiers() = co_await read_current_passwords(cluster, source);
-    }
-  }
+  if (creation.source && request.keep_passwords()) inherit_passwords(*creation.source, tenant);
+  creation.starts_at_end = !request.has_source_lsn() && !request.has_source_time_us();
   if (creation.source && request.is_undeletion()) {
     tenant.set_id(catalog::get_tenant_id(*creation.source).value);
     tenant.set_source_name(creation.source->source_name());
@@ -170,6 +162,9 @@ Task<StatusOr<TenantRecord>> run_creation(Cluster* cluster, Creation creation) {
     tenant.set_start_lsn(timeline.start_lsn());
     co_return OkStatus();
   }));
+  if (creation.source && !tenant.password_timelines().empty())
+    CO_RETURN_IF_ERROR(
+        co_await inherit_verifiers(cluster, *creation.source, creation.starts_at_end, &tenant));
   CO_RETURN_IF_ERROR(
       co_await retry_until(Clock::now() + kRetryTimeout, [&] { return create_log(cluster, tenant); }));
 

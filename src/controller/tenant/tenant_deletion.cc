@@ -2,8 +2,8 @@
 
 #include "consensus/quorum.h"
 #include "controller/recovery/log_sealing.h"
-#include "controller/tenant/current_passwords.h"
 #include "controller/tenant/deleted_tenants.h"
+#include "controller/tenant/inherited_verifiers.h"
 #include "controller/tenant/outdated_log.h"
 #include "controller/tenant/timeline_archival.h"
 #include "controller/tenant/timeline_lifecycle.h"
@@ -41,14 +41,12 @@ Task<> start_archival(Cluster* cluster, TenantRecord tenant) {
 /// Stores state DELETING in the record of `name` if it satisfies `is_selected`, and returns the result, or
 /// NotFound. The same write ends the retention of a purged tenant's former timelines.
 Task<StatusOr<TenantRecord>> mark_deleted(Cluster* cluster, std::string name, bool purges_history,
-                                          std::function<bool(const TenantRecord&)> is_selected,
-                                          proto::LoginVerifiers final_verifiers = {}) {
+                                          std::function<bool(const TenantRecord&)> is_selected) {
   CO_ASSIGN_OR_RETURN(OptionalTenant marked,
                       co_await cluster->modify_tenant(name, [&](OptionalTenant& current) {
                         if (!current || !is_selected(*current)) return make_missing_tenant_error(name);
                         current->set_state(TenantRecord::DELETING);
                         current->clear_history_end();
-                        *current->mutable_inherited_verifiers() = final_verifiers;
                         if (purges_history) current->clear_retention_seconds();
                         if (current->retention_seconds() != 0)
                           current->mutable_history_end()->set_time_us(get_unix_time_us());
@@ -80,17 +78,14 @@ Task<Status> delete_and_retain(Cluster* cluster, proto::DeleteTenantRequest requ
   CO_RETURN_IF_ERROR(co_await check_history_can_be_retained(cluster, tenant));
   if (!is_requested_tenant(request, tenant)) co_return make_missing_tenant_error(request.name());
   request.set_expected_timeline(tenant.timeline());
-  proto::LoginVerifiers verifiers;
   if (tenant.retention_seconds() != 0) {
     // This only directs the operator to `tenant recover`. The history's end does not depend on it.
     const Status status = co_await check_log_is_current(cluster, tenant);
     if (absl::IsFailedPrecondition(status)) co_return status;
-    verifiers = co_await read_current_passwords(cluster, tenant, /*locks_roles=*/true);
     co_await save_unlogged_relations(cluster, tenant);
   }
-  const StatusOr<TenantRecord> marked =
-      co_await mark_deleted(cluster, request.name(), /*purges_history=*/false,
-                            std::bind_front(is_requested_tenant, request), verifiers);
+  const StatusOr<TenantRecord> marked = co_await mark_deleted(
+      cluster, request.name(), /*purges_history=*/false, std::bind_front(is_requested_tenant, request));
   // With --if-exists, NotFound would count as success.
   if (absl::IsNotFound(marked.status()) && (co_await cluster->read_active_tenant(request.name())).ok())
     co_return absl::CancelledError("another request has restored or recreated the tenant");

@@ -3,6 +3,7 @@
 #include "consensus/quorum.h"
 #include "controller/recovery/catalog_backup.h"
 #include "controller/tenant/deletion_records.h"
+#include "controller/tenant/inherited_verifiers.h"
 #include "controller/tenant/timeline_archival.h"
 #include "controller/tenant/tombstones.h"
 
@@ -70,9 +71,12 @@ Task<Status> delete_purged_data(Cluster* cluster, Deletion deletion) {
 }
 
 Task<Status> advance_timeline(Cluster* cluster, Deletion deletion) {
+  // A restored tenant waits for this. Its failure delays deletions, but no upload.
+  const Status verifiers_status = co_await store_final_verifiers(cluster, deletion.tenant());
   if (catalog::get_timeline_state(deletion) == proto::TIMELINE_SEALED) {
     CO_ASSIGN_OR_RETURN(deletion, co_await archive_timeline(cluster, deletion));
   }
+  CO_RETURN_IF_ERROR(verifiers_status);
   const proto::TimelineState state = catalog::get_timeline_state(deletion);
   if (state == proto::TIMELINE_ARCHIVED) co_return co_await delete_archived_logs(cluster, deletion);
   if (state == proto::TIMELINE_PURGED) co_return co_await delete_purged_data(cluster, deletion);

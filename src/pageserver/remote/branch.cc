@@ -75,6 +75,24 @@ StatusOr<std::unique_ptr<wal::Ingester>> restore_ingester(const Context& context
   return wal::Ingester::restore(snapshot.bytes);
 }
 
+/// Returns the ingester at `position`, up to which the `parent` shard must be uploaded.
+StatusOr<std::unique_ptr<wal::Ingester>> restore_sealed_ingester(const Context& context,
+                                                                 const proto::SealedPosition& position,
+                                                                 const ShardKey& parent_key,
+                                                                 const proto::Manifest& parent) {
+  const Lsn end_lsn(position.lsn());
+  const ShardKey sealed_key{parent_key.timeline, {position.shard_index(), parent_key.shard.count}};
+  ASSIGN_OR_RETURN(const StoredManifest sealed, read_active_manifest(*context.objects, sealed_key));
+  HistoryReader sealed_history(*context.objects, sealed.manifest);
+  ASSIGN_OR_RETURN(const ViewReader::Value snapshot,
+                   SealReader(context.storage, sealed_key, sealed_history).read_value(kSnapshotKey, end_lsn));
+  if (snapshot.lsn != end_lsn || get_uploaded_lsn(parent) < end_lsn) {
+    return make_error(StatusCode::kDataLoss, "{} or {} is not uploaded up to lsn={}", to_string(sealed_key),
+                      to_string(parent_key), end_lsn);
+  }
+  return wal::Ingester::restore(snapshot.bytes);
+}
+
 /// Turns the source's WAL into uploaded runs of the branch.
 class TailBuilder {
  public:
@@ -101,23 +119,13 @@ class TailBuilder {
     const Lsn start_lsn = ingester_->get_record_end_lsn();
     const Lsn end_lsn(position.lsn());
     if (end_lsn <= start_lsn) return OkStatus();
-    const ShardKey sealed_key{parent_key.timeline, {position.shard_index(), parent_key.shard.count}};
-    ASSIGN_OR_RETURN(const StoredManifest sealed, read_active_manifest(*context_.objects, sealed_key));
-    HistoryReader sealed_history(*context_.objects, sealed.manifest);
-    ASSIGN_OR_RETURN(
-        const ViewReader::Value snapshot,
-        SealReader(context_.storage, sealed_key, sealed_history).read_value(kSnapshotKey, end_lsn));
-    if (snapshot.lsn != end_lsn || get_uploaded_lsn(parent) < end_lsn) {
-      return make_error(StatusCode::kDataLoss, "{} or {} is not uploaded up to lsn={}", to_string(sealed_key),
-                        to_string(parent_key), end_lsn);
-    }
+    ASSIGN_OR_RETURN(ingester_, restore_sealed_ingester(context_, position, parent_key, parent));
     ASSIGN_OR_RETURN(const RunInfoList runs, HistoryReader(*context_.objects, parent).read_runs(end_lsn));
     View view{parent_key.timeline, parent_key.shard, decode_runs(runs, context_.cache)};
     RunList new_runs = view.runs;
     std::erase_if(new_runs, [&](const RunPtr& run) { return run->end_lsn <= start_lsn; });
     memtable_ = std::make_shared<Memtable>(key_.shard, start_lsn);
     RETURN_IF_ERROR(copy_versions({context_.storage, view}, new_runs, end_lsn));
-    ASSIGN_OR_RETURN(ingester_, wal::Ingester::restore(snapshot.bytes));
     return seal();
   }
 
@@ -177,6 +185,23 @@ struct TimeScanner final : wal::VersionSink {
   void add_version(const PageKey& /*key*/, const Version& /*version*/) override {}
 
   std::unique_ptr<wal::Ingester> ingester;
+};
+
+/// Collects the versions of some keys from the source's WAL.
+struct VersionCollector final : wal::VersionSink {
+  /// Returns whether point.lsn has been reached.
+  StatusOr<bool> ingest(std::string_view wal, BranchPoint point) {
+    RETURN_IF_ERROR(ingester->ingest(wal.substr(0, point.lsn - get_received_lsn()), *this));
+    return get_received_lsn() >= point.lsn;
+  }
+  [[nodiscard]] Lsn get_received_lsn() const { return ingester->get_received_lsn(); }
+  void add_version(const PageKey& key, const Version& version) override {
+    if (is_needed(key)) memtable->add_version(key, version);
+  }
+
+  std::unique_ptr<wal::Ingester> ingester;
+  std::shared_ptr<Memtable> memtable;
+  bool (*is_needed)(const PageKey&) = nullptr;
 };
 
 /// Returns the source's WAL at `lsn`, which is below point.lsn, or nothing if it is not available yet.
@@ -287,6 +312,42 @@ Task<StatusOr<Lsn>> create_branch_shard(Context* context, rpc::Client* client, S
     return activate_manifest(*context->objects, key, inheritance.child);
   }));
   co_return Lsn(stored.manifest.start_lsn());
+}
+
+Task<StatusOr<BranchView>> build_branch_view(Context* context, rpc::Client* client, ShardKey key,
+                                             catalog::TenantPtr source, BranchPoint point,
+                                             bool (*is_needed)(const PageKey&)) {
+  const ShardKey parent_key{TimelineId(source->timeline()), key.shard};
+  FairPool& pool = context->download_pool;
+  CO_ASSIGN_OR_RETURN(const StoredManifest parent, co_await pool.run(key.timeline, [&] {
+    return read_active_manifest(*context->objects, parent_key);
+  }));
+  proto::Manifest manifest;
+  VersionCollector collector;
+  CO_ASSIGN_OR_RETURN(collector.ingester, co_await pool.run(key.timeline, [&] {
+    return restore_ingester(*context, parent_key, parent.manifest, point, manifest);
+  }));
+  if (const Lsn sealed_lsn(point.sealed_position.lsn());
+      sealed_lsn > collector.ingester->get_record_end_lsn()) {
+    CO_RETURN_IF_ERROR(co_await pool.run(key.timeline, [&]() -> Status {
+      ASSIGN_OR_RETURN(collector.ingester,
+                       restore_sealed_ingester(*context, point.sealed_position, parent_key, parent.manifest));
+      ASSIGN_OR_RETURN(*manifest.mutable_runs(),
+                       HistoryReader(*context->objects, parent.manifest).read_runs(sealed_lsn));
+      return OkStatus();
+    }));
+  }
+  collector.memtable = std::make_shared<Memtable>(key.shard, collector.ingester->get_record_end_lsn());
+  collector.is_needed = is_needed;
+  log_client::LogReader reader(client, log_client::WalArchive(context->objects, parent_key.timeline),
+                               pool.get_executor(), parent_key.timeline, source->keepers(), context->zone);
+  CO_RETURN_IF_ERROR(
+      co_await replay_source_wal(context, &reader, &collector, parent_key.timeline, key.timeline, point));
+  collector.memtable->publish();
+  View view{key.timeline, key.shard, decode_runs(manifest.runs(), context->cache)};
+  view.memtables.push_back(collector.memtable);
+  co_return BranchView{std::make_shared<View>(std::move(view)), collector.ingester->get_record_end_lsn(),
+                       collector.ingester->get_primary_state()};
 }
 
 Status create_split_shard(ObjectStore& objects, const ShardKey& key, uint32_t split_factor) {

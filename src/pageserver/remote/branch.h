@@ -30,6 +30,19 @@ struct BranchPoint {
 Task<StatusOr<Lsn>> create_branch_shard(Context* context, rpc::Client* client, ShardKey key,
                                         catalog::TenantPtr source, BranchPoint point);
 
+struct BranchView {
+  ViewPtr view;
+  /// The position at which a branch would start, and its first primary's state.
+  Lsn lsn;
+  std::shared_ptr<const wal::StartupState> state;
+};
+
+/// Like create_branch_shard for a point without a time, but only in memory and for the keys that satisfy
+/// `is_needed`. Nothing keeps the source from deleting the view's layers.
+Task<StatusOr<BranchView>> build_branch_view(Context* context, rpc::Client* client, ShardKey key,
+                                             catalog::TenantPtr source, BranchPoint point,
+                                             bool (*is_needed)(const PageKey&));
+
 /// Creates shard `key` from the shard that holds its pages and has a count `split_factor` times smaller,
 /// unless it exists. Blocks.
 Status create_split_shard(ObjectStore& objects, const ShardKey& key, uint32_t split_factor = 2);

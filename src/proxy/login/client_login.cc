@@ -1,5 +1,6 @@
 #include "proxy/login/client_login.h"
 
+#include "log_client/log_reader.h"
 #include "node/catalog_peers.h"
 #include "proxy/login/stopped_tenant_logins.h"
 
@@ -8,6 +9,13 @@ namespace {
 
 constexpr Duration kRetryDelay = 20ms;
 constexpr Duration kMinAttemptTime = 100ms;
+constexpr Duration kConfirmationTimeout = 2s;
+
+/// For a client that has failed an exchange whose verifier may be outdated. It cannot repeat the exchange.
+Status make_uncertain_error(const Status& refusal, std::string_view reason) {
+  return make_client_error(sqlstate::kCannotConnectNow,
+                           fmt::format("{}, but {}: connect again", refusal.message(), reason));
+}
 
 }  // namespace
 
@@ -49,15 +57,7 @@ Task<StatusOr<Destination>> ClientLogin::try_login(Request* request) {
 
   if (!identity.route.is_replica) {
     const Status status = co_await check_password_before_resume(request, tenant);
-    if (get_sqlstate(status) == sqlstate::kInvalidPassword && !node_.catalog->is_current()) {
-      // The cached record may predate a password rotation, and the exchange cannot be repeated.
-      co_await node::adopt_later_catalog(&node_);
-      co_return make_client_error(
-          sqlstate::kCannotConnectNow,
-          fmt::format(
-              "{}, but this proxy cannot reach etcd and may have missed a password rotation: connect again",
-              status.message()));
-    }
+    if (!status.ok() && !get_sqlstate(status)) co_await sleep_for(kRetryDelay);
     CO_RETURN_IF_ERROR(status);
   }
   RelayLoop* loop = balancer_.select_loop(timeline);
@@ -85,7 +85,7 @@ Task<StatusOr<Destination>> ClientLogin::try_login(Request* request) {
 Task<StatusOr<catalog::TenantPtr>> ClientLogin::find_tenant(Request* request) {
   StartupPacket& packet = request->identity.packet;
   const auto tenant = co_await tenants_.resolve_tenant(packet.tenant, request->deadline);
-  if (get_sqlstate(tenant.status()) != sqlstate::kUnknownDatabase || request->proved_key ||
+  if (get_sqlstate(tenant.status()) != sqlstate::kUnknownDatabase || request->proved_verifier ||
       request->proved_password || !PasswordIndex::is_applicable(packet)) {
     co_return tenant;
   }
@@ -114,19 +114,56 @@ Status ClientLogin::convert_exchange_error(const Status& status) const {
 
 Task<Status> ClientLogin::check_password_before_resume(Request* request, catalog::TenantPtr tenant) {
   const PrimaryLocator::Location location = primaries_.locate_primary(*tenant);
-  if (!location.is_stopped) co_return OkStatus();
-  const StartupPacket& packet = request->identity.packet;
-  const std::optional<ExpectedCredential> expected =
-      predict_credential(*tenant, location.writer, packet.user, get_unix_time_us());
-  if (!expected) co_return OkStatus();
-  if (expected->password.empty()) co_return co_await check_password(request, expected->verifier);
+  const std::pair credentials(tenant->timeline(), tenant->credentials_version());
+  if (!location.is_stopped || request->resumable_credentials == credentials) co_return OkStatus();
+  CO_ASSIGN_OR_RETURN(const std::optional<roles::Credential> expected,
+                      co_await predict_credential(&node_, tenant, location, request->identity.packet.user,
+                                                  request->deadline));
+  Status status;
+  if (expected && expected->password) {
+    status = co_await check_generated_password(request, *expected->password);
+  } else if (expected) {
+    status = co_await check_password(request, expected->verifier);
+  }
+  if (get_sqlstate(status) == sqlstate::kInvalidPassword)
+    co_return co_await confirm_refusal(tenant, location.writer, status);
+  if (status.ok()) request->resumable_credentials = credentials;
+  co_return status;
+}
+
+Task<Status> ClientLogin::confirm_refusal(catalog::TenantPtr tenant, proto::Writer writer, Status refusal) {
+  Status status = absl::UnavailableError("the catalog does not follow etcd");
+  if (node_.catalog->is_current())
+    status = co_await tenants_.refresh_catalog(Clock::now() + kConfirmationTimeout);
+  if (!status.ok()) {
+    co_await node::adopt_later_catalog(&node_);
+    co_return make_uncertain_error(refusal,
+                                   "this proxy cannot reach etcd and may have missed a password rotation");
+  }
+  const catalog::TenantPtr current = node_.catalog->find_tenant(tenant->name());
+  if (!current || current->timeline() != tenant->timeline() ||
+      current->credentials_version() != tenant->credentials_version())
+    co_return make_uncertain_error(refusal, "the tenant has changed meanwhile");
+  const auto states = co_await log_client::read_quorum_states(
+      node_.client.get(), TimelineId(tenant->timeline()), current->keepers(), kConfirmationTimeout);
+  const auto has_later_writer = [&](const proto::LogState& state) {
+    return state.writer().term() > writer.term();
+  };
+  if (!states.ok() || std::ranges::any_of(*states, has_later_writer))
+    co_return make_uncertain_error(refusal,
+                                   "the tenant may have started and changed that password meanwhile");
+  co_return refusal;
+}
+
+Task<Status> ClientLogin::check_generated_password(Request* request, std::string password) {
   // The exchange cannot be repeated. The compute's verifier decides about its result.
-  if (request->proved_key || request->proved_password) co_return OkStatus();
-  CO_ASSIGN_OR_RETURN(const ScramVerifier verifier, co_await password_index_.compute_verifier(
-                                                        expected->password, make_mock_for_role(packet)));
+  if (request->proved_verifier || request->proved_password) co_return OkStatus();
+  CO_ASSIGN_OR_RETURN(
+      const ScramVerifier verifier,
+      co_await password_index_.compute_verifier(password, make_mock_for_role(request->identity.packet)));
   CO_RETURN_IF_ERROR(co_await run_exchange(request, verifier));
   // The compute's verifier will have another salt.
-  request->proved_password = expected->password;
+  request->proved_password = password;
   co_return OkStatus();
 }
 
@@ -142,20 +179,26 @@ Task<Status> ClientLogin::check_password(Request* request, std::string verifier_
     const bool is_valid = co_await password_index_.matches_verifier(*request->proved_password, verifier);
     co_return is_valid ? OkStatus() : make_password_error(packet.user);
   }
-  if (request->proved_key)
-    co_return request->proved_key == verifier.stored_key ? OkStatus() : make_password_error(packet.user);
+  if (request->proved_verifier) {
+    if (request->proved_verifier->stored_key == verifier.stored_key) co_return OkStatus();
+    co_return make_uncertain_error(make_password_error(packet.user), "its verifier has changed meanwhile");
+  }
   co_return co_await run_exchange(request, verifier);
 }
 
 Task<Status> ClientLogin::run_exchange(Request* request, ScramVerifier verifier) {
   const StartupPacket& packet = request->identity.packet;
   const TimePoint start_time = Clock::now();
-  const Status status = co_await authenticate_client(request->client, packet.user, verifier,
-                                                     {start_time + options_.startup_timeout});
-  if (get_sqlstate(status) == sqlstate::kInvalidPassword)
+  const Deadline deadline = {start_time + options_.startup_timeout};
+  const StatusOr<ScramProof> proof = co_await receive_proof(request->client, verifier, deadline);
+  CO_RETURN_IF_ERROR(convert_exchange_error(proof.status()));
+  if (!is_valid_proof(*proof, verifier)) {
     spdlog::info("password authentication failed for user {:?} of tenant {}", packet.user, packet.tenant);
-  CO_RETURN_IF_ERROR(convert_exchange_error(status));
-  request->proved_key = verifier.stored_key;
+    co_return make_password_error(packet.user);
+  }
+  CO_RETURN_IF_ERROR(
+      convert_exchange_error(co_await send_server_signature(request->client, *proof, verifier, deadline)));
+  request->proved_verifier = verifier;
   request->deadline += Clock::now() - start_time;
   co_return OkStatus();
 }

@@ -41,11 +41,13 @@ class ClientLogin {
     SessionIdentity identity;
     TimePoint start_time;
     TimePoint deadline;
-    /// The stored key of the verifier whose password the client has proved.
-    std::optional<std::string> proved_key;
+    /// The verifier whose password the client has proved.
+    std::optional<ScramVerifier> proved_verifier;
     /// The password that the client has proved, if the proxy knows it from the catalog.
     std::optional<std::string> proved_password;
     std::optional<Lsn> min_replay_lsn;
+    /// The timeline and the credentials_version of the record that the client may start.
+    std::pair<uint64_t, uint64_t> resumable_credentials;
   };
 
   /// Returns an error with a SQLSTATE if it is final, and any other error to be called again.
@@ -54,6 +56,9 @@ class ClientLogin {
   /// Gives an error of the password exchange a SQLSTATE, because the exchange cannot be repeated.
   [[nodiscard]] Status convert_exchange_error(const Status& status) const;
   Task<Status> check_password_before_resume(Request* request, catalog::TenantPtr tenant);
+  /// Returns `refusal` only if etcd and the keepers now confirm `tenant` and `writer`, from which it follows.
+  Task<Status> confirm_refusal(catalog::TenantPtr tenant, proto::Writer writer, Status refusal);
+  Task<Status> check_generated_password(Request* request, std::string password);
   Task<Status> check_password(Request* request, std::string verifier_text);
   Task<Status> run_exchange(Request* request, ScramVerifier verifier);
   [[nodiscard]] ScramVerifier make_mock_for_role(const StartupPacket& packet) const;

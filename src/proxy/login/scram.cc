@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "common/crypto.h"
+#include "roles/role_catalog.h"
 
 namespace baton::proxy {
 namespace {
@@ -69,7 +70,8 @@ Task<StatusOr<std::string>> exchange_with_client(AsyncSocket* client, uint32_t s
 
 StatusOr<ScramVerifier> parse_scram_verifier(std::string_view text) {
   const std::vector<std::string> parts = absl::StrSplit(std::string(text), absl::ByAnyChar("$:"));
-  if (parts.size() != 5 || parts[0] != kMechanism || decode_base64(parts[3]).size() != kKeyBytes)
+  if (!roles::is_usable_verifier(text) || parts.size() != 5 || parts[0] != kMechanism ||
+      decode_base64(parts[3]).size() != kKeyBytes)
     return absl::InvalidArgumentError("invalid SCRAM verifier");
   return ScramVerifier{parts[1], parts[2], decode_base64(parts[3]), decode_base64(parts[4])};
 }
@@ -162,13 +164,6 @@ Task<Status> send_server_signature(AsyncSocket* client, ScramProof proof, ScramV
       "v=" + encode_base64(compute_hmac_sha256(verifier.server_key, proof.transcript));
   co_return co_await client->write_bytes(encode_authentication(kAuthenticationSaslFinal, server_final),
                                          deadline);
-}
-
-Task<Status> authenticate_client(AsyncSocket* client, std::string user, ScramVerifier verifier,
-                                 Deadline deadline) {
-  CO_ASSIGN_OR_RETURN(ScramProof proof, co_await receive_proof(client, verifier, deadline));
-  if (!is_valid_proof(proof, verifier)) co_return make_password_error(user);
-  co_return co_await send_server_signature(client, std::move(proof), std::move(verifier), deadline);
 }
 
 }  // namespace baton::proxy

@@ -39,8 +39,4 @@ Task<StatusOr<ScramProof>> receive_proof(AsyncSocket* client, ScramVerifier para
 Task<Status> send_server_signature(AsyncSocket* client, ScramProof proof, ScramVerifier verifier,
                                    Deadline deadline);
 
-/// Runs the exchange up to, and without, AuthenticationOk.
-Task<Status> authenticate_client(AsyncSocket* client, std::string user, ScramVerifier verifier,
-                                 Deadline deadline);
-
 }  // namespace baton::proxy

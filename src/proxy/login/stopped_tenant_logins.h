@@ -3,22 +3,18 @@
 #include <optional>
 #include <string>
 
-#include "protocol/catalog.pb.h"
-#include "protocol/keeper.pb.h"
+#include "proxy/routing/primary_locator.h"
+#include "roles/provisioning_plan.h"
 
 namespace baton::proxy {
 
-/// What a client must prove. If both are empty, no password is valid.
-struct ExpectedCredential {
-  std::string verifier;
-  /// A generated password that the tenant's next primary will set.
-  std::string password;
-};
-
-/// Returns what `role` will log in with once `tenant` has started, or nothing if that is unknown. `writer` is
-/// in the phase NONE or SUSPENDED.
-std::optional<ExpectedCredential> predict_credential(const proto::TenantRecord& tenant,
-                                                     const proto::Writer& writer, std::string role,
-                                                     int64_t unix_time_us);
+/// Returns what `role_name` will log in with once `tenant` has started from the stopped `location`. Returns
+/// nothing if no page server can read the roles: the compute then decides, so that a valid login depends on
+/// no connection that a start does not need. An error is temporary.
+Task<StatusOr<std::optional<roles::Credential>>> predict_credential(node::Node* node,
+                                                                    catalog::TenantPtr tenant,
+                                                                    PrimaryLocator::Location location,
+                                                                    std::string role_name,
+                                                                    TimePoint deadline);
 
 }  // namespace baton::proxy

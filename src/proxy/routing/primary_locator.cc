@@ -44,6 +44,8 @@ PrimaryLocator::Location PrimaryLocator::locate_primary(const proto::TenantRecor
         fmt::format("the compute of term {} is still starting on {}", writer.term(), writer.agent_id());
   } else if (writer.phase() != proto::Writer::READY) {
     location.is_stopped = true;
+    for (const auto& [keeper_id, state] : view.get_states())
+      location.commit_lsn = std::max(location.commit_lsn, Lsn(state.commit_lsn()));
     location.unavailable_reason = "no agent has started a compute";
   } else if (view.has_quorum([](const proto::LogState& state) { return state.is_writer_silent(); })) {
     location.unavailable_reason =

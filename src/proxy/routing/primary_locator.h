@@ -21,6 +21,8 @@ class PrimaryLocator {
     proto::Writer writer;
     /// A writer in phase NONE or SUSPENDED, which only request_start ends.
     bool is_stopped = false;
+    /// With is_stopped: the end of the log.
+    Lsn commit_lsn;
     /// Why connections cannot use `writer`; empty if they can.
     std::string unavailable_reason;
   };

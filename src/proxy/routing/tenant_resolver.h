@@ -11,10 +11,10 @@ class TenantResolver {
 
   /// Returns an error with a SQLSTATE if the tenant does not exist. Any other error is temporary.
   Task<StatusOr<catalog::TenantPtr>> resolve_tenant(std::string name, TimePoint deadline);
-
- private:
   /// Returns once the catalog has every change made before the call.
   Task<Status> refresh_catalog(TimePoint deadline);
+
+ private:
   Task<> run_catalog_refresh();
 
   node::Node& node_;

@@ -13,7 +13,7 @@ from support.waiting import wait_until
 
 
 @contextlib.contextmanager
-def partition_from_etcd(cluster, role):
+def partition_from_etcd(cluster, role, is_detected=True):
     """Blocks the etcd traffic of the first node of `role`."""
     node_id = f"{role}-1"
     with (
@@ -25,7 +25,7 @@ def partition_from_etcd(cluster, role):
         log_length = len(cluster.read_log(node_id))
         with relay.hold_all_bytes():
             wait_until(
-                lambda: "using the cached catalog" in cluster.read_log(node_id)[log_length:],
+                lambda: not is_detected or "using the cached catalog" in cluster.read_log(node_id)[log_length:],
                 f"{node_id} to detect the partition",
             )
             yield
@@ -38,9 +38,10 @@ def test_command_uses_a_controller_that_reaches_etcd(new_cluster):
         new_cluster.run("tenant", "flush", "main")
 
 
-def test_proxy_without_etcd_does_not_report_a_rotated_password_as_wrong(cluster):
+@pytest.mark.parametrize("is_detected", [False, True])
+def test_proxy_without_etcd_does_not_report_a_rotated_password_as_wrong(cluster, is_detected):
     cluster.create_tenant("depot", "--no-start")
-    with partition_from_etcd(cluster, "proxy"):
+    with partition_from_etcd(cluster, "proxy", is_detected):
         cluster.run("tenant", "set", "depot", "--rotate-passwords")
         # libpq tries the next host only after the SQLSTATE 57P03.
         hosts = ",".join([cluster.host] * 10)

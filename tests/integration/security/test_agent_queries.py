@@ -31,8 +31,12 @@ CREATE FUNCTION get_values() RETURNS SETOF text LANGUAGE plpgsql
 )
 # Each catalog, with the columns of a view that replaces it, and a part of the query that a new timeline reads it with.
 CATALOG_VIEWS = [
-    ("pg_authid", "10 AS oid, value AS rolname, value AS rolpassword", "SELECT rolname FROM pg_authid"),
     ("pg_database", "value AS oid, value AS datname", "SELECT oid FROM pg_database"),
+    (
+        "pg_authid",
+        "10 AS oid, value AS rolname, value AS rolpassword, value AS rolsuper, value AS rolcreatedb",
+        "SELECT oid, rolname",
+    ),
     ("pg_shdescription", "1664 AS objoid, 1213::oid AS classoid, value AS description", "SELECT description"),
 ]
 # An UPDATE returns no row if a trigger skips it. The agent updates only a value that differs from its own.
@@ -146,7 +150,7 @@ def test_agent_survives_malformed_catalogs_in_branches_and_suspensions(shared_cl
                 cluster.connect(f"{kind}_{catalog}", connect_timeout=2).close()
             wait_for_query(cluster, f"{kind}_{catalog}", query)
             cluster.run("tenant", "delete", f"{kind}_{catalog}")
-        wait_for_query(cluster, source, "substring(rolpassword")
+        wait_until(lambda: cluster.get_tenant(source)["state"] == "suspended", f"the suspension of {source}", 60)
 
     with ThreadPoolExecutor(len(RESULTS)) as executor:
         list(executor.map(run_queries, RESULTS))

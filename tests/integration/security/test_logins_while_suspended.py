@@ -4,6 +4,7 @@ import psycopg
 import pytest
 from psycopg.conninfo import conninfo_to_dict
 
+from support.verifiers import make_long_verifier
 from support.waiting import wait_until
 
 SETTINGS = {"shared_buffers": "16MB"}
@@ -51,7 +52,10 @@ def test_branch_that_has_never_run_accepts_a_kept_password(shared_cluster):
     shared_cluster.create_tenant("source", settings=SETTINGS)
     create_roles(shared_cluster, "source", 1)
     shared_cluster.run("tenant", "branch", "source", "copy", "--keep-passwords", "--no-start")
+    shared_cluster.run("tenant", "branch", "source", "staging", "--no-start")
 
+    check_refused_without_start(shared_cluster, "copy", ("courier_0", "wrong"), ("app", "wrong"))
+    check_refused_without_start(shared_cluster, "staging", ("courier_0", "secret"))
     assert shared_cluster.query("SELECT 1", name="copy", user="courier_0", password="secret") == [(1,)]
 
 
@@ -80,15 +84,42 @@ def test_rotation_while_suspended_reaches_a_renamed_role(shared_cluster):
     assert shared_cluster.query("SELECT current_user", name="renamed", user="shop") == [("shop",)]
 
 
-@pytest.mark.parametrize("role_count, checked_user", [(1000, "courier_7"), (1100, "app")])
-def test_tenant_with_many_roles(shared_cluster, role_count, checked_user):
-    name = f"roles_{role_count}"
-    shared_cluster.create_tenant(name, settings=SETTINGS)
-    create_roles(shared_cluster, name, role_count)
+@pytest.mark.parametrize("shard_count", [1, 4])
+def test_wrong_password_does_not_resume_a_tenant_with_many_roles(shared_cluster, shard_count):
+    name = f"roles_{shard_count}"
+    shared_cluster.create_tenant(name, f"--shards={shard_count}", settings=SETTINGS)
+    create_roles(shared_cluster, name, 5000)
+    shared_cluster.query("VACUUM FULL pg_authid", name=name, admin=True)
     wait_for_suspension(shared_cluster, name)
 
-    check_refused_without_start(shared_cluster, name, (checked_user, "wrong"))
-    assert shared_cluster.query("SELECT 1", name=name, user="courier_7", password="secret") == [(1,)]
+    check_refused_without_start(shared_cluster, name, ("app", "wrong"), ("courier_4999", "wrong"), ("absent", "secret"))
+    assert shared_cluster.query("SELECT 1", name=name, user="courier_4999", password="secret") == [(1,)]
+
+
+def test_tenant_with_an_oversized_verifier_and_a_name_that_is_not_utf8(shared_cluster):
+    shared_cluster.create_tenant("unusual", settings=SETTINGS)
+    create_roles(shared_cluster, "unusual", 1)
+    shared_cluster.query("CREATE DATABASE legacy ENCODING LATIN1 LOCALE 'C' TEMPLATE template0", name="unusual")
+    options = {"dbname": "legacy", "options": "-c baton.tenant=unusual", "client_encoding": "UTF8"}
+    verifier = make_long_verifier("secret", salt_bytes=1 << 20)
+    roles = f"CREATE ROLE büro LOGIN PASSWORD 'secret'; CREATE ROLE oversized LOGIN PASSWORD '{verifier}'"
+    shared_cluster.query(roles, name="unusual", **options)
+    wait_for_suspension(shared_cluster, "unusual")
+
+    check_refused_without_start(shared_cluster, "unusual", ("courier_0", "wrong"), ("oversized", "wrong"))
+    assert shared_cluster.query("SELECT 1", name="unusual", user="courier_0", password="secret") == [(1,)]
+
+
+def test_branch_from_an_earlier_point_that_has_never_run(shared_cluster):
+    shared_cluster.create_tenant("later", settings=SETTINGS)
+    old_password = conninfo_to_dict(shared_cluster.get_url("later"))["password"]
+    [(time,)] = shared_cluster.query("SELECT clock_timestamp()::text", name="later")
+    create_roles(shared_cluster, "later", 1)
+    shared_cluster.query("ALTER ROLE app PASSWORD 'changed'", name="later")
+    shared_cluster.run("tenant", "branch", "later", "earlier", "--at", time, "--keep-passwords", "--no-start")
+
+    check_refused_without_start(shared_cluster, "earlier", ("app", old_password), ("courier_0", "secret"))
+    assert shared_cluster.query("SELECT 1", name="earlier", password="changed") == [(1,)]
 
 
 def test_expired_password_and_long_user_name(shared_cluster):

@@ -31,7 +31,7 @@ def test_ordinary_role_cannot_suppress_a_rotation(shared_cluster):
     cluster = shared_cluster
     cluster.create_tenant("forged")
     url = cluster.get_url("forged")
-    [(marker,)] = cluster.query("SELECT shobj_description('baton_agent'::regrole, 'pg_authid')", name="forged")
+    [(marker,)] = cluster.query(SELECT_MARKER, name="forged")
     cluster.query("ALTER ROLE baton_agent RENAME TO former_agent", name="forged", admin=True)
     forged_marker = marker.replace("credentials_version ", "credentials_version 1000")
     cluster.query(f"CREATE ROLE baton_agent; COMMENT ON ROLE baton_agent IS '{forged_marker}'", name="forged")

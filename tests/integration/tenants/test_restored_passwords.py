@@ -6,6 +6,8 @@ import psycopg
 import pytest
 
 from support.items import create_item_tenant, insert_item, list_items, run_sql
+from support.rpc import call_node
+from support.verifiers import make_long_verifier
 from support.waiting import wait_until
 
 RECREATE_OWNER = (
@@ -70,7 +72,7 @@ def test_restore_of_a_suspended_tenant_keeps_its_password_until_a_rotation(share
 
 
 @pytest.mark.parametrize("role_count", [0, 1100])
-def test_restore_of_a_suspended_tenant_revives_no_password_that_its_login_list_lacks(shared_cluster, role_count):
+def test_restore_of_a_suspended_tenant_revives_no_removed_password(shared_cluster, role_count):
     name = f"roles_{role_count}"
     old_urls = [create_item_tenant(shared_cluster, name), shared_cluster.get_url(name, admin=True)]
     time = insert_item(old_urls[0], 1)
@@ -135,3 +137,36 @@ def test_restore_gives_a_recreated_owner_no_other_roles_password(shared_cluster,
 
     check_is_refused(re.sub(":[^:]*@", ":unprivileged@", url))
     assert list_items(re.sub(":[^:]*@", ":changed@" if state == "restored" else ":latest@", url)) == [1]
+
+
+@pytest.mark.parametrize("command", ["restore", "undelete", "branch"])
+def test_sharded_tenant_keeps_a_long_verifier_of_a_rewritten_catalog(shared_cluster, command):
+    name = f"sharded_{command}"
+    shared_cluster.create_tenant(name, "--shards=4", settings={"max_prepared_transactions": 1})
+    url = shared_cluster.get_url(name, admin=True)
+    time = run_sql(url, "SELECT clock_timestamp()::text")
+    verifier = make_long_verifier("changed", salt_bytes=7500)
+    run_sql(url, f"ALTER ROLE app PASSWORD '{verifier}'")
+    run_sql(url, "VACUUM FULL pg_authid")
+    run_sql(url, "BEGIN; ALTER ROLE app PASSWORD 'prepared'; PREPARE TRANSACTION 'change'")
+    if command == "undelete":
+        shared_cluster.run("tenant", "delete", name)
+    names = [name, "sharded_copy"] if command == "branch" else [name]
+    shared_cluster.run("tenant", command, *names, "--at", time, *["--keep-passwords"] * (command == "branch"))
+
+    query = "SELECT rolpassword FROM pg_authid WHERE rolname = 'app'"
+    assert shared_cluster.query(query, name=names[-1], admin=True) == [(verifier,)]
+
+
+def test_restore_of_an_undeleted_tenant_that_never_ran_keeps_its_password(shared_cluster):
+    old_url = create_item_tenant(shared_cluster, "unstarted")
+    time = insert_item(old_url, 1)
+    new_url = change_password(old_url, "changed")
+    shared_cluster.run("tenant", "delete", "unstarted")
+    # Unlike the command, this request starts no primary.
+    request = 'name: "unstarted" is_undeletion: true'
+    call_node(shared_cluster, "controller-1", "CreateTenantRequest", request, "TenantRecord")
+    shared_cluster.run("tenant", "restore", "unstarted", "--at", time)
+
+    assert list_items(new_url) == [1]
+    check_is_refused(old_url)
