@@ -1,162 +1,196 @@
 /*
- * How a restarted keeper learns that it has lost acknowledged data, which recovery.pml takes for granted.
- * A marker is a batch's number, and a disk is a set of them. Defining WITHOUT_<RULE> removes one rule.
+ * When a restarted keeper may become active without recovery. A marker is a batch's number, and a disk is a set of
+ * them. Any copy of a disk can return at any time. Recovery itself is in exclusions.pml.
+ * Defining WITHOUT_<RULE> removes one rule.
  */
 
-#define MAX_BATCH 5
-/* Sets of witnesses. Bits 0 and 1 are the two peers. */
+#ifndef MAX_BATCH
+#define MAX_BATCH 4
+#endif
 #define BOTH_PEERS 3
-#define ETCD 4
 
+/* A process is named by its first batch. */
 typedef Disk {
+  bit id;
   byte batches = 1;
   byte last_batch;
-  byte witness_peers;
-  bit has_unchecked_witness_peers;
-  bit needs_peer_recovery;
+  byte last_process;
+  byte proving_process;
+  byte claim;
   bit is_stale;
+  bit is_continuous = 1;
+  bit was_continuous;
+  bit needs_etcd_check;
+  bit has_etcd_lost_markers;
+  byte interruption_batch
 }
-Disk disk, copy;
+Disk disk, copy, initial_disk;
+hidden byte item;
 #define lacks(marker) (((disk.batches >> (marker)) & 1) == 0)
 
-byte etcd_marker, peer_markers[2], local_marker;
-bit is_clean_shutdown, has_local_marker;
+/* By disk. A marker of 0 is absent. */
+byte etcd_markers[2], local_markers[2];
+bit is_clean_shutdown[2];
+/* By peer. */
+byte peer_claims[2], peer_markers[2];
+bit peer_marker_disks[2];
 
-/* The process. The sets have the witnesses that it has read, that have one of its markers, and that are
-   storing its markers. */
-bit is_running, is_active, is_confirmed_by_etcd;
-byte checked_witnesses, informed_witnesses, current_witnesses, previous_last_batch;
+/* The process. */
+bit is_active, has_checked_etcd, has_published;
+byte answering_peers;
 
-/* The environment. */
 byte batch_count, acknowledged_batches;
-bit has_copy, has_fault, may_reboot = 1;
-/* The witnesses at the time of the copy that have stored no marker since. Until it is empty, the copy is
-   from the last marker interval. */
-byte pending_witnesses;
+bit has_copy, has_second_disk;
 
 inline assign_disk(target, source) {
-  target.batches = source.batches;
-  target.last_batch = source.last_batch;
-  target.witness_peers = source.witness_peers;
-  target.has_unchecked_witness_peers = source.has_unchecked_witness_peers;
-  target.needs_peer_recovery = source.needs_peer_recovery;
-  target.is_stale = source.is_stale;
+  target.id = source.id; target.batches = source.batches; target.last_batch = source.last_batch;
+  target.last_process = source.last_process; target.proving_process = source.proving_process;
+  target.claim = source.claim; target.is_stale = source.is_stale;
+  target.is_continuous = source.is_continuous; target.was_continuous = source.was_continuous;
+  target.interruption_batch = source.interruption_batch; target.needs_etcd_check = source.needs_etcd_check;
+  target.has_etcd_lost_markers = source.has_etcd_lost_markers
 }
 
 inline sync_batch() {
   batch_count++;
   disk.batches = disk.batches | (1 << batch_count);
   disk.last_batch = batch_count;
-  local_marker = batch_count;
-  has_local_marker = 1;
+  local_markers[disk.id] = batch_count
 }
 
 inline start_process() {
-#ifndef WITHOUT_LOCAL_WITNESS
-  disk.is_stale = disk.is_stale || (has_local_marker && lacks(local_marker));
+#ifndef WITHOUT_LOCAL_CHECK
+  disk.is_stale = disk.is_stale || lacks(local_markers[disk.id]);
 #endif
-  disk.has_unchecked_witness_peers = disk.has_unchecked_witness_peers || (!has_local_marker && disk.witness_peers != 0);
-  previous_last_batch = disk.last_batch;
-  current_witnesses = (disk.witness_peers != 0 -> disk.witness_peers : ETCD);
-  is_running = 1;
-  may_reboot = 1;
-  sync_batch();
-}
-
-inline stop_process() {
-  is_running = 0; is_active = 0; is_confirmed_by_etcd = 0;
-  checked_witnesses = 0; informed_witnesses = 0; current_witnesses = 0; previous_last_batch = 0;
-}
-
-inline check_etcd() {
-  checked_witnesses = checked_witnesses | ETCD;
-#ifndef WITHOUT_ETCD_CHECK
-  disk.is_stale = disk.is_stale || lacks(etcd_marker);
+#ifndef WITHOUT_INTERRUPTION
+  if
+  :: local_markers[disk.id] == 0 || local_markers[disk.id] < disk.last_process ->
+    disk.was_continuous = disk.is_continuous; disk.interruption_batch = disk.last_batch; disk.is_continuous = 0
+#ifdef WITHOUT_DURABLE_INTERRUPTION
+  :: else -> disk.is_continuous = 1
+#else
+  :: else
 #endif
-  if
-  :: is_clean_shutdown && etcd_marker == previous_last_batch -> is_confirmed_by_etcd = 1; disk.has_unchecked_witness_peers = 0
-  :: else -> is_confirmed_by_etcd = !disk.needs_peer_recovery
-  fi
-}
-
-inline check_peer(peer) {
-  checked_witnesses = checked_witnesses | (1 << peer);
-  disk.is_stale = disk.is_stale || lacks(peer_markers[peer]);
-  disk.has_unchecked_witness_peers = disk.has_unchecked_witness_peers && (disk.witness_peers & (1 << peer)) == 0;
-}
-
-inline publish_marker(witness, marker) {
-  marker = disk.last_batch;
-  informed_witnesses = informed_witnesses | witness;
-  pending_witnesses = (marker != copy.last_batch -> pending_witnesses & ~witness : pending_witnesses);
-}
-
-/* An outage begins or ends. A keeper that loses all witnesses just publishes nothing. */
-inline change_witnesses(witnesses) {
-  current_witnesses = witnesses;
-#ifndef WITHOUT_WITNESS_LIST
-  if
-  :: disk.has_unchecked_witness_peers -> disk.needs_peer_recovery = disk.needs_peer_recovery || witnesses != ETCD
-  :: else -> disk.witness_peers = witnesses & BOTH_PEERS
   fi;
 #endif
   sync_batch();
+  disk.last_process = batch_count
 }
 
-#ifdef WITHOUT_PEER_CHECK
-#define has_checked_peer true
-#else
-#define has_checked_peer ((checked_witnesses & BOTH_PEERS) != 0)
-#endif
-#ifdef WITHOUT_FIRST_MARKER
-#define recording_witnesses checked_witnesses
-#else
-#define recording_witnesses informed_witnesses
-#endif
-#define can_write (is_running && batch_count < MAX_BATCH)
-#define has_checked(witness) ((checked_witnesses & witness) != 0)
+inline stop_process() { is_active = 0; has_checked_etcd = 0; has_published = 0; answering_peers = 0 }
 
+inline clear_state() {
+  assign_disk(disk, initial_disk); assign_disk(copy, initial_disk);
+  for (item : 0 .. 1) {
+    etcd_markers[item] = 0; local_markers[item] = 0; is_clean_shutdown[item] = 0;
+    peer_claims[item] = 0; peer_markers[item] = 0; peer_marker_disks[item] = 0
+  }
+}
+
+inline check_etcd() {
+#ifndef WITHOUT_ETCD_CHECK
+  disk.is_stale = disk.is_stale || lacks(etcd_markers[disk.id]);
+#endif
+  if
+  :: etcd_markers[0] == 0 && etcd_markers[1] == 0 ->
+    disk.has_etcd_lost_markers = 1; disk.is_continuous = disk.is_continuous && !disk.needs_etcd_check
+  :: etcd_markers[disk.id] == 0 && etcd_markers[1 - disk.id] != 0 ->
+    disk.is_continuous = disk.is_continuous && disk.proving_process > etcd_markers[1 - disk.id]
+  :: etcd_markers[disk.id] != 0 && is_clean_shutdown[disk.id] && etcd_markers[disk.id] == disk.interruption_batch ->
+    disk.is_continuous = disk.was_continuous
+  :: else
+  fi;
+  disk.was_continuous = 0; disk.interruption_batch = 0; disk.needs_etcd_check = 0; has_checked_etcd = 1
+}
+
+inline publish_marker(is_last) { etcd_markers[disk.id] = disk.last_batch; is_clean_shutdown[disk.id] = is_last; has_published = 1 }
+
+inline poll_peer(peer) {
+#ifndef WITHOUT_PEER_CHECK
+  disk.is_stale = disk.is_stale || (peer_marker_disks[peer] == disk.id && lacks(peer_markers[peer]));
+  disk.needs_etcd_check = disk.needs_etcd_check || (!has_checked_etcd && lacks(peer_markers[peer]));
+  disk.is_continuous = disk.is_continuous && !(disk.has_etcd_lost_markers && lacks(peer_markers[peer]));
+#endif
+  peer_markers[peer] = disk.last_process; peer_marker_disks[peer] = disk.id;
+  if
+  :: peer_claims[peer] > disk.claim -> disk.is_stale = 1; disk.claim = peer_claims[peer]
+  :: else -> peer_claims[peer] = disk.claim
+  fi;
+  answering_peers = answering_peers | (1 << peer)
+}
+
+/* The peers supply whatever the disk has lost. */
+inline recover_log() {
+  acknowledged_batches = acknowledged_batches & disk.batches;
+  is_active = 1; disk.is_stale = 0; disk.is_continuous = 1; disk.proving_process = disk.last_process;
+  disk.has_etcd_lost_markers = 0
+}
+
+#ifdef WITHOUT_CLAIM_OF_STALE_LOG
+#define needs_claim (!has_published)
+#elif defined(WITHOUT_CLAIM_WITHOUT_ETCD)
+#define needs_claim disk.is_stale
+#else
+#define needs_claim (disk.is_stale || !has_published)
+#endif
+#define may_activate (!is_active && (!needs_claim || disk.claim == disk.last_process))
+
+#define has_witnesses \
+  (answering_peers != 0 && has_published && !disk.has_etcd_lost_markers || answering_peers == BOTH_PEERS && !disk.needs_etcd_check)
+#define can_recover (answering_peers == BOTH_PEERS || answering_peers != 0 && has_published)
+
+/* Each iteration is one fault and one process, which can crash at any step. */
 active proctype run_keeper() {
+  byte other_machine_marker;
   do
-  :: d_step { !is_running && batch_count < MAX_BATCH -> start_process() }
-  :: d_step { is_running -> stop_process() }
-  :: d_step { is_active && (informed_witnesses & ETCD) != 0 ->
-       publish_marker(ETCD, etcd_marker); is_clean_shutdown = 1; has_local_marker = 0; stop_process() }
-  :: d_step { can_write -> sync_batch(); acknowledged_batches = acknowledged_batches | (is_active << batch_count) }
-  :: d_step { is_running && !has_checked(ETCD) -> check_etcd() }
-  :: d_step { is_running && !has_checked(1) -> check_peer(0) }
-  :: d_step { is_running && !has_checked(2) -> check_peer(1) }
-  :: d_step { has_checked(ETCD) -> publish_marker(ETCD, etcd_marker); is_clean_shutdown = 0 }
-  :: d_step { has_checked(1) -> publish_marker(1, peer_markers[0]) }
-  :: d_step { has_checked(2) -> publish_marker(2, peer_markers[1]) }
-  :: d_step { can_write && current_witnesses != 1 -> change_witnesses(1) }
-  :: d_step { can_write && current_witnesses != 2 -> change_witnesses(2) }
-  :: d_step { can_write && current_witnesses != BOTH_PEERS -> change_witnesses(BOTH_PEERS) }
-  :: d_step { can_write && current_witnesses != ETCD -> change_witnesses(ETCD) }
-  /* The witnesses confirm the disk. */
-  :: d_step { !is_active && is_confirmed_by_etcd && (recording_witnesses & ETCD) != 0 && has_checked_peer &&
-              !disk.has_unchecked_witness_peers && !disk.is_stale ->
-       is_active = 1; assert((acknowledged_batches & ~disk.batches) == 0) }
-  /* Recovery from both peers restores whatever was lost. */
-  :: d_step { !is_active && (recording_witnesses & BOTH_PEERS) == BOTH_PEERS ->
-       is_active = 1; acknowledged_batches = acknowledged_batches & disk.batches;
-       disk.is_stale = 0; disk.needs_peer_recovery = 0 }
-  od
-}
-
-active proctype inject_faults() {
-  do
-  :: d_step { !is_running && may_reboot -> has_local_marker = 0; local_marker = 0 }
-  :: d_step { !has_copy && !has_fault -> assign_disk(copy, disk); has_copy = 1; pending_witnesses = current_witnesses }
-  /* The physical limit: a copy from the last marker interval is restored only within the same boot. */
-  :: d_step { !is_running && has_copy && !has_fault && (pending_witnesses == 0 || has_local_marker) ->
-       assign_disk(disk, copy); has_fault = 1; may_reboot = (pending_witnesses == 0) }
-  /* The last batch is damaged. Unlike a torn one, it has no sector with its old content. */
-  :: d_step { !is_running && !has_fault && disk.last_batch != 0 ->
-       disk.batches = disk.batches & ~(1 << disk.last_batch); disk.last_batch--; has_fault = 1;
-#ifndef WITHOUT_TORN_WRITE_PROOF
-       disk.needs_peer_recovery = 1
+  :: atomic {
+    batch_count < MAX_BATCH ->
+    if
+    :: has_copy -> assign_disk(disk, copy)
+    :: !has_second_disk ->
+      has_second_disk = 1; disk.id = 1; disk.batches = 1; disk.last_batch = 0; disk.last_process = 0; disk.claim = 0; disk.is_stale = 1
+    :: true
+    fi;
+    if
+    :: local_markers[0] = 0; local_markers[1] = 0
+    /* The keeper moves to another machine, and later returns to the first one, which has not rebooted. */
+    :: other_machine_marker == 0 -> other_machine_marker = local_markers[0]; local_markers[0] = 0; local_markers[1] = 0
+    :: other_machine_marker != 0 -> local_markers[0] = other_machine_marker; local_markers[1] = 0; other_machine_marker = 0
+    :: true
+    fi;
+#ifdef ETCD_LOSS
+    if
+    :: etcd_markers[0] = 0; etcd_markers[1] = 0; is_clean_shutdown[0] = 0; is_clean_shutdown[1] = 0
+    :: true
+    fi;
 #endif
-     }
+    start_process() }
+    do
+    :: d_step { !has_copy -> assign_disk(copy, disk); has_copy = 1 }
+    :: d_step { !has_checked_etcd -> check_etcd() }
+    :: d_step { has_checked_etcd && etcd_markers[disk.id] != disk.last_batch -> publish_marker(0) }
+    :: d_step { !is_active && (answering_peers & 1) == 0 -> poll_peer(0) }
+    :: d_step { !is_active && (answering_peers & 2) == 0 -> poll_peer(1) }
+    /* A claim follows answers that would suffice, and needs new ones. */
+    :: d_step { !is_active && !may_activate && can_recover -> disk.claim = disk.last_process; answering_peers = 0 }
+    :: d_step { may_activate && disk.is_continuous && !disk.is_stale && has_witnesses ->
+      is_active = 1; disk.has_etcd_lost_markers = 0; assert((acknowledged_batches & ~disk.batches) == 0) }
+    :: d_step { may_activate && answering_peers == BOTH_PEERS -> recover_log() }
+    /* A recovery from one peer, with a certificate. */
+    :: d_step { may_activate && answering_peers != 0 && has_published ->
+#ifndef WITHOUT_REMOVAL_OF_OTHER_DISKS
+      etcd_markers[1 - disk.id] = 0;
+#endif
+      recover_log() }
+    :: d_step { is_active && acknowledged_batches == 0 && batch_count < MAX_BATCH - 1 -> sync_batch(); acknowledged_batches = 1 << batch_count }
+    :: d_step { has_published -> publish_marker(1); local_markers[disk.id] = 0 }; break
+    :: break
+    od;
+    atomic { stop_process();
+    /* Nothing follows the last process, so its final states are made equal. */
+    if
+    :: batch_count == MAX_BATCH -> clear_state(); other_machine_marker = 0
+    :: else
+    fi }
   od
 }

@@ -37,13 +37,50 @@ def test_removing_a_rule_gives_a_counterexample(rule, definitions, tmp_path):
     assert "assertion violated" in check_model(f"{definitions} WITHOUT_{rule}", tmp_path)
 
 
-def test_witnesses_reveal_every_loss_before_the_last_marker_interval(tmp_path):
-    output = check_model("", tmp_path, "witnesses.pml")
-    assert is_exhaustive_without_errors(output)
+def test_witnesses_confirm_no_disk_that_has_lost_data(tmp_path):
+    assert is_exhaustive_without_errors(check_model("", tmp_path, "witnesses.pml"))
 
 
 @pytest.mark.parametrize(
-    "rule", ["LOCAL_WITNESS", "ETCD_CHECK", "PEER_CHECK", "FIRST_MARKER", "WITNESS_LIST", "TORN_WRITE_PROOF"]
+    "rule",
+    [
+        "LOCAL_CHECK",
+        "ETCD_CHECK",
+        "PEER_CHECK",
+        "INTERRUPTION",
+        "DURABLE_INTERRUPTION",
+        "CLAIM_OF_STALE_LOG",
+        "CLAIM_WITHOUT_ETCD MAX_BATCH=5",
+        "REMOVAL_OF_OTHER_DISKS",
+    ],
 )
 def test_removing_a_witness_rule_gives_a_counterexample(rule, tmp_path):
     assert "assertion violated" in check_model(f"WITHOUT_{rule}", tmp_path, "witnesses.pml")
+
+
+@pytest.mark.parametrize(
+    "definitions", ["REBOOTS=2", "ATOMIC_QUORUMS REBOOTS=4", "ATOMIC_QUORUMS EXCLUSIONS=2", "MEMBERSHIP REBOOTS=1"]
+)
+def test_recovery_by_pairs_loses_nothing_with_an_undetected_old_disk(definitions, tmp_path):
+    assert is_exhaustive_without_errors(check_model(definitions, tmp_path, "exclusions.pml"))
+
+
+@pytest.mark.parametrize(
+    "definitions",
+    [
+        "WITH_TIMEOUT ATOMIC_QUORUMS",
+        "WITH_TRUST_IN_UNPROVEN_PEERS ATOMIC_QUORUMS",
+        "WITHOUT_EXCLUSION_IN_QUORUMS ATOMIC_QUORUMS",
+        "WITHOUT_COPY ATOMIC_QUORUMS",
+        "WITHOUT_ETCD_READ ATOMIC_QUORUMS",
+        "WITHOUT_REVOCATION ATOMIC_QUORUMS",
+        "WITHOUT_CONFIRMATION ATOMIC_QUORUMS",
+        "WITHOUT_RELEASING_PHASE ATOMIC_QUORUMS",
+        "WITHOUT_RESTORE_FROM_CERTIFICATE ATOMIC_QUORUMS",
+        "WITHOUT_RESTORE_FROM_ETCD ATOMIC_QUORUMS EXCLUSIONS=2",
+        "WITHOUT_POLL_AT_RELEASE REBOOTS=1",
+        "WITHOUT_RECOVERY_IN_NEW_MEMBERS MEMBERSHIP REBOOTS=1",
+    ],
+)
+def test_changing_a_rule_of_recovery_by_pairs_gives_a_counterexample(definitions, tmp_path):
+    assert "assertion violated" in check_model(definitions, tmp_path, "exclusions.pml")
