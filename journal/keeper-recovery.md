@@ -1,5 +1,7 @@
 # When a restarted keeper is eligible for a quorum
 
+`keeper-exclusions.md` has replaced the timeout that this entry chose.
+
 ## Problem
 
 A keeper that returns with an empty or older disk must not form a quorum with a lagging one. Yet a cluster that lost

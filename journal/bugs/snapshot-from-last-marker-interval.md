@@ -1,13 +1,13 @@
 # A keeper's snapshot from its last marker interval passes as current
 
-**Found by** a model's review of the documented limits. The bug is open. No design keeps both P1 and P4 while etcd and the third keeper are cut off; outside such a period, a third design closes it but failed other tests.
+**Found by** a model's review of the documented limits. It is fixed by [recovery by pairs](../keeper-exclusions.md), which gives up the 10 s of P4 in run 1 below.
 
 **Symptom.** Keepers A and B acknowledge a commit while C lags. B's machine stops within 100 ms, and boots from a block-level copy that lacks
 the commit. While A is unreachable, B and C elect a log without it.
 
 **Cause.** B's markers reach etcd and its peers after the acknowledgement, and the reboot clears the one in shared memory.
 
-**Why no complete fix exists.** Take a period in which only A, B, one page server and the compute's machine reach each other. P4 requires a commit there to be
+**Why no fix keeps both promises.** Take a period in which only A, B, one page server and the compute's machine reach each other. P4 requires a commit there to be
 acknowledged, so nothing outside those nodes can know of it. Then the page server and the compute are lost, A becomes unreachable, B reboots, and C and etcd return.
 
 | Run | Before that | B boots from | Required |
@@ -16,7 +16,7 @@ acknowledged, so nothing outside those nodes can know of it. Then the page serve
 | 2 | One commit is acknowledged | A copy that equals the disk of run 1 | P1: only B has lost data, so the commit survives |
 
 Every reachable node has the same state in both runs, and so acts alike. Accepting writes breaks P1 in run 2, and refusing them breaks P4 in run 1. Run 1 is
-an ordinary power loss, whereas run 2 needs a disk that forgets a completed sync, so Baton accepts writes. Only a counter that a restore does not
+an ordinary power loss, whereas run 2 needs a disk that forgets a completed sync, so version 0.1.0 accepted writes. Only a counter that a restore does not
 roll back, such as a TPM's, would separate the runs; it would have to advance before every acknowledgement.
 
 **Failed attempts.** Both were built and run once on a local cluster, on a busy machine. Both pass the test below.
@@ -43,5 +43,5 @@ The simulator then combined such copies with reboots whenever etcd had not been 
 
 The first two may be repairable. The bug would remain whenever etcd is late.
 
-**Test.** `test_keeper_detects_a_snapshot_from_its_last_marker_interval` in `tests/known_issues/test_open_bugs.py` is expected to fail. The simulator and
-`spec/witnesses.pml` exclude run 2, because they check both promises.
+**Test.** `test_keeper_detects_a_snapshot_from_its_last_marker_interval` in `tests/integration/log/test_keeper_reboots.py`. The simulator and
+`spec/exclusions.pml` include run 2.

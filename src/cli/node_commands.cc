@@ -1,8 +1,10 @@
+#include <algorithm>
 #include <thread>
 
 #include "cli/commands.h"
 #include "cli/local_cluster.h"
 #include "protocol/controller.pb.h"
+#include "protocol/keeper_disk.pb.h"
 
 namespace baton::cli {
 namespace {
@@ -30,10 +32,30 @@ Status drain_node(ClusterClient& cluster, const proto::DrainNodeRequest& request
   }
 }
 
+Status confirm_disk(ClusterClient& cluster, const std::string& id) {
+  ASSIGN_OR_RETURN(const std::vector<proto::NodeRecord> keepers, cluster.list_nodes("keeper"));
+  const auto keeper = std::ranges::find_if(
+      keepers, [&](const proto::NodeRecord& record) { return record.node().id() == id; });
+  if (keeper == keepers.end()) return make_error(StatusCode::kNotFound, "the cluster has no keeper {:?}", id);
+  proto::ConfirmDiskRequest request;
+  request.set_keeper_id(id);
+  const auto reply =
+      cluster.run(cluster.get_client().call<proto::ConfirmDiskReply>(keeper->node().address(), request, 10s));
+  RETURN_IF_ERROR(add_context(reply.status(), "cannot confirm the disk of " + id));
+  fmt::print("{} has recorded the confirmation. Logs that lacked this proof: {}\n", id,
+             reply->confirmed_log_count());
+  if (reply->stale_log_count() > 0) {
+    fmt::print(
+        "Logs that are known to have lost data, and still need their peers or `baton tenant recover`: {}\n",
+        reply->stale_log_count());
+  }
+  return OkStatus();
+}
+
 }  // namespace
 
 void add_node_commands(CLI::App& app, CommandLine& command_line) {
-  CLI::App& node = add_group(app, "node", "Start, stop or drain one node");
+  CLI::App& node = add_group(app, "node", "Start, stop, drain or confirm one node");
   const auto id = std::make_shared<std::string>();
   command_line
       .add_cluster_command(node, "start", "Start a local node",
@@ -49,6 +71,13 @@ void add_node_commands(CLI::App& app, CommandLine& command_line) {
                              ASSIGN_OR_RETURN(const NodeProcess process, find_local_node(cluster, *id));
                              return stop_nodes({process});
                            })
+      ->add_option("ID", *id)
+      ->required();
+  command_line
+      .add_cluster_command(
+          node, "confirm-disk",
+          "State that a keeper's disk was not restored from a copy, so that it stops waiting for a lost peer",
+          [id](ClusterClient& cluster) { return confirm_disk(cluster, *id); })
       ->add_option("ID", *id)
       ->required();
 

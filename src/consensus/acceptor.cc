@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "consensus/quorum.h"
+#include "consensus/recovery.h"
 
 namespace baton::consensus {
 
@@ -50,8 +51,28 @@ void Acceptor::mark_proven(uint64_t incarnation) {
   metadata_.set_proven_incarnation(incarnation);
 }
 
+void Acceptor::record_claim(const std::string& keeper_id, uint64_t incarnation) {
+  if (incarnation > get_claim(metadata_, keeper_id) && is_listed(get_configuration(), keeper_id))
+    (*change_metadata().mutable_claims())[keeper_id] = incarnation;
+}
+
+void Acceptor::set_certificate_ids(const std::vector<uint64_t>& certificate_ids) {
+  if (!std::ranges::equal(certificate_ids, metadata_.certificate_ids()))
+    change_metadata().mutable_certificate_ids()->Assign(certificate_ids.begin(), certificate_ids.end());
+}
+
 bool Acceptor::adopt_configuration(const proto::Configuration& configuration) {
-  if (configuration.generation() <= metadata_.configuration().generation()) return false;
+  const proto::Configuration& previous = get_configuration();
+  if (configuration.generation() <= previous.generation()) return false;
+  // An exclusion can have ended without this keeper in a configuration that lacked one of the three.
+  if (configuration.generation() != previous.generation() + 1 ||
+      !std::ranges::equal(configuration.members(), previous.members(), {}, &proto::NodeAddress::id,
+                          &proto::NodeAddress::id)) {
+    metadata_.clear_certificate_ids();
+  }
+  for (const proto::NodeAddress& keeper : list_keepers(previous)) {
+    if (!is_listed(configuration, keeper.id())) metadata_.mutable_claims()->erase(keeper.id());
+  }
   *change_metadata().mutable_configuration() = configuration;
   return true;
 }
@@ -202,6 +223,7 @@ proto::LogMetadata& Acceptor::change_metadata() {
 void Acceptor::reset_log(Lsn end_lsn) {
   metadata_.clear_history();
   metadata_.clear_writer();
+  metadata_.clear_certificate_ids();
   end_lsn_ = known_commit_lsn_ = end_lsn;
   truncation_lsn_ = Lsn();
 }

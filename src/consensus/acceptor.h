@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "consensus/term_history.h"
 #include "protocol/keeper_journal.pb.h"
@@ -30,6 +31,9 @@ class Acceptor {
   void record_fork(Lsn fork_lsn);
   /// The log is new or has been recovered from its peers.
   void mark_proven(uint64_t incarnation);
+  /// Raises a listed keeper's entry of LogMetadata.claims.
+  void record_claim(const std::string& keeper_id, uint64_t incarnation);
+  void set_certificate_ids(const std::vector<uint64_t>& certificate_ids);
   /// Returns whether `configuration` was newer and has been adopted.
   bool adopt_configuration(const proto::Configuration& configuration);
   /// Promises `term`, if it is higher, to nobody: no candidate can get this keeper's vote for it.

@@ -34,7 +34,7 @@ std::vector<Election::Request> Election::take_requests(TimePoint now) {
   if (!is_finished() && now >= decision_time_) count_answers(now);
   if (is_finished()) return requests;
   for (auto& [keeper_id, voter] : voters_) {
-    if (has_granted(keeper_id) || now < voter.send_time) continue;
+    if (has_final_answer(keeper_id) || now < voter.send_time) continue;
     voter.send_time = now + kRetransmissionTimeout;
     requests.push_back({voter.keeper, request_});
   }
@@ -43,7 +43,8 @@ std::vector<Election::Request> Election::take_requests(TimePoint now) {
 
 void Election::handle_reply(const Request& request, const proto::VoteReply& reply, TimePoint now) {
   const proto::LogState& state = reply.state();
-  if (!is_current(request) || state.keeper_id() != request.keeper.id() || has_granted(state.keeper_id())) {
+  if (!is_current(request) || state.keeper_id() != request.keeper.id() ||
+      has_final_answer(state.keeper_id())) {
     return;
   }
   handle_error(request, now);
@@ -78,7 +79,7 @@ TimePoint Election::get_next_deadline() const {
   if (is_finished()) return TimePoint::max();
   TimePoint deadline = decision_time_;
   for (const auto& [keeper_id, voter] : voters_) {
-    if (!has_granted(keeper_id)) deadline = std::min(deadline, voter.send_time);
+    if (!has_final_answer(keeper_id)) deadline = std::min(deadline, voter.send_time);
   }
   return deadline;
 }
@@ -120,6 +121,14 @@ bool Election::has_granted(const std::string& keeper_id) const {
   return voters_.at(keeper_id).answer == Answer::kGranted && view_.find_eligible_state(keeper_id) != nullptr;
 }
 
+bool Election::has_final_answer(const std::string& keeper_id) const {
+  return has_granted(keeper_id) && std::ranges::none_of(view_.find_state(keeper_id)->excluded_keeper_ids(),
+                                                        [&](const std::string& excluded_id) {
+                                                          return voters_.contains(excluded_id) &&
+                                                                 has_granted(excluded_id);
+                                                        });
+}
+
 void Election::select_term_above(Term term) {
   request_.set_term(std::min(term.value, kFinalTerm.value - 1) + 1);
   if (get_term() == kFinalTerm) phase_ = Phase::kLost;
@@ -143,7 +152,7 @@ void Election::count_answers(TimePoint now) {
   const auto has_voted_for_rival = [&](const auto& voter) {
     return is_refused(voter.first) && view_.find_state(voter.first)->term() >= request_.term();
   };
-  if (has_quorum(get_configuration(), [&](const std::string& keeper_id) { return has_granted(keeper_id); })) {
+  if (view_.has_permitted_quorum([&](const std::string& keeper_id) { return has_granted(keeper_id); })) {
     if (phase_ == Phase::kPreVote) {
       phase_ = Phase::kVote;
       return start_round();
@@ -177,8 +186,7 @@ bool Election::try_omit_stalled_donors() {
     const proto::LogState* state = view_.find_state(keeper_id);
     return voters_.at(keeper_id).answer != Answer::kNone && get_position(*state) == position;
   };
-  if (!has_quorum(get_configuration(),
-                  [&](const std::string& id) { return has_granted(id) && !is_donor(id); })) {
+  if (!view_.has_permitted_quorum([&](const std::string& id) { return has_granted(id) && !is_donor(id); })) {
     return !has_quorum(get_configuration(), [&](const std::string& keeper_id) {
       return !is_donor(keeper_id) && voters_.at(keeper_id).answer != Answer::kRefused;
     });

@@ -67,6 +67,8 @@ class Election {
 
   [[nodiscard]] bool is_current(const Request& request) const;
   [[nodiscard]] bool has_granted(const std::string& keeper_id) const;
+  /// A keeper whose vote excludes another granted vote is asked again, until it has released the exclusion.
+  [[nodiscard]] bool has_final_answer(const std::string& keeper_id) const;
   [[nodiscard]] bool is_finished() const { return phase_ == Phase::kWon || phase_ == Phase::kLost; }
   /// Loses the election if the next term is not below kFinalTerm.
   void select_term_above(Term term);

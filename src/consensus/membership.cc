@@ -87,19 +87,24 @@ bool MembershipStep::is_outdated() const {
 }
 
 std::optional<MembershipStep::SyncPoint> MembershipStep::find_sync_point() const {
-  std::vector<SyncPoint> points;
+  std::vector<std::pair<SyncPoint, std::string>> points;
   for (const proto::NodeAddress& member : stored_.members()) {
-    if (const proto::LogState* state = view_.find_eligible_state(member.id())) {
-      points.push_back({Term(state->term()), get_position(*state)});
-    }
+    if (const proto::LogState* state = view_.find_eligible_state(member.id()))
+      points.emplace_back(SyncPoint{Term(state->term()), get_position(*state)}, member.id());
   }
-  const size_t majority_count = stored_.members_size() / 2 + 1;
-  if (points.size() < majority_count) return std::nullopt;
   // Any old majority intersects every old quorum. The lowest avoids fencing the writer because of one
   // keeper that is left in a higher term.
   std::ranges::sort(points);
-  points.resize(majority_count);
-  return SyncPoint{points.back().term, std::ranges::max(points, {}, &SyncPoint::position).position};
+  absl::btree_set<std::string> keeper_ids;
+  LogPosition position;
+  for (const auto& [point, keeper_id] : points) {
+    keeper_ids.insert(keeper_id);
+    position = std::max(position, point.position);
+    if (view_.has_permitted_majority(stored_.members(),
+                                     [&](const std::string& id) { return keeper_ids.contains(id); }))
+      return SyncPoint{point.term, position};
+  }
+  return std::nullopt;
 }
 
 bool MembershipStep::have_learners_caught_up() const {
@@ -114,7 +119,7 @@ bool MembershipStep::have_learners_caught_up() const {
 
 bool MembershipStep::have_new_members_caught_up() const {
   return sync_point_ &&
-         has_quorum(make_successor(stored_, stored_.new_members()), [&](const std::string& keeper_id) {
+         view_.has_permitted_majority(stored_.new_members(), [&](const std::string& keeper_id) {
            const proto::LogState* state = view_.find_eligible_state(keeper_id);
            return state != nullptr && Term(state->term()) >= sync_point_->term &&
                   get_position(*state) >= sync_point_->position &&

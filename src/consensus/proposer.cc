@@ -176,7 +176,7 @@ TimePoint Proposer::get_next_deadline() const {
 }
 
 bool Proposer::is_attached_to_quorum(TimePoint since) const {
-  return has_quorum(attach_.configuration(), [&](const std::string& keeper_id) {
+  return view_.has_permitted_quorum([&](const std::string& keeper_id) {
     const Stream& stream = find_keeper(keeper_id).stream;
     return stream.is_attached && stream.is_eligible && stream.receive_time >= since;
   });
@@ -336,7 +336,7 @@ void Proposer::track_congestion(Lsn sent_lsn, TimePoint now) {
 }
 
 void Proposer::advance_commit_lsn() {
-  const auto quorum_lsn = get_quorum_value(attach_.configuration(), [&](const std::string& keeper_id) {
+  const auto quorum_lsn = view_.get_permitted_quorum_value([&](const std::string& keeper_id) {
     const Stream& stream = find_keeper(keeper_id).stream;
     // A keeper below the term's start still reports an older last_log_term in elections.
     const bool can_commit = stream.is_attached && stream.is_eligible && stream.flush_lsn >= term_start_lsn_;

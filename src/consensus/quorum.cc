@@ -5,11 +5,13 @@
 
 #include <algorithm>
 #include <functional>
+#include <span>
 
 namespace baton::consensus {
 namespace {
 
 using Members = google::protobuf::RepeatedPtrField<proto::NodeAddress>;
+using KeeperPairs = std::span<const std::pair<std::string, std::string>>;
 using ValueGetter = absl::FunctionRef<std::optional<uint64_t>(const std::string&)>;
 
 bool contains_keeper(const auto& keepers, const std::string& keeper_id) {
@@ -40,6 +42,28 @@ bool is_superseded(const proto::LogState& state, uint64_t reported_incarnation) 
   return reported_incarnation != 0 && !state.lineage().empty() &&
          std::find(state.lineage().begin(), state.lineage().end(), reported_incarnation) ==
              state.lineage().end();
+}
+
+/// Returns the greatest value of a quorum that contains none of `pairs`.
+std::optional<uint64_t> get_value_without_pairs(const proto::Configuration& configuration, KeeperPairs pairs,
+                                                ValueGetter get_value) {
+  while (!pairs.empty() && !(get_value(pairs[0].first) && get_value(pairs[0].second)))
+    pairs = pairs.subspan(1);
+  if (pairs.empty()) return get_quorum_value(configuration, get_value);
+  const auto get_value_without = [&](const std::string& omitted_id) {
+    return get_value_without_pairs(configuration, pairs.subspan(1), [&](const std::string& keeper_id) {
+      return keeper_id == omitted_id ? std::nullopt : get_value(keeper_id);
+    });
+  };
+  return std::max(get_value_without(pairs[0].first), get_value_without(pairs[0].second));
+}
+
+bool has_quorum_without_pairs(const proto::Configuration& configuration, KeeperPairs pairs,
+                              absl::FunctionRef<bool(const std::string&)> predicate) {
+  const auto get_value = [&](const std::string& keeper_id) {
+    return predicate(keeper_id) ? std::optional<uint64_t>(1) : std::nullopt;
+  };
+  return get_value_without_pairs(configuration, pairs, get_value).has_value();
 }
 
 }  // namespace
@@ -73,29 +97,32 @@ std::optional<uint64_t> get_quorum_value(const proto::Configuration& configurati
 
 bool has_quorum(const proto::Configuration& configuration,
                 absl::FunctionRef<bool(const std::string&)> predicate) {
-  const auto get_value = [&](const std::string& keeper_id) {
-    return predicate(keeper_id) ? std::optional<uint64_t>(1) : std::nullopt;
-  };
-  return get_quorum_value(configuration, get_value).has_value();
+  return has_quorum_without_pairs(configuration, {}, predicate);
 }
 
 void QuorumView::update_state(const proto::LogState& state) {
   update_configuration(state.configuration());
   states_[state.keeper_id()] = state;
-  find_superseded_keepers();
+  analyze_states();
 }
 
 void QuorumView::clear_state(const std::string& keeper_id) {
-  if (states_.erase(keeper_id) > 0) find_superseded_keepers();
+  if (states_.erase(keeper_id) > 0) analyze_states();
 }
 
-void QuorumView::find_superseded_keepers() {
+void QuorumView::analyze_states() {
   superseded_keeper_ids_.clear();
+  excluded_pairs_.clear();
   for (const auto& [peer_id, peer_state] : states_) {
     // Such a peer is in no quorum, and its state may never be updated again.
     if (peer_state.configuration().generation() != configuration_.generation() ||
         !is_listed(configuration_, peer_id))
       continue;
+    for (const std::string& excluded_id : peer_state.excluded_keeper_ids()) {
+      if (states_.contains(excluded_id) && is_voter(configuration_, peer_id) &&
+          is_voter(configuration_, excluded_id))
+        excluded_pairs_.emplace_back(peer_id, excluded_id);
+    }
     for (const auto& [keeper_id, state] : states_) {
       if (is_superseded(state, get_incarnation(peer_state, keeper_id)))
         superseded_keeper_ids_.insert(keeper_id);
@@ -106,7 +133,7 @@ void QuorumView::find_superseded_keepers() {
 bool QuorumView::update_configuration(const proto::Configuration& configuration) {
   if (configuration.generation() <= configuration_.generation()) return false;
   configuration_ = configuration;
-  find_superseded_keepers();
+  analyze_states();
   return true;
 }
 
@@ -125,10 +152,25 @@ const proto::LogState* QuorumView::find_eligible_state(const std::string& keeper
 }
 
 bool QuorumView::has_quorum(absl::FunctionRef<bool(const proto::LogState&)> predicate) const {
-  return consensus::has_quorum(configuration_, [&](const std::string& keeper_id) {
+  return has_permitted_quorum([&](const std::string& keeper_id) {
     const proto::LogState* state = find_eligible_state(keeper_id);
     return state != nullptr && predicate(*state);
   });
+}
+
+bool QuorumView::has_permitted_quorum(absl::FunctionRef<bool(const std::string&)> predicate) const {
+  return has_quorum_without_pairs(configuration_, excluded_pairs_, predicate);
+}
+
+bool QuorumView::has_permitted_majority(const Members& members,
+                                        absl::FunctionRef<bool(const std::string&)> predicate) const {
+  proto::Configuration configuration;
+  *configuration.mutable_members() = members;
+  return has_quorum_without_pairs(configuration, excluded_pairs_, predicate);
+}
+
+std::optional<uint64_t> QuorumView::get_permitted_quorum_value(ValueGetter get_value) const {
+  return get_value_without_pairs(configuration_, excluded_pairs_, get_value);
 }
 
 std::string describe_missing_quorum(const QuorumView& view) {
@@ -138,7 +180,13 @@ std::string describe_missing_quorum(const QuorumView& view) {
   }
   std::vector<std::string> causes;
   for (const auto& keeper : list_keepers(view.get_configuration())) {
-    if (view.find_eligible_state(keeper.id()) != nullptr) continue;
+    if (const proto::LogState* state = view.find_eligible_state(keeper.id())) {
+      for (const std::string& excluded_id : state->excluded_keeper_ids()) {
+        if (view.find_eligible_state(excluded_id) != nullptr)
+          causes.push_back(fmt::format("{} still excludes {}", keeper.id(), excluded_id));
+      }
+      continue;
+    }
     causes.push_back(keeper.id() +
                      (view.find_state(keeper.id()) == nullptr ? " is unreachable" : " is recovering"));
   }

@@ -49,18 +49,30 @@ class QuorumView {
   [[nodiscard]] const proto::LogState* find_eligible_state(const std::string& keeper_id) const;
   /// Returns whether the eligible keepers whose state satisfies `predicate` form a quorum.
   [[nodiscard]] bool has_quorum(absl::FunctionRef<bool(const proto::LogState&)> predicate) const;
+  /// As the free functions, but no quorum has a keeper together with one that its latest state excludes.
+  /// Whoever relies on a quorum to remember something uses these, or has_quorum.
+  [[nodiscard]] bool has_permitted_quorum(
+      absl::FunctionRef<bool(const std::string& keeper_id)> predicate) const;
+  [[nodiscard]] bool has_permitted_majority(
+      const google::protobuf::RepeatedPtrField<proto::NodeAddress>& members,
+      absl::FunctionRef<bool(const std::string& keeper_id)> predicate) const;
+  [[nodiscard]] std::optional<uint64_t> get_permitted_quorum_value(
+      absl::FunctionRef<std::optional<uint64_t>(const std::string& keeper_id)> get_value) const;
 
   [[nodiscard]] const proto::Configuration& get_configuration() const { return configuration_; }
   [[nodiscard]] const absl::btree_map<std::string, proto::LogState>& get_states() const { return states_; }
 
  private:
-  void find_superseded_keepers();
+  /// Derives superseded_keeper_ids_ and excluded_pairs_.
+  void analyze_states();
 
   proto::Configuration configuration_;
   absl::btree_map<std::string, proto::LogState> states_;
   /// Derived from states_, and from no earlier state: keepers report an incarnation before it is
   /// durable, so after a power loss a lower one can follow it. Safety needs only the states of one quorum.
   absl::btree_set<std::string> superseded_keeper_ids_;
+  /// Each voter with a state, and a voter with a state that it excludes.
+  std::vector<std::pair<std::string, std::string>> excluded_pairs_;
 };
 
 /// Returns the most advanced description of the writer of the highest term, or null.

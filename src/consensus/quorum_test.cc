@@ -33,6 +33,20 @@ TEST(QuorumViewTest, LowerIncarnationOfAnotherDiskSupersedesOneThatNoPeerStored)
   EXPECT_FALSE(is_eligible_beside_peer({20, 50}, 30));
 }
 
+TEST(QuorumViewTest, ExclusionForbidsOnlyQuorumsWithBothKeepers) {
+  proto::LogState state = writer_testing::make_state("a", 1);
+  state.add_excluded_keeper_ids("b");
+  QuorumView view(state.configuration());
+  view.update_state(state);
+  for (const char* keeper_id : {"b", "c"}) view.update_state(writer_testing::make_state(keeper_id, 1));
+  const auto has_quorum_without = [&](const std::string& omitted_id) {
+    return view.has_quorum([&](const proto::LogState& member) { return member.keeper_id() != omitted_id; });
+  };
+  EXPECT_TRUE(has_quorum_without("a"));
+  EXPECT_TRUE(has_quorum_without("b"));
+  EXPECT_FALSE(has_quorum_without("c"));
+}
+
 TEST(QuorumViewTest, LastStateOfARemovedKeeperSupersedesNoLaterDisk) {
   const proto::Configuration configuration = writer_testing::make_configuration(2, {"a", "c", "d"});
   proto::LogState removed_state = writer_testing::make_state("b", 1);

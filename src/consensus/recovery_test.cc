@@ -15,11 +15,10 @@ TermHistory make_history(const std::vector<std::pair<uint64_t, uint64_t>>& entri
   return history;
 }
 
-proto::DiskMarker make_marker(uint64_t incarnation, uint64_t sequence, bool is_clean_shutdown = false) {
+proto::DiskMarker make_marker(uint64_t incarnation, uint64_t sequence) {
   proto::DiskMarker marker;
   marker.set_incarnation(incarnation);
   marker.set_sequence(sequence);
-  marker.set_is_clean_shutdown(is_clean_shutdown);
   return marker;
 }
 
@@ -34,17 +33,34 @@ proto::LogMetadata make_metadata(const std::string& members, const std::string& 
   return metadata;
 }
 
-/// Returns whether keeper a has a target, given the peers that answered as active, unverified or stale.
-bool has_target(const proto::LogMetadata& metadata, const std::string& active_ids,
-                const std::string& unverified_ids = {}, const std::string& stale_ids = {}) {
+/// Returns the answers of the peers that are active, intact but inactive, or stale.
+PeerStates make_answers(const proto::LogMetadata& metadata, const std::string& active_ids,
+                        const std::string& unverified_ids = {}, const std::string& stale_ids = {}) {
   PeerStates peers;
   for (const char id : fmt::format("{}{}{}", active_ids, unverified_ids, stale_ids)) {
     proto::PeerLogState& peer = peers[std::string(1, id)];
     *peer.mutable_metadata() = metadata;
-    peer.mutable_metadata()->set_is_stale(stale_ids.find(id) != std::string::npos);
+    peer.set_is_intact(stale_ids.find(id) == std::string::npos);
     peer.set_is_active(active_ids.find(id) != std::string::npos);
   }
-  return find_recovery_target("a", metadata, peers).has_value();
+  return peers;
+}
+
+/// Returns the verdict of keeper a.
+Verdict check_answers(const proto::LogMetadata& metadata, const PeerStates& peers,
+                      bool is_open_in_etcd = true) {
+  return RecoveryAnswers("a", metadata.configuration(), peers)
+      .check_majorities(!metadata.is_stale(), [&](const proto::Exclusion&) { return is_open_in_etcd; });
+}
+
+bool has_target(const proto::LogMetadata& metadata, const auto&... ids) {
+  return check_answers(metadata, make_answers(metadata, ids...)) == Verdict::make_current();
+}
+
+void add_certificate(proto::PeerLogState& peer, const std::string& owner_id, const std::string& excluded_id) {
+  proto::Exclusion& exclusion = *peer.add_certificates()->mutable_exclusion();
+  exclusion.set_owner_id(owner_id);
+  exclusion.set_excluded_id(excluded_id);
 }
 
 TEST(TermHistoryTest, LogsDivergeAtEarlierEndOfLastCommonTerm) {
@@ -65,13 +81,14 @@ TEST(RecoveryRuleTest, ClassifiesDiskByLineage) {
   DiskLineage lineage;
   *lineage.Add() = make_marker(3, 100);
   *lineage.Add() = make_marker(7, 105);
-  EXPECT_EQ(classify_disk(lineage, std::nullopt), DiskVerdict::kUnknown);
-  EXPECT_EQ(classify_disk(lineage, make_marker(7, 105, true)), DiskVerdict::kVerified);
-  EXPECT_EQ(classify_disk(lineage, make_marker(7, 105)), DiskVerdict::kUnverified);
-  EXPECT_EQ(classify_disk(lineage, make_marker(3, 100, true)), DiskVerdict::kUnverified);
-  EXPECT_EQ(classify_disk(lineage, make_marker(3, 101)), DiskVerdict::kStale);
-  EXPECT_EQ(classify_disk(lineage, make_marker(5, 1)), DiskVerdict::kStale);
-  EXPECT_EQ(classify_disk(lineage, make_marker(8, 1)), DiskVerdict::kStale);
+  for (const auto& marker : {make_marker(7, 105), make_marker(3, 100)}) {
+    EXPECT_TRUE(contains_marker(lineage, marker));
+    EXPECT_FALSE(lacks_marker(lineage, marker));
+  }
+  for (const auto& marker : {make_marker(3, 101), make_marker(5, 1), make_marker(8, 1)})
+    EXPECT_TRUE(lacks_marker(lineage, marker));
+  EXPECT_FALSE(contains_marker(lineage, make_marker(2, 1)));
+  EXPECT_FALSE(lacks_marker(lineage, make_marker(2, 1)));
 }
 
 TEST(RecoveryRuleTest, NeedsQuorumOfActivePeers) {
@@ -83,11 +100,41 @@ TEST(RecoveryRuleTest, NeedsQuorumOfActivePeers) {
   EXPECT_TRUE(has_target(make_metadata("bcd", "abc", true), "bc"));
 }
 
-TEST(RecoveryRuleTest, AllVotersSufficeUnlessMajorityIsStale) {
-  EXPECT_TRUE(has_target(make_metadata("abc", "", true), "", "bc"));
-  EXPECT_TRUE(has_target(make_metadata("abc", "", false), "", "b", "c"));
+TEST(RecoveryRuleTest, PairWithoutActiveKeeperNeedsTwoIntactDisks) {
+  EXPECT_TRUE(has_target(make_metadata("abc", "", false), "", "bc"));
+  EXPECT_TRUE(has_target(make_metadata("abc", "", false), "b", "c"));
+  EXPECT_FALSE(has_target(make_metadata("abc", "", true), "", "bc"));
+  EXPECT_FALSE(has_target(make_metadata("abc", "", false), "", "b", "c"));
   EXPECT_FALSE(has_target(make_metadata("abc", "", true), "b", "", "c"));
   EXPECT_FALSE(has_target(make_metadata("abc", "", false), "", "b"));
+}
+
+TEST(RecoveryRuleTest, CertificateClosesItsPairWhileEtcdListsTheExclusion) {
+  const proto::LogMetadata metadata = make_metadata("abc", "", true);
+  for (const auto& [owner_id, excluded_id] : {std::pair("a", "c"), std::pair("c", "a")}) {
+    PeerStates peers = make_answers(metadata, "b");
+    EXPECT_EQ(check_answers(metadata, peers), Verdict::make_unknown({"c"}));
+    add_certificate(peers["b"], owner_id, excluded_id);
+    EXPECT_EQ(check_answers(metadata, peers), Verdict::make_current());
+    EXPECT_EQ(check_answers(metadata, peers, false), Verdict::make_unknown({"c"}));
+  }
+}
+
+TEST(RecoveryRuleTest, TargetOmitsWalOfDamagedPeer) {
+  const proto::LogMetadata metadata = make_metadata("abc", "", false);
+  PeerStates peers = make_answers(metadata, "b", "", "c");
+  peers["b"].set_flush_lsn(10);
+  peers["c"].set_flush_lsn(20);
+  EXPECT_EQ(RecoveryAnswers("a", metadata.configuration(), peers).get_target().position.flush_lsn, Lsn(10));
+}
+
+TEST(RecoveryRuleTest, JointConfigurationNeedsCertificateInEachMemberSet) {
+  const proto::LogMetadata metadata = make_metadata("abc", "abd", false);
+  PeerStates peers = make_answers(metadata, "cd");
+  add_certificate(peers["c"], "a", "b");
+  EXPECT_EQ(check_answers(metadata, peers), Verdict::make_unknown({"b"}));
+  add_certificate(peers["d"], "a", "b");
+  EXPECT_EQ(check_answers(metadata, peers), Verdict::make_current());
 }
 
 }  // namespace

@@ -161,7 +161,7 @@ void TermCheck::handle_position(const std::string& keeper_id, const proto::Appen
   if (position.generation() != configuration.generation()) return;
   primary.affirmations_[keeper_id].flush_lsn = position.flush_lsn();
   if (primary.is_committed(Lsn(position.flush_lsn()))) return;
-  const auto quorum_lsn = get_quorum_value(configuration, [&](const std::string& voter_id) {
+  const auto quorum_lsn = primary.view_->get_permitted_quorum_value([&](const std::string& voter_id) {
     const bool is_counted = find_confirming_state(*primary.view_, voter_id, primary.term_) != nullptr;
     return is_counted ? primary.affirmations_[voter_id].flush_lsn : std::nullopt;
   });

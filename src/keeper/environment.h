@@ -66,27 +66,31 @@ class JournalStorage {
   virtual StatusOr<std::string> get_identity() = 0;
 };
 
-/// A marker in the machine's memory, outside the data directory. It outlives the process, but not the boot.
+/// A marker for each recent disk, in the machine's memory. It outlives the process, but not the boot.
 class LocalWitness {
  public:
   virtual ~LocalWitness() = default;
 
-  virtual std::optional<proto::DiskMarker> read_local_marker() = 0;
+  virtual std::optional<proto::DiskMarker> read_local_marker(uint64_t disk_id) = 0;
   /// Also returns a marker that remove_local_marker has withdrawn as evidence of a stale disk.
-  virtual std::optional<proto::DiskMarker> read_last_marker() { return read_local_marker(); }
+  virtual std::optional<proto::DiskMarker> read_last_marker(uint64_t disk_id) {
+    return read_local_marker(disk_id);
+  }
   /// Does not block.
   virtual void write_local_marker(const proto::DiskMarker& marker) = 0;
-  virtual void remove_local_marker() = 0;
+  virtual void remove_local_marker(uint64_t disk_id) = 0;
 };
 
-/// The keeper's marker in etcd, and the catalog. Methods block.
+/// The keepers' witness records in etcd, and the catalog. Methods block.
 class ControlPlane {
  public:
   virtual ~ControlPlane() = default;
 
-  virtual StatusOr<std::optional<proto::DiskMarker>> read_marker() = 0;
-  /// Never replaces a later marker, even if the request is delayed.
-  virtual Status write_marker(const proto::DiskMarker& marker) = 0;
+  /// Returns an empty record if there is none. The read is linearizable.
+  virtual StatusOr<proto::WitnessRecord> read_witness_record(const std::string& keeper_id) = 0;
+  /// Writes this keeper's record, whose last marker is the current one. Never replaces a later record, even
+  /// if the request is delayed.
+  virtual Status write_witness_record(const proto::WitnessRecord& record) = 0;
   /// Returns a list that includes every change made before the call.
   virtual StatusOr<std::vector<proto::TenantRecord>> list_tenants() = 0;
 };

@@ -19,7 +19,7 @@ Status validate_log(uint64_t timeline, const proto::Configuration& configuration
   return Membership::validate_configuration(configuration);
 }
 
-/// A keeper of an earlier release names no recipient.
+/// The controller names no recipient.
 Status check_recipient(const std::string& recipient_id, const std::string& keeper_id) {
   if (recipient_id.empty() || recipient_id == keeper_id) return OkStatus();
   return make_error(StatusCode::kUnavailable, "the address of {} belongs to {}", recipient_id, keeper_id);
@@ -40,25 +40,36 @@ Keeper::Keeper(Options options, Environment& environment)
               .handle_commit = [this](Log& log) { handle_commit(log); },
               .handle_incarnation_change =
                   [this](const std::string& keeper_id) {
-                    streams_.publish_incarnation(keeper_id);
+                    streams_.publish_logs_of_keeper(keeper_id);
                     synchronizer_.handle_incarnation_change(keeper_id);
                   },
               .handle_new_segment = [this] { scheduler_.handle_new_segment(); }}),
+      exclusions_(options_, environment, store_,
+                  {.handle_quorum_change =
+                       [this](const std::string& peer_id) { streams_.publish_logs_of_keeper(peer_id); },
+                   .handle_progress =
+                       [this] {
+                         verifier_.run_next_step();
+                         poller_.request_heartbeats();
+                       }}),
+      certificates_(options_, environment, store_, [this](Log& log) { synchronizer_.request_sync(log); }),
       reader_(environment, store_, [this](Log& log) { synchronizer_.handle_damage(log); }),
-      streams_(options_, environment, store_, readers_, [this](Log& log) { return get_pressure(log); }),
+      streams_(options_, environment, store_, exclusions_, readers_,
+               [this](Log& log) { return get_pressure(log); }),
       scheduler_(options_, environment, store_, std::bind_front(&Keeper::apply_append, this)),
       silence_detector_(options_, [this](Log& log) { handle_silence_change(log); }),
       read_server_(environment, store_, reader_, background_rate_, congestion_),
       uploader_(options_, environment, store_, reader_, background_rate_,
                 [this](Log& log) { space_manager_.add_changed_log(log); }),
       space_manager_(options_, environment, store_, reader_, readers_),
-      verifier_(options_, environment, store_,
+      verifier_(options_, environment, store_, exclusions_,
                 {.handle_status_change =
                      [this](Log& log) {
                        handle_log_change(log);
                        if (!log.is_active()) synchronizer_.request_sync(log);
                      },
-                 .handle_tenant = [this](const proto::TenantRecord& tenant) { handle_tenant(tenant); }}),
+                 .handle_tenant = [this](const proto::TenantRecord& tenant) { handle_tenant(tenant); },
+                 .handle_evidence = [this] { synchronizer_.reconsider_logs(); }}),
       membership_(options_, store_, verifier_,
                   [this](Log& log) {
                     handle_log_change(log);
@@ -67,22 +78,19 @@ Keeper::Keeper(Options options, Environment& environment)
                                         log.acceptor.get_configuration().generation() == 1;
                     if (!is_new) synchronizer_.request_sync(log);
                   }),
-      poller_(options_, environment, store_, verifier_, membership_,
+      poller_(options_, environment, store_, verifier_, membership_, exclusions_, certificates_,
               std::bind_front(&Synchronizer::handle_answer, &synchronizer_)),
-      synchronizer_(options_, environment, store_, poller_, membership_, uploader_, background_rate_,
-                    [this](Log& log) {
+      prover_(options_, environment, store_, verifier_, poller_, [this] { synchronizer_.reconsider_logs(); }),
+      synchronizer_(options_, environment, store_, poller_, prover_, certificates_, membership_, uploader_,
+                    background_rate_, [this](Log& log) {
                       handle_log_change(log);
                       read_server_.serve_waiting_reads(log);
                     }) {}
 
 Status Keeper::start() {
   RETURN_IF_ERROR(store_.open());
-  const auto& lineage = store_.get_state().lineage();
-  const std::optional<proto::DiskMarker> marker = environment_.get_local_witness().read_last_marker();
-  has_continuous_journal_ = marker && !lineage.empty() &&
-                            marker->incarnation() == lineage.rbegin()->incarnation() &&
-                            marker->sequence() <= lineage.rbegin()->sequence();
   for (const auto& [timeline, log] : store_.get_logs()) log->expected_readers.reset();
+  exclusions_.start();
   RETURN_IF_ERROR(verifier_.start());
   for (const auto& [timeline, log] : store_.get_logs()) {
     silence_detector_.add_restored_log(*log, environment_.get_time());
@@ -102,6 +110,7 @@ void Keeper::tick() {
   space_manager_.tick();
   store_.get_journal().tick();
   verifier_.tick();
+  if (verifier_.has_listed_tenants()) exclusions_.discard_unused_entries();
   synchronizer_.tick();
   poller_.tick();
 }
@@ -203,6 +212,23 @@ void Keeper::handle_upload_log(const proto::UploadLogRequest& request,
                          [this, log = *log, handler = std::move(handler)](const Status& status) {
                            status.ok() ? handler(streams_.make_state(log->timeline, true)) : handler(status);
                          });
+}
+
+void Keeper::handle_confirm_disk(const proto::ConfirmDiskRequest& request,
+                                 ReplyHandler<proto::ConfirmDiskReply> handler) {
+  proto::ConfirmDiskReply reply;
+  for (const auto& [timeline, log] : store_.get_logs()) {
+    if (log->is_removed()) continue;
+    if (log->acceptor.get_metadata().is_stale()) {
+      reply.set_stale_log_count(reply.stale_log_count() + 1);
+    } else if (!log->is_verified() && !verifier_.is_continuous(*log)) {
+      reply.set_confirmed_log_count(reply.confirmed_log_count() + 1);
+    }
+  }
+  Status status = check_recipient(request.keeper_id(), options_.keeper_id);
+  if (status.ok()) status = verifier_.confirm_disk();
+  if (!status.ok()) return handler(status);
+  store_.get_journal().run_when_durable([reply, handler = std::move(handler)] { handler(reply); });
 }
 
 void Keeper::handle_watch_logs(ConnectionId connection, const proto::WatchLogsRequest& request) {

@@ -9,6 +9,7 @@
 #include "keeper/serving/silence_detector.h"
 #include "keeper/serving/streams.h"
 #include "keeper/store/space_manager.h"
+#include "protocol/keeper_disk.pb.h"
 
 namespace baton::keeper {
 
@@ -53,6 +54,9 @@ class Keeper {
   void handle_list_logs(const proto::ListLogsRequest& request, ReplyHandler<proto::LogStateList> handler);
   void handle_upload_log(const proto::UploadLogRequest& request, ReplyHandler<proto::LogState> handler);
 
+  void handle_confirm_disk(const proto::ConfirmDiskRequest& request,
+                           ReplyHandler<proto::ConfirmDiskReply> handler);
+
   void handle_watch_logs(ConnectionId connection, const proto::WatchLogsRequest& request);
   void handle_ping(ConnectionId connection, const proto::Ping& ping);
   void handle_vote(const proto::VoteRequest& request, ReplyHandler<proto::VoteReply> handler);
@@ -76,6 +80,8 @@ class Keeper {
   [[nodiscard]] bool can_create_logs() const { return verifier_.has_all_logs(); }
   /// Whether a log may be missing, is not active yet, or lacks WAL that is not in object storage.
   [[nodiscard]] bool is_recovering() const;
+  /// Adds the logs that cannot become active until other nodes answer.
+  void collect_waits(std::vector<Wait>& waits) const { synchronizer_.collect_waits(waits); }
   /// Returns an error while the journal completes no write.
   [[nodiscard]] Status check_health() const;
   [[nodiscard]] Statistics get_statistics();
@@ -89,7 +95,7 @@ class Keeper {
     return uploader_.get_upload_error(timeline);
   }
   /// Whether the journal is the one that the previous process left, and the machine has not rebooted since.
-  [[nodiscard]] bool has_continuous_journal() const { return has_continuous_journal_; }
+  [[nodiscard]] bool has_continuous_journal() const { return verifier_.has_local_continuity(); }
   /// Another store has committed different WAL, at `fork_lsn` or later.
   void record_fork(TimelineId timeline, Lsn fork_lsn);
   [[nodiscard]] const auto& get_logs() const { return store_.get_logs(); }
@@ -112,6 +118,8 @@ class Keeper {
   BackgroundRate background_rate_{options_.min_background_rate_bytes, options_.max_background_rate_bytes};
   CongestionTracker congestion_{background_rate_};
   LogStore store_;
+  Exclusions exclusions_;
+  Certificates certificates_;
   WalReader reader_;
   ReaderTracker readers_{environment_.get_time()};
   Streams streams_;
@@ -123,8 +131,8 @@ class Keeper {
   DiskVerifier verifier_;
   Membership membership_;
   PeerPoller poller_;
+  LogProver prover_;
   Synchronizer synchronizer_;
-  bool has_continuous_journal_ = false;
   uint64_t appended_bytes_ = 0;
   uint64_t dropped_append_count_ = 0;
 };

@@ -42,11 +42,14 @@ struct Options {
 
   Duration silence_timeout = 1200ms;
   Duration marker_interval = 100ms;
-  /// How long a disk that its witnesses confirmed waits for all peers before its logs become active.
-  Duration unverified_timeout = 2s;
+  /// How long after a start the keeper waits for etcd before it turns to its peers alone.
+  Duration etcd_wait_timeout = 2s;
+  /// A peer that leaves a request unanswered for this long is silent, and may be excluded.
+  Duration peer_silence_timeout = 1200ms;
 
-  /// A witness that is this far behind is considered lost.
-  [[nodiscard]] Duration get_marker_timeout() const { return 3 * std::max(marker_interval, kTickInterval); }
+  [[nodiscard]] Duration get_peer_heartbeat_interval() const {
+    return std::max(peer_silence_timeout * 5 / 12, 2 * kTickInterval);
+  }
 };
 
 Options read_options(Settings& settings);

@@ -90,7 +90,10 @@ class KeeperService : public node::Service {
     collect_tenant_metrics(*keeper_, *node_->catalog, snapshot);
   }
 
-  void collect_waits(std::vector<Wait>& waits) const override { cold_logs_->collect_waits(waits); }
+  void collect_waits(std::vector<Wait>& waits) const override {
+    keeper_->collect_waits(waits);
+    cold_logs_->collect_waits(waits);
+  }
 
   Task<> stop() override {
     auto stopped = std::make_shared<AsyncCondition>(node_->executor);
@@ -152,6 +155,14 @@ class KeeperService : public node::Service {
     add_handler(&Keeper::handle_poll_peer);
     add_handler(&Keeper::handle_fetch_wal);
     add_handler(&Keeper::handle_upload_progress);
+    node_->router->add_handler<proto::ConfirmDiskRequest>(
+        [this](const Responder& responder, proto::ConfirmDiskRequest&& request, std::string_view) {
+          keeper_->handle_confirm_disk(request,
+                                       [this, responder](const StatusOr<proto::ConfirmDiskReply>& reply) {
+                                         if (reply.ok()) cold_logs_->confirm_disk();
+                                         responder.reply(reply);
+                                       });
+        });
     node_->router->add_handler<proto::ListLogHealthRequest>(
         [this](const Responder& responder, proto::ListLogHealthRequest&& request, std::string_view) {
           responder.reply(list_log_health(*keeper_, TimelineId(request.timeline())));

@@ -38,6 +38,51 @@ void CompoundFaults::lose_data_beside_lagging_keeper(Duration duration) {
   world_.schedule(duration, [=] { start_keeper(intact); });
 }
 
+void CompoundFaults::rotate_dead_keeper(Duration duration) {
+  const std::vector<SimulatedHost*> hosts = shuffle_members();
+  world_.record_event("fault_rotating_dead_keeper", hosts[0]->get_machine_index());
+  const int step_count = 3 + static_cast<int>(world_.pick_index(3));
+  const Duration step = duration / step_count;
+  for (int index = 0; index < step_count; ++index) {
+    // The first keeper mostly stays up, so that it excludes and releases the others in turn.
+    SimulatedHost* dead = hosts[world_.pick_event(6) ? 0 : 1 + index % 2];
+    const bool has_overlap = world_.pick_event(2);
+    world_.schedule(index * step, [hosts] { std::ranges::for_each(hosts, start_keeper); });
+    world_.schedule(index * step + (has_overlap ? step / 4 : Duration()), [=, this] {
+      dead->kill();
+      SimulatedHost* other = hosts[world_.pick_event(2) ? 0 : world_.pick_index(3)];
+      if (other != dead && index > 0 && !world_.pick_event(3)) reboot_keeper(*other);
+      if (world_.pick_event(2)) disks_.take_snapshot(*hosts[world_.pick_index(3)]);
+    });
+    world_.schedule(index * step + step * 3 / 4, [=, this] {
+      write_frames(1);
+      hosts[0]->has_witness_outage = world_.pick_event(4) && !disks_.needs_witness();
+    });
+  }
+  world_.schedule(duration, [=, this] {
+    hosts[0]->has_witness_outage = false;
+    std::ranges::for_each(hosts, start_keeper);
+    nodes_.publish_catalog();
+  });
+}
+
+void CompoundFaults::return_replaced_disk(Duration duration) {
+  const std::vector<SimulatedHost*> hosts = shuffle_members();
+  world_.record_event("fault_returned_disk", hosts[0]->get_machine_index());
+  disks_.take_snapshot(*hosts[0]);
+  disks_.wipe_disk(*hosts[0]);
+  start_keeper(hosts[0]);
+  world_.schedule(std::min(duration / 4, world_.pick_duration(1ms, 1s)), [hosts] { hosts[2]->kill(); });
+  world_.schedule(duration / 3, [this] { write_frames(1); });
+  world_.schedule(duration / 2, [=, this] {
+    hosts[1]->kill();
+    disks_.restore_snapshot(*hosts[0]);
+    start_keeper(hosts[0]);
+    start_keeper(hosts[2]);
+  });
+  world_.schedule(duration, [hosts] { start_keeper(hosts[1]); });
+}
+
 void CompoundFaults::create_rival_tails(Duration duration) {
   const std::vector<SimulatedHost*> hosts = shuffle_members();
   world_.record_event("fault_rival_tails", hosts[0]->get_machine_index());
@@ -105,6 +150,14 @@ std::vector<SimulatedHost*> CompoundFaults::shuffle_members() {
     std::swap(hosts.back(), hosts[world_.pick_index(hosts.size())]);
   }
   return hosts;
+}
+
+void CompoundFaults::reboot_keeper(SimulatedHost& host) {
+  const uint64_t kind = world_.pick_index(3);
+  if (kind == 1) disks_.wipe_disk(host);
+  if (kind == 2) disks_.restore_snapshot(host);
+  host.cut_power();
+  host.start();
 }
 
 void CompoundFaults::request_swap() {

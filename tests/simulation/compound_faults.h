@@ -15,6 +15,10 @@ class CompoundFaults {
 
   /// Two keepers commit without the third. One of them loses data, and restarts with the third.
   void lose_data_beside_lagging_keeper(Duration duration);
+  /// One keeper after the other is down and excluded, while a further one reboots or loses data.
+  void rotate_dead_keeper(Duration duration);
+  /// A keeper runs on an empty disk and commits without a second keeper. Its first disk then returns.
+  void return_replaced_disk(Duration duration);
   /// One keeper gets a long uncommitted tail, and another the history of a later term without that tail.
   void create_rival_tails(Duration duration);
   /// One keeper keeps a long uncommitted tail while the others commit in a later term, and then votes.
@@ -27,6 +31,8 @@ class CompoundFaults {
  private:
   /// Returns the members in a random order.
   std::vector<SimulatedHost*> shuffle_members();
+  /// Reboots the keeper, with its disk, an empty one or an older copy.
+  void reboot_keeper(SimulatedHost& host);
   void request_swap();
   void write_frames(int frame_count);
   void block_agents(const SimulatedHost& host, Duration duration);

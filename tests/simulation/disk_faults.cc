@@ -7,7 +7,6 @@ namespace baton::simulation {
 namespace {
 
 constexpr std::string_view kMissingSegment = "fault_missing_segment";
-constexpr std::string_view kZeroedSectors = "fault_zeroed_sectors";
 
 /// An incarnation and a batch sequence number.
 using Marker = std::pair<uint64_t, uint64_t>;
@@ -34,15 +33,22 @@ JournalEnd read_journal_end(const SimulatedHost& host, keeper::MemoryStorage sto
   return end;
 }
 
-/// Returns whether a journal that ends at `marker` has everything that the witness knows of.
-bool passes_witness(const SimulatedHost& host, const Marker& marker) {
-  return host.witness_marker &&
-         marker >= Marker(host.witness_marker->incarnation(), host.witness_marker->sequence());
+/// Returns the latest marker of any of the host's disks in etcd, or zeros.
+Marker get_published_marker(const SimulatedHost& host) {
+  const auto& markers = host.witness_record.markers();
+  return markers.empty() ? Marker() : Marker(markers.rbegin()->incarnation(), markers.rbegin()->sequence());
+}
+
+/// Returns whether etcd has no later marker of the journal that has `end`.
+bool passes_witness(const SimulatedHost& host, const JournalEnd& end) {
+  return std::ranges::none_of(host.witness_record.markers(), [&](const proto::DiskMarker& marker) {
+    return marker.disk_id() == end.tail.journal_id &&
+           Marker(marker.incarnation(), marker.sequence()) > end.marker;
+  });
 }
 
 bool has_published_incarnation(const SimulatedHost& host) {
-  return host.witness_marker &&
-         host.witness_marker->incarnation() == read_journal_end(host, host.storage).marker.first;
+  return get_published_marker(host).first == read_journal_end(host, host.storage).marker.first;
 }
 
 }  // namespace
@@ -54,6 +60,8 @@ bool DiskFaults::is_witness_updated() const {
 void DiskFaults::wipe_disk(SimulatedHost& host) {
   if (!begin_loss(host)) return;
   world_.record_event("fault_empty_disk", host.get_machine_index());
+  // The disk can return later.
+  if (world_.pick_event(2)) take_snapshot(host);
   corrupt_hosts_.erase(&host);
   host.wipe();
   host.storage.identity = fmt::format("disk {}", world_.random());
@@ -62,10 +70,9 @@ void DiskFaults::wipe_disk(SimulatedHost& host) {
 void DiskFaults::restore_snapshot(SimulatedHost& host) {
   const auto snapshot = snapshots_.find(host.get_machine_index());
   if (snapshot == snapshots_.end() || is_corrupt(host)) return;
-  const bool passes_etcd = passes_witness(host, read_journal_end(host, snapshot->second.storage).marker);
+  const bool passes_etcd = passes_witness(host, read_journal_end(host, snapshot->second.storage));
   if (!allows_rollback(!passes_etcd) || !begin_loss(host)) return;
-  const bool is_recent = is_in_last_marker_interval(host, snapshot->second);
-  const bool is_file_copy = world_.pick_event(4) || (is_recent && !host.local_marker);
+  const bool is_file_copy = world_.pick_event(4);
   world_.record_event(is_file_copy ? "fault_file_rollback" : "fault_block_rollback",
                       host.get_machine_index());
   if (passes_etcd) world_.record_event("rollback_past_etcd", host.get_machine_index());
@@ -73,21 +80,23 @@ void DiskFaults::restore_snapshot(SimulatedHost& host) {
   host.storage = snapshot->second.storage;
   if (snapshot->second.is_corrupt) corrupt_hosts_.insert(&host);
   if (is_file_copy) host.storage.identity = fmt::format("copy {}", world_.random());
-  host.keeps_local_marker |= is_recent && !is_file_copy;
   if (!world_.pick_event(4)) host.cut_power();
 }
 
-bool DiskFaults::is_in_last_marker_interval(const SimulatedHost& host, const Snapshot& snapshot) {
-  const JournalEnd end = read_journal_end(host, snapshot.storage);
-  if (!snapshot.was_running || !passes_witness(host, end.marker)) return false;
-  const auto lacks_later_marker = [&](const std::string& peer_id) {
-    const SimulatedHost& peer = world_.find_host(peer_id);
-    const proto::DiskMarker marker =
-        (*read_journal_end(peer, peer.storage).state.mutable_peer_markers())[host.get_id()];
-    return !peer.fatal_error.ok() || Marker(marker.incarnation(), marker.sequence()) <= end.marker;
-  };
-  return end.state.witness_peer_ids().empty() ||
-         std::ranges::any_of(end.state.witness_peer_ids(), lacks_later_marker);
+void DiskFaults::confirm_intact_disks() {
+  if (lost_host_ == nullptr || has_lost_majority_) return;
+  for (SimulatedHost& host : world_.hosts) {
+    std::vector<Wait> waits;
+    if (host.is_running() && &host != lost_host_) host.get_keeper().collect_waits(waits);
+    if (std::ranges::none_of(waits, [&](const Wait& wait) {
+          return !wait.remedy.empty() && wait.awaited_nodes.contains(lost_host_->get_id());
+        }))
+      continue;
+    world_.record_event("disk_confirmation", host.get_machine_index());
+    proto::ConfirmDiskRequest request;
+    request.set_keeper_id(host.get_id());
+    host.deliver([request](Keeper& keeper) { keeper.handle_confirm_disk(request, [](const auto&) {}); });
+  }
 }
 
 void DiskFaults::corrupt_journal(SimulatedHost& host) {
@@ -96,19 +105,13 @@ void DiskFaults::corrupt_journal(SimulatedHost& host) {
   keeper::MemoryStorage storage = host.storage;
   const std::optional<std::string_view> fault = damage_segment(storage, intact_end.tail);
   if (!fault) return;
-  const Marker marker = read_journal_end(host, storage).marker;
-  const bool loses_unpublished_batch = marker != intact_end.marker && passes_witness(host, marker);
-  // Zeros or a missing file can look as if the batch had never been written.
-  const bool needs_local_marker =
-      loses_unpublished_batch && (fault == kZeroedSectors || fault == kMissingSegment);
-  if ((needs_local_marker && !host.local_marker) || !allows_rollback(!loses_unpublished_batch) ||
-      !begin_loss(host))
-    return;
+  const JournalEnd end = read_journal_end(host, storage);
+  const bool loses_unpublished_batch = end.marker != intact_end.marker && passes_witness(host, end);
+  if (!allows_rollback(!loses_unpublished_batch) || !begin_loss(host)) return;
   world_.record_event(*fault, host.get_machine_index());
   if (loses_unpublished_batch) world_.record_event("damage_past_etcd", host.get_machine_index());
   if (fault == kMissingSegment) host.kill();
   host.storage = std::move(storage);
-  host.keeps_local_marker |= needs_local_marker;
   corrupt_hosts_.insert(&host);
   snapshots_.erase(host.get_machine_index());
 }
@@ -137,7 +140,7 @@ std::optional<std::string_view> DiskFaults::damage_segment(keeper::MemoryStorage
   const size_t size_bytes = std::min(keeper::kSectorBytes << world_.pick_index(6), segment.size() - offset);
   const bool is_zeroed = world_.pick_event(2);
   segment.replace(offset, size_bytes, size_bytes, is_zeroed ? '\0' : 'x');
-  return is_zeroed ? kZeroedSectors : "fault_overwritten_sectors";
+  return is_zeroed ? "fault_zeroed_sectors" : "fault_overwritten_sectors";
 }
 
 bool DiskFaults::begin_loss(SimulatedHost& host) {
@@ -165,8 +168,7 @@ bool DiskFaults::has_recovered_log(SimulatedHost& host, const proto::TenantRecor
   }
   // Without a clock, a recovery during a witness outage can have a lower incarnation than the lost disk's
   // marker. Nothing then shows which came first, so a restart before the witness answers undoes it.
-  return !host.witness_marker ||
-         host.witness_marker->incarnation() <= log->acceptor.get_metadata().proven_incarnation() ||
+  return get_published_marker(host).first <= log->acceptor.get_metadata().proven_incarnation() ||
          has_published_incarnation(host);
 }
 

@@ -6,7 +6,7 @@
 
 namespace baton::simulation {
 
-/// Damages keeper disks, and holds the simulation's two assumptions about them (README.md).
+/// Damages keeper disks, and holds the simulation's assumption about them (README.md).
 class DiskFaults {
  public:
   /// In most schedules a fault is skipped while another keeper is lost. The others may lose a majority, but
@@ -17,15 +17,15 @@ class DiskFaults {
         needs_witness_(may_lose_majority_ && world.pick_event(2)) {}
 
   void take_snapshot(SimulatedHost& host) {
-    snapshots_.insert_or_assign(
-        host.get_machine_index(),
-        Snapshot{host.storage, is_corrupt(host), host.is_running() || host.keeps_local_marker});
+    snapshots_.insert_or_assign(host.get_machine_index(), Snapshot{host.storage, is_corrupt(host)});
   }
   /// These two leave the keeper stopped if they have an effect.
   void wipe_disk(SimulatedHost& host);
   void restore_snapshot(SimulatedHost& host);
   /// Flips a bit or overwrites sectors, without telling a running keeper; or stops it and removes a segment.
   void corrupt_journal(SimulatedHost& host);
+  /// Acts as an operator: confirms the disk of each keeper that has lost nothing and awaits the lost one.
+  void confirm_intact_disks();
   /// Records damage that the caller has caused, which allows the keeper of `host` to exit.
   void mark_corrupt(SimulatedHost& host) { corrupt_hosts_.insert(&host); }
 
@@ -43,8 +43,6 @@ class DiskFaults {
   struct Snapshot {
     keeper::MemoryStorage storage;
     bool is_corrupt = false;
-    /// The incarnation that it ends in may have written more.
-    bool was_running = false;
   };
 
   /// Returns whether `host` may be damaged, and then records it as lost.
@@ -54,8 +52,6 @@ class DiskFaults {
   }
   bool has_recovered(SimulatedHost& host);
   static bool has_recovered_log(SimulatedHost& host, const proto::TenantRecord& tenant);
-  /// Whether a witness that was storing markers when `snapshot` was taken has stored none since.
-  bool is_in_last_marker_interval(const SimulatedHost& host, const Snapshot& snapshot);
   /// Returns the name of the fault, or nothing if the journal is empty at the chosen position.
   std::optional<std::string_view> damage_segment(keeper::MemoryStorage& storage,
                                                  const keeper::JournalTail& tail);

@@ -293,7 +293,10 @@ void FaultInjector::start_compound_fault() {
       std::min<Duration>(world_.pick_duration(500ms, 3s), end_time_ - world_.get_time());
   compound_fault_end_time_ = world_.get_time() + duration;
   constexpr std::array kFaults{&CompoundFaults::lose_data_beside_lagging_keeper,
-                               &CompoundFaults::create_rival_tails, &CompoundFaults::elect_with_outdated_tail,
+                               &CompoundFaults::rotate_dead_keeper,
+                               &CompoundFaults::return_replaced_disk,
+                               &CompoundFaults::create_rival_tails,
+                               &CompoundFaults::elect_with_outdated_tail,
                                &CompoundFaults::lose_vote_during_election,
                                &CompoundFaults::split_votes_during_membership_change};
   (compound_faults_.*kFaults[world_.pick_index(kFaults.size())])(duration);

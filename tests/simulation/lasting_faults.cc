@@ -55,6 +55,23 @@ void LastingFaults::fill_disks() {
   world_.run_for(world_.pick_duration(100ms, 5s));
 }
 
+void LastingFaults::reboot_beside_dead_keeper() {
+  SimulatedHost& dead = pick_member();
+  SimulatedHost* rebooted = &dead;
+  while (rebooted == &dead) rebooted = &pick_member();
+  const uint64_t kind = world_.pick_index(3);
+  world_.record_event("fault_reboot_beside_dead_keeper", rebooted->get_machine_index(), kind);
+  dead.cut_power();
+  world_.run_for(2s);
+  const keeper::MemoryStorage old_disk = rebooted->storage;
+  write_wal(8 * kKiB);
+  rebooted->cut_power();
+  if (kind == 1) rebooted->storage = old_disk;
+  if (kind == 2) rebooted->wipe();
+  rebooted->start();
+  if (world_.pick_event(2)) crash_compute();
+}
+
 void LastingFaults::change_members_beside_skipping_keeper() {
   SimulatedHost& lagging = pick_member();
   world_.record_event("fault_skip_during_membership_change", lagging.get_machine_index());

@@ -21,6 +21,8 @@ class LastingFaults {
   void crash_compute_beside_faulty_donor();
   /// Object storage fails and the writer fills every member's disk. The compute may crash then.
   void fill_disks();
+  /// A member stays down. A second one then reboots, with its disk, an older copy or an empty one.
+  void reboot_beside_dead_keeper();
   /// Object storage fails, one member skips WAL that it copies slowly, and a membership change begins.
   void change_members_beside_skipping_keeper();
   /// Reports a violation unless a majority of the members can serve all WAL that preceded that change.

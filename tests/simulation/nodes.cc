@@ -8,13 +8,15 @@ Nodes::Nodes(World& world) : world_(world) {
   world.network.max_jitter = world.pick_duration(10us, 5ms);
   // Small limits make short schedules reach segment reuse, cache misses, uploads, trimming and skipping.
   const uint64_t upload_bytes = kKiB << world.pick_index(8);
+  const Duration peer_silence_timeout = world.pick_duration(20ms, keeper::Options().peer_silence_timeout);
   for (SimulatedHost& host : world.hosts) {
     host.options.segment_bytes = 64 * kKiB;
     host.options.spare_segment_count = 3;
     host.options.cache_bytes = world.pick_index(2) * 512 * kKiB;
     host.options.upload_bytes = upload_bytes;
     host.options.max_blocking_lag_bytes = kKiB << world.pick_index(8);
-    host.options.unverified_timeout = world.pick_duration(10ms, host.options.unverified_timeout);
+    host.options.etcd_wait_timeout = world.pick_duration(10ms, host.options.etcd_wait_timeout);
+    host.options.peer_silence_timeout = peer_silence_timeout;
     host.sync_latency = world.pick_duration(100us, 5ms);
     host.start();
   }

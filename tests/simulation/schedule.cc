@@ -38,6 +38,7 @@ class Schedule {
     const Term initial_term = world_.checker.get_latest_term();
     FaultInjector injector(world_, nodes_, world_.get_time() + fault_duration,
                            has_single_target ? &world_.hosts[world_.pick_index(3)] : nullptr);
+    run_operator(injector.get_disks());
     std::ignore = world_.run_until([&] { return has_failed(); }, fault_duration);
     world_.record_event("end_of_faults");
     Duration recovery_time{};
@@ -52,10 +53,11 @@ class Schedule {
       wait_until("the lost keeper did not update the witness", kRepairTimeout,
                  [&] { return injector.is_witness_updated(); });
     }
+    has_operator_ = false;
     if (has_single_target) check_term_unchanged(initial_term);
     if (!has_failed() && !injector.has_lost_majority()) {
       if (world_.pick_event(4)) {
-        run_lasting_fault();
+        run_lasting_fault(injector.get_disks());
       } else if (!injector.get_disks().has_corrupt_disk() && world_.pick_event(16)) {
         run_relocation_fault(injector.get_disks());
       }
@@ -71,6 +73,12 @@ class Schedule {
   void run_quorum_checks() {
     check_quorums(world_);
     world_.schedule(keeper::kTickInterval, [this] { run_quorum_checks(); });
+  }
+
+  void run_operator(DiskFaults& disks) {
+    if (!has_operator_) return;
+    disks.confirm_intact_disks();
+    world_.schedule(world_.pick_duration(200ms, 3s), [this, &disks] { run_operator(disks); });
   }
 
   void wait_until(std::string_view description, Duration timeout, const std::function<bool()>& predicate) {
@@ -132,9 +140,9 @@ class Schedule {
     if (!has_failed()) world_.checker.check_archive(world_.object_store, uploaded_lsn);
   }
 
-  void run_lasting_fault() {
+  void run_lasting_fault(const DiskFaults& disks) {
     wait_for_primary();
-    const uint64_t kind = world_.pick_index(4);
+    const uint64_t kind = world_.pick_index(5);
     if (kind == 0) {
       lasting_faults_.change_members_beside_skipping_keeper();
       wait_until("the membership change did not finish during an object storage outage", kRepairTimeout,
@@ -143,6 +151,8 @@ class Schedule {
     } else if (kind == 1) {
       lasting_faults_.fill_disks();
       world_.object_store->has_outage = false;
+    } else if (kind == 2 && !disks.has_corrupt_disk()) {
+      lasting_faults_.reboot_beside_dead_keeper();
     } else {
       lasting_faults_.crash_compute_beside_faulty_donor();
     }
@@ -166,17 +176,20 @@ class Schedule {
   void log_keeper_states() {
     if (!spdlog::should_log(spdlog::level::debug)) return;
     for (SimulatedHost& host : world_.hosts) {
-      const keeper::Log* log = host.is_running() ? host.get_keeper().find_log(kTimeline) : nullptr;
-      if (log == nullptr) continue;
-      spdlog::debug("{}: active={} silent={} flush_lsn={} readable_lsn={} uploaded_lsn={} {}", host.get_id(),
-                    log->is_active(), log->is_writer_silent, log->flush_lsn, log->readable_lsn,
-                    log->uploaded_lsn, log->acceptor.get_metadata().ShortDebugString());
+      if (!host.is_running()) continue;
+      spdlog::debug("{}: recovering={}", host.get_id(), host.get_keeper().is_recovering());
+      for (const auto& [timeline, log] : host.get_keeper().get_logs()) {
+        spdlog::debug("  active={} silent={} flush_lsn={} readable_lsn={} uploaded_lsn={} {}",
+                      log->is_active(), log->is_writer_silent, log->flush_lsn, log->readable_lsn,
+                      log->uploaded_lsn, log->acceptor.get_metadata().ShortDebugString());
+      }
     }
   }
 
   World world_;
   Nodes nodes_;
   LastingFaults lasting_faults_{world_, nodes_};
+  bool has_operator_ = true;
 };
 
 }  // namespace

@@ -9,7 +9,7 @@ from pathlib import Path
 import psycopg
 
 from support.addresses import BASE_PORT, list_conflicting_sockets, reserve_loopback_host
-from support.processes import kill_tree
+from support.processes import kill_tree, kill_trees
 from support.waiting import wait_until
 
 REPOSITORY = Path(__file__).resolve().parents[2]
@@ -123,6 +123,15 @@ class Cluster:
         kill_tree(node["pid"])
         if wipe:
             shutil.rmtree(node["data_dir"])
+
+    def wipe_nodes(self, node_ids):
+        """Kills the nodes at the same moment, so that no keeper excludes another, and starts them with empty disks."""
+        nodes = [self.get_node(node_id) for node_id in node_ids]
+        kill_trees([node["pid"] for node in nodes])
+        for node in nodes:
+            shutil.rmtree(node["data_dir"])
+        for node_id in node_ids:
+            self.start_node(node_id)
 
     def start_node(self, node_id):
         self.run("node", "start", node_id)

@@ -33,7 +33,7 @@ Task<Status> fence_writers(Cluster* cluster, proto::TenantRecord tenant, NodeIds
       if (state == nullptr) return std::ranges::count(stopped_ids, keeper_id) > 0;
       return consensus::is_sealed(*state) || state->status() == proto::LogState::REMOVED;
     };
-    if (consensus::has_quorum(view.get_configuration(), rejects_writers)) co_return OkStatus();
+    if (view.has_permitted_quorum(rejects_writers)) co_return OkStatus();
     co_return absl::UnavailableError(describe_missing_quorum(view));
   });
 }

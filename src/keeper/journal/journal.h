@@ -61,6 +61,8 @@ class Journal {
   [[nodiscard]] uint64_t get_first_segment_id() const { return first_segment_id_; }
   /// The segment of the last durable batch: earlier segments get no further records.
   [[nodiscard]] uint64_t get_durable_segment_id() const { return durable_segment_id_; }
+  /// Random, and the same in every copy of this journal.
+  [[nodiscard]] uint64_t get_journal_id() const { return journal_id_; }
   [[nodiscard]] uint64_t get_durable_sequence() const { return durable_sequence_; }
   [[nodiscard]] const SegmentPool& get_segments() const { return segments_; }
   [[nodiscard]] const Statistics& get_statistics() const { return statistics_; }

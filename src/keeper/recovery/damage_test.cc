@@ -67,7 +67,10 @@ TEST_P(DamageTest, AcknowledgedLastBatchWaitsForPeerThatHasIt) {
 TEST_P(DamageTest, TwoKeepersRepairEachOtherWithoutThirdKeeper) {
   cluster.object_store->has_outage = true;
   hosts[2].kill();
-  commit_and_cut_power(1s);
+  ASSERT_TRUE(commit_frames(writer, 5));
+  cluster.run_for(1s);
+  writer.stop();
+  for (const size_t index : {0, 1}) hosts[index].kill();
   damage_frame(0, 1);
   damage_frame(1, 4);
   hosts[0].start();
@@ -217,6 +220,7 @@ TEST_F(RecoveryTest, CorruptUncommittedWalBehindSummaryIsFoundByNextStart) {
   ASSERT_TRUE(cluster.run_until([&] { return !hosts[0].fatal_error.ok(); }));
   hosts[0].start();
   EXPECT_TRUE(hosts[0].get_keeper().find_log(kTimeline)->uncommitted_gap);
+  ASSERT_TRUE(wait_until_active(0, 100ms));
   expect_no_lost_commit_without(3);
 }
 

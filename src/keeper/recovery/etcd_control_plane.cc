@@ -4,25 +4,40 @@
 #include "consensus/recovery.h"
 
 namespace baton::keeper {
+namespace {
 
-StatusOr<std::optional<proto::DiskMarker>> EtcdControlPlane::read_marker() {
-  ASSIGN_OR_RETURN(const auto marker, catalog::read_record<proto::DiskMarker>(*etcd_, key_));
-  revision_ = marker.revision;
-  return marker.record;
+std::string make_witness_key(const std::string& keeper_id) { return "/baton/v1/witness/" + keeper_id; }
+
+}  // namespace
+
+StatusOr<proto::WitnessRecord> EtcdControlPlane::read_witness_record(const std::string& keeper_id) {
+  ASSIGN_OR_RETURN(const auto stored,
+                   catalog::read_record<proto::WitnessRecord>(*etcd_, make_witness_key(keeper_id)));
+  if (keeper_id == keeper_id_) revision_ = stored.revision;
+  proto::WitnessRecord record = stored.record.value_or(proto::WitnessRecord());
+  if (record.legacy_incarnation() != 0) {
+    proto::DiskMarker& marker = *record.add_markers();
+    marker.set_incarnation(record.legacy_incarnation());
+    marker.set_sequence(record.legacy_sequence());
+    marker.set_is_clean_shutdown(record.legacy_is_clean_shutdown());
+  }
+  return record;
 }
 
-Status EtcdControlPlane::write_marker(const proto::DiskMarker& marker) {
-  const std::string value = encode_stored_message(marker);
-  StatusOr<int64_t> revision = etcd_->put(key_, value, revision_);
+Status EtcdControlPlane::write_witness_record(const proto::WitnessRecord& record) {
+  const std::string key = make_witness_key(keeper_id_);
+  const std::string value = encode_stored_message(record);
+  StatusOr<int64_t> revision = etcd_->put(key, value, revision_);
   if (absl::IsAborted(revision.status())) {
     // An earlier write whose reply was lost has taken effect.
-    ASSIGN_OR_RETURN(const std::optional<proto::DiskMarker> stored_marker, read_marker());
-    if (stored_marker && consensus::is_marker_behind(marker, *stored_marker)) {
+    ASSIGN_OR_RETURN(const proto::WitnessRecord stored_record, read_witness_record(keeper_id_));
+    for (const proto::DiskMarker& stored_marker : stored_record.markers()) {
+      if (!consensus::is_marker_behind(*record.markers().rbegin(), stored_marker)) continue;
       return make_error(StatusCode::kFailedPrecondition,
-                        "{} has the later incarnation {}: another process uses this keeper's identifier",
-                        key_, stored_marker->incarnation());
+                        "{} has the later incarnation {}: another process uses this keeper's identifier", key,
+                        stored_marker.incarnation());
     }
-    revision = etcd_->put(key_, value, revision_);
+    revision = etcd_->put(key, value, revision_);
   }
   ASSIGN_OR_RETURN(revision_, revision);
   return OkStatus();

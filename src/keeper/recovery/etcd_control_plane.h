@@ -8,22 +8,22 @@
 
 namespace baton::keeper {
 
-/// Keeps the marker in etcd, outside the catalog that every node watches. One thread calls it.
+/// Keeps the witness records in etcd, outside the catalog that every node watches. One thread calls it.
 class EtcdControlPlane : public ControlPlane {
  public:
   EtcdControlPlane(std::shared_ptr<catalog::EtcdClient> etcd, std::shared_ptr<catalog::CatalogCache> catalog,
-                   const std::string& keeper_id)
-      : etcd_(std::move(etcd)), catalog_(std::move(catalog)), key_("/baton/v1/witness/" + keeper_id) {}
+                   std::string keeper_id)
+      : etcd_(std::move(etcd)), catalog_(std::move(catalog)), keeper_id_(std::move(keeper_id)) {}
 
-  StatusOr<std::optional<proto::DiskMarker>> read_marker() override;
-  Status write_marker(const proto::DiskMarker& marker) override;
+  StatusOr<proto::WitnessRecord> read_witness_record(const std::string& keeper_id) override;
+  Status write_witness_record(const proto::WitnessRecord& record) override;
   StatusOr<std::vector<proto::TenantRecord>> list_tenants() override;
 
  private:
   std::shared_ptr<catalog::EtcdClient> etcd_;
   std::shared_ptr<catalog::CatalogCache> catalog_;
-  std::string key_;
-  /// The key's revision when it was last read or written.
+  std::string keeper_id_;
+  /// The revision of this keeper's record when it was last read or written.
   int64_t revision_ = 0;
 };
 

@@ -1,4 +1,4 @@
-// Two committed histories, after a rollback within the last marker interval.
+// Two committed histories, after an operator has wrongly confirmed an older copy.
 
 #include "keeper/testing/recovery_fixture.h"
 
@@ -22,6 +22,8 @@ class ForkTest : public RecoveryTest {
     hosts[0].storage = old_disk;
     hosts[0].start();
     hosts[2].start();
+    cluster.run_for(100ms);
+    ASSERT_OK(confirm_disk(0));
     successor_ = &elect_writer();
   }
 

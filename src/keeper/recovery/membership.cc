@@ -73,13 +73,12 @@ Log& Membership::create_log(TimelineId timeline, const proto::Configuration& con
   log.acceptor.create(timeline, start_lsn, configuration, verification == Verification::kNone);
   if (verification == Verification::kComplete)
     log.acceptor.mark_proven(store_.get_incarnation(options_.keeper_id));
+  if (verification == Verification::kWitness) log.acceptor.mark_proven(verifier_.get_founding_incarnation());
   log.verification = Verification::kNone;
   store_.save_metadata(log);
   // Until then flush_lsn is 0, which must not be reported by an active keeper.
   store_.get_journal().run_when_durable([this, &log, verification] {
-    if (log.verification == Verification::kNone)
-      log.verification =
-          verification == Verification::kWitness ? verifier_.get_witness_verification(log) : verification;
+    if (verification == Verification::kComplete) log.verification = verification;
     handle_change_(log);
   });
   return log;

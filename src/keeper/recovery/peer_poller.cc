@@ -7,19 +7,21 @@ namespace {
 
 constexpr Duration kPollTimeout = 2s;
 constexpr Duration kRetryDelay = 100ms;
-constexpr Duration kMarkerRetryDelay = 1s;
 /// Bounds the time for which one request keeps the peer from its commits.
 constexpr int kMaxLogsPerRequest = 128;
 
 }  // namespace
 
 PeerPoller::PeerPoller(const Options& options, Environment& environment, LogStore& store,
-                       DiskVerifier& verifier, Membership& membership, AnswerHandler handle_answer)
+                       DiskVerifier& verifier, Membership& membership, Exclusions& exclusions,
+                       Certificates& certificates, AnswerHandler handle_answer)
     : options_(options),
       environment_(environment),
       store_(store),
       verifier_(verifier),
       membership_(membership),
+      exclusions_(exclusions),
+      certificates_(certificates),
       handle_answer_(std::move(handle_answer)) {}
 
 void PeerPoller::add_peers(const Log& log) {
@@ -31,6 +33,17 @@ void PeerPoller::add_peers(const Log& log) {
 void PeerPoller::poll(const Log& log, const proto::NodeAddress& node) {
   Peer& peer = get_peer(node);
   peer.queued_timelines.insert(log.timeline);
+  schedule_request(peer);
+}
+
+void PeerPoller::request_heartbeats() {
+  for (auto& [peer_id, peer] : peers_) {
+    peer.next_heartbeat_time = {};
+    schedule_request(peer);
+  }
+}
+
+void PeerPoller::schedule_request(Peer& peer) {
   if (std::exchange(peer.is_request_scheduled, true)) return;
   environment_.defer([this, &peer] {
     peer.is_request_scheduled = false;
@@ -42,9 +55,13 @@ void PeerPoller::handle_request(const proto::PollPeerRequest& request,
                                 ReplyHandler<proto::PollPeerReply> handler) {
   store_.merge_incarnations(request.incarnations());
   const proto::DiskMarker known_marker = record_peer_marker(request.keeper_id(), request.marker());
-  const bool syncs_marker = request.needs_durable_marker() && store_.get_journal().get_available_bytes() > 0;
-  const bool is_save_deferred = syncs_marker && request.logs().empty();
-  if (syncs_marker && !is_save_deferred) store_.save_state();
+  certificates_.apply_exclusions(request.exclusions());
+  if (const auto entry = peers_.find(request.keeper_id()); entry != peers_.end()) {
+    Peer& peer = entry->second;
+    record_silent_peers(peer, request.silent_peer_ids());
+    // An excluded peer has returned.
+    if (peer.is_silent) peer.next_heartbeat_time = {};
+  }
 
   std::vector<const Log*> logs;
   for (const proto::PollPeerRequest::Log& entry : request.logs()) {
@@ -53,41 +70,90 @@ void PeerPoller::handle_request(const proto::PollPeerRequest& request,
     Log* log = membership_.apply_configuration(timeline, entry.configuration(), Lsn(entry.start_lsn()));
     if (log == nullptr) continue;
     store_.record_fork(*log, Lsn(entry.fork_lsn()));
+    log->acceptor.record_claim(request.keeper_id(), entry.claim());
+    store_.save_metadata(*log);
     logs.push_back(log);
   }
   auto send_reply = [this, logs, known_marker, peer_id = request.keeper_id(),
-                     is_unsynced = request.needs_durable_marker() && !syncs_marker,
-                     handler = std::move(handler)] {
+                     peer_certificates = request.certificates(), handler = std::move(handler)] {
     proto::PollPeerReply reply;
-    reply.set_is_marker_unsynced(is_unsynced);
+    *reply.mutable_certificates() = certificates_.list_for_owner(peer_id);
+    *reply.mutable_silent_peer_ids() = list_silent_peers();
     *reply.mutable_incarnations() = store_.get_state().incarnations();
     *reply.mutable_known_marker() = known_marker;
     if (const auto peer = peers_.find(peer_id); peer != peers_.end() && peer->second.is_marker_checked)
       *reply.mutable_marker() = store_.get_durable_marker();
-    for (const Log* log : logs) *reply.add_logs() = make_state(*log);
+    for (const Log* log : logs) *reply.add_logs() = make_state(*log, peer_id, peer_certificates);
     handler(reply);
   };
-  if (is_save_deferred) return marker_replies_.push_back(std::move(send_reply));
   // Whatever this keeper accepted before it knew the sender's incarnation has to be in the answer.
   store_.get_journal().run_when_durable(std::move(send_reply));
 }
 
-bool PeerPoller::may_be_stale(const Log& log) const {
-  if (log.is_active()) return false;
+bool PeerPoller::is_intact(const Log& log) const {
+  if (log.is_active()) return true;
   const proto::Configuration& configuration = log.acceptor.get_configuration();
-  const auto is_unchecked_voter = [&](const proto::NodeAddress& keeper) {
-    return consensus::is_voter(configuration, keeper.id()) &&
-           !verifier_.get_peer_witnesses().is_checked(keeper.id());
+  // Recovery by pairs tolerates one older copy without these checks. They can reveal a second one.
+  const auto is_check_pending = [&](const proto::NodeAddress& keeper) {
+    if (keeper.id() == options_.keeper_id || !consensus::is_voter(configuration, keeper.id())) return false;
+    const auto peer = peers_.find(keeper.id());
+    return peer == peers_.end() || (!peer->second.is_marker_checked && !peer->second.is_silent);
   };
-  return log.acceptor.get_metadata().is_stale() || log.uncommitted_gap || verifier_.is_verdict_pending() ||
-         std::ranges::any_of(consensus::list_keepers(configuration), is_unchecked_voter);
+  return !log.acceptor.get_metadata().is_stale() && !log.uncommitted_gap && !verifier_.is_verdict_pending() &&
+         std::ranges::none_of(consensus::list_keepers(configuration), is_check_pending);
 }
 
 void PeerPoller::tick() {
-  if (!marker_replies_.empty()) store_.save_state();
-  for (auto& send_reply : std::exchange(marker_replies_, {}))
-    store_.get_journal().run_when_durable(std::move(send_reply));
+  const TimePoint now = environment_.get_time();
+  for (auto& [peer_id, peer] : peers_) {
+    if (peer.is_silent || !peer.unanswered_time ||
+        now < *peer.unanswered_time + options_.peer_silence_timeout)
+      continue;
+    peer.is_silent = true;
+    next_exclusion_time_ = {};
+    request_heartbeats();
+  }
+  if (now >= next_exclusion_time_) {
+    next_exclusion_time_ = now + options_.get_peer_heartbeat_interval();
+    exclude_silent_peers();
+  }
   for (auto& [peer_id, peer] : peers_) send_request(peer);
+}
+
+void PeerPoller::exclude_silent_peers() {
+  for (const auto& [peer_id, peer] : peers_) {
+    if (!peer.is_silent || !exclusions_.can_exclude_peer(peer_id)) continue;
+    if (std::ranges::any_of(store_.get_logs(), [&, &silent_id = peer_id](const auto& entry) {
+          return is_silent_for_other_voters(*entry.second, silent_id);
+        })) {
+      exclusions_.exclude_peer(peer_id);
+    }
+  }
+}
+
+bool PeerPoller::is_silent_for_other_voters(const Log& log, const std::string& silent_id) const {
+  const proto::Configuration& configuration = log.acceptor.get_configuration();
+  return log.is_active() && consensus::is_voter(configuration, silent_id) &&
+         consensus::has_quorum(configuration, [&](const std::string& voter_id) {
+           const auto peer = peers_.find(voter_id);
+           return voter_id == options_.keeper_id || (peer != peers_.end() && !peer->second.is_silent &&
+                                                     peer->second.silent_peer_ids.contains(silent_id));
+         });
+}
+
+google::protobuf::RepeatedPtrField<std::string> PeerPoller::list_silent_peers() const {
+  google::protobuf::RepeatedPtrField<std::string> peer_ids;
+  for (const auto& [peer_id, peer] : peers_) {
+    if (peer.is_silent) *peer_ids.Add() = peer_id;
+  }
+  return peer_ids;
+}
+
+void PeerPoller::record_silent_peers(Peer& reporter,
+                                     const google::protobuf::RepeatedPtrField<std::string>& peer_ids) {
+  if (std::ranges::equal(reporter.silent_peer_ids, peer_ids)) return;
+  reporter.silent_peer_ids = {peer_ids.begin(), peer_ids.end()};
+  next_exclusion_time_ = {};
 }
 
 PeerPoller::Peer& PeerPoller::get_peer(const proto::NodeAddress& node) {
@@ -110,17 +176,23 @@ void PeerPoller::send_request(Peer& peer) {
   if (peer.is_request_running || now < peer.retry_time) return;
   const std::optional<proto::DiskMarker> marker = verifier_.get_marker();
   if (!marker) return;
+  // The single batch of an idle keeper waits for the heartbeat.
   const bool is_marker_due =
-      now >= peer.next_marker_time && consensus::is_marker_behind(peer.sent_marker, *marker);
-  if (peer.queued_timelines.empty() && !is_marker_due) return;
+      now >= peer.next_marker_time && marker->sequence() > peer.sent_marker.sequence() + 1;
+  const bool is_heartbeat_due = now >= peer.next_heartbeat_time;
+  if (peer.queued_timelines.empty() && !is_marker_due && !is_heartbeat_due) return;
+  if (is_heartbeat_due)
+    peer.next_heartbeat_time = now + options_.get_peer_heartbeat_interval() - kTickInterval / 2;
 
   auto request = std::make_shared<proto::PollPeerRequest>();
   request->set_keeper_id(options_.keeper_id);
   request->set_recipient_id(peer.node.id());
   *request->mutable_incarnations() = store_.get_state().incarnations();
+  *request->mutable_exclusions() = exclusions_.begin_request(peer.node.id(), is_heartbeat_due);
+  *request->mutable_certificates() = certificates_.list_for_owner(peer.node.id());
+  *request->mutable_silent_peer_ids() = list_silent_peers();
   if (peer.is_marker_checked) {
     *request->mutable_marker() = *marker;
-    request->set_needs_durable_marker(is_marker_due && verifier_.is_etcd_late());
     if (is_marker_due) peer.next_marker_time = now + options_.marker_interval - kTickInterval / 2;
   }
   while (peer.is_marker_checked && !peer.queued_timelines.empty() &&
@@ -130,11 +202,13 @@ void PeerPoller::send_request(Peer& peer) {
     proto::PollPeerRequest::Log& entry = *request->add_logs();
     entry.set_timeline(log.timeline.value);
     entry.set_fork_lsn(log.acceptor.get_metadata().fork_lsn());
+    // A claim that a crash could undo would make this disk stale.
+    entry.set_claim(consensus::get_claim(log.durable_metadata, options_.keeper_id));
     *entry.mutable_configuration() = log.acceptor.get_configuration();
     if (log.acceptor.get_term() != Term()) entry.set_start_lsn(log.acceptor.get_metadata().start_lsn());
   }
   peer.is_request_running = true;
-  peer.request_time = now;
+  if (!peer.unanswered_time) peer.unanswered_time = now;
   environment_.poll_peer(peer.node, *request, kPollTimeout,
                          [this, &peer, request](const StatusOr<proto::PollPeerReply>& reply) {
                            peer.is_request_running = false;
@@ -150,16 +224,18 @@ void PeerPoller::handle_reply(Peer& peer, const proto::PollPeerRequest& request,
   for (const proto::PollPeerRequest::Log& entry : request.logs())
     answers[TimelineId(entry.timeline())] = nullptr;
   if (reply.ok()) {
-    if (request.needs_durable_marker() || !verifier_.is_etcd_late()) peer.sent_marker = request.marker();
+    peer.sent_marker = request.marker();
+    peer.unanswered_time.reset();
+    peer.is_silent = false;
+    record_silent_peers(peer, reply->silent_peer_ids());
     if (!peer.is_marker_checked) {
       // The next request replaces the peer's evidence, so it waits until the verdict is durable.
       peer.is_request_running = true;
-      verifier_.check_peer_marker(peer_id, reply->known_marker());
+      verifier_.check_peer_marker(reply->known_marker());
     }
-    if (request.needs_durable_marker() && !reply->is_marker_unsynced())
-      verifier_.get_peer_witnesses().record_durable_marker(peer_id, peer.request_time);
     store_.merge_incarnations(reply->incarnations());
     record_peer_marker(peer_id, reply->marker());
+    exclusions_.handle_reply(request, *reply);
     if (!peer.is_marker_checked) {
       return store_.get_journal().run_when_durable([this, &peer] {
         peer.is_marker_checked = true;
@@ -176,16 +252,24 @@ void PeerPoller::handle_reply(Peer& peer, const proto::PollPeerRequest& request,
     }
   } else {
     peer.retry_time = environment_.get_time() + kRetryDelay;
-    peer.next_marker_time = environment_.get_time() + kMarkerRetryDelay;
+    peer.next_marker_time = environment_.get_time() + options_.get_peer_heartbeat_interval();
     for (const TimelineId timeline : std::exchange(peer.queued_timelines, {})) answers[timeline] = nullptr;
   }
   for (const auto& [timeline, state] : answers) handle_answer_(*store_.find_log(timeline), peer_id, state);
 }
 
-proto::PeerLogState PeerPoller::make_state(const Log& log) const {
+proto::PeerLogState PeerPoller::make_state(const Log& log, const std::string& peer_id,
+                                           const CertificateList& peer_certificates) const {
   proto::PeerLogState state;
   *state.mutable_metadata() = log.durable_metadata;
-  state.mutable_metadata()->set_is_stale(may_be_stale(log));
+  state.mutable_metadata()->set_is_stale(log.acceptor.get_metadata().is_stale());
+  state.set_is_intact(is_intact(log));
+  *state.mutable_certificates() = certificates_.list_for_log(log);
+  for (const proto::Certificate& certificate : peer_certificates) {
+    if (!state.metadata().is_stale() && exclusions_.is_open(certificate.exclusion().id()))
+      state.add_confirmed_certificate_ids(certificate.id());
+  }
+  state.set_excludes_requester(exclusions_.excludes_peer(log, peer_id));
   // A recovery that has just finished may have raised the term, and a higher one is always safe to adopt.
   state.mutable_metadata()->set_term(log.acceptor.get_term().value);
   state.set_is_active(log.is_active());

@@ -5,12 +5,14 @@
 #include <functional>
 #include <map>
 
+#include "keeper/recovery/certificates.h"
 #include "keeper/recovery/membership.h"
 
 namespace baton::keeper {
 
 /// Both sides of PollPeerRequest. It asks each peer about many logs in one request, with one request
-/// outstanding per peer, and exchanges incarnations and markers along the way.
+/// outstanding per peer, and exchanges incarnations, markers and exclusions along the way. A request without
+/// logs is a heartbeat, by which it finds silent peers.
 class PeerPoller {
  public:
   /// `state` is null if the peer did not answer or lacks the log.
@@ -18,7 +20,8 @@ class PeerPoller {
       std::function<void(Log&, const std::string& peer_id, const proto::PeerLogState* state)>;
 
   PeerPoller(const Options& options, Environment& environment, LogStore& store, DiskVerifier& verifier,
-             Membership& membership, AnswerHandler handle_answer);
+             Membership& membership, Exclusions& exclusions, Certificates& certificates,
+             AnswerHandler handle_answer);
 
   /// Makes the log's other keepers recipients of markers.
   void add_peers(const Log& log);
@@ -26,8 +29,10 @@ class PeerPoller {
   void poll(const Log& log, const proto::NodeAddress& peer);
   void handle_request(const proto::PollPeerRequest& request, ReplyHandler<proto::PollPeerReply> handler);
   void tick();
-  /// Whether `log` is stale or lacks uncommitted WAL, or a witness may yet show that it is stale.
-  [[nodiscard]] bool may_be_stale(const Log& log) const;
+  /// Sends each peer a heartbeat soon.
+  void request_heartbeats();
+  /// As PeerLogState.is_intact.
+  [[nodiscard]] bool is_intact(const Log& log) const;
 
  private:
   struct Peer {
@@ -40,27 +45,40 @@ class PeerPoller {
     /// Markers are sent only after the peer's old marker has been checked and the verdict is durable.
     bool is_marker_checked = false;
     proto::DiskMarker sent_marker;
-    TimePoint request_time;
+    TimePoint next_heartbeat_time;
+    /// When the first request after the last reply was sent.
+    std::optional<TimePoint> unanswered_time;
+    bool is_silent = false;
+    /// The keepers that this peer last reported as silent.
+    absl::btree_set<std::string> silent_peer_ids;
   };
 
   Peer& get_peer(const proto::NodeAddress& node);
   /// Records a peer's marker in the keeper state, and saves that if the marker is of a new incarnation.
   const proto::DiskMarker& record_peer_marker(const std::string& peer_id, const proto::DiskMarker& marker);
+  void record_silent_peers(Peer& reporter, const google::protobuf::RepeatedPtrField<std::string>& peer_ids);
+  void schedule_request(Peer& peer);
   void send_request(Peer& peer);
+  /// Excludes each silent peer that the other voters of some log do not hear either.
+  void exclude_silent_peers();
+  [[nodiscard]] bool is_silent_for_other_voters(const Log& log, const std::string& silent_id) const;
+  [[nodiscard]] google::protobuf::RepeatedPtrField<std::string> list_silent_peers() const;
   void handle_reply(Peer& peer, const proto::PollPeerRequest& request,
                     const StatusOr<proto::PollPeerReply>& reply);
-  [[nodiscard]] proto::PeerLogState make_state(const Log& log) const;
+  [[nodiscard]] proto::PeerLogState make_state(const Log& log, const std::string& peer_id,
+                                               const CertificateList& peer_certificates) const;
 
   const Options& options_;
   Environment& environment_;
   LogStore& store_;
   DiskVerifier& verifier_;
   Membership& membership_;
+  Exclusions& exclusions_;
+  Certificates& certificates_;
   AnswerHandler handle_answer_;
   /// Running requests refer to their entries, so the container keeps addresses stable.
   std::map<std::string, Peer> peers_;
-  /// Replies that wait for the next tick, which saves the markers of all peers in one record.
-  std::vector<std::function<void()>> marker_replies_;
+  TimePoint next_exclusion_time_;
 };
 
 }  // namespace baton::keeper

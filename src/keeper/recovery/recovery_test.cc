@@ -39,7 +39,7 @@ TEST_F(RecoveryTest, KilledKeeperIsActiveAtOnceWithBothPeers) {
   EXPECT_TRUE(wait_until_active(0, 100ms));
 }
 
-TEST_F(RecoveryTest, WholeClusterRestartsAfterPowerLossWithOneKeeperGone) {
+TEST_F(RecoveryTest, PowerLossWithOneKeeperGoneNeedsConfirmedDisks) {
   ASSERT_TRUE(commit_frames(writer, 50));
   writer.write(20000);
   cluster.run_for(150us);
@@ -47,9 +47,7 @@ TEST_F(RecoveryTest, WholeClusterRestartsAfterPowerLossWithOneKeeperGone) {
   for (SimulatedHost& host : hosts) host.cut_power();
   hosts[0].start();
   hosts[1].start();
-  EXPECT_FALSE(wait_until_active(0, 1900ms));
-  EXPECT_TRUE(wait_until_active(0, 300ms));
-  expect_no_lost_commit_without(2);
+  expect_wait_until_disks_are_confirmed(2);
 }
 
 TEST_F(RecoveryTest, WholeClusterRestartsAfterPowerLossWithoutWitness) {
@@ -129,7 +127,8 @@ TEST_F(RecoveryTest, AcknowledgesNothingAfterFailedSync) {
   hosts[0].storage.should_fail_next_sync = true;
   EXPECT_FALSE(commit_frames(writer, 1));
   EXPECT_FALSE(hosts[0].fatal_error.ok());
-  hosts[0].cut_power();
+  hosts[0].kill();
+  hosts[0].storage.lose_power(cluster.random);
   hosts[0].start();
   EXPECT_TRUE(commit_frames(writer, 1));
   EXPECT_TRUE(has_committed_wal(0, writer));

@@ -68,7 +68,7 @@ TEST_F(RecoveryTest, RestartedPeerDetectsCopyOfCleanShutdown) {
   expect_recovery_only_with_both_peers();
 }
 
-TEST_F(RecoveryTest, CopyFromEtcdOutageNeedsPeerThatStoredMarkers) {
+TEST_F(RecoveryTest, CopyFromEtcdOutageNeedsBothPeers) {
   hosts[2].cut_power();
   cluster.has_control_plane_outage = true;
   cluster.run_for(2s);
@@ -93,7 +93,7 @@ TEST_F(RecoveryTest, EtcdDetectsCopyOfIdleKeeperFromBeforeItsOutage) {
   expect_recovery_only_with_both_peers();
 }
 
-TEST_F(RecoveryTest, ClusterRestartsWithOneKeeperGoneAfterPowerLossDuringEtcdOutage) {
+TEST_F(RecoveryTest, PowerLossDuringEtcdOutageWithOneKeeperGoneNeedsConfirmedDisks) {
   cluster.has_control_plane_outage = true;
   cluster.run_for(5s);
   ASSERT_TRUE(commit_frames(writer, 5));
@@ -101,10 +101,10 @@ TEST_F(RecoveryTest, ClusterRestartsWithOneKeeperGoneAfterPowerLossDuringEtcdOut
   cluster.has_control_plane_outage = false;
   hosts[0].start();
   hosts[1].start();
-  expect_no_lost_commit_without(2);
+  expect_wait_until_disks_are_confirmed(2);
 }
 
-TEST_F(RecoveryTest, ClusterRestartsWithOneKeeperGoneAfterZonesLosePowerInTurn) {
+TEST_F(RecoveryTest, OnlyKeeperOfLastQuorumNeedsConfirmationAfterZonesLosePowerInTurn) {
   for (const size_t index : {2, 1, 0}) {
     writer.write(1000);
     cluster.run_for(2s);
@@ -113,10 +113,14 @@ TEST_F(RecoveryTest, ClusterRestartsWithOneKeeperGoneAfterZonesLosePowerInTurn) 
   }
   hosts[0].start();
   hosts[2].start();
+  // Keepers 0 and 1 formed the last quorum.
+  EXPECT_FALSE(wait_until_active(0, 30s));
+  EXPECT_EQ(list_awaited_nodes(0), AwaitedNodes{"keeper-1"});
+  ASSERT_OK(confirm_disk(0));
   expect_no_lost_commit_without(1);
 }
 
-TEST_F(RecoveryTest, LocalWitnessReplacesPeerThatStoredMarkers) {
+TEST_F(RecoveryTest, LocalWitnessReplacesSecondPeer) {
   hosts[2].kill();
   cluster.has_control_plane_outage = true;
   cluster.run_for(3s);
@@ -128,21 +132,111 @@ TEST_F(RecoveryTest, LocalWitnessReplacesPeerThatStoredMarkers) {
   expect_no_lost_commit_without(1);
 }
 
-TEST(SharedMemoryWitnessTest, KeepsMarkerOfEachDirectoryUntilItIsRemoved) {
+TEST_F(RecoveryTest, CopyFromLastMarkerIntervalNeedsBothPeers) {
+  roll_back_keeper_behind_commit({});
+  expect_recovery_only_with_both_peers();
+}
+
+TEST_F(RecoveryTest, NoNumberOfRestartsHidesOlderCopy) {
+  hosts[2].kill();
+  cluster.has_control_plane_outage = true;
+  roll_back_keeper_behind_commit(200ms);
+  for (int index = 0; index < 100; ++index) {
+    hosts[0].start();
+    cluster.run_for(10ms);
+  }
+  cluster.has_control_plane_outage = false;
+  hosts[2].start();
+  expect_recovery_only_with_both_peers();
+}
+
+TEST_F(RecoveryTest, UndetectedOlderCopyAndEmptyDiskStayInactive) {
+  roll_back_keeper_behind_commit({});
+  hosts[1].wipe();
+  hosts[0].start();
+  hosts[1].start();
+  EXPECT_FALSE(wait_until_active(0, 30s));
+  EXPECT_FALSE(wait_until_active(1, 1s));
+}
+
+TEST_F(RecoveryTest, CrashedKeepersRebuildEmptyDiskWithoutEtcd) {
+  ASSERT_TRUE(commit_frames(writer, 5));
+  cluster.has_control_plane_outage = true;
+  hosts[0].wipe();
+  for (const size_t index : {0, 1, 2}) hosts[index].start();
+  ASSERT_TRUE(wait_until_active(0));
+  expect_no_lost_commit_without(2);
+}
+
+TEST_F(RecoveryTest, CrashedKeeperNeedsAllVotersOnceAfterEtcdHasLostItsRecord) {
+  ASSERT_TRUE(commit_frames(writer, 5));
+  hosts[1].wipe();
+  hosts[0].witness_record.Clear();
+  for (int index = 0; index < 2; ++index) {
+    hosts[0].start();
+    EXPECT_FALSE(wait_until_active(0));
+  }
+  hosts[1].start();
+  ASSERT_TRUE(wait_until_active(1));
+  hosts[0].start();
+  expect_no_lost_commit_without(2);
+}
+
+TEST_F(RecoveryTest, ConfirmationOverridesNoMarker) {
+  roll_back_keeper_behind_commit(200ms);
+  hosts[0].has_witness_outage = true;
+  hosts[0].start();
+  EXPECT_EQ(confirm_disk(0).status().code(), StatusCode::kUnavailable);
+  hosts[0].has_witness_outage = false;
+  cluster.run_for(1s);
+  EXPECT_EQ(confirm_disk(0).value().stale_log_count(), 1);
+  expect_recovery_only_with_both_peers();
+}
+
+TEST_F(RecoveryTest, ConfirmationDoesNotOutlastNextReboot) {
+  ASSERT_OK(confirm_disk(0));
+  roll_back_keeper_behind_commit({});
+  expect_recovery_only_with_both_peers();
+}
+
+TEST_F(RecoveryTest, ReturnedDiskIsStaleOnlyForLogsThatItsReplacementRecovered) {
+  constexpr TimelineId kOtherTimeline{77};
+  create_log(kOtherTimeline);
+  set_configuration(make_configuration(4, {0, 1, 3}), {0, 1, 2, 3});
+  ASSERT_TRUE(wait_until_active(3));
+  ASSERT_TRUE(commit_frames(writer, 5));
+  hosts[0].kill();
+  const MemoryStorage first_disk = hosts[0].storage;
+  for (const size_t index : {0, 3}) hosts[index].wipe();
+  for (const size_t index : {0, 3}) hosts[index].start();
+  cluster.run_for(3s);
+  ASSERT_EQ(get_state(0, kOtherTimeline).status(), proto::LogState::ACTIVE);
+  hosts[2].kill();
+  hosts[0].kill();
+  hosts[0].storage = first_disk;
+  hosts[0].start();
+  EXPECT_TRUE(commit_frames(writer, 1));
+  cluster.run_for(1s);
+  EXPECT_EQ(get_state(0, kOtherTimeline).status(), proto::LogState::RECOVERING);
+}
+
+TEST(SharedMemoryWitnessTest, KeepsMarkerOfEachDirectoryAndDiskUntilItIsRemoved) {
   const TemporaryDirectory directory;
   proto::DiskMarker marker;
   marker.set_incarnation(5);
   marker.set_sequence(9);
-  SharedMemoryWitness(directory.get_path()).write_local_marker(marker);
+  for (uint64_t disk_id = 1; disk_id < 40; ++disk_id) {
+    marker.set_disk_id(disk_id);
+    SharedMemoryWitness(directory.get_path()).write_local_marker(marker);
+    marker.set_sequence(2);
+  }
   SharedMemoryWitness witness(directory.get_path() / ".");
-  SharedMemoryWitness other_witness(directory.get_path() / "other");
-  EXPECT_EQ(witness.read_local_marker().value_or(proto::DiskMarker()).sequence(), 9);
-  EXPECT_FALSE(other_witness.read_local_marker());
-  other_witness.remove_local_marker();
-  witness.remove_local_marker();
-  SharedMemoryWitness new_witness(directory.get_path());
-  EXPECT_FALSE(new_witness.read_local_marker());
-  new_witness.remove_local_marker();
+  EXPECT_EQ(witness.read_local_marker(1).value_or(proto::DiskMarker()).sequence(), 9);
+  EXPECT_EQ(witness.read_local_marker(39).value_or(proto::DiskMarker()).sequence(), 2);
+  EXPECT_FALSE(witness.read_local_marker(40));
+  EXPECT_FALSE(SharedMemoryWitness(directory.get_path() / "other").read_local_marker(1));
+  witness.remove_local_marker(1);
+  EXPECT_FALSE(SharedMemoryWitness(directory.get_path()).read_local_marker(1));
 }
 
 }  // namespace

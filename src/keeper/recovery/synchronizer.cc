@@ -44,13 +44,15 @@ bool is_changing_members(const Log& log) {
 }  // namespace
 
 Synchronizer::Synchronizer(const Options& options, Environment& environment, LogStore& store,
-                           PeerPoller& poller, Membership& membership, Uploader& uploader,
-                           const BackgroundRate& background_rate,
+                           PeerPoller& poller, LogProver& prover, Certificates& certificates,
+                           Membership& membership, Uploader& uploader, const BackgroundRate& background_rate,
                            std::function<void(Log&)> handle_status_change)
     : options_(options),
       environment_(environment),
       store_(store),
       poller_(poller),
+      prover_(prover),
+      certificates_(certificates),
       membership_(membership),
       uploader_(uploader),
       background_rate_(background_rate),
@@ -75,6 +77,7 @@ void Synchronizer::handle_answer(Log& log, const std::string& peer_id, const pro
     store_.record_fork(
         log, consensus::find_fork(log.acceptor.get_metadata(), metadata, commit_lsn).value_or(Lsn()));
     store_.record_fork(log, Lsn(metadata.fork_lsn()));
+    if (prover_.merge_claims(log, metadata)) request_sync(log);
   }
   const auto position = syncs_.find(log.timeline);
   if (position == syncs_.end()) return;
@@ -83,6 +86,8 @@ void Synchronizer::handle_answer(Log& log, const std::string& peer_id, const pro
   if (state == nullptr || state->incarnation() < store_.get_incarnation(peer_id) || log.is_removed() ||
       log.is_diverged()) {
     sync.failed_peer_ids.insert(peer_id);
+  } else if (prover_.lacks_claim(log, *state)) {
+    sync.is_poll_requested = true;
   } else {
     sync.failed_peer_ids.erase(peer_id);
     sync.peers[peer_id] = *state;
@@ -97,7 +102,7 @@ void Synchronizer::handle_incarnation_change(const std::string& keeper_id) {
   for (auto& [timeline, sync] : syncs_) {
     if (keeper_id == options_.keeper_id) {
       sync.peers.clear();
-      sync.target.reset();
+      sync.proof = {};
     }
     sync.peers.erase(keeper_id);
     poll_peers(sync);
@@ -108,6 +113,16 @@ void Synchronizer::handle_damage(Log& log) {
   request_sync(log);
   if (const auto position = syncs_.find(log.timeline); position != syncs_.end())
     position->second.contiguous_lsn = {};
+}
+
+void Synchronizer::reconsider_logs() {
+  std::vector<TimelineId> timelines;
+  for (const auto& [timeline, sync] : syncs_) {
+    if (!sync.log->is_active()) timelines.push_back(timeline);
+  }
+  for (const TimelineId timeline : timelines) {
+    if (const auto position = syncs_.find(timeline); position != syncs_.end()) advance(position->second);
+  }
 }
 
 void Synchronizer::tick() {
@@ -127,23 +142,41 @@ void Synchronizer::tick() {
 }
 
 size_t Synchronizer::count_incomplete_logs() const {
-  // Such a log belongs to no live tenant, and only the return of a lost disk could complete it.
-  const auto is_sealed_without_quorum = [this](const Sync& sync) {
-    const Log& log = *sync.log;
-    if (log.is_active() || sync.target || log.acceptor.get_term() != consensus::kFinalTerm) return false;
-    return std::ranges::all_of(
-        consensus::list_keepers(log.acceptor.get_configuration()), [&](const auto& keeper) {
-          return keeper.id() == options_.keeper_id || sync.peers.contains(keeper.id()) ||
-                 sync.failed_peer_ids.contains(keeper.id());
-        });
-  };
   return std::ranges::count_if(syncs_, [&](const auto& entry) {
-    if (is_sealed_without_quorum(entry.second)) return false;
+    if (is_abandoned(entry.second)) return false;
     const Log& log = *entry.second.log;
     const bool is_behind = std::ranges::any_of(entry.second.peers, [&](const auto& peer) {
       return can_extend(log) && Lsn(peer.second.commit_lsn()) > log.flush_lsn + kUrgentFetchBytes;
     });
-    return !log.is_removed() && (!log.is_active() || is_behind || find_gap(entry.second));
+    return !log.is_removed() &&
+           (!log.is_active() || is_behind || is_excluded(entry.second) || find_gap(entry.second));
+  });
+}
+
+void Synchronizer::collect_waits(std::vector<Wait>& waits) const {
+  for (const auto& [timeline, sync] : syncs_) {
+    const Log& log = *sync.log;
+    // An earlier target does not end the wait: its peer may have lost that WAL since.
+    if (!log.is_active() && !log.is_removed() && !log.is_diverged() && !is_abandoned(sync))
+      waits.push_back(prover_.describe_wait(log, sync.proof));
+  }
+}
+
+bool Synchronizer::is_abandoned(const Sync& sync) const {
+  const Log& log = *sync.log;
+  if (log.is_active() || sync.proof.target) return false;
+  if (log.acceptor.get_term() != consensus::kFinalTerm && !prover_.is_absent_from_catalog(log)) return false;
+  return std::ranges::all_of(consensus::list_keepers(log.acceptor.get_configuration()),
+                             [&](const auto& keeper) {
+                               return keeper.id() == options_.keeper_id || sync.peers.contains(keeper.id()) ||
+                                      sync.failed_peer_ids.contains(keeper.id());
+                             });
+}
+
+bool Synchronizer::is_excluded(const Sync& sync) {
+  return std::ranges::any_of(sync.peers, [&](const auto& peer) {
+    return peer.second.excludes_requester() && !sync.failed_peer_ids.contains(peer.first) &&
+           consensus::is_voter(sync.log->acceptor.get_configuration(), peer.first);
   });
 }
 
@@ -183,6 +216,7 @@ void Synchronizer::advance(Sync& sync) {
     handle_status_change_(log);
   }
   check_recovery(sync);
+  if (log.is_active()) certificates_.certify_log(log, sync.peers);
   if (sync.is_fetching) return;
   if (log.pending_checkpoint_count > 0) {
     sync.is_fetching = true;
@@ -192,8 +226,8 @@ void Synchronizer::advance(Sync& sync) {
     });
   }
   if (const std::optional<Fetch> fetch = find_fetch(sync)) return start_fetch(sync, *fetch);
-  if (log.is_active() && !find_gap(sync) && !is_changing_members(log) && sync.awaited_peer_ids.empty() &&
-      !sync.is_poll_requested) {
+  if (log.is_active() && !find_gap(sync) && !is_changing_members(log) && !is_excluded(sync) &&
+      sync.awaited_peer_ids.empty() && !sync.is_poll_requested) {
     syncs_.erase(log.timeline);
   }
 }
@@ -246,21 +280,30 @@ void Synchronizer::adopt_peer_positions(Sync& sync) {
 void Synchronizer::check_recovery(Sync& sync) {
   Log& log = *sync.log;
   if (log.is_active() || log.checkpoint_segment_id == 0) return;
-  proto::LogMetadata metadata = log.acceptor.get_metadata();
-  metadata.set_is_stale(poller_.may_be_stale(log));
-  if (auto target = consensus::find_recovery_target(options_.keeper_id, metadata, sync.peers)) {
-    log.confirmed_incarnation = store_.get_incarnation(options_.keeper_id);
-    // Each target suffices by itself. The lowest does not move with new commits or vanish with a peer.
-    if (!sync.target || target->position < sync.target->position) sync.target = target;
-    discard_unreplicated_wal(sync);
+  switch (prover_.evaluate_answers(log, sync.peers, sync.proof)) {
+    case LogProver::Outcome::kWaiting:
+      break;
+    case LogProver::Outcome::kClaimed:
+      sync.peers.clear();
+      return store_.get_journal().run_when_durable([this, &log] {
+        if (const auto position = syncs_.find(log.timeline); position != syncs_.end())
+          poll_peers(position->second);
+      });
+    case LogProver::Outcome::kWitnessed:
+      handle_status_change_(log);
+      return check_recovery(sync);
+    case LogProver::Outcome::kTargetFound:
+      discard_unreplicated_wal(sync);
   }
-  if (!sync.target || !log.is_history_durable() || log.get_position() < sync.target->position) return;
+  const std::optional<consensus::RecoveryTarget>& target = sync.proof.target;
+  if (!target || !log.is_history_durable() || log.get_position() < target->position) return;
   if (log.flush_lsn == Lsn() || log.uncommitted_gap) return;
   const bool was_stale = log.acceptor.get_metadata().is_stale();
-  log.acceptor.raise_term(sync.target->term);
+  log.acceptor.raise_term(target->term);
+  certificates_.drop_unconfirmed(log, sync.peers);
   log.acceptor.mark_proven(store_.get_incarnation(options_.keeper_id));
   log.verification = Verification::kComplete;
-  sync.target.reset();
+  sync.proof = {};
   store_.save_metadata(log);
   spdlog::log(was_stale ? spdlog::level::info : spdlog::level::debug,
               "timeline {} has recovered: term={} flush_lsn={}", log.timeline, log.acceptor.get_term(),

@@ -5,7 +5,7 @@
 #include <functional>
 #include <map>
 
-#include "keeper/recovery/peer_poller.h"
+#include "keeper/recovery/log_prover.h"
 #include "keeper/store/uploader.h"
 
 namespace baton::keeper {
@@ -17,8 +17,8 @@ class Synchronizer {
  public:
   /// `handle_status_change` runs when a log has finished its first poll or its recovery.
   Synchronizer(const Options& options, Environment& environment, LogStore& store, PeerPoller& poller,
-               Membership& membership, Uploader& uploader, const BackgroundRate& background_rate,
-               std::function<void(Log&)> handle_status_change);
+               LogProver& prover, Certificates& certificates, Membership& membership, Uploader& uploader,
+               const BackgroundRate& background_rate, std::function<void(Log&)> handle_status_change);
 
   /// The log may be behind its peers or lack WAL. Repeated calls are cheap.
   void request_sync(Log& log);
@@ -27,10 +27,14 @@ class Synchronizer {
   void handle_incarnation_change(const std::string& keeper_id);
   /// The log's index has lost committed WAL.
   void handle_damage(Log& log);
+  /// etcd or an operator has given evidence, with which the answers so far may suffice.
+  void reconsider_logs();
   void tick();
 
-  /// Returns the number of logs that are not active yet, are far behind, or lack WAL that is not uploaded.
+  /// Returns the number of logs that are not active yet, are excluded or far behind, or lack WAL that is not
+  /// uploaded.
   [[nodiscard]] size_t count_incomplete_logs() const;
+  void collect_waits(std::vector<Wait>& waits) const;
   [[nodiscard]] uint64_t get_fetched_bytes() const { return fetched_bytes_; }
 
  private:
@@ -42,7 +46,7 @@ class Synchronizer {
     absl::btree_set<std::string> awaited_peer_ids;
     /// Peers whose last poll or fetch failed.
     absl::btree_set<std::string> failed_peer_ids;
-    std::optional<consensus::RecoveryTarget> target;
+    LogProver::Proof proof;
     /// The index has no gap between uploaded_lsn and this position.
     Lsn contiguous_lsn;
     /// The greatest commit position in a fetch reply.
@@ -74,6 +78,9 @@ class Synchronizer {
   void check_recovery(Sync& sync);
   /// Cuts the log off at its uncommitted gap if no peer has that WAL. Requires answers that give a target.
   void discard_unreplicated_wal(Sync& sync);
+  /// Whether the log belongs to no live tenant, and only the return of a lost disk could complete it.
+  [[nodiscard]] bool is_abandoned(const Sync& sync) const;
+  [[nodiscard]] static bool is_excluded(const Sync& sync);
   [[nodiscard]] bool is_quorum_waiting(const Sync& sync) const;
   std::optional<Fetch> find_fetch(Sync& sync);
   void start_fetch(Sync& sync, const Fetch& fetch);
@@ -88,6 +95,8 @@ class Synchronizer {
   Environment& environment_;
   LogStore& store_;
   PeerPoller& poller_;
+  LogProver& prover_;
+  Certificates& certificates_;
   Membership& membership_;
   Uploader& uploader_;
   const BackgroundRate& background_rate_;

@@ -41,6 +41,7 @@ proto::LogState Streams::make_state(TimelineId timeline, bool has_history) const
   *state.mutable_configuration() = log->acceptor.get_configuration();
   for (const proto::NodeAddress& keeper : consensus::list_keepers(state.configuration())) {
     incarnations[keeper.id()] = store_.get_incarnation(keeper.id());
+    if (exclusions_.excludes_peer(*log, keeper.id())) state.add_excluded_keeper_ids(keeper.id());
   }
   if (const uint64_t incarnation = incarnations[options_.keeper_id];
       incarnation != log->confirmed_incarnation) {
@@ -115,7 +116,7 @@ void Streams::publish(const Log& log) {
   notify_subscribers(log.timeline, subscription->second);
 }
 
-void Streams::publish_incarnation(const std::string& keeper_id) {
+void Streams::publish_logs_of_keeper(const std::string& keeper_id) {
   for (auto& [timeline, subscription] : subscriptions_) {
     const Log* log = store_.find_log(timeline);
     if (log != nullptr && consensus::is_listed(log->acceptor.get_configuration(), keeper_id)) {

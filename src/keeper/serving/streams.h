@@ -7,6 +7,7 @@
 #include <tuple>
 #include <vector>
 
+#include "keeper/recovery/exclusions.h"
 #include "keeper/serving/reader_tracker.h"
 #include "keeper/store/log_store.h"
 
@@ -18,11 +19,12 @@ class Streams {
  public:
   using PressureSource = std::function<proto::LogPressure(Log&)>;
 
-  Streams(const Options& options, Environment& environment, LogStore& store, const ReaderTracker& readers,
-          PressureSource get_pressure)
+  Streams(const Options& options, Environment& environment, LogStore& store, const Exclusions& exclusions,
+          const ReaderTracker& readers, PressureSource get_pressure)
       : options_(options),
         environment_(environment),
         store_(store),
+        exclusions_(exclusions),
         readers_(readers),
         get_pressure_(std::move(get_pressure)) {}
 
@@ -40,7 +42,7 @@ class Streams {
   /// Notifies the subscribers if the log has changed since their last notification.
   void publish(const Log& log);
   /// Notifies the subscribers of the logs that `keeper_id` belongs to.
-  void publish_incarnation(const std::string& keeper_id);
+  void publish_logs_of_keeper(const std::string& keeper_id);
 
   /// Acknowledges flush_lsn to the log's writers and to the watchers that asked for it, provided that the
   /// history of the promised term is durable.
@@ -78,6 +80,7 @@ class Streams {
   const Options& options_;
   Environment& environment_;
   LogStore& store_;
+  const Exclusions& exclusions_;
   const ReaderTracker& readers_;
   PressureSource get_pressure_;
   absl::btree_map<TimelineId, Subscription> subscriptions_;

@@ -11,9 +11,7 @@ namespace baton::keeper {
 /// Why the keeper believes that it has forgotten nothing of a log since it started.
 enum class Verification {
   kNone,
-  /// etcd confirmed the disk, but too few peers have been asked for their markers.
-  kAwaitingPeers,
-  /// The witnesses confirmed the disk. Another peer's later marker can still refute this.
+  /// The disk is as its last process left it. Another peer's later marker or claim can still refute this.
   kWitness,
   /// The log was created in this process, or recovered from its peers.
   kComplete,

@@ -56,11 +56,7 @@ Status LogStore::open() {
   journal_.emplace(
       options_, environment_, tail,
       Journal::Handlers{handle_record, [this] { finish_batch(); }, handlers_.handle_new_segment});
-  if (tail.is_ambiguous) {
-    spdlog::error("the journal is damaged after batch {}, so each log has to recover from its peers",
-                  tail.sequence);
-    state_.set_needs_peer_recovery(true);
-  }
+  if (tail.is_ambiguous) spdlog::error("the journal is damaged after batch {}", tail.sequence);
   if (may_lack_metadata_) state_.set_has_all_logs(false);
   // This is the first record, so that no batch extends the previous incarnation of a rolled-back disk.
   start_incarnation(get_incarnation(options_.keeper_id));
@@ -236,6 +232,7 @@ proto::DiskMarker LogStore::get_durable_marker() const {
   proto::DiskMarker marker;
   marker.set_incarnation(durable_incarnation_);
   marker.set_sequence(journal_->get_durable_sequence());
+  marker.set_disk_id(journal_->get_journal_id());
   return marker;
 }
 

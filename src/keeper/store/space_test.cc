@@ -363,7 +363,7 @@ TEST_F(SpaceTest, TricklingLogUploadsLessThanOncePerMinuteAndPromptlyWhenSuspend
   EXPECT_EQ(archive.find_contiguous_end(kStartLsn).value(), writer_.get_proposer().get_commit_lsn());
 }
 
-TEST_F(SpaceTest, ThousandsOfIdleLogsRestartQuicklyAndCauseOnlyMarkers) {
+TEST_F(SpaceTest, ThousandsOfIdleLogsRestartQuicklyAndCauseOnlyHeartbeats) {
   writer_.set_phase(proto::Writer::SUSPENDED);
   cluster.run_for(10ms);
   writer_.stop();
@@ -374,8 +374,9 @@ TEST_F(SpaceTest, ThousandsOfIdleLogsRestartQuicklyAndCauseOnlyMarkers) {
   const uint64_t message_count = hosts[0].sent_message_count;
   const uint64_t sync_count = hosts[0].storage.sync_count;
   cluster.run_for(600s);
-  // Each second has one batch, whose marker goes to three witnesses. Those batches also use up segments.
-  EXPECT_LE(hosts[0].sent_message_count, message_count + 3 * uint64_t{700});
+  // Each second has one batch, whose marker goes to etcd, and two heartbeats per peer. Those batches also use
+  // up segments.
+  EXPECT_LE(hosts[0].sent_message_count, message_count + 5 * uint64_t{700});
   EXPECT_LE(hosts[0].storage.sync_count, sync_count + 700);
   EXPECT_EQ(hosts[0].get_keeper().get_statistics().log_count, 3001);
 }

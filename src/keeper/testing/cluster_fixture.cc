@@ -108,6 +108,20 @@ bool ClusterFixture::wait_until_active(size_t index, Duration timeout) {
       timeout);
 }
 
+AwaitedNodes ClusterFixture::list_awaited_nodes(size_t index) {
+  std::vector<Wait> waits;
+  hosts[index].get_keeper().collect_waits(waits);
+  AwaitedNodes awaited_nodes;
+  for (Wait& wait : waits) awaited_nodes.merge(wait.awaited_nodes);
+  return awaited_nodes;
+}
+
+StatusOr<proto::ConfirmDiskReply> ClusterFixture::confirm_disk(size_t index) {
+  proto::ConfirmDiskRequest request;
+  request.set_keeper_id(hosts[index].get_id());
+  return cluster.call(index, &Keeper::handle_confirm_disk, request);
+}
+
 StatusOr<std::string> ClusterFixture::read_wal(size_t index, Lsn start_lsn, bool is_local_only,
                                                TimelineId timeline) {
   proto::ReadWalRequest request;

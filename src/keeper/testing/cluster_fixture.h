@@ -35,6 +35,8 @@ class ClusterFixture {
 
   proto::LogState get_state(size_t index, TimelineId timeline = kTimeline);
   [[nodiscard]] bool wait_until_active(size_t index, Duration timeout = 10s);
+  AwaitedNodes list_awaited_nodes(size_t index);
+  StatusOr<proto::ConfirmDiskReply> confirm_disk(size_t index);
   StatusOr<std::string> read_wal(size_t index, Lsn start_lsn, bool is_local_only = false,
                                  TimelineId timeline = kTimeline);
   /// Returns whether the keeper serves exactly what `writer` has committed, from the start of the log.

@@ -24,10 +24,30 @@ void RecoveryFixture::expect_recovery_only_with_both_peers() {
   EXPECT_FALSE(wait_until_active(0, 30s));
   EXPECT_TRUE(hosts[0].get_keeper().is_recovering());
   EXPECT_FALSE(cluster.call(0, &Keeper::handle_vote, make_vote(9, 9)).value().is_granted());
+  const bool has_peer_rebooted = hosts[1].local_markers.empty();
   hosts[1].start();
+  cluster.run_for(1s);
+  if (has_peer_rebooted && hosts[0].get_keeper().find_log(kTimeline)->acceptor.get_metadata().is_stale()) {
+    // Nobody knows any longer what a rebooted keeper has acknowledged together with the stale one.
+    EXPECT_FALSE(wait_until_active(1));
+    for (const size_t index : {1, 2}) {
+      if (list_awaited_nodes(index).contains("keeper-0")) ASSERT_OK(confirm_disk(index));
+    }
+  }
   ASSERT_TRUE(wait_until_active(0));
   ASSERT_TRUE(cluster.run_until([this] { return !hosts[0].get_keeper().is_recovering(); }));
   expect_no_lost_commit_without(1);
+}
+
+void RecoveryFixture::expect_wait_until_disks_are_confirmed(size_t lost_index) {
+  cluster.run_for(30s);
+  for (const size_t index : {(lost_index + 1) % 3, (lost_index + 2) % 3}) {
+    EXPECT_FALSE(wait_until_active(index, 2s));
+    EXPECT_EQ(list_awaited_nodes(index), AwaitedNodes{hosts[lost_index].get_id()});
+    EXPECT_EQ(confirm_disk(index).value().confirmed_log_count(), 1);
+    EXPECT_TRUE(wait_until_active(index, 100ms));
+  }
+  expect_no_lost_commit_without(lost_index);
 }
 
 void RecoveryFixture::expect_no_lost_commit_without(size_t lost_index) {

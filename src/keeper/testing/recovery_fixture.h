@@ -14,6 +14,8 @@ class RecoveryFixture : public ClusterFixture {
   void roll_back_keeper_behind_commit(Duration publication_time);
   /// Keeper 0 must not become active without keeper 1, and must have every commit once that is back.
   void expect_recovery_only_with_both_peers();
+  /// The two running keepers must await the lost one until an operator has confirmed both disks.
+  void expect_wait_until_disks_are_confirmed(size_t lost_index);
   void expect_no_lost_commit_without(size_t lost_index);
 
   SimulatedWriter& writer = elect_writer();

@@ -37,7 +37,7 @@ void SimulatedHost::cut_power() {
     queued_writes_.front().work();
   }
   kill();
-  if (!keeps_local_marker) local_marker.reset();
+  local_markers.clear();
   storage.lose_power(cluster_.random);
 }
 
@@ -164,15 +164,20 @@ void SimulatedHost::report_fatal_error(const Status& error) {
   if (handle_fatal_error) schedule({}, handle_fatal_error);
 }
 
-StatusOr<std::optional<proto::DiskMarker>> SimulatedHost::read_marker() {
+StatusOr<proto::WitnessRecord> SimulatedHost::read_witness_record(const std::string& keeper_id) {
   RETURN_IF_ERROR(begin_control_plane_request());
-  return witness_marker;
+  return cluster_.find_host(keeper_id).witness_record;
 }
 
-Status SimulatedHost::write_marker(const proto::DiskMarker& marker) {
+Status SimulatedHost::write_witness_record(const proto::WitnessRecord& record) {
   RETURN_IF_ERROR(begin_control_plane_request());
-  if (!witness_marker || !consensus::is_marker_behind(marker, *witness_marker)) witness_marker = marker;
+  witness_record = record;
   return OkStatus();
+}
+
+std::optional<proto::DiskMarker> SimulatedHost::read_local_marker(uint64_t disk_id) {
+  const auto marker = local_markers.find(disk_id);
+  return marker == local_markers.end() ? std::nullopt : std::optional(marker->second);
 }
 
 StatusOr<std::vector<proto::TenantRecord>> SimulatedHost::list_tenants() {

@@ -76,24 +76,22 @@ class SimulatedHost : public SimulatedProcess, public Environment, public Contro
   void send_upload_progress(const proto::NodeAddress& peer, proto::UploadProgress progress) override;
   void report_fatal_error(const Status& error) override;
 
-  StatusOr<std::optional<proto::DiskMarker>> read_marker() override;
-  Status write_marker(const proto::DiskMarker& marker) override;
+  StatusOr<proto::WitnessRecord> read_witness_record(const std::string& keeper_id) override;
+  Status write_witness_record(const proto::WitnessRecord& record) override;
   StatusOr<std::vector<proto::TenantRecord>> list_tenants() override;
 
-  std::optional<proto::DiskMarker> read_local_marker() override { return local_marker; }
+  std::optional<proto::DiskMarker> read_local_marker(uint64_t disk_id) override;
   void write_local_marker(const proto::DiskMarker& marker) override {
-    local_marker = marker;
-    keeps_local_marker = false;
+    local_markers[marker.disk_id()] = marker;
   }
-  void remove_local_marker() override { local_marker.reset(); }
+  void remove_local_marker(uint64_t disk_id) override { local_markers.erase(disk_id); }
 
   Options options;
   MemoryStorage storage;
   Duration sync_latency = 200us;
-  std::optional<proto::DiskMarker> witness_marker;
-  std::optional<proto::DiskMarker> local_marker;
-  /// Until the next local marker, cut_power does not reboot.
-  bool keeps_local_marker = false;
+  proto::WitnessRecord witness_record;
+  /// By disk identifier.
+  std::map<uint64_t, proto::DiskMarker> local_markers;
   bool has_witness_outage = false;
   Status fatal_error;
   /// Runs after report_fatal_error, if set.

@@ -23,13 +23,6 @@ KEEPER_IDS = ["keeper-1", "keeper-2", "keeper-3"]
 RECOVER = ["tenant", "recover", "main", "--accept-data-loss"]
 
 
-def wipe_nodes(cluster, node_ids):
-    for node_id in node_ids:
-        cluster.kill_node(node_id, wipe=True)
-    for node_id in node_ids:
-        cluster.start_node(node_id)
-
-
 @pytest.mark.parametrize("command", ["recover", "restore"])
 def test_timeline_is_not_replaced_while_a_partition_may_serve_it(new_cluster, command):
     cluster = new_cluster
@@ -69,7 +62,7 @@ def test_recovery_proceeds_once_the_operator_names_the_stopped_nodes(new_cluster
 
 def test_recovery_seals_the_old_log_against_nodes_without_etcd(cluster):
     timeline = cluster.get_tenant()["timeline"]
-    wipe_nodes(cluster, ["keeper-1", "keeper-2"])
+    cluster.wipe_nodes(["keeper-1", "keeper-2"])
     cluster.run(*RECOVER)
     state = call_node(cluster, "keeper-3", "GetLogStateRequest", f"timeline: 0x{timeline}", "LogState")
     assert f"term: {2**64 - 1}" in state
@@ -105,7 +98,7 @@ def test_recovery_keeps_what_only_a_follower_has_ingested(new_cluster):
     cluster.run("blob", "fault", "--outage")
     insert_item(url, 1)
     wait_until_ingested(cluster, find_tenant(cluster, "main"), follower_id, 0, get_flush_lsn(url))
-    wipe_nodes(cluster, [*KEEPER_IDS, owner_id])
+    cluster.wipe_nodes([*KEEPER_IDS, owner_id])
     cluster.run("blob", "fault", "--clear")
     wait_until(lambda: cluster.run(*RECOVER, check=False).returncode == 0, "the recovery")
     assert list_items(url) == [1]
@@ -140,7 +133,7 @@ def test_recovery_keeps_what_every_shard_has_ingested(new_cluster):
             connection.execute("INSERT INTO later VALUES (1)")
             [(later_lsn,)] = connection.execute("SELECT pg_current_wal_flush_lsn() - '0/0'")
             wait_until_ingested(cluster, tenant, shards[0][0], 0, later_lsn)
-            wipe_nodes(cluster, KEEPER_IDS)
+            cluster.wipe_nodes(KEEPER_IDS)
     cluster.run("blob", "fault", "--clear")
 
     cluster.run("tenant", "recover", "depot", "--accept-data-loss")
@@ -155,7 +148,7 @@ def test_recovery_ends_at_a_gap_in_the_archived_wal(cluster):
     cluster.run("tenant", "flush", "main")
     for node_id in ("pageserver-1", "pageserver-2"):
         cluster.kill_node(node_id, wipe=True)
-    wipe_nodes(cluster, KEEPER_IDS)
+    cluster.wipe_nodes(KEEPER_IDS)
     # An upload that overtook an earlier one has left this object; only its name is read.
     timeline = find_tenant(cluster, "main")["timeline"]
     make_s3_client(cluster).put_object(Bucket="baton", Key=f"{timeline}/wal/{2**33:016x}-{2**32:016x}", Body=b"")
@@ -198,7 +191,7 @@ def test_keepers_are_up_after_a_restore_without_a_quorum(cluster):
     time = insert_item(url, 1)
     insert_item(url, 2)
     cluster.run("tenant", "flush", "main")
-    wipe_nodes(cluster, KEEPER_IDS[:2])
+    cluster.wipe_nodes(KEEPER_IDS[:2])
     restore_command = ["tenant", "restore", "main", "--at", time]
     wait_until(lambda: cluster.run(*restore_command, check=False).returncode == 0, "the restore")
 
@@ -216,7 +209,7 @@ def test_keepers_can_be_drained_after_a_restore_without_a_quorum(new_cluster):
     times = [insert_item(url, item) for item in (1, 2, 3)]
     cluster.run("tenant", "flush", "main")
     *lost_ids, surviving_id = cluster.get_tenant()["keepers"]
-    wipe_nodes(cluster, lost_ids)
+    cluster.wipe_nodes(lost_ids)
     restore_command = ["tenant", "restore", "main", "--at", times[0]]
     wait_until(lambda: cluster.run(*restore_command, check=False).returncode == 0, "the restore")
     wait_until(lambda: cluster.get_tenant()["health"] == "ok", "every keeper to be up")

@@ -25,18 +25,11 @@ def list_examples(page):
     return examples
 
 
-def wipe_nodes(cluster, *node_ids):
-    for node_id in node_ids:
-        cluster.kill_node(node_id, wipe=True)
-    for node_id in node_ids:
-        cluster.start_node(node_id)
-
-
 def prepare_failure(cluster, heading):
     if heading == "etcd has lost its data":
-        wipe_nodes(cluster, "etcd-1")
+        cluster.wipe_nodes(["etcd-1"])
     elif heading == "A majority of a tenant's keepers is lost":
-        wipe_nodes(cluster, *cluster.get_tenant()["keepers"][:2])
+        cluster.wipe_nodes(cluster.get_tenant()["keepers"][:2])
 
 
 def wait_until_healthy(cluster):

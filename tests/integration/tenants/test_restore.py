@@ -316,10 +316,7 @@ def test_time_in_a_history_that_a_recovery_replaced_is_refused(cluster):
     insert_item(url, -1)
     cluster.run("tenant", "restore", "depot", "--at", early_time)
     time = insert_item(url, 2)
-    for node_id in ("keeper-1", "keeper-2"):
-        cluster.kill_node(node_id, wipe=True)
-    for node_id in ("keeper-1", "keeper-2"):
-        cluster.start_node(node_id)
+    cluster.wipe_nodes(["keeper-1", "keeper-2"])
     cluster.run("tenant", "recover", "depot", "--accept-data-loss")
     result = cluster.run("tenant", "branch", "depot", "past", "--at", time, check=False)
     assert result.returncode == 1 and "replaced by a recovery" in result.stderr
