@@ -50,9 +50,16 @@ def check_dumped_token(cluster):
     assert cluster.query("SELECT baton.get_outcome('dumped')", name="history") == [("committed",)]
 
 
+def get_ids_by_name(cluster, *flags):
+    tenants = json.loads(cluster.run("tenant", "list", "--json", *flags).stdout)
+    return {tenant["name"]: tenant["id"] for tenant in tenants}
+
+
 def check_retained_histories(cluster, checks_by_tenant):
+    expected_ids = get_ids_by_name(cluster) | get_ids_by_name(cluster, "--deleted")
     cluster.run("tenant", "undelete", "deleted")
     cluster.run("tenant", "restore", "restored", "--undo")
+    assert get_ids_by_name(cluster) == expected_ids and len(set(expected_ids.values())) == len(expected_ids)
     for name, checks in checks_by_tenant.items():
         check_tenant(cluster, name, checks)
 

@@ -317,7 +317,9 @@ Task<StatusOr<SurvivingWal>> seal_log(Cluster* cluster, proto::TenantRecord tena
   const consensus::QuorumView view = co_await request_final_term(cluster, tenant);
   if (!view.has_quorum(consensus::is_sealed)) co_return absl::UnavailableError(describe_missing_quorum(view));
   WalSearch search(*cluster, tenant);
-  co_return co_await search.run_on_sealed_keepers(view);
+  CO_ASSIGN_OR_RETURN(SurvivingWal wal, co_await search.run_on_sealed_keepers(view));
+  wal.is_log_cold = !(co_await check_log_is_current(cluster, tenant)).ok();
+  co_return wal;
 }
 
 Task<Status> check_recovery_is_needed(Cluster* cluster, proto::TenantRecord tenant, Lsn end_lsn) {

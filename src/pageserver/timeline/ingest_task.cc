@@ -66,7 +66,8 @@ class IngestTask {
  private:
   void report_result(const Status& status) {
     is_failing_ = !status.ok();
-    log_.record_result(status);
+    // The log of an ARCHIVED timeline is deleted.
+    if (!timeline_.tenant->has_history_end()) log_.record_result(status);
     timeline_.handle_storage_error(status);
     // Readers turn to another page server instead of waiting for their timeout.
     const StatusCode code = absl::IsDataLoss(status) ? status.code() : StatusCode::kUnavailable;

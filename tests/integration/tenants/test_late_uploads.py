@@ -2,6 +2,7 @@
 
 from support.control_plane import list_etcd_keys, list_stored_timelines, make_s3_client
 from support.items import create_item_tenant, insert_item, list_items
+from support.rpc import call_node
 from support.waiting import wait_until
 
 
@@ -54,3 +55,24 @@ def test_late_upload_is_deleted_after_the_page_servers_lost_their_disks(cluster)
     for node in pageservers:
         cluster.start_node(node["id"])
     wait_until(lambda: timeline not in list_stored_timelines(cluster), "the deletion of the object")
+
+
+def test_restored_catalog_deletes_a_purged_tenant_that_is_copied_back(cluster):
+    timeline = cluster.get_tenant()["timeline"]
+    cluster.run("tenant", "flush", "main")
+    client = make_s3_client(cluster)
+    keys = [entry["Key"] for entry in client.list_objects_v2(Bucket="baton", Prefix=timeline)["Contents"]]
+    contents = {key: client.get_object(Bucket="baton", Key=key)["Body"].read() for key in keys}
+    cluster.run("tenant", "delete", "main", "--purge")
+    wait_until(lambda: not list_etcd_keys(cluster, "/baton/v1/deletions/"), "the end of the deletion")
+    call_node(cluster, "controller-1", "BackUpCatalogRequest", "", "Empty")
+    cluster.kill_node("controller-1")
+    cluster.kill_node("etcd-1", wipe=True)
+    cluster.start_node("etcd-1")
+    cluster.start_node("controller-1")
+    wait_until(lambda: cluster.run("catalog", "restore", check=False).returncode == 0, "the restoration")
+
+    for key, content in contents.items():
+        client.put_object(Bucket="baton", Key=key, Body=content)
+
+    wait_until(lambda: timeline not in list_stored_timelines(cluster), "the deletion of the objects")

@@ -99,7 +99,10 @@ def test_deletion_without_page_servers_retains_commits_that_exist_only_as_pages(
     cluster.start(node_options={"keeper.upload_age": "1h"})
     restore_machines(cluster, tmp_path, stopped_roles=("agent", "pageserver"), upload_commits=upload_pages)
     cluster.run("tenant", "delete", "main")
-    start_nodes(cluster, ["pageserver-1", "pageserver-2", "agent-1", "agent-2"])
+    start_nodes(cluster, ["pageserver-1", "agent-1", "agent-2"])
+    wait_for_state(cluster, "sealed", ["pageserver-2"])
+    assert "pageserver-2 may have later commits" in cluster.run("tenant", "undelete", "main", check=False).stderr
+    cluster.start_node("pageserver-2")
 
     repeat_until_success(cluster, "undelete", "main")
     assert list_items(cluster.get_url()) == [1, 2]
@@ -123,6 +126,18 @@ def test_timeline_stays_sealed_until_a_silent_node_answers_or_is_retired(cluster
     wait_for_state(cluster, "archived")
     wait_until(lambda: not has_log(cluster, "keeper-2", timeline), "the deletion of the log")
     cluster.run("tenant", "undelete", TENANT)
+    assert list_items(url) == [1]
+
+
+def test_sealed_tenant_can_be_undeleted_beside_silent_nodes(cluster):
+    url = create_item_tenant(cluster, TENANT)
+    insert_item(url, 1)
+    for node_id in ("keeper-1", cluster.get_tenant(TENANT)["pageservers"][0]):
+        cluster.kill_node(node_id)
+
+    cluster.run("tenant", "delete", TENANT)
+    cluster.run("tenant", "undelete", TENANT)
+
     assert list_items(url) == [1]
 
 
