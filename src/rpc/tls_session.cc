@@ -13,8 +13,6 @@ namespace baton::rpc {
 namespace {
 
 constexpr size_t kInputBytes = 64 * kKiB;
-/// Plaintext is encrypted in pieces, which bounds OpenSSL's output buffer.
-constexpr size_t kEncryptionPieceBytes = 128 * kKiB;
 
 unsigned copy_key(const Credential& credential, unsigned char* key, unsigned max_key_bytes) {
   return compute_sha256(credential.token).copy(reinterpret_cast<char*>(key), max_key_bytes);
@@ -47,12 +45,6 @@ Status check_refusal(std::string_view input) {
   if (!frame || !frame->is_connection_error()) return OkStatus();
   return make_error(StatusCode::kUnavailable, "the peer refused the TLS handshake with {:?}",
                     std::string(frame->get_error().message()));
-}
-
-void move_output(BIO* source, std::string& output) {
-  const size_t size = BIO_ctrl_pending(source);
-  output.resize(output.size() + size);
-  BIO_read(source, output.data() + output.size() - size, static_cast<int>(size));
 }
 
 }  // namespace
@@ -92,10 +84,37 @@ SSL_CTX* TlsSession::get_context() {
   return context;
 }
 
+/// Memory BIOs would clear and copy every byte once more in each direction.
+BIO* TlsSession::make_bio() {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* created = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "baton rpc");
+    BIO_meth_set_read(created, [](BIO* bio, char* output, int capacity) {
+      std::string_view& input = static_cast<TlsSession*>(BIO_get_data(bio))->unread_input_;
+      const size_t size_bytes = input.copy(output, capacity);
+      input.remove_prefix(size_bytes);
+      BIO_set_retry_read(bio);
+      return size_bytes == 0 ? -1 : static_cast<int>(size_bytes);
+    });
+    BIO_meth_set_write(created, [](BIO* bio, const char* data, int size_bytes) {
+      static_cast<TlsSession*>(BIO_get_data(bio))->output_->append(data, size_bytes);
+      return size_bytes;
+    });
+    BIO_meth_set_ctrl(created,
+                      [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
+    return created;
+  }();
+  BIO* bio = BIO_new(method);
+  BATON_CHECK(bio != nullptr);
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  return bio;
+}
+
 TlsSession::TlsSession(bool is_server) : ssl_(SSL_new(get_context())), input_(kInputBytes, '\0') {
   BATON_CHECK(ssl_ != nullptr);
   SSL_set_app_data(ssl_, this);
-  SSL_set_bio(ssl_, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  BIO* bio = make_bio();
+  SSL_set_bio(ssl_, bio, bio);
   is_server ? SSL_set_accept_state(ssl_) : SSL_set_connect_state(ssl_);
 }
 
@@ -130,7 +149,7 @@ Status TlsSession::check_result(int result) const {
 }
 
 Status TlsSession::commit_input(size_t size_bytes, FrameReader& reader) {
-  BIO_write(SSL_get_rbio(ssl_), input_.data(), static_cast<int>(size_bytes));
+  unread_input_ = {input_.data(), size_bytes};
   ERR_clear_error();
   while (true) {
     const std::span<char> space = reader.prepare();
@@ -145,15 +164,15 @@ Status TlsSession::commit_input(size_t size_bytes, FrameReader& reader) {
 }
 
 Status TlsSession::encrypt(std::string& plaintext, std::string& output) {
-  move_output(SSL_get_wbio(ssl_), output);
-  if (!is_established()) return OkStatus();
-  for (size_t offset = 0; offset < plaintext.size(); offset += kEncryptionPieceBytes) {
-    const size_t size = std::min(kEncryptionPieceBytes, plaintext.size() - offset);
-    RETURN_IF_ERROR(check_result(SSL_write(ssl_, plaintext.data() + offset, static_cast<int>(size))));
-    move_output(SSL_get_wbio(ssl_), output);
-  }
+  output += handshake_output_;
+  handshake_output_.clear();
+  if (plaintext.empty() || !is_established()) return OkStatus();
+  size_t written_bytes = 0;
+  output_ = &output;
+  const int result = SSL_write_ex(ssl_, plaintext.data(), plaintext.size(), &written_bytes);
+  output_ = &handshake_output_;
   plaintext.clear();
-  return OkStatus();
+  return check_result(result);
 }
 
 }  // namespace baton::rpc

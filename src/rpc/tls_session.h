@@ -38,6 +38,7 @@ class TlsSession {
  private:
   explicit TlsSession(bool is_server);
   static SSL_CTX* get_context();
+  BIO* make_bio();
   [[nodiscard]] Status check_result(int result) const;
 
   SSL* ssl_;
@@ -45,6 +46,10 @@ class TlsSession {
   std::optional<ClusterSecret> server_secret_;
   std::vector<Credential> accepted_credentials_;
   std::string input_;
+  std::string_view unread_input_;
+  /// What OpenSSL writes outside of `encrypt`.
+  std::string handshake_output_;
+  std::string* output_ = &handshake_output_;
 };
 
 }  // namespace baton::rpc
