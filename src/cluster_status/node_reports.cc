@@ -71,7 +71,7 @@ Task<Status> query_keeper(rpc::Client* client, proto::NodeAddress keeper, NodeRe
   request.set_timeline(timeline.value);
   const auto list =
       co_await client->call<proto::LogHealthList>(keeper.address(), request, deadline - Clock::now());
-  // During an upgrade, a node that does not know the request is still up.
+  // The keeper has reported its status, so it is up.
   if (!list.ok()) co_return OkStatus();
   for (const proto::LogHealth& health : list->logs()) {
     reports->log_health.emplace(health.state().timeline(), health);

@@ -250,7 +250,7 @@ class WalSearch {
   Task<StatusOr<bool>> is_donor_consistent() {
     const StatusOr<bool> is_equal = co_await matches_archive(find_matching_lsn());
     if (is_equal.ok() || is_retryable(is_equal.status())) co_return is_equal;
-    // Page servers of earlier releases report no terms, and can be ahead of object storage.
+    // A manifest of an earlier release has no term, and page servers can be ahead of object storage.
     // The donor's WAL beyond its commit position diverges only if a term began there in its log or in the
     // committed one, and every term begins with a checkpoint.
     const Lsn commit_lsn(donor_.commit_lsn());
