@@ -39,6 +39,8 @@ Records were selected by name. Five bugs followed from that:
 - The first version let a drain pass a page server that had reported an irreparable rollback, so that the drain would end. The
   model in `archive_assessment_test.cc` lost data with its third seed. Such a drain now ends only once the node is stopped.
 - A deletion first made one whole attempt at the archival, which took about 20 s during an outage of object storage. It now waits for at most 3 s.
+- Page servers first backed off gradually for `ARCHIVED` timelines too. Ten seconds after 600 deletions, etcd used 38% of a core of a busy
+  machine. They now go to the longest interval at once.
 
 ## Cost
 

@@ -61,6 +61,9 @@ Task<> EndedTimelines::read_record(TimelineId timeline) {
   }
   if (record->state == proto::TIMELINE_UNKNOWN && interval == kMinPollInterval)
     spdlog::warn("keeping the files of timeline {}, which has no record in the catalog", timeline);
+  // Only the purge remains, and thousands of timelines can await it. request_read may have reset read_time.
+  if (record->state == proto::TIMELINE_ARCHIVED && entry->second.read_time != TimePoint())
+    entry->second.read_time = Clock::now() + kMaxPollInterval;
   entry->second.record = *record;
   handle_record_(timeline);
 }
