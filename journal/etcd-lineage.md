@@ -14,13 +14,14 @@ A controller also used etcd for deletions once 3 s had passed without an answer 
 A write whose reply is lost has a revision that the writer does not know, so the writer takes a new id. Keys are never pruned:
 a missing key would have to count either as present, which is the old bug, or as absent, which rejects a healthy etcd.
 
-The verdict lasts only while the controller's watch on etcd does, since a restore ends every watch.
+The verdict lasts only while the controller's watch on etcd does, since a restore ends every watch. Page servers need the same
+proof before they expire history, because an older etcd can have a shorter retention. The first version overlooked that.
 
 **Cost.** One more comparison in each transaction that changes a tenant, and about 16 bytes in every copy of the catalog for each
 controller process that has changed one. One read of the backup whenever a controller reconnects to etcd. Not measured.
 
 **Limits.** A change that is in no backup and on no running node cannot be missed by anyone. Options that were set on an older etcd before
-its rejection are discarded. Page servers expire history by the retention in their own copy of the catalog, without a proof.
+its rejection are discarded.
 
 ## The first start
 

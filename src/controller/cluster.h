@@ -8,8 +8,8 @@
 #include "consensus/quorum.h"
 #include "controller/placement/inventory.h"
 #include "controller/placement/node_monitor.h"
-#include "controller/recovery/catalog_proof.h"
 #include "controller/tenant/parameter_validator.h"
+#include "node/catalog_proof.h"
 #include "node/node.h"
 
 namespace baton::controller {
@@ -25,7 +25,7 @@ class Cluster {
 
   node::Node& node;
   NodeMonitor monitor;
-  CatalogProof catalog_proof{node};
+  baton::node::CatalogProof catalog_proof{node};
   ParameterValidator validator;
   /// No tenant is created on fewer keepers.
   int64_t min_keeper_count = 0;

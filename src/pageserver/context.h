@@ -25,6 +25,8 @@ struct Context {
   std::string zone;
   catalog::CatalogCache* catalog = nullptr;
   catalog::EtcdClient* etcd = nullptr;
+  /// As node::CatalogProof::check_current.
+  std::function<Task<Status>()> prove_catalog;
   const std::filesystem::path timeline_directory;
   const std::shared_ptr<object_store::ObjectStore> objects;
   const std::unique_ptr<Redo> redo;

@@ -1,5 +1,6 @@
 #include "pageserver/service.h"
 
+#include "node/catalog_proof.h"
 #include "node/object_storage.h"
 #include "pageserver/read_handlers.h"
 #include "pageserver/store/postgres_redo.h"
@@ -27,6 +28,7 @@ class PageServer final : public node::Service {
     context_->zone = node.record.node().zone();
     context_->catalog = &*node.catalog;
     context_->etcd = &*node.etcd;
+    context_->prove_catalog = [this, &node] { return run_on(node.executor, prove_catalog(&node)); };
     template_ = std::make_unique<TenantTemplate>(context_->storage, runtime, node.data_directory / "initdb");
     registry_ = std::make_unique<Registry>(*context_, node);
     RETURN_IF_ERROR(registry_->start());
@@ -45,6 +47,7 @@ class PageServer final : public node::Service {
   [[nodiscard]] bool is_recovering() const override { return registry_->is_recovering(); }
   void collect_metrics(metrics::Snapshot& snapshot) const override { registry_->collect_metrics(snapshot); }
   void collect_waits(std::vector<Wait>& waits) const override {
+    if (catalog_proof_) catalog_proof_->collect_waits(waits);
     for (const TimelinePtr& timeline : registry_->list_timelines()) {
       if (timeline->sync.is_object_storage_failing)
         node::collect_object_store_wait(*node_, timeline->key.timeline, waits);
@@ -52,6 +55,11 @@ class PageServer final : public node::Service {
   }
 
  private:
+  Task<Status> prove_catalog(node::Node* node) {
+    if (!catalog_proof_) catalog_proof_.emplace(*node);
+    co_return co_await catalog_proof_->check_current();
+  }
+
   /// Blocks its own event loop.
   Task<> sweep_cache() {
     while (true) {
@@ -65,6 +73,8 @@ class PageServer final : public node::Service {
   std::unique_ptr<Context> context_;
   std::unique_ptr<TenantTemplate> template_;
   std::unique_ptr<Registry> registry_;
+  /// Created when history first expires.
+  std::optional<node::CatalogProof> catalog_proof_;
 };
 
 }  // namespace

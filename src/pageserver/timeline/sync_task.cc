@@ -251,11 +251,12 @@ class SyncTask {
     co_return horizon_.record_oldest_reader(lsn, Clock::now());
   }
 
-  /// Returns null unless etcd confirms the record, whose retention may have been raised.
+  /// Returns null unless a proven etcd confirms the record, whose retention may have been raised.
   Task<catalog::TenantPtr> read_current_tenant() {
     catalog::CatalogCache& catalog = *context_.catalog;
     if (!catalog.is_current() || !(co_await run_remote([&] { return catalog.refresh(); })).ok())
       co_return nullptr;
+    if (!(co_await context_.prove_catalog()).ok()) co_return nullptr;
     co_return catalog.find_tenant(key_.timeline);
   }
 

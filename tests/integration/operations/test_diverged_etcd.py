@@ -3,8 +3,8 @@
 import pytest
 
 from support.control_plane import call_etcd, list_etcd_keys, list_stored_timelines, make_s3_client
-from support.items import list_items
-from support.restored_machines import advance_revision, restore_and_change_etcd
+from support.items import create_item_tenant, insert_item, list_items
+from support.restored_machines import advance_revision, copy_disks, restore_and_change_etcd, restore_disks, start_nodes
 from support.rpc import call_node
 from support.waiting import wait_until
 
@@ -54,3 +54,26 @@ def test_no_data_is_deleted_while_the_backup_is_unreadable(cluster):
     assert timeline in list_stored_timelines(cluster)
     client.put_object(Bucket="baton", Key="catalog.backup", Body=backup)
     wait_until(lambda: timeline not in list_stored_timelines(cluster), "the deletion")
+
+
+def test_shorter_retention_in_an_older_copy_of_etcd_expires_no_history(cluster, tmp_path):
+    url = create_item_tenant(cluster, "depot", "--retention=1s")
+    cluster.stop()
+    copy_disks(cluster, ["etcd-1"], tmp_path)
+    cluster.start()
+    cluster.run("tenant", "set", "depot", "--retention=10m")
+    time_text = insert_item(url, 1)
+    insert_item(url, 2)
+    cluster.run("tenant", "flush", "depot")
+    call_node(cluster, "controller-1", "BackUpCatalogRequest", "", "Empty")
+    cluster.stop()
+    for path in list(cluster.directory.rglob("catalog.cache")):
+        path.unlink()
+    restore_disks(cluster, ["etcd-1"], tmp_path)
+    start_nodes(cluster, [node_id for node_id in cluster.list_local_node_ids() if node_id != "controller-1"])
+
+    wait_until(lambda: not list_etcd_keys(cluster, "/baton/v1/catalog/identity"), "the rejection by a page server")
+    cluster.start_node("controller-1")
+    cluster.run("catalog", "restore")
+    cluster.run("tenant", "branch", "depot", "past", "--at", time_text)
+    assert list_items(cluster.get_url("past")) == [1]

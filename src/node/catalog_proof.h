@@ -2,7 +2,7 @@
 
 #include "node/node.h"
 
-namespace baton::controller {
+namespace baton::node {
 
 /// Decides whether etcd descends from the catalog's backup, which may be the only copy that knows a later
 /// change. etcd can have been restored whenever the watch on it ends, so a verdict lasts for one
@@ -13,7 +13,7 @@ namespace baton::controller {
 /// a higher log quota. Its lineage keeps those changes from hiding its age.
 class CatalogProof {
  public:
-  explicit CatalogProof(node::Node& node);
+  explicit CatalogProof(Node& node);
 
   /// Returns FailedPrecondition if etcd is known to be behind. Waits briefly for this process's first
   /// comparison, so that a restoration need not discard the caller's change.
@@ -27,7 +27,7 @@ class CatalogProof {
   Task<> wait_for_comparison(TimePoint deadline);
   Task<> run_comparisons();
 
-  node::Node& node_;
+  Node& node_;
   AsyncCondition requested_{node_.executor};
   AsyncCondition compared_{node_.executor};
   std::optional<TimePoint> first_deadline_;
@@ -37,4 +37,4 @@ class CatalogProof {
   Status error_;
 };
 
-}  // namespace baton::controller
+}  // namespace baton::node

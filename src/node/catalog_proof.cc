@@ -1,8 +1,8 @@
-#include "controller/recovery/catalog_proof.h"
+#include "node/catalog_proof.h"
 
 #include "node/catalog_backup_object.h"
 
-namespace baton::controller {
+namespace baton::node {
 namespace {
 
 constexpr Duration kRetryDelay = 200ms;
@@ -13,8 +13,8 @@ struct Comparison {
   Status error;
 };
 
-Comparison compare_etcd_with_backup(const node::Node& node) {
-  const StatusOr<node::CatalogBackup> backup = node::read_backup(node);
+Comparison compare_etcd_with_backup(const Node& node) {
+  const StatusOr<CatalogBackup> backup = read_backup(node);
   if (absl::IsNotFound(backup.status())) return {Verdict::make_current(), OkStatus()};
   if (!backup.ok()) return {Verdict::make_unknown({kAwaitedObjectStorage}), backup.status()};
   // The comparison requires that etcd is read after the backup.
@@ -22,9 +22,9 @@ Comparison compare_etcd_with_backup(const node::Node& node) {
     return {Verdict::make_unknown({kAwaitedEtcd}), status};
   const proto::CatalogSnapshot header = node.catalog->get_header();
   if (header.catalog_id() != backup->snapshot.catalog_id()) {
-    return {Verdict::make_unknown({kAwaitedObjectStorage}),
-            make_error(StatusCode::kFailedPrecondition, "object {} holds another catalog",
-                       node::kCatalogBackupKey)};
+    return {
+        Verdict::make_unknown({kAwaitedObjectStorage}),
+        make_error(StatusCode::kFailedPrecondition, "object {} holds another catalog", kCatalogBackupKey)};
   }
   const Status status =
       catalog::reject_older_catalog(*node.etcd, header, backup->snapshot, "the catalog's backup");
@@ -35,7 +35,7 @@ Comparison compare_etcd_with_backup(const node::Node& node) {
 
 }  // namespace
 
-CatalogProof::CatalogProof(node::Node& node) : node_(node) { spawn(node.executor, run_comparisons()); }
+CatalogProof::CatalogProof(Node& node) : node_(node) { spawn(node.executor, run_comparisons()); }
 
 Task<Status> CatalogProof::check_not_behind() {
   if (!first_deadline_) first_deadline_ = Clock::now() + kComparisonTimeout;
@@ -85,4 +85,4 @@ Task<> CatalogProof::run_comparisons() {
   }
 }
 
-}  // namespace baton::controller
+}  // namespace baton::node
