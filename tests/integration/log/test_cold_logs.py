@@ -252,3 +252,20 @@ def test_routine_failures_need_neither_object_storage_nor_every_page_server(clus
         cluster.swap()
         insert_item(url, item)
     assert list_items(url) == [0, 1]
+
+
+def test_confirmed_disk_ends_the_wait_for_a_page_server_that_never_returns(cluster):
+    url = cluster.get_url()
+    run_sql(url, "CREATE TABLE item AS SELECT 1 AS id")
+    lost_id = cluster.get_tenant()["pageservers"][1]
+    for node_id in [lost_id, "agent-1", "agent-2"]:
+        cluster.kill_node(node_id)
+    for keeper_id in KEEPER_IDS:
+        power_off_keeper(cluster, keeper_id)
+    start_nodes(cluster, [*KEEPER_IDS, "agent-1", "agent-2"])
+    wait_for_refusal(cluster, [lost_id])
+
+    cluster.run("node", "confirm-disk", "keeper-1")
+    wait_until(lambda: not cluster.get_tenant()["awaited_nodes"], "the end of the wait")
+    cluster.wait_for_primary()
+    assert list_items(url) == [1]

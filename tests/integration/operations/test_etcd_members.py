@@ -5,6 +5,7 @@ import http.server
 import json
 import ssl
 import subprocess
+import time
 
 import pytest
 
@@ -126,19 +127,19 @@ def test_empty_members_do_not_bootstrap_while_another_replays_its_log(members, h
         for index, host in enumerate(members.hosts)
     ]
     body = json.dumps(entries if has_replayed_members else None)
-    request_paths = []
+    request_times = []
 
     class MemberHandler(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
             self.wfile.write(
                 f"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
             )
-            request_paths.append(self.path)
+            request_times.append(time.monotonic())
 
     def serve_request():
         server.handle_request()
         assert not any((machine.directory / "data/etcd-1/member").exists() for machine in machines)
-        return len(request_paths) >= 12
+        return len(request_times) >= 12 and time.monotonic() > request_times[0] + 5
 
     machines = list(map(members.start_empty_member, hosts))
     wait_until(lambda: "waits for its peers" in (machines[0].directory / "log").read_text(), "the member to wait")
