@@ -13,6 +13,7 @@
 | `get_outcome` refuses unknown tokens after a restore | A restore is not recognizable, and the database could never again answer `aborted` |
 
 **Cost.** The database's owner can now read its tokens. Each restored batch of 64 kB blocks tagged transactions until it commits.
+500,000 tokens took 0.6 s to dump and 9.6 s to restore, in one run on a busy machine.
 
 **What remains.** Another distribution's `pg_dump` and subscriptions carry no tokens. A purged token with non-ASCII characters loses its fingerprint in a database of another encoding.
 

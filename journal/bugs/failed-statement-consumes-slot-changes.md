@@ -20,3 +20,4 @@ A procedure's reads end at its next read after a commit, if it returns no row an
 **What remains.** `ROLLBACK PREPARED` reverts nothing. A crash repeats the last result, also if its transaction committed.
 
 **Test.** `tests/integration/compute/test_slot_transactions.py` compares random transactions with a model. `test_quota_errors.py` has the original case.
+In one run of PostgreSQL's `test_decoding` suite, only `ddl`, `slot` and `stats` differed, which expect physical slots and a limit of four slots.

@@ -9,6 +9,8 @@ becomes `08007`, except the answer of the only written server. After an effect t
 
 **Rejected.** Moving the remote commit behind `PreCommit_Notify` covers only a patched wrapper. It also holds the notification queue's lock during that commit, which would deadlock with a remote `NOTIFY` in the same tenant.
 
+**Failed attempt.** A wrapper's handler is a volatile C function, so it first counted as an effect that had already happened. The commit then waited for a page server instead of failing.
+
 **Cost.** Two comparisons per commit. Such a commit can exceed the quota by its own record.
 
 **Test.** `tests/integration/log/test_remote_commits.py` tries every combination of the steps that a commit runs.
