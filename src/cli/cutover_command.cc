@@ -81,14 +81,14 @@ Status check_no_later_commits(const ImportStream& stream, const std::string& exp
       applied_lsn);
 }
 
-Status copy_final_state(const ImportStream& stream, const WriteBlock& block,
-                        EquivalentDefinitions& definitions, Duration timeout) {
+Status copy_final_state(const ImportStream& stream, const WriteBlock& block, SchemaComparison& comparison,
+                        Duration timeout) {
   const TimePoint deadline = Clock::now() + timeout;
   RETURN_IF_ERROR(block.begin(deadline));
   RETURN_IF_ERROR(check_no_subscriptions(stream.source_url));
   RETURN_IF_ERROR(stream.wait_for_commits(deadline));
   ASSIGN_OR_RETURN(const std::string applied_lsn, stream.read_applied_lsn());
-  RETURN_IF_ERROR(check_schema(stream, definitions));
+  RETURN_IF_ERROR(comparison.check_schemas());
   RETURN_IF_ERROR(check_rewritten_tables(stream));
   ASSIGN_OR_RETURN(const bool has_tokens, has_token_table(stream.source_url));
   if (has_tokens) RETURN_IF_ERROR(copy_tokens(stream.source_url, /*snapshot_name=*/"", stream.tenant_url));
@@ -123,8 +123,9 @@ Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
                              {kImportSubscription}));
   if (subscribed_slot_name != stream.slot_name) return finish_killed_cutover(stream, options);
   RETURN_IF_ERROR(stream.check_source());
-  EquivalentDefinitions definitions;
-  RETURN_IF_ERROR(check_schema(stream, definitions));
+  ASSIGN_OR_RETURN(CatalogReader reader, CatalogReader::create(stream.source_url, tenant_url));
+  SchemaComparison comparison(stream, std::move(reader));
+  RETURN_IF_ERROR(comparison.check_schemas());
   RETURN_IF_ERROR(read_populated_views(stream.source_url).status());
   if (!options.is_check_only) RETURN_IF_ERROR(check_no_subscriptions(stream.source_url));
   RETURN_IF_ERROR(stream.wait_until_current(Clock::now() + timeout));
@@ -138,7 +139,7 @@ Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
              undo_statements);
   const SignalGuard signal_guard;
   const TimePoint start_time = Clock::now();
-  Status status = run_interruptibly([&] { return copy_final_state(stream, block, definitions, timeout); });
+  Status status = run_interruptibly([&] { return copy_final_state(stream, block, comparison, timeout); });
   if (status.ok()) status = block.commit(stream.slot_name);
   if (!status.ok()) {
     const Status undo_status = block.undo();

@@ -220,7 +220,7 @@ Status dump_source(const std::string& source_url, const std::string& snapshot_na
 /// `refresh_url` that would otherwise have the tenant's default.
 Status store_source_settings(const std::string& url, const std::string& refresh_url,
                              const proto::TenantRecord& tenant) {
-  for (const std::string name : {"timezone", "datestyle", "intervalstyle", "default_text_search_config"}) {
+  for (const std::string name : kInheritedParameters) {
     if (std::ranges::any_of(tenant.settings(),
                             [&](const auto& setting) { return absl::EqualsIgnoreCase(setting.first, name); }))
       continue;
@@ -285,7 +285,7 @@ Status copy_database(ClusterClient& cluster, const proto::TenantRecord& tenant, 
     // The copied settings apply to the subscription too.
     RETURN_IF_ERROR(check_money_format(options.source_url, url));
     if (has_function_columns) RETURN_IF_ERROR(store_source_settings(url, refresh_url, tenant));
-    RETURN_IF_ERROR(stream->create_subscription(table_versions));
+    RETURN_IF_ERROR(stream->create_subscription(table_versions, role_scripts.is_default_role_limited));
   }
   return run_query(url, fmt::format("ALTER ROLE {} LOGIN", kOwnerRole)).status();
 }

@@ -76,16 +76,9 @@ constexpr std::string_view kDigestQuery = R"(
   FROM ONLY {})";
 constexpr int kExactFloatsVersion = 120000;
 
-StatusOr<Session> open_digest_session(const std::string& url) {
-  ASSIGN_OR_RETURN(Session session, open_session(url, kDumpApplicationName));
-  RETURN_IF_ERROR(
-      run_statement(session.get(), fmt::format("{} {}", kDeparseSettings, kNoTimeoutsQuery)).status());
-  return session;
-}
-
 /// An empty `snapshot_name` takes a new snapshot.
 StatusOr<Session> open_snapshot_session(const std::string& url, const std::string& snapshot_name) {
-  ASSIGN_OR_RETURN(Session session, open_digest_session(url));
+  ASSIGN_OR_RETURN(Session session, open_deparse_session(url));
   std::string statements(kBeginSnapshot);
   if (!snapshot_name.empty()) statements += fmt::format("; SET TRANSACTION SNAPSHOT '{}'", snapshot_name);
   RETURN_IF_ERROR(run_statement(session.get(), statements).status());
@@ -112,7 +105,7 @@ StatusOr<std::vector<ContentDigest>> read_digests(PGconn* source, const std::str
 StatusOr<std::string> find_differences(const std::string& tenant_url,
                                        const std::vector<ContentDigest>& digests) {
   if (digests.empty()) return "";
-  ASSIGN_OR_RETURN(const Session tenant, open_digest_session(tenant_url));
+  ASSIGN_OR_RETURN(const Session tenant, open_deparse_session(tenant_url));
   std::vector<std::string> descriptions;
   for (const ContentDigest& expected : digests) {
     ASSIGN_OR_RETURN(const std::string digest, run_query(tenant.get(), expected.query));
@@ -196,7 +189,7 @@ StatusOr<std::string> read_table_versions(const std::string& source_url) {
 
 Status check_rewritten_tables(const ImportStream& stream) {
   ASSIGN_OR_RETURN(const std::string table_versions, stream.read_initial_table_versions());
-  ASSIGN_OR_RETURN(const Session source, open_digest_session(stream.source_url));
+  ASSIGN_OR_RETURN(const Session source, open_deparse_session(stream.source_url));
   ASSIGN_OR_RETURN(const auto digests, read_digests(source.get(),
                                                     fmt::format("{} {} {}", kGeneratedCalls, kTableVersions,
                                                                 kRewrittenTablesQuery),
@@ -221,7 +214,7 @@ StatusOr<bool> has_token_table(const std::string& source_url) {
 Status copy_tokens(const std::string& source_url, const std::string& snapshot_name,
                    const std::string& tenant_url) {
   ASSIGN_OR_RETURN(const Session source, open_snapshot_session(source_url, snapshot_name));
-  ASSIGN_OR_RETURN(const Session tenant, open_digest_session(tenant_url));
+  ASSIGN_OR_RETURN(const Session tenant, open_deparse_session(tenant_url));
   RETURN_IF_ERROR(run_statement(tenant.get(), "BEGIN; TRUNCATE baton.tokens").status());
   // This needs no privilege on the table, so any role can import a database that has never had a token.
   ASSIGN_OR_RETURN(const std::string size_bytes,

@@ -1,6 +1,6 @@
 #include "cli/import_roles.h"
 
-#include "cli/tenant_access.h"
+#include <algorithm>
 
 namespace baton::cli {
 namespace {
@@ -172,6 +172,42 @@ constexpr std::string_view kDefaultRoleScript = R"(
     ORDER BY 1
   LOOP EXECUTE statement; END LOOP; END $$)";
 
+/// Follows kDefinitions. Returns rows of an object, a property and its value. $1 is the ignored role.
+constexpr std::string_view kRoleObjectsQuery = R"(,
+  named_role AS (SELECT * FROM pg_roles WHERE oid IN (SELECT oid FROM copied_role) OR rolname = 'app'),
+  compared_role AS (SELECT * FROM named_role WHERE rolname NOT IN ('postgres', $1)),
+  limited_role(oid, name) AS (
+    SELECT oid, quote_ident(rolname) FROM compared_role WHERE NOT rolsuper UNION ALL SELECT 0, 'PUBLIC')
+  SELECT format('role %I', rolname), key, value FROM compared_role r, jsonb_each_text(to_jsonb(r))
+    WHERE key NOT IN ('oid', 'rolpassword', 'rolconfig') AND value NOTNULL
+      AND (rolname <> 'app' OR key NOT IN ('rolcanlogin', 'rolvaliduntil'))
+  UNION ALL SELECT format('GRANT %s TO %I', roleid::regrole, rolname), 'the membership',
+      format('ADMIN %s, INHERIT %s, SET %s', bool_or(admin_option),
+             bool_or(coalesce((to_jsonb(m) ->> 'inherit_option')::bool, rolinherit)),
+             bool_or(coalesce((to_jsonb(m) ->> 'set_option')::bool, true)))
+    FROM pg_auth_members m JOIN compared_role ON member = compared_role.oid GROUP BY roleid, rolname
+  UNION ALL SELECT 'the database', 'the owner', coalesce(name, 'a superuser or the default role')
+    FROM source LEFT JOIN limited_role ON datdba = limited_role.oid
+  UNION ALL SELECT format('GRANT %s%s ON the database TO %s', privilege_type,
+                          CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END, name), '', ''
+    FROM source, aclexplode(nullif(coalesce(datacl, acldefault('d', datdba))::text, '{}')::aclitem[])
+      JOIN limited_role ON grantee = limited_role.oid WHERE grantee <> datdba
+  -- The cutover itself sets the excluded parameters.
+  UNION ALL SELECT format('setting %s of %s%s', name, coalesce('role ' || quote_ident(rolname), 'all roles'),
+                          CASE WHEN setdatabase <> 0 THEN ' in the database' END), 'value', substr(setting, length(name) + 2)
+    FROM source, pg_db_role_setting LEFT JOIN named_role ON setrole = named_role.oid,
+      unnest(setconfig) AS setting, lower(split_part(setting, '=', 1)) AS name
+    WHERE setdatabase IN (0, source.oid) AND (setrole = 0 OR rolname <> $1) AND name !~ '^baton_import[.]'
+      AND (setrole, setdatabase, name) <> (0, source.oid, 'default_transaction_read_only'))";
+
+/// Follows kRoleObjectsQuery.
+constexpr std::string_view kParameterPrivileges = R"(
+  UNION ALL SELECT format('GRANT %s%s ON parameter %s TO %s', privilege_type,
+                          CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END, parname, name), '', ''
+    FROM pg_parameter_acl, aclexplode(paracl) JOIN limited_role ON grantee = limited_role.oid
+    WHERE parname ~ '[.]' OR parname = ANY ($2::text[]))";
+constexpr int kParameterPrivilegesVersion = 150000;
+
 /// Returns a query whose result is one DO statement.
 std::string make_script_query(std::string_view statements) {
   return fmt::format(
@@ -182,31 +218,37 @@ std::string make_script_query(std::string_view statements) {
 
 }  // namespace
 
-StatusOr<RoleScripts> read_role_scripts(const std::string& source_url, const std::string& tenant_name) {
+Status check_no_escalation(PGconn* source) {
   ASSIGN_OR_RETURN(const std::string dependents,
-                   run_query(source_url, fmt::format("{} {}", kDefinitions, kEscalationQuery)));
-  if (!dependents.empty()) {
-    return make_error(
-        StatusCode::kFailedPrecondition,
-        "the role postgres is a superuser in a tenant but not in the source, so these would "
-        "bypass privileges or row-level security: {}. Change their owner, or revoke the membership",
-        dependents);
-  }
+                   run_query(source, fmt::format("{} {}", kDefinitions, kEscalationQuery)));
+  if (dependents.empty()) return OkStatus();
+  return make_error(
+      StatusCode::kFailedPrecondition,
+      "the role postgres is a superuser in a tenant but not in the source, so these would "
+      "bypass privileges or row-level security: {}. Change their owner, or revoke the membership",
+      dependents);
+}
+
+StatusOr<bool> has_limited_default_role(PGconn* source) {
+  ASSIGN_OR_RETURN(
+      const std::string name,
+      run_query(source,
+                fmt::format("{} SELECT rolname FROM copied_role WHERE rolname = 'app' AND NOT rolsuper",
+                            kDefinitions)));
+  return !name.empty();
+}
+
+StatusOr<RoleScripts> read_role_scripts(const std::string& source_url, const std::string& tenant_name) {
   ASSIGN_OR_RETURN(const Session source, open_session(source_url));
+  RETURN_IF_ERROR(check_no_escalation(source.get()));
   // A name can be a keyword in the tenant's version only.
   RETURN_IF_ERROR(run_statement(source.get(), "SET quote_all_identifiers = on").status());
   RoleScripts scripts;
   ASSIGN_OR_RETURN(scripts.before_restore,
                    run_query(source.get(), make_script_query(kRoleStatements), {tenant_name}));
-  ASSIGN_OR_RETURN(
-      const std::string limited_default_role,
-      run_query(source.get(),
-                fmt::format("{} SELECT rolname FROM copied_role WHERE rolname = 'app' AND NOT rolsuper",
-                            kDefinitions)));
-  if (limited_default_role.empty()) scripts.after_restore.emplace_back(kDefaultRoleScript);
-  ASSIGN_OR_RETURN(const std::string parameter_catalog,
-                   run_query(source.get(), "SELECT to_regclass('pg_parameter_acl')"));
-  if (!parameter_catalog.empty()) {
+  ASSIGN_OR_RETURN(scripts.is_default_role_limited, has_limited_default_role(source.get()));
+  if (!scripts.is_default_role_limited) scripts.after_restore.emplace_back(kDefaultRoleScript);
+  if (PQserverVersion(source.get()) >= kParameterPrivilegesVersion) {
     ASSIGN_OR_RETURN(scripts.after_restore.emplace_back(),
                      run_query(source.get(), make_script_query(kParameterStatements)));
   }
@@ -214,6 +256,27 @@ StatusOr<RoleScripts> read_role_scripts(const std::string& source_url, const std
   ASSIGN_OR_RETURN(scripts.after_restore.emplace_back(),
                    run_query(source.get(), make_script_query(kDatabaseStatements), {tenant_name}));
   return scripts;
+}
+
+StatusOr<SchemaObjects> read_role_objects(PGconn* session, const RoleFilter& filter) {
+  std::string query = fmt::format("{} {}", kDefinitions, kRoleObjectsQuery);
+  std::vector<std::string> parameters = {filter.ignored_role};
+  if (PQserverVersion(session) >= kParameterPrivilegesVersion) {
+    query += kParameterPrivileges;
+    parameters.push_back(filter.parameter_names);
+  }
+  ASSIGN_OR_RETURN(const QueryResult rows, run_statement(session, query, parameters));
+  SchemaObjects objects;
+  for (int row = 0; row < PQntuples(rows.get()); ++row)
+    objects[PQgetvalue(rows.get(), row, 0)].properties[PQgetvalue(rows.get(), row, 1)] =
+        PQgetvalue(rows.get(), row, 2);
+  return objects;
+}
+
+bool is_inherited_setting(const std::string& object_name) {
+  return std::ranges::any_of(kInheritedParameters, [&](const char* name) {
+    return object_name == fmt::format("setting {} of all roles in the database", name);
+  });
 }
 
 }  // namespace baton::cli

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "cli/import_definitions.h"
+#include "cli/import_roles.h"
 #include "cli/import_stream.h"
 
 namespace baton::cli {
@@ -11,16 +13,28 @@ inline constexpr std::string_view kDeparseSettings =
     "SET bytea_output = hex; SET standard_conforming_strings = on; SET check_function_bodies = off; "
     "SET quote_all_identifiers = on;";
 
-/// The definitions that check_schema last accepted. While they are unchanged, it does not parse them again.
-struct EquivalentDefinitions {
-  std::string source_texts;
-  std::string tenant_texts;
+/// Opens a session with kDeparseSettings and without timeouts.
+StatusOr<Session> open_deparse_session(const std::string& url);
 
-  bool operator==(const EquivalentDefinitions&) const = default;
+/// Compares the schemas, privileges, roles and settings of an import's source and tenant, in both directions.
+/// Logical replication omits their changes.
+class SchemaComparison {
+ public:
+  SchemaComparison(ImportStream stream, CatalogReader reader)
+      : stream_(std::move(stream)), reader_(std::move(reader)) {}
+
+  /// Fails, naming the differences.
+  Status check_schemas();
+
+ private:
+  StatusOr<SchemaObjects> read_objects(PGconn* session, const RoleFilter& filter) const;
+  /// Adds a line to `differences` for each property that differs.
+  Status compare_properties(PGconn* tenant, const std::string& name, const SchemaObject& source_object,
+                            const SchemaObject& tenant_object, std::vector<std::string>& differences);
+
+  ImportStream stream_;
+  CatalogReader reader_;
+  DefinitionComparison definitions_;
 };
-
-/// Fails, naming the objects, if the source's schema has changed in a way that the tenant's has not. Logical
-/// replication omits schema changes.
-Status check_schema(const ImportStream& stream, EquivalentDefinitions& equivalent_definitions);
 
 }  // namespace baton::cli

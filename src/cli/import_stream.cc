@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kMaxCurrentLag = 2s;
 constexpr Duration kSlotReleaseTimeout = 10s;
+/// An element of the array in the subscription's comment, beside the table versions.
+constexpr const char* kLimitedRoleMarker = "limited_default_role";
 
 /// A publication makes UPDATE and DELETE fail on a table without a replica identity.
 constexpr const char* kObstacleQuery = R"(
@@ -212,10 +214,21 @@ StatusOr<ImportStream::Snapshot> ImportStream::create_slot() const {
   return Snapshot{connection, PQgetvalue(result->get(), 0, PQfnumber(result->get(), "snapshot_name"))};
 }
 
-Status ImportStream::create_subscription(const std::string& table_versions) const {
+Status ImportStream::create_subscription(const std::string& table_versions,
+                                         bool is_default_role_limited) const {
+  std::string comment = table_versions;
+  if (is_default_role_limited) {
+    ASSIGN_OR_RETURN(comment,
+                     run_query(tenant_url, "SELECT $1::text[] || $2::text", {comment, kLimitedRoleMarker}));
+  }
   RETURN_IF_ERROR(subscribe(*this, "slot_name = " + slot_name));
   return run_formatted(tenant_url, fmt::format("COMMENT ON SUBSCRIPTION {} IS %L", kImportSubscription),
-                       table_versions);
+                       comment);
+}
+
+StatusOr<bool> ImportStream::was_default_role_limited() const {
+  ASSIGN_OR_RETURN(const std::string comment, read_initial_table_versions());
+  return comment.find(kLimitedRoleMarker) != std::string::npos;
 }
 
 StatusOr<std::string> ImportStream::read_initial_table_versions() const {

@@ -55,8 +55,11 @@ struct ImportStream {
   /// Creates the publication and the slot, and returns the snapshot after which the slot's changes begin.
   [[nodiscard]] StatusOr<Snapshot> create_slot() const;
   /// The tenant has the contents of that snapshot. `table_versions` is from read_table_versions.
-  [[nodiscard]] Status create_subscription(const std::string& table_versions) const;
-  /// Returns that argument, or an empty array if an earlier release has created the subscription.
+  [[nodiscard]] Status create_subscription(const std::string& table_versions,
+                                           bool is_default_role_limited) const;
+  [[nodiscard]] StatusOr<bool> was_default_role_limited() const;
+  /// Returns a superset of `table_versions`, or an empty array if an earlier release has created the
+  /// subscription.
   [[nodiscard]] StatusOr<std::string> read_initial_table_versions() const;
   /// Fails unless source_url names the database of the slot and the publication.
   [[nodiscard]] Status check_source() const;

@@ -292,22 +292,22 @@ def test_cutover_compares_definitions_across_versions(shared_cluster, create_sou
     shared_cluster.run(*cutover, "--check")
     changes = [
         {
-            "ALTER DOMAIN code ADD CONSTRAINT short CHECK (length(VALUE) < 3)": "short on domain public.code",
-            "ALTER DOMAIN code SET NOT NULL": "NOT NULL on domain public.code",
-            "ALTER TABLE parcel ALTER weight SET NOT NULL": "NOT NULL on public.parcel.weight",
-            "ALTER POLICY monitor ON document TO pg_monitor": "policy monitor on public.document for SELECT to",
-            "ALTER TABLE parcel ALTER label DROP DEFAULT": "DROP DEFAULT on public.parcel.label",
-            "ALTER DOMAIN mark DROP DEFAULT": "DROP DEFAULT on domain public.mark",
-            "ALTER VIEW titled RESET (security_barrier)": "view public.titled with the options",
+            "ALTER DOMAIN code ADD CONSTRAINT short CHECK (length(VALUE) < 3)": "constraint short on public.code",
+            "ALTER DOMAIN code SET NOT NULL": "public.code: typnotnull",
+            "ALTER TABLE parcel ALTER weight SET NOT NULL": "public.parcel.weight: attnotnull",
+            "ALTER POLICY monitor ON document TO pg_monitor": "policy monitor on public.document: polroles",
+            "ALTER TABLE parcel ALTER label DROP DEFAULT": "tenant has default value for public.parcel.label",
+            "ALTER DOMAIN mark DROP DEFAULT": "type public.mark: definition",
+            "ALTER VIEW titled RESET (security_barrier)": "view public.titled: reloptions",
         },
         {
             "CREATE OR REPLACE FUNCTION get_rate() RETURNS int RETURN (SELECT 7 + id FROM parcel)": "public.get_rate()",
-            "ALTER PROCEDURE add_parcel SECURITY DEFINER": "function public.add_parcel(",
+            "ALTER PROCEDURE add_parcel SECURITY DEFINER": "procedure public.add_parcel(",
             "CREATE OR REPLACE VIEW counter (n) AS SELECT id FROM parcel": "view public.counter",
             "ALTER TABLE parcel DROP CONSTRAINT low_id, ADD CONSTRAINT low_id CHECK (id < 99)": "constraint low_id",
             "ALTER DOMAIN code DROP CONSTRAINT short; ALTER DOMAIN code ADD CONSTRAINT short CHECK (true)": "short on",
-            "ALTER TABLE parcel ALTER weight SET DEFAULT 1": "default of public.parcel.weight",
-            "ALTER DOMAIN rate SET DEFAULT 7": "default of domain public.rate",
+            "ALTER TABLE parcel ALTER weight SET DEFAULT 1": "default value for public.parcel.weight",
+            "ALTER DOMAIN rate SET DEFAULT 7": "type public.rate: definition",
             "ALTER POLICY own_rows ON parcel WITH CHECK (id > 0)": "policy own_rows",
         },
     ]
@@ -479,7 +479,7 @@ def test_cutover_refuses_exchanged_enum_labels(shared_cluster, create_source):
     )
     execute_on(source_url, exchange_labels)
     result = shared_cluster.run("tenant", "cutover", "depot", "--from", source_url, check=False)
-    assert result.returncode == 1 and "the order '{found,lost}'" in result.stderr
+    assert result.returncode == 1 and "{found,lost} in the source" in result.stderr
 
     execute_on(url, exchange_labels)
     shared_cluster.run("tenant", "cutover", "depot", "--from", source_url)

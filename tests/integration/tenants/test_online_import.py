@@ -105,7 +105,7 @@ def test_failed_cutover_leaves_the_source_writable_and_can_be_repeated(shared_cl
     shared_cluster.run("tenant", "import", "repeated", "--follow", "--from", source_url)
     url = shared_cluster.get_url("repeated", admin=True)
     execute_on(source_url, "CREATE TABLE parcel (id int PRIMARY KEY)")
-    assert "public.parcel.id integer" in run_cutover().stderr
+    assert "only the source has table column public.parcel.id" in run_cutover().stderr
     execute_on(url, "CREATE TABLE parcel (id int PRIMARY KEY)")
     assert "does not follow public.parcel" in run_cutover().stderr
     execute_on(url, "ALTER SUBSCRIPTION baton_import REFRESH PUBLICATION")
