@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "agent/admission.h"
+#include "agent/environment/machine_environment.h"
 #include "agent/health/capacity_check.h"
 #include "agent/health/compute_monitor.h"
 #include "agent/health/machine_monitor.h"
@@ -35,6 +36,7 @@ struct Context {
   ResourcePool resources;
   StartQueue start_queue;
   log_client::LogWatcher watcher;
+  MachineEnvironment environment{runtime, reaper};
   TenantLogs tenant_logs{node};
   ComputeMonitor monitor{node};
   MachineMonitor machine_monitor{node};

@@ -46,7 +46,11 @@ void Replica::start() { spawn(context_.node.executor, run(shared_from_this())); 
 
 void Replica::stop() {
   is_stopped_ = true;
-  if (compute_) compute_->kill(absl::CancelledError("the replica is no longer needed"));
+  end_compute(absl::CancelledError("the replica is no longer needed"));
+}
+
+void Replica::end_compute(const Status& cause) {
+  if (compute_) compute_->kill(cause);
 }
 
 Task<> Replica::retire(std::shared_ptr<Replica> self) {
@@ -130,6 +134,8 @@ Task<Status> Replica::start_compute(FallbackSettings fallback_settings) {
   if (startup.message.start_lsn() < tenant_->start_lsn()) {
     co_return absl::FailedPreconditionError("the timeline has no checkpoint until its first primary starts");
   }
+  CO_RETURN_IF_ERROR(
+      co_await environment_->check_start(tenant_, startup.message.requirements_file(), /*is_replica=*/true));
   CO_RETURN_IF_ERROR(co_await check_wal_readable(context_.node.client.get(), tenant_, states,
                                                  Lsn(startup.message.start_lsn())));
   if (is_stopped_) co_return absl::CancelledError();

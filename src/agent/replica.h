@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "agent/environment/tenant_environment.h"
 #include "agent/health/health_probe.h"
 
 namespace baton::agent {
@@ -10,13 +11,16 @@ namespace baton::agent {
 /// hangs, or needs a restart for a changed parameter.
 class Replica : public std::enable_shared_from_this<Replica> {
  public:
-  Replica(Context& context, catalog::TenantPtr tenant) : context_(context), tenant_(std::move(tenant)) {}
+  Replica(Context& context, catalog::TenantPtr tenant, std::shared_ptr<TenantEnvironment> environment)
+      : context_(context), tenant_(std::move(tenant)), environment_(std::move(environment)) {}
 
   void start();
   /// Kills the compute and starts no other.
   void stop();
   /// The same, after its open transactions have ended and its sessions have returned to their proxies.
   static Task<> retire(std::shared_ptr<Replica> self);
+  /// Kills the current compute, after which another one starts.
+  void end_compute(const Status& cause);
   void update_tenant(catalog::TenantPtr tenant);
 
   /// Returns the compute while its postmaster runs.
@@ -33,6 +37,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
 
   Context& context_;
   catalog::TenantPtr tenant_;
+  std::shared_ptr<TenantEnvironment> environment_;
   std::shared_ptr<Compute> compute_;
   /// The highest values seen. They outlive a compute, whose successor may replay the same records.
   PrimaryLimits limits_;

@@ -54,6 +54,7 @@ class AgentService : public node::Service {
   using SupervisorPtr = std::shared_ptr<TenantSupervisor>;
 
   void add_handlers(node::Node& node);
+  void add_requirement_handlers(rpc::Router& router);
   void update_tenant(TimelineId timeline);
   void schedule_update_of_all_tenants();
   Task<StatusOr<proto::Writer>> start_primary(proto::StartPrimaryRequest request);
@@ -129,6 +130,7 @@ Status AgentService::start(node::Node& node) {
   settings_trial_.emplace(*context_);
   refresh_pool_.emplace(2);
   add_handlers(node);
+  add_requirement_handlers(*node.router);
   spawn(node.executor, run_housekeeping());
   spawn(node.executor, run_memory_checks());
   spawn(node.executor, run_disk_checks());
@@ -248,6 +250,31 @@ void AgentService::add_handlers(node::Node& node) {
   node.catalog->add_node_listener([this, &node](const catalog::NodePtr&) {
     asio::post(node.executor, [this] { schedule_update_of_all_tenants(); });
   });
+}
+
+void AgentService::add_requirement_handlers(rpc::Router& router) {
+  router.add_handler<proto::RequirementsNotice>(
+      [this](const rpc::Responder&, proto::RequirementsNotice&& notice, std::string_view) {
+        if (const SupervisorPtr supervisor = find_supervisor(notice.timeline()))
+          supervisor->handle_requirements_notice(notice.requirements());
+      });
+  router.add_handler<proto::ListRequirementsRequest>(
+      [this](const rpc::Responder& responder, proto::ListRequirementsRequest&&, std::string_view) {
+        proto::TenantRequirementsList list;
+        for (const auto& [timeline, supervisor] : supervisors_) {
+          proto::Requirements requirements =
+              supervisor->get_environment().get_requirements(*supervisor->get_tenant());
+          if (requirements.entries().empty()) continue;
+          proto::TenantRequirementsList::Tenant& tenant = *list.add_tenants();
+          tenant.set_timeline(timeline.value);
+          *tenant.mutable_requirements() = std::move(requirements);
+        }
+        responder.reply(list);
+      });
+  router.add_async_handler<proto::CheckRequirementsRequest>(
+      [this](const proto::CheckRequirementsRequest& request) {
+        return context_->environment.list_errors(request.requirements());
+      });
 }
 
 void AgentService::update_tenant(TimelineId timeline) {
@@ -383,8 +410,9 @@ AgentService::SupervisorPtr AgentService::find_supervisor(uint64_t timeline) con
 Task<StatusOr<proto::Empty>> AgentService::check_pageserver_access(TimelineId timeline) {
   catalog::TenantPtr tenant = context_->node.catalog->find_tenant(timeline);
   if (!tenant) co_return make_error(StatusCode::kNotFound, "timeline {} is not in the catalog", timeline);
-  CO_RETURN_IF_ERROR(co_await check_pageservers(&context_->node, std::move(tenant), kPageserverCheckTimeout,
-                                                /*requires_wal_access=*/true));
+  CO_RETURN_IF_ERROR((co_await check_pageservers(&context_->node, std::move(tenant), kPageserverCheckTimeout,
+                                                 /*requires_wal_access=*/true))
+                         .status());
   co_return proto::Empty();
 }
 
@@ -412,13 +440,16 @@ proto::ComputeList AgentService::list_computes(TimelineId timeline) const {
 
 proto::PrimaryLoadList AgentService::list_load(TimelineId timeline) const {
   proto::PrimaryLoadList list = context_->monitor.list_primary_load(timeline);
+  const auto add_error = [](TimelineId failed_timeline, const Status& error, auto* starts) {
+    if (error.ok()) return;
+    proto::PrimaryLoadList::FailedStart& start = *starts->Add();
+    start.set_timeline(failed_timeline.value);
+    start.set_error(remove_invalid_utf8(std::string(error.message())));
+  };
   for (const auto& [other_timeline, supervisor] : supervisors_) {
     if (timeline != TimelineId() && other_timeline != timeline) continue;
-    const Status error = supervisor->get_recent_start_error();
-    if (error.ok()) continue;
-    proto::PrimaryLoadList::FailedStart& start = *list.add_failed_starts();
-    start.set_timeline(other_timeline.value);
-    start.set_error(remove_invalid_utf8(std::string(error.message())));
+    add_error(other_timeline, supervisor->get_recent_start_error(), list.mutable_failed_starts());
+    add_error(other_timeline, supervisor->get_environment().get_error(), list.mutable_declined_tenants());
   }
   return list;
 }

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "agent/environment/requirement_scans.h"
 #include "agent/term/handover.h"
 #include "catalog/candidates.h"
+#include "catalog/upgrade_agent.h"
 #include "common/crypto.h"
 #include "consensus/term_check.h"
 #include "runtime/metrics.h"
@@ -24,11 +26,20 @@ constexpr Duration kMaxHandoverDeferral = 1min;
 constexpr Duration kBalancingRetryDelay = 30s;
 /// Nothing repeats the start of a suspended tenant without a client, so its error may be outdated.
 constexpr Duration kStartErrorLifetime = 30s;
+constexpr Duration kEnvironmentCheckInterval = 500ms;
 
 void count_term_end(const char* outcome) {
   metrics::get_counter("baton_agent_terms_total", "Terms of this agent that have ended",
                        {{"outcome", outcome}})
       .Increment();
+}
+
+Status check_upgrade_agent(const catalog::CatalogCache& catalog, const proto::TenantRecord& tenant) {
+  const std::string agent_id = catalog::get_upgrade_agent_id(tenant);
+  const catalog::NodePtr agent = catalog.find_node(agent_id);
+  if (agent_id.empty() || (agent && agent->role() == "agent" && !agent->is_draining())) return OkStatus();
+  return make_error(StatusCode::kInvalidArgument, "{}={:?} names no agent that accepts tenants",
+                    environment::kUpgradeAgentParameter, agent_id);
 }
 
 }  // namespace
@@ -97,6 +108,12 @@ void TenantSupervisor::handle_view_change() {
   schedule_reconcile();
 }
 
+void TenantSupervisor::handle_requirements_notice(proto::Requirements requirements) {
+  if (starting_ || running_) return;
+  environment_->set_recorded_requirements(std::move(requirements));
+  start_environment_watch();
+}
+
 Task<> TenantSupervisor::handle_degradation_report(std::shared_ptr<TenantSupervisor> self,
                                                    proto::DegradationReport report) {
   if (!self->check_can_elect().ok()) co_return;
@@ -145,6 +162,7 @@ Task<proto::TermEnd> TenantSupervisor::wait_for_term_end(Term term) {
 
 Status TenantSupervisor::keep_spare(const std::string& warm_cache_plan) {
   RETURN_IF_ERROR(check_can_elect());
+  RETURN_IF_ERROR(environment_->get_error());
   // The spare has become this agent's primary.
   if (starting_ || running_) return OkStatus();
   if (!standby_) {
@@ -162,6 +180,7 @@ Status TenantSupervisor::check_options_applied(const proto::CheckOptionsAppliedR
     return has_compute ? absl::UnavailableError("the agent has not received the change") : OkStatus();
   }
   if (request.checks_settings()) {
+    RETURN_IF_ERROR(check_upgrade_agent(*context_.node.catalog, *tenant_));
     RETURN_IF_ERROR(settings_fallback_.get_error());
     for (const auto& replica : replicas_)
       RETURN_IF_ERROR(replica->check_settings_applied(request.options_version()));
@@ -213,6 +232,7 @@ void TenantSupervisor::reconcile() {
   if (running_) collect_running_primary();
   if (consensus::find_ready_writer(get_view()) != nullptr) start_error_time_.reset();
   if (context_.is_stopping) return;
+  if (running_ || !replicas_.empty() || !environment_->get_error().ok()) start_environment_watch();
   if (should_hand_over() && !std::exchange(is_draining_, true)) {
     spawn(context_.node.executor, drain_primary(shared_from_this()));
   }
@@ -282,7 +302,8 @@ void TenantSupervisor::collect_running_primary() {
 }
 
 void TenantSupervisor::launch_primary(consensus::SwapPolicy::Decision decision) {
-  Primary::Parameters parameters{.decision = std::move(decision), .priority = wal_bytes_per_second_};
+  Primary::Parameters parameters{
+      .decision = std::move(decision), .priority = wal_bytes_per_second_, .environment = environment_};
   parameters.spare = running_ ? running_->take_spare() : spare_;
   if (!parameters.spare && standby_) parameters.spare = standby_->take_spare();
   if (running_) parameters.replaced_buffers_bytes = running_->get_compute()->get_shared_buffers_bytes();
@@ -332,7 +353,7 @@ void TenantSupervisor::update_replicas() {
     spawn(context_.node.executor, Replica::retire(replicas_.back()));
   for (const auto& replica : replicas_) replica->update_tenant(tenant_);
   while (replicas_.size() < replica_count)
-    replicas_.emplace_back(std::make_shared<Replica>(context_, tenant_))->start();
+    replicas_.emplace_back(std::make_shared<Replica>(context_, tenant_, environment_))->start();
 }
 
 const consensus::QuorumView& TenantSupervisor::get_view() const {
@@ -387,6 +408,43 @@ Task<> TenantSupervisor::drain_primary(std::shared_ptr<TenantSupervisor> self) {
                                std::string(self->check_can_elect().message()), drain);
   }
   self->is_draining_ = false;
+}
+
+void TenantSupervisor::start_environment_watch() {
+  if (!std::exchange(is_watching_environment_, true))
+    spawn(context_.node.executor, watch_environment(shared_from_this()));
+}
+
+Task<> TenantSupervisor::watch_environment(std::shared_ptr<TenantSupervisor> self) {
+  do {
+    co_await self->enforce_requirements();
+    co_await sleep_for(kEnvironmentCheckInterval);
+  } while (self->shutdown_cause_.ok() &&
+           (self->running_ || !self->replicas_.empty() || !self->environment_->get_error().ok()));
+  self->is_watching_environment_ = false;
+}
+
+/// Each new backend reads locales and libraries from the machine, which may change while a compute runs.
+Task<> TenantSupervisor::enforce_requirements() {
+  const std::shared_ptr<Primary> primary = running_ && running_->is_serving() ? running_ : nullptr;
+  if (primary) {
+    if (auto requirements = read_requirements(*primary->get_compute()); requirements.ok())
+      environment_->publish_requirements(*tenant_, *std::move(requirements));
+  }
+  const Status status = co_await environment_->check_running_computes(tenant_);
+  const std::string upgrade_agent_id = catalog::get_upgrade_agent_id(*tenant_);
+  if (absl::IsFailedPrecondition(status)) {
+    const std::string reason = fmt::format("on {}, {}", context_.node.get_id(), status);
+    if (standby_) standby_->take_spare().reset();
+    for (const auto& replica : replicas_) replica->end_compute(status);
+    if (!primary) co_return;
+    co_await hand_over_primary(&context_.node, primary, reason, consensus::kUrgentDrain);
+    primary->abandon(absl::AbortedError(reason));
+  } else if (primary && !upgrade_agent_id.empty() && upgrade_agent_id != context_.node.get_id()) {
+    co_await hand_over_primary(&context_.node, primary,
+                               fmt::format("{}={}", environment::kUpgradeAgentParameter, upgrade_agent_id),
+                               consensus::kForcedDrain);
+  }
 }
 
 }  // namespace baton::agent

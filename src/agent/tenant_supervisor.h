@@ -30,6 +30,7 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   }
   Task<> retire_replicas();
   void handle_view_change();
+  void handle_requirements_notice(proto::Requirements requirements);
   static Task<> handle_degradation_report(std::shared_ptr<TenantSupervisor> self,
                                           proto::DegradationReport report);
 
@@ -45,6 +46,7 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   /// Null unless a primary has become READY.
   [[nodiscard]] std::shared_ptr<const Primary> get_primary() const { return running_; }
   [[nodiscard]] const catalog::TenantPtr& get_tenant() const { return tenant_; }
+  [[nodiscard]] const TenantEnvironment& get_environment() const { return *environment_; }
   /// Whether the catalog gives this agent no part in the tenant and no primary is left.
   [[nodiscard]] bool is_unneeded() const;
 
@@ -64,11 +66,15 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   [[nodiscard]] std::optional<proto::Writer> find_serving_writer(Term replaces_term) const;
   [[nodiscard]] Status check_can_elect() const;
   static Task<> drain_primary(std::shared_ptr<TenantSupervisor> self);
+  void start_environment_watch();
+  static Task<> watch_environment(std::shared_ptr<TenantSupervisor> self);
+  Task<> enforce_requirements();
 
   Context& context_;
   catalog::TenantPtr tenant_;
   TimelineId timeline_;
   consensus::SwapPolicy policy_;
+  std::shared_ptr<TenantEnvironment> environment_ = std::make_shared<TenantEnvironment>(context_);
   /// Created by the first report.
   std::unique_ptr<DegradationDetector> degradation_detector_;
   /// Created by the first keep_spare.
@@ -101,6 +107,7 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   double wal_bytes_per_second_ = 0;
   bool is_reconcile_scheduled_ = false;
   bool is_draining_ = false;
+  bool is_watching_environment_ = false;
   Status shutdown_cause_;
 };
 

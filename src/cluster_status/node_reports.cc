@@ -100,6 +100,8 @@ Task<Status> query_agent(rpc::Client* client, proto::NodeAddress agent, NodeRepo
   for (const auto& load : loads->replicas()) reports->replica_loads.emplace(load.timeline(), load);
   for (const auto& start : loads->failed_starts())
     reports->start_errors.emplace(start.timeline(), start.error());
+  for (const auto& tenant : loads->declined_tenants())
+    reports->unmet_requirements[tenant.timeline()][agent.id()] = tenant.error();
   co_return OkStatus();
 }
 

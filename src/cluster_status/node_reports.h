@@ -34,6 +34,8 @@ struct NodeReports {
   std::multimap<uint64_t, proto::PrimaryLoad> replica_loads;
   /// By timeline: the error of one agent's recent start.
   std::map<uint64_t, std::string> start_errors;
+  /// By timeline and agent: the tenant's requirements that the agent's machine does not meet.
+  std::map<uint64_t, std::map<std::string, std::string>> unmet_requirements;
   /// By keeper: the error of one of its failing uploads.
   std::map<std::string, std::string> upload_errors;
   /// By the node that waits.

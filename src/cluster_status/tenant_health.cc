@@ -38,6 +38,11 @@ void check_nodes(const proto::TenantRecord& record, const NodeReports& reports, 
   if (const auto error = reports.start_errors.find(record.timeline());
       error != reports.start_errors.end() && state != "running")
     problems.failures.push_back("the primary does not start: " + error->second);
+  if (const auto unmet = reports.unmet_requirements.find(record.timeline());
+      unmet != reports.unmet_requirements.end()) {
+    for (const auto& [agent_id, error] : unmet->second)
+      problems.warnings.push_back(fmt::format("{} cannot run the tenant: {}", agent_id, error));
+  }
 
   std::set<std::string> node_ids(record.agents().begin(), record.agents().end());
   for (const char* role : {"keepers", "pageservers"}) {

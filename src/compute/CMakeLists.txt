@@ -2,7 +2,7 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 set(test_sources ${sources})
 list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
 list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
-set(dependencies baton_common baton_consensus baton_framing baton_link baton_wal)
+set(dependencies baton_common baton_consensus baton_fingerprint baton_framing baton_link baton_wal)
 
 baton_add_postgres_module(baton SOURCES ${sources} DEPENDS ${dependencies} PkgConfig::seccomp)
 

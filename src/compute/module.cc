@@ -2,6 +2,8 @@
 #include "compute/client_admission.h"
 #include "compute/control/clean_stop.h"
 #include "compute/control/control_session.h"
+#include "compute/environment/requirement_recorder.h"
+#include "compute/environment/requirements_file.h"
 #include "compute/full_disk.h"
 #include "compute/gateway/gateway_worker.h"
 #include "compute/huge_pages.h"
@@ -21,6 +23,7 @@
 #include "compute/replica/replay_progress.h"
 #include "compute/replica/wal_receiver.h"
 #include "compute/sandbox.h"
+#include "compute/session/collation_versions.h"
 #include "compute/session/session_state.h"
 #include "compute/spec.h"
 #include "compute/sql/allowed_extensions.h"
@@ -73,11 +76,13 @@ void init_compute() {
   init_statistics();
   define_replay_settings();
   init_control_sessions();
+  session::init_collation_versions();
   session::init_session_state();
   init_outside_effects();
   if (get_spec().is_replica()) {
     init_replay_progress();
     init_wal_receiver();
+    init_requirement_replay();
     return;
   }
   init_quorum_flush();
@@ -94,6 +99,7 @@ void init_compute() {
   init_logical_replication();
   init_undelivered_changes();
   register_proposer_worker();
+  init_requirement_recorder();
   // Only a primary defines every parameter. The controller relies on this to refuse a misspelled name.
   MarkGUCPrefixReserved("baton");
 }

@@ -4,6 +4,7 @@
 #include "pageserver/remote/restoration.h"
 #include "pageserver/timeline_handlers.h"
 #include "protocol/planned_swap.pb.h"
+#include "wal/replication_files.h"
 #include "wal/startup/startup.h"
 
 namespace baton::pageserver {
@@ -20,6 +21,8 @@ proto::TimelineStatus get_status(const Timeline& timeline) {
   status.set_ingest_error(std::string(timeline.ingest_error.message()));
   status.set_read_lsn(timeline.read_position.lsn());
   status.set_read_term(timeline.read_position.term());
+  if (timeline.ingester)
+    status.set_requirements_file(timeline.ingester->get_file_content(wal::kRequirementsFile));
   return status;
 }
 
@@ -91,6 +94,7 @@ class StateHandlers {
       co_return make_error(StatusCode::kInvalidArgument, "only shard 0 has start-up archives");
     const Lsn lsn(request.lsn());
     std::shared_ptr<const wal::StartupState> state;
+    std::string requirements_file;
     CO_RETURN_IF_ERROR(co_await run_on_timeline(key, lsn, [&](TimelinePtr timeline) -> Task<Status> {
       CO_RETURN_IF_ERROR(co_await wait_for_ingester(timeline, lsn));
       if (!request.is_replica() && timeline->ingested_lsn != lsn) {
@@ -100,6 +104,7 @@ class StateHandlers {
       }
       state = request.is_replica() ? timeline->ingester->get_replica_state()
                                    : timeline->ingester->get_primary_state();
+      requirements_file = timeline->ingester->get_file_content(wal::kRequirementsFile);
       co_return OkStatus();
     }));
     const Executor executor = co_await asio::this_coro::executor;
@@ -113,6 +118,7 @@ class StateHandlers {
     rpc::Response<proto::StartupReply> response{.payload = std::move(startup.archive)};
     response.message.set_term_start_wal(std::move(startup.term_start_wal));
     response.message.set_start_lsn(startup.start_lsn.value);
+    response.message.set_requirements_file(std::move(requirements_file));
     co_return response;
   }
 

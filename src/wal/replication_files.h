@@ -25,6 +25,8 @@ inline constexpr std::string_view kMappingFilePrefix = "baton_replication_mappin
 inline constexpr std::string_view kOriginFilePrefix = "baton_replication_origin_";
 /// Precedes the decimal index of a part of the table of terminated sessions.
 inline constexpr std::string_view kTerminationFilePrefix = "baton_replication_terminated_";
+/// A stored proto::Requirements.
+inline constexpr const char* kRequirementsFile = "baton_replication_requirements";
 
 struct StoredSlotHeader {
   /// The slot does not exist in any other timeline that inherits the file.

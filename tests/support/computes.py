@@ -1,6 +1,7 @@
 """Connects to a compute without a proxy, so that a test sees the compute's own behavior."""
 
 import re
+import resource
 from pathlib import Path
 
 import psycopg
@@ -49,3 +50,9 @@ def pin_backend(cluster, connection, name="main"):
 def crash_primary(cluster, name="main"):
     """Kills the primary and waits for its successor."""
     cluster.wait_for_primary(name, above_term=cluster.kill_primary(name))
+
+
+def limit_compute_stacks(cluster):
+    """Makes every later postmaster refuse a max_stack_depth of 4MB or more."""
+    for agent in cluster.list_nodes("agent"):
+        resource.prlimit(agent["pid"], resource.RLIMIT_STACK, (4 << 20, 4 << 20))

@@ -11,8 +11,9 @@ namespace baton::agent {
 /// The settings that a postmaster starts with; unset for the tenant's own.
 using FallbackSettings = std::optional<catalog::Parameters>;
 
-/// Selects the settings for a tenant's next start: its own, after a failure its previous ones, and then
-/// none. Its own are tried again after a delay that grows with each failure. Performs no I/O.
+/// Selects the settings for a tenant's next start: its own, after a failure those with its previous sizes of
+/// buffers and other capacities, and then with the default ones. No other setting is ever replaced. Its own
+/// are tried again after a delay that grows with each failure. Performs no I/O.
 class SettingsFallback {
  public:
   /// Forgets all failures if the settings have changed.

@@ -32,6 +32,14 @@ TEST_F(SettingsFallbackTest, CyclesThroughPreviousDefaultAndOwnSettings) {
   EXPECT_EQ(fail_start(), std::nullopt);
 }
 
+TEST_F(SettingsFallbackTest, ReplacesOnlyCapacities) {
+  (*tenant_.mutable_settings())["lc_monetary"] = "ja_JP.UTF-8";
+  (*tenant_.mutable_previous_settings())["timezone"] = "Asia/Tokyo";
+  fallback_.update_tenant(tenant_);
+  EXPECT_EQ(fail_start(), (catalog::Parameters{{"huge_pages", "try"}, {"lc_monetary", "ja_JP.UTF-8"}}));
+  EXPECT_EQ(fail_start(), (catalog::Parameters{{"lc_monetary", "ja_JP.UTF-8"}}));
+}
+
 TEST_F(SettingsFallbackTest, RetriesOwnSettingsAfterAGrowingDelay) {
   for (const Duration delay : {15s, 60s, 240s}) {
     fallback_.handle_success(fail_start());

@@ -1,5 +1,6 @@
 #include "agent/term/maintenance.h"
 
+#include "agent/environment/requirement_scans.h"
 #include "wal/baton_records.h"
 
 namespace baton::agent {
@@ -25,6 +26,7 @@ Task<std::optional<Lsn>> maintain_primary(Context* context, std::shared_ptr<Comp
       &connection, context->prewarm_worker_count,
       std::filesystem::exists(compute->get_directory() / wal::kCleanStopFile, ignored_error));
   IdleMonitor idle_monitor(compute, std::move(clean_stop), &saved_state);
+  RequirementScanner requirement_scanner(compute);
   // Prewarming starts now.
   Status error = co_await saved_state.synchronize();
   // With restored statistics, autovacuum starts no worker in a term that is much shorter than its naptime.
@@ -37,6 +39,8 @@ Task<std::optional<Lsn>> maintain_primary(Context* context, std::shared_ptr<Comp
     if (auto hot_pages = saved_state.take_hot_pages()) spares->set_hot_pages(*std::move(hot_pages));
     error.Update(add_context(co_await provisioner->provision_tenant(), "cannot change passwords"));
     error.Update(add_context(co_await provisioner->update_marker(), "cannot record its provisioning"));
+    error.Update(
+        add_context(co_await requirement_scanner.scan_if_needed(), "cannot record its requirements"));
     const auto stop_lsn = co_await idle_monitor.try_stop_compute();
     if (stop_lsn.ok() && *stop_lsn) co_return *stop_lsn;
     compute->set_autovacuum_expedited(idle_monitor.is_waiting_for_autovacuum() ||

@@ -14,8 +14,8 @@ Status check_ingest(const proto::TimelineStatus& status) {
 
 }  // namespace
 
-Task<Status> check_pageservers(node::Node* node, catalog::TenantPtr tenant, Duration timeout,
-                               bool requires_wal_access) {
+Task<StatusOr<proto::TimelineStatus>> check_pageservers(node::Node* node, catalog::TenantPtr tenant,
+                                                        Duration timeout, bool requires_wal_access) {
   proto::GetTimelineStatusRequest request;
   request.set_requires_wal_access(requires_wal_access);
   std::vector<Task<StatusOr<rpc::Response<proto::TimelineStatus>>>> calls;
@@ -24,8 +24,9 @@ Task<Status> check_pageservers(node::Node* node, catalog::TenantPtr tenant, Dura
     calls.push_back(node::call_shard<proto::TimelineStatus>(node, tenant, index, request,
                                                             Clock::now() + timeout, check_ingest));
   }
-  for (const auto& response : co_await await_all(std::move(calls))) CO_RETURN_IF_ERROR(response.status());
-  co_return OkStatus();
+  const auto responses = co_await await_all(std::move(calls));
+  for (const auto& response : responses) CO_RETURN_IF_ERROR(response.status());
+  co_return responses.empty() ? proto::TimelineStatus() : responses.front()->message;
 }
 
 Task<StatusOr<bool>> find_stored_unlogged_relations(node::Node* node, catalog::TenantPtr tenant, Lsn lsn,

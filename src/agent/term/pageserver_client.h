@@ -11,9 +11,10 @@ namespace baton::agent {
 using node::make_shard_routes;
 
 /// Succeeds once some page server of every shard has the timeline attached and is ingesting.
-/// With `requires_wal_access`, a server that cannot read the log does not count.
-Task<Status> check_pageservers(node::Node* node, catalog::TenantPtr tenant, Duration timeout,
-                               bool requires_wal_access = false);
+/// With `requires_wal_access`, a server that cannot read the log does not count. Returns the status of shard
+/// 0.
+Task<StatusOr<proto::TimelineStatus>> check_pageservers(node::Node* node, catalog::TenantPtr tenant,
+                                                        Duration timeout, bool requires_wal_access = false);
 
 /// Returns whether the tenant has an unlogged relation, as of `lsn` or later.
 Task<StatusOr<bool>> find_stored_unlogged_relations(node::Node* node, catalog::TenantPtr tenant, Lsn lsn,

@@ -1,10 +1,12 @@
 #include "agent/term/primary.h"
 
+#include "agent/environment/requirement_scans.h"
 #include "agent/health/proposer_starvation.h"
 #include "agent/term/maintenance.h"
 #include "agent/term/pageserver_client.h"
 #include "agent/term/predecessor.h"
 #include "agent/term/slot_protection.h"
+#include "catalog/upgrade_agent.h"
 #include "common/crypto.h"
 #include "consensus/term_check.h"
 #include "runtime/metrics.h"
@@ -38,7 +40,8 @@ Primary::Primary(Context& context, catalog::TenantPtr tenant, Parameters paramet
       tenant_(std::move(tenant)),
       parameters_(std::move(parameters)),
       handlers_(std::move(handlers)),
-      spares_(context) {}
+      spares_(context),
+      upgrade_agent_id_(catalog::get_upgrade_agent_id(*tenant_)) {}
 
 void Primary::start() { spawn(context_.node.executor, run(shared_from_this())); }
 
@@ -57,6 +60,9 @@ void Primary::abandon(const Status& cause) {
 
 void Primary::update_tenant(catalog::TenantPtr tenant) {
   tenant_ = std::move(tenant);
+  // The checks of the environment and the postmaster must see the same value.
+  if (!was_ready_ && catalog::get_upgrade_agent_id(*tenant_) != upgrade_agent_id_)
+    abandon(make_error(StatusCode::kAborted, "{} has changed", environment::kUpgradeAgentParameter));
   if (compute_) compute_->update_tenant(tenant_);
 }
 
@@ -92,8 +98,11 @@ Task<> Primary::run(std::shared_ptr<Primary> self) {
 
 Task<Status> Primary::start_term() {
   CO_RETURN_IF_ERROR(context_.disk_status);
-  CO_RETURN_IF_ERROR(co_await check_pageservers(&context_.node, tenant_, kPageserverCheckTimeout));
+  CO_ASSIGN_OR_RETURN(const auto timeline_status,
+                      co_await check_pageservers(&context_.node, tenant_, kPageserverCheckTimeout));
   record_step("pageserver_check");
+  // The page server may lag, so start_compute repeats this check for the end of the log.
+  CO_RETURN_IF_ERROR(co_await check_environment(timeline_status.requirements_file()));
   CO_RETURN_IF_ERROR(co_await admit_compute());
   record_step("admission");
   // An election that replaces no live writer may be refused, so it comes before the costly prestart.
@@ -115,6 +124,7 @@ Task<Status> Primary::start_term() {
   spawn(context_.node.executor, watch_start_progress(shared_from_this()));
   compute_->prestart();
   CO_RETURN_IF_ERROR(co_await start_compute());
+  if (!upgrade_agent_id_.empty()) CO_RETURN_IF_ERROR(co_await adopt_fingerprints(compute_));
   CO_RETURN_IF_ERROR(co_await provision_compute());
   proto::Writer writer = describe_writer();
   writer.set_address(compute_->get_info().address());
@@ -133,6 +143,10 @@ Task<> Primary::watch_start_progress(std::shared_ptr<Primary> self) {
         !self->compute_->has_stopped_process())
       self->driver_->report_progress();
   }
+}
+
+Task<Status> Primary::check_environment(std::string requirements_file) {
+  return parameters_.environment->check_start(tenant_, std::move(requirements_file), /*is_replica=*/false);
 }
 
 Task<Status> Primary::admit_compute() {
@@ -191,6 +205,7 @@ Task<Status> Primary::start_compute() {
       auto startup, co_await fetch_startup_archive(
                         &context_.node, tenant_, sequence.get_term_start_lsn(), false,
                         consensus::TermSequence::kMaxStartTimeoutCount * parameters_.decision.start_timeout));
+  CO_RETURN_IF_ERROR(co_await check_environment(startup.message.requirements_file()));
   CO_RETURN_IF_ERROR(sequence.get_error());
   const Lsn start_lsn(startup.message.start_lsn());
   if (start_lsn != sequence.get_term_start_lsn() + startup.message.term_start_wal().size()) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "agent/environment/tenant_environment.h"
 #include "agent/health/health_probe.h"
 #include "agent/process/compute.h"
 #include "agent/term/clean_stop.h"
@@ -33,6 +34,7 @@ class Primary : public std::enable_shared_from_this<Primary> {
     /// The previous primary's take_spare.
     std::shared_ptr<Compute> spare;
     FallbackSettings fallback_settings;
+    std::shared_ptr<TenantEnvironment> environment;
   };
 
   Primary(Context& context, catalog::TenantPtr tenant, Parameters parameters, Handlers handlers);
@@ -80,6 +82,7 @@ class Primary : public std::enable_shared_from_this<Primary> {
   static Task<> run(std::shared_ptr<Primary> self);
   Task<Status> start_term();
   static Task<> watch_start_progress(std::shared_ptr<Primary> self);
+  Task<Status> check_environment(std::string requirements_file);
   Task<Status> admit_compute();
   Status create_compute();
   void adopt_compute(std::shared_ptr<Compute> compute);
@@ -101,6 +104,8 @@ class Primary : public std::enable_shared_from_this<Primary> {
   std::shared_ptr<TermDriver> driver_;
   std::shared_ptr<Compute> compute_;
   SpareCoordinator spares_;
+  /// As of the attempt's beginning.
+  std::string upgrade_agent_id_;
   std::optional<HealthProbe> probe_;
   std::optional<Provisioner> provisioner_;
   std::shared_ptr<CleanStop> clean_stop_;

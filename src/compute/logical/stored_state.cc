@@ -172,4 +172,6 @@ void save_termination_file(size_t file_index, std::string_view content) {
   log_file(wal::kTerminationFilePrefix, std::to_string(file_index), content);
 }
 
+void save_requirements_file(std::string_view content) { log_file(wal::kRequirementsFile, "", content); }
+
 }  // namespace baton::compute

@@ -21,7 +21,8 @@ void save_all_slots();
 void save_mapping(const char* path);
 void remove_mapping(const char* name);
 
-/// Does not flush the WAL.
+/// These two do not flush the WAL.
 void save_termination_file(size_t file_index, std::string_view content);
+void save_requirements_file(std::string_view content);
 
 }  // namespace baton::compute

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "common/ids.h"
+#include "compute/session/collation_versions.h"
 
 // It includes PostgreSQL's headers.
 #include "compute/session/stored_session.h"
@@ -132,6 +133,7 @@ void check_login(uint32_t role_oid, const char* database_name) {
       ereport(ERROR, errcode(ERRCODE_INVALID_AUTHORIZATION_SPECIFICATION),
               errmsg("role \"%s\" is not permitted to log in", NameStr(role.rolname)));
     }
+    check_no_environment_upgrade(role.rolsuper);
     const FormData_pg_database& database = read_database();
     if (database_name != nullptr && strncmp(NameStr(database.datname), database_name, NAMEDATALEN - 1) != 0) {
       ereport(ERROR, errcode(ERRCODE_UNDEFINED_DATABASE),
@@ -162,6 +164,7 @@ void run_login(std::span<const Entry> startup_parameters) {
   SetCurrentStatementStartTimestamp();
   run_in_transaction([&] {
     check_connection_limits();
+    check_database_collation_version();
     // The role may have been renamed or altered since this backend started.
     SetConfigOption("session_authorization", GetUserNameFromId(GetAuthenticatedUserId(), /*noerr=*/false),
                     PGC_BACKEND, PGC_S_OVERRIDE);

@@ -119,6 +119,8 @@ struct StoredSession {
   IdleActivity activity;
   /// Constant while the session is in the registry. The version is empty without TLS.
   PgBackendSSLStatus tls = {};
+  /// The keys are the collations for whose version mismatch the session has had a warning.
+  SharedMap<Oid, bool> checked_collations;
 };
 
 /// Null between attachments.

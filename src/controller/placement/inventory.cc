@@ -147,6 +147,8 @@ Inventory::Demand Inventory::make_demand(const proto::TenantRecord& tenant, cons
       if (std::ranges::count(excluded, node_id) == 0) add_host(hosts, get_node(node_id));
     });
   }
+  const std::set<std::string>& unsuitable_ids = get_traffic(tenant).unsuitable_agent_ids;
+  excluded.insert(excluded.end(), unsuitable_ids.begin(), unsuitable_ids.end());
   return {role,
           get_weight(tenant, role),
           std::move(peers),

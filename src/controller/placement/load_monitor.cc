@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/page_key.h"
+#include "controller/placement/requirement_monitor.h"
 #include "protocol/agent.pb.h"
 #include "protocol/pageserver.pb.h"
 
@@ -39,6 +40,7 @@ Task<TrafficMap> collect_traffic(Cluster* cluster, Duration window) {
         traffic.primary_duration = previous->second.primary_duration + window / kRoundsPerWindow;
     }
   }
+  co_await find_unsuitable_agents(cluster, agent_ids, &traffic_map);
   co_return traffic_map;
 }
 

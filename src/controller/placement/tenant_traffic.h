@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <set>
 #include <string>
 
 #include "common/ids.h"
@@ -17,6 +18,8 @@ struct TenantTraffic {
   std::string primary_agent_id;
   /// For how long that agent has run it.
   Duration primary_duration{};
+  /// The agents whose machines lack a locale, an extension or a file that the tenant requires.
+  std::set<std::string> unsuitable_agent_ids;
 };
 
 using TrafficMap = absl::flat_hash_map<TimelineId, TenantTraffic>;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/upgrade_agent.h"
 #include "controller/placement/placement.h"
 
 namespace baton::controller {
@@ -30,10 +31,6 @@ NodeIds append_node(NodeIds node_ids, const NodeUsage& usage) {
   return node_ids;
 }
 
-std::string describe_defect(const Inventory& inventory, const std::string& node_id) {
-  return node_id + (inventory.get_node(node_id).is_draining ? " is draining" : " is down");
-}
-
 class GroupPlanner {
  public:
   GroupPlanner(const Group& group, const Inventory& inventory, const RepairOptions& options)
@@ -46,7 +43,9 @@ class GroupPlanner {
     // A membership change needs a quorum of the old keepers.
     if (group_.kind == GroupKind::kKeepers && count_tolerated_failures(group_, inventory_) < 0)
       return std::nullopt;
+    if (auto move = plan_upgrade_candidacy()) return move;
     if (auto move = plan_replacement()) return move;
+    if (auto move = plan_unsuitable_replacement()) return move;
     if (nodes_.size() < get_policy(group_.kind).node_count) {
       if (const NodeUsage* spare = select_spare(nodes_))
         return Move{nodes_, append_node(nodes_, *spare), spare->node.id() + " is available"};
@@ -59,6 +58,7 @@ class GroupPlanner {
       return std::nullopt;
     }
     if (group_.kind == GroupKind::kReplicaAgents) return plan_replica_spreading();
+    if (!get_upgrade_agent_id().empty()) return std::nullopt;
     for (const std::string& node_id : nodes_) {
       if (auto move = plan_relief(get_node(node_id))) return move;
     }
@@ -68,6 +68,19 @@ class GroupPlanner {
  private:
   [[nodiscard]] const NodeUsage& get_node(const std::string& node_id) const {
     return inventory_.get_node(node_id);
+  }
+
+  [[nodiscard]] bool is_unsuitable(const std::string& node_id) const {
+    return inventory_.get_traffic(*group_.tenant).unsuitable_agent_ids.contains(node_id);
+  }
+
+  [[nodiscard]] std::string get_upgrade_agent_id() const {
+    return group_.kind == GroupKind::kAgents ? catalog::get_upgrade_agent_id(*group_.tenant) : "";
+  }
+
+  [[nodiscard]] std::string describe_defect(const std::string& node_id) const {
+    if (get_node(node_id).is_draining) return node_id + " is draining";
+    return node_id + (is_unsuitable(node_id) ? " does not meet the tenant's requirements" : " is down");
   }
 
   [[nodiscard]] Inventory::Demand make_demand(const NodeIds& peers) const {
@@ -115,20 +128,46 @@ class GroupPlanner {
     if (const NodeUsage* spare = select_spare(new_nodes)) {
       new_nodes = append_node(new_nodes, *spare);
     } else if (!is_stateless || !get_node(*leaving).is_draining ||
-               std::ranges::none_of(new_nodes,
-                                    [&](const std::string& id) { return get_node(id).accepts_tenants(); })) {
+               std::ranges::none_of(new_nodes, [&](const std::string& id) {
+                 return get_node(id).accepts_tenants() && !is_unsuitable(id);
+               })) {
       return std::nullopt;
     }
-    return Move{nodes_, order_live_first(new_nodes), describe_defect(inventory_, *leaving), is_failover};
+    return Move{nodes_, order_live_first(new_nodes), describe_defect(*leaving), is_failover};
+  }
+
+  [[nodiscard]] std::optional<Move> plan_unsuitable_replacement() const {
+    const auto leaving =
+        std::ranges::find_if(nodes_, [&](const std::string& id) { return is_unsuitable(id); });
+    // During an upgrade, the agents' reports may concern the previous fingerprints.
+    if (leaving == nodes_.end() || !get_upgrade_agent_id().empty()) return std::nullopt;
+    const NodeIds peers = remove_node(nodes_, *leaving);
+    const NodeUsage* spare = select_spare(peers);
+    if (spare == nullptr) return std::nullopt;
+    return Move{nodes_, append_node(peers, *spare), describe_defect(*leaving), /*is_failover=*/true};
+  }
+
+  [[nodiscard]] std::optional<Move> plan_upgrade_candidacy() const {
+    const std::string agent_id = get_upgrade_agent_id();
+    const NodeUsage& agent = get_node(agent_id);
+    if (agent.role != kAgent || !agent.accepts_tenants() || std::ranges::count(nodes_, agent_id) > 0)
+      return std::nullopt;
+    NodeIds new_nodes = nodes_;
+    new_nodes.insert(new_nodes.begin(), agent_id);
+    new_nodes.resize(std::min(new_nodes.size(), kCandidateAgentCount));
+    return Move{nodes_, new_nodes, fmt::format("{}={}", environment::kUpgradeAgentParameter, agent_id),
+                /*is_failover=*/true};
   }
 
   [[nodiscard]] std::optional<Move> plan_replica_replacement() const {
     for (size_t index = 0; index < nodes_.size(); ++index) {
       const NodeUsage& agent = get_node(nodes_[index]);
-      if (!agent.is_draining && !agent.health.is_down_for(options_.failover_timeout)) continue;
+      if (!agent.is_draining && !is_unsuitable(nodes_[index]) &&
+          !agent.health.is_down_for(options_.failover_timeout))
+        continue;
       const NodeUsage* spare = select_replica_agent(inventory_, *group_.tenant);
       if (spare == nullptr) break;
-      Move move{nodes_, nodes_, describe_defect(inventory_, nodes_[index]), /*is_failover=*/true};
+      Move move{nodes_, nodes_, describe_defect(nodes_[index]), /*is_failover=*/true};
       move.new_nodes[index] = spare->node.id();
       return move;
     }

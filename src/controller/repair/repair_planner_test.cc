@@ -396,5 +396,27 @@ TEST_F(PlanningTest, MovesAReplicaOnceThePrimaryHasStayedOnItsAgent) {
   EXPECT_NE(tenant.replica_agents(0), traffic.primary_agent_id);
 }
 
+TEST_F(PlanningTest, ReplacesAnUnsuitableCandidateOnlyWithASuitableAgent) {
+  add_nodes_of_each_role(3);
+  create_tenants(1);
+  add_nodes(kAgent, 1);
+  (*traffic_)[TimelineId(tenants_[0]->timeline())].unsuitable_agent_ids = {"agent-1", "agent-4"};
+  EXPECT_EQ(run_planner(plan_repair), 0);
+  add_nodes(kAgent, 1);
+  EXPECT_EQ(run_planner(plan_repair), 1);
+  run_planner(plan_balancing);
+  EXPECT_THAT(tenants_[0]->agents(), testing::UnorderedElementsAre("agent-2", "agent-3", "agent-5"));
+}
+
+TEST_F(PlanningTest, UpgradeAgentBecomesACandidateAlthoughItIsUnsuitable) {
+  add_nodes_of_each_role(3);
+  create_tenants(1);
+  add_nodes(kAgent, 1);
+  (*traffic_)[TimelineId(tenants_[0]->timeline())].unsuitable_agent_ids = {"agent-4"};
+  (*tenants_[0]->mutable_settings())["baton.upgrade_agent"] = "agent-4";
+  EXPECT_EQ(run_planner(plan_repair), 1);
+  EXPECT_EQ(tenants_[0]->agents(0), "agent-4");
+}
+
 }  // namespace
 }  // namespace baton::controller

@@ -108,6 +108,12 @@ uint64_t Ingester::get_database_fork_count(uint32_t database, uint32_t tablespac
   return implementation_->state.relation_sizes.get_usage(database, tablespace).fork_count;
 }
 
+std::string Ingester::get_file_content(const std::string& path) const {
+  const auto& files = implementation_->state.cluster.files;
+  const auto file = files.find(path);
+  return file == files.end() ? "" : file->second;
+}
+
 std::shared_ptr<const StartupState> Ingester::get_primary_state() const {
   const Decoder& decoder = implementation_->decoder;
   return std::make_shared<StartupState>(StartupState{

@@ -53,6 +53,9 @@ class Ingester {
   [[nodiscard]] uint64_t get_database_block_count(uint32_t database, uint32_t tablespace) const;
   [[nodiscard]] uint64_t get_database_fork_count(uint32_t database, uint32_t tablespace) const;
 
+  /// Returns the content of a file of the start-up archive that has no pages, or an empty string.
+  [[nodiscard]] std::string get_file_content(const std::string& path) const;
+
   /// The state from which a primary continues the log at get_received_lsn.
   [[nodiscard]] std::shared_ptr<const StartupState> get_primary_state() const;
   /// The state at the redo position of the latest checkpoint. Until a timeline's first term has started, that

@@ -4,8 +4,10 @@
 
 #include "common/crypto.h"
 #include "common/file.h"
+#include "protocol/environment.pb.h"
 #include "wal/ingest/cluster_state.h"
 #include "wal/ingest/slru.h"
+#include "wal/replication_files.h"
 #include "wal/startup/startup.h"
 
 namespace baton::wal {
@@ -59,6 +61,10 @@ class Importer {
       }
     }
     if (error) return make_errno_error(error.value(), fmt::format("list {}", data_directory_.string()));
+    // The template needs nothing from a machine, so a new tenant's catalogs are not scanned.
+    proto::Requirements requirements;
+    requirements.set_is_initialized(true);
+    state_.cluster.files[kRequirementsFile] = encode_stored_message(requirements);
     state_.latest_checkpoint = state_.cluster;
     return encode_snapshot(state_, position_);
   }

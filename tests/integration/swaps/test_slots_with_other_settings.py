@@ -4,8 +4,7 @@ import contextlib
 import re
 from concurrent.futures import ThreadPoolExecutor
 
-from support.cluster import BUILD_DIRECTORY
-from support.computes import crash_primary
+from support.computes import crash_primary, limit_compute_stacks
 from support.holding_relay import HoldingRelay
 from support.pgbench_tables import execute_on
 from support.waiting import wait_until
@@ -19,15 +18,11 @@ def create_slot_with_change(url):
     execute_on(url, "CREATE TABLE parcel AS SELECT 1 AS id")
 
 
-def test_fallback_settings_keep_the_slots(suite_cluster, suite_directory):
-    cluster = suite_cluster
-    suite_directory.chmod(0o755)
-    library = suite_directory / "removable.so"
-    library.symlink_to((BUILD_DIRECTORY / "postgres/lib/auto_explain.so").resolve())
-    cluster.run("tenant", "set", "main", f"shared_preload_libraries={library}", "wal_level=logical")
+def test_fallback_settings_keep_the_slots(cluster):
+    cluster.run("tenant", "set", "main", "max_stack_depth=6MB", "wal_level=logical")
     url = cluster.get_url(admin=True)
     create_slot_with_change(url)
-    library.unlink()
+    limit_compute_stacks(cluster)
     crash_primary(cluster)
 
     assert "it uses the" in cluster.run("tenant", "events", "main").stdout

@@ -6,8 +6,8 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from support.cluster import BUILD_DIRECTORY
-from support.computes import crash_primary
+from support.computes import crash_primary, limit_compute_stacks
+from support.processes import kill_tree
 from support.waiting import wait_until
 
 HANG_TIMEOUT_SECONDS = 1
@@ -61,16 +61,12 @@ def test_set_returns_once_the_change_is_in_effect(shared_cluster):
     assert can_log_in(cluster.get_url("prompt")) and not can_log_in(previous_url)
 
 
-def test_computes_use_the_previous_settings_when_the_current_ones_stop_working(suite_cluster, suite_directory):
-    cluster = suite_cluster
-    suite_directory.chmod(0o755)
-    library = suite_directory / "removable.so"
-    library.symlink_to((BUILD_DIRECTORY / "postgres/lib/auto_explain.so").resolve())
+def test_computes_use_the_previous_settings_when_the_current_ones_stop_working(cluster):
     cluster.create_tenant("reverted", "--replicas=1", settings={"shared_buffers": "24MB"})
-    cluster.run("tenant", "set", "reverted", f"shared_preload_libraries={library}", "work_mem=21MB")
-    (replica,) = wait_until(lambda: cluster.get_tenant("reverted")["replicas"], "the restarted replica")
-    library.unlink()
-    cluster.kill_node(replica["agent"])
+    cluster.run("tenant", "set", "reverted", "max_stack_depth=6MB", "work_mem=21MB")
+    (replica,) = wait_until(lambda: cluster.get_tenant("reverted")["replicas"], "the replica")
+    limit_compute_stacks(cluster)
+    kill_tree(replica["pid"])
     crash_primary(cluster, "reverted")
     statement = "SELECT current_setting('shared_buffers'), current_setting('work_mem')"
     for replica in (False, True):

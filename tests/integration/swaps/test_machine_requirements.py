@@ -1,0 +1,295 @@
+"""A compute serves only on a machine with its tenant's locales, collations, extensions and files."""
+
+import os
+import re
+import signal
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from support.cluster import BUILD_DIRECTORY, run_program
+from support.computes import crash_primary
+from support.machines import Machine, can_create_mount_namespace
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.skipif(not can_create_mount_namespace(), reason="a mount namespace needs root")
+
+FILL_TABLE = """
+    INSERT INTO item SELECT prefix || id FROM unnest(ARRAY['a', chr(228), 'z']) prefix, generate_series(1, 500) id"""
+COUNT_INDEXED_KEYS = "SELECT count((SELECT 1 FROM item WHERE name = chr(228) || id)) FROM generate_series(1, 500) id"
+
+
+@pytest.fixture(scope="module")
+def locales(tmp_path_factory):
+    """The directory of compiled locales. Swedish sorts chr(228) after z, and Icelandic money has no fraction."""
+    directory = tmp_path_factory.mktemp("locales")
+    for name in ("en_US", "sv_SE", "is_IS"):
+        run_program("localedef", "--no-archive", "-i", name, "-f", "UTF-8", directory / name)
+    return directory
+
+
+@pytest.fixture(scope="module")
+def machines(shared_suite_cluster, suite_parent_directory):
+    groups = (["agent-1", "controller-1"], ["agent-2"])
+    return [Machine(shared_suite_cluster, node_ids, Path(suite_parent_directory)) for node_ids in groups]
+
+
+class Tenant:
+    def __init__(self, cluster, name):
+        self.cluster = cluster
+        self.name = name
+        self.locale = f"{name}.utf8"
+
+    def run(self, command, *arguments, **options):
+        return self.cluster.run("tenant", command, self.name, *arguments, **options)
+
+    def query(self, statement, admin=True, **options):
+        settings = f"-c baton.tenant={self.name} -c enable_seqscan=off"
+        return self.cluster.query(statement, name=self.name, admin=admin, options=settings, **options)
+
+    def get_status(self):
+        return self.cluster.get_tenant(self.name)
+
+    def try_swap(self, agent_id):
+        return self.run("swap", "--agent", agent_id, check=False).returncode == 0
+
+    def assert_swap_is_declined(self, agent_id, expected_error):
+        term = self.get_status()["term"]
+        result = self.run("swap", "--agent", agent_id, check=False)
+        assert result.returncode == 1 and re.search(expected_error, result.stderr), result
+        assert self.get_status()["term"] == term
+
+    def wait_for_problem(self, pattern):
+        def get_status_with_problem():
+            status = self.get_status()
+            return status if any(re.search(pattern, problem) for problem in status["problems"]) else None
+
+        return wait_until(get_status_with_problem, f"the problem {pattern}")
+
+    def create_indexed_table(self):
+        self.query(f"CREATE COLLATION street (locale = '{self.locale}')", admin=False)
+        self.query(f"CREATE TABLE item (name text COLLATE street PRIMARY KEY); {FILL_TABLE}", admin=False)
+
+
+@pytest.fixture
+def tenant(shared_suite_cluster, machines):
+    """A tenant whose primary runs on agent-1. No machine has its locale yet."""
+    tenant = Tenant(shared_suite_cluster, f"t{os.urandom(4).hex()}")
+    shared_suite_cluster.create_tenant(tenant.name, settings={"shared_buffers": "16MB"})
+    tenant.run("swap", "--agent", "agent-1")
+    yield tenant
+    tenant.run("delete", "--purge")
+
+
+@pytest.fixture
+def different_collations(tenant, machines, locales):
+    machines[0].install_locale(tenant.locale, locales / "en_US")
+    machines[1].install_locale(tenant.locale, locales / "sv_SE")
+
+
+# The files of agent-1 alone, the statement that needs them, the error of agent-2, and the statement that ends the need.
+SQL_REQUIREMENTS = {
+    "database locale": (
+        {},
+        "CREATE DATABASE depot TEMPLATE template0 LOCALE_PROVIDER libc LOCALE '{locale}'",
+        "LC_COLLATE of locale .* has version .*, but the tenant's data requires",
+        "DROP DATABASE depot",
+    ),
+    "collation of an expression": (
+        {},
+        "CREATE COLLATION street (locale = '{locale}'); CREATE TABLE item (id text CHECK (id COLLATE street < 'b'))",
+        "LC_COLLATE of locale",
+        "DROP TABLE item",
+    ),
+    "setting of a role": (
+        {},
+        "ALTER ROLE app SET lc_monetary = '{locale}'",
+        "LC_MONETARY of locale",
+        "ALTER ROLE app RESET ALL",
+    ),
+    "setting of a database": (
+        {"timezonesets/Depot": "DPT 3600"},
+        "ALTER DATABASE postgres SET timezone_abbreviations = 'Depot'",
+        'abbreviation file "Depot" is missing',
+        "ALTER DATABASE postgres RESET timezone_abbreviations",
+    ),
+    "dictionary": (
+        {"tsearch_data/street.syn": "rd road"},
+        "CREATE TEXT SEARCH DICTIONARY street (TEMPLATE = synonym, SYNONYMS = street)",
+        'text search file "street.syn" is missing',
+        "DROP TEXT SEARCH DICTIONARY street",
+    ),
+    "version of an extension": (
+        {"extension/seg--1.4--9.0.sql": ""},
+        "CREATE EXTENSION seg; COMMIT; ALTER EXTENSION seg UPDATE TO '9.0'",
+        'extension "seg--9.0" is missing',
+        "DROP EXTENSION seg",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", SQL_REQUIREMENTS)
+def test_agent_declines_before_fencing_until_the_object_is_dropped(tenant, machines, different_collations, case):
+    files, creation, expected_error, removal = SQL_REQUIREMENTS[case]
+    for path, content in files.items():
+        (machines[0].share_directory / path).write_text(content)
+    tenant.query(creation.format(locale=tenant.locale))
+    assert tenant.wait_for_problem(f"agent-2 cannot run the tenant: .*{expected_error}")["health"] == "degraded"
+    tenant.assert_swap_is_declined("agent-2", expected_error)
+    tenant.query(removal)
+    wait_until(lambda: tenant.try_swap("agent-2"), "agent-2 to accept the tenant")
+    wait_until(lambda: tenant.get_status()["health"] == "ok", "the end of the warning")
+
+
+def test_suspended_tenant_resumes_on_the_only_agent_with_its_locale(tenant, machines, locales):
+    for machine in machines:
+        machine.install_locale(tenant.locale, locales / "en_US")
+    tenant.query(f"CREATE DATABASE depot TEMPLATE template0 LOCALE_PROVIDER libc LOCALE '{tenant.locale}'")
+    tenant.run("set", "--suspend-after=1s")
+    for index, machine in enumerate(machines):
+        wait_until(lambda: tenant.get_status()["state"] == "suspended", "the suspension")
+        machine.remove_locale(tenant.locale)
+        tenant.query(f"CREATE TABLE item_{index} ()", dbname="depot")
+        machine.install_locale(tenant.locale, locales / "en_US")
+
+
+def test_icu_collations_and_libraries_are_recorded_before_the_commit(tenant):
+    path = Path(tenant.get_status()["primary"]["data_dir"]) / "baton_replication_requirements"
+    for name, creation, removal in [
+        (b"sv-SE", 'CREATE TABLE item (name text COLLATE "sv-SE-x-icu")', "DROP TABLE item"),
+        (b"und", "CREATE TABLE item (name text); CREATE INDEX ON item (name COLLATE unicode)", "DROP TABLE item"),
+        (b"und", "CREATE TABLE item (name text) PARTITION BY RANGE (name COLLATE unicode)", "DROP TABLE item"),
+        (b"und", "CREATE TABLE item (name text CHECK (name COLLATE unicode < 'b'))", "DROP TABLE item"),
+        (b"$libdir/cube", "CREATE EXTENSION cube", "DROP EXTENSION cube"),
+        (b"Asia/Tokyo", "CREATE ROLE clerk; ALTER ROLE clerk SET timezone = 'Asia/Tokyo'", "DROP ROLE clerk"),
+    ]:
+        tenant.query(creation)
+        assert name in path.read_bytes(), creation
+        tenant.query(removal)
+        wait_until(lambda: name not in path.read_bytes(), f"the removal of {name}")
+
+
+def test_copied_database_and_branch_inherit_requirements(tenant, different_collations):
+    tenant.create_indexed_table()
+    tenant.query(f"CREATE DATABASE copy TEMPLATE {tenant.name}", dbname="postgres")
+    tenant.query("DROP TABLE item")
+    branch = Tenant(tenant.cluster, f"{tenant.name}_branch")
+    tenant.run("branch", branch.name)
+    branch.wait_for_problem("agent-2 cannot run the tenant")
+    branch.assert_swap_is_declined("agent-2", "LC_COLLATE")
+    assert branch.query(COUNT_INDEXED_KEYS, dbname="copy") == [(500,)]
+    branch.query("DROP DATABASE copy")
+    wait_until(lambda: branch.try_swap("agent-2"), "agent-2 to accept the branch")
+    branch.run("delete", "--purge")
+
+
+def test_prepared_transaction_keeps_its_requirements_through_a_crash_and_a_scan(tenant, different_collations):
+    tenant.query(f"CREATE EXTENSION cube; CREATE COLLATION street (locale = '{tenant.locale}')")
+    tenant.query(f"BEGIN; CREATE TABLE item (name text COLLATE street UNIQUE); {FILL_TABLE}; PREPARE TRANSACTION 'a'")
+    crash_primary(tenant.cluster, tenant.name)
+    count_sessions = "SELECT sessions FROM pg_stat_database WHERE datname = current_database()"
+    with tenant.cluster.connect(tenant.name, admin=True) as connection:
+        connection.execute("DROP EXTENSION cube")
+        (session_count,) = connection.execute(count_sessions).fetchone()
+        wait_until(lambda: connection.execute(count_sessions).fetchone()[0] > session_count + 1, "the agent's scans")
+        connection.execute("COMMIT PREPARED 'a'")
+    tenant.assert_swap_is_declined("agent-2", "LC_COLLATE")
+    assert tenant.query(COUNT_INDEXED_KEYS) == [(500,)]
+
+
+def test_tenant_without_recorded_requirements_gets_them_from_its_catalogs(tenant, different_collations):
+    tenant.create_indexed_table()
+    path = Path(tenant.get_status()["primary"]["data_dir"]) / "baton_replication_requirements"
+    expected_content = path.read_bytes()
+    path.unlink()
+    wait_until(lambda: path.exists() and path.read_bytes() == expected_content, "the scan of all databases")
+
+
+def test_replica_exits_before_it_replays_an_index_of_another_collation(tenant, different_collations):
+    tenant.run("set", "--replicas=1")
+    (replica,) = wait_until(lambda: tenant.get_status()["replicas"], "the replica")
+    tenant.run("swap", "--agent", "agent-1" if replica["agent"] == "agent-2" else "agent-2")
+    tenant.query("SELECT", replica=True)
+    # Its agent would otherwise stop it soon afterwards.
+    agent_pid = tenant.cluster.get_node(replica["agent"])["pid"]
+    with tenant.cluster.connect(tenant.name) as connection:
+        os.kill(agent_pid, signal.SIGSTOP)
+        try:
+            connection.execute(f"CREATE COLLATION street (locale = '{tenant.locale}')")
+            connection.execute("CREATE TABLE item (name text COLLATE street PRIMARY KEY)")
+            wait_until(lambda: not (Path(replica["data_dir"]) / "postmaster.pid").exists(), "the replica's exit")
+        finally:
+            os.kill(agent_pid, signal.SIGCONT)
+    tenant.wait_for_problem(f"{replica['agent']} cannot run the tenant")
+    tenant.wait_for_problem("0 of 1 replicas are ready")
+
+
+def test_tenant_waits_for_the_locale_of_its_setting(tenant, machines, locales):
+    for machine in machines:
+        machine.install_locale(tenant.locale, locales / "is_IS")
+    tenant.run("set", f"lc_monetary={tenant.locale}")
+    tenant.query("CREATE TABLE fee AS SELECT '500'::money AS amount")
+    for machine in reversed(machines):
+        machine.remove_locale(tenant.locale)
+
+    expected_error = f'LC_MONETARY of locale "{tenant.locale}" is missing'
+    assert tenant.wait_for_problem(f"the primary does not start: {expected_error}")["health"] == "unavailable"
+    with pytest.raises(psycopg.OperationalError, match=expected_error):
+        tenant.query("INSERT INTO fee VALUES ('500')")
+
+    machines[1].install_locale(tenant.locale, locales / "is_IS")
+    tenant.query("INSERT INTO fee VALUES ('500')")
+    assert tenant.query("SELECT amount::numeric FROM fee") == [(500,), (500,)]
+
+
+def test_tenant_waits_for_its_preloaded_library_until_the_setting_changes(tenant, suite_directory):
+    suite_directory.chmod(0o755)
+    library = suite_directory / "removable.so"
+    library.symlink_to((BUILD_DIRECTORY / "postgres/lib/auto_explain.so").resolve())
+    tenant.run("set", f"shared_preload_libraries={library}")
+    library.unlink()
+    assert tenant.wait_for_problem("agent-1 cannot run the tenant")["state"] == "running"
+    tenant.cluster.kill_primary(tenant.name)
+    tenant.wait_for_problem(f'the primary does not start: library "{library}" is missing')
+    tenant.run("set", "shared_preload_libraries=auto_explain")
+    assert tenant.query("SHOW shared_preload_libraries") == [("baton,auto_explain",)]
+
+
+def test_collation_upgrade_of_all_machines(tenant, machines, locales):
+    for machine in machines:
+        machine.install_locale(tenant.locale, locales / "en_US")
+    tenant.create_indexed_table()
+    machines[0].install_locale(tenant.locale, locales / "sv_SE")
+    wait_until(lambda: (tenant.get_status()["primary"] or {}).get("agent") == "agent-2", "the primary to leave")
+    assert tenant.query(COUNT_INDEXED_KEYS, admin=False) == [(500,)]
+
+    assert "names no agent" in tenant.run("set", "baton.upgrade_agent=agent-9", check=False).stderr
+    tenant.run("set", "baton.upgrade_agent=agent-1")
+    with pytest.raises(psycopg.OperationalError, match="only superusers can connect"):
+        tenant.query(COUNT_INDEXED_KEYS, admin=False)
+    assert tenant.query(COUNT_INDEXED_KEYS) != [(500,)]
+    tenant.query("REINDEX DATABASE")
+    tenant.query("ALTER COLLATION street REFRESH VERSION")
+    tenant.run("set", "--reset", "baton.upgrade_agent")
+
+    assert tenant.query(COUNT_INDEXED_KEYS, admin=False) == [(500,)]
+    tenant.assert_swap_is_declined("agent-2", "LC_COLLATE")
+    machines[1].install_locale(tenant.locale, locales / "sv_SE")
+    tenant.run("swap", "--agent", "agent-2")
+    assert tenant.query(COUNT_INDEXED_KEYS, admin=False) == [(500,)]
+
+
+def test_each_session_gets_the_warnings_about_collation_versions_once(tenant):
+    tenant.query("CREATE DATABASE legacy TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'de' COLLATION_VERSION '1'")
+    tenant.query("CREATE COLLATION street (provider = icu, locale = 'sv', version = '1')", dbname="legacy")
+    url = psycopg.conninfo.make_conninfo(
+        tenant.cluster.get_url(tenant.name, admin=True), dbname="legacy", options=f"-c baton.tenant={tenant.name}"
+    )
+    for _ in range(5):
+        output = run_program("psql", url, *["-c", "SELECT 'a' < 'b' COLLATE street"] * 2).stderr
+        assert re.findall("WARNING: +(.*)", output) == [
+            'database "legacy" has a collation version mismatch',
+            'collation "street" has version mismatch',
+        ]
+    tenant.run("swap", "--agent", "agent-2")
