@@ -144,6 +144,7 @@ Json describe_waits(const std::string& node_id, const NodeReports& reports) {
 
 Task<Status> query_node(rpc::Client* client, proto::NodeRecord record, NodeReports* reports,
                         TimelineId timeline, LogSelection selection) {
+  reports->add_registration(record);
   const TimePoint deadline = Clock::now() + kNodeTimeout;
   CO_ASSIGN_OR_RETURN(auto status, co_await client->call<proto::NodeStatus>(
                                        record.node().address(), proto::GetNodeStatusRequest(), kNodeTimeout));

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "common/ids.h"
 #include "protocol/agent.pb.h"
@@ -25,6 +26,14 @@ struct TimelineWait {
 
 /// What the nodes answered.
 struct NodeReports {
+  /// Records the zone of a registered node, whether or not it answers.
+  void add_registration(const proto::NodeRecord& record) {
+    zone_by_node[record.node().id()] = record.node().zone();
+    if (!record.is_draining()) zones_by_role[record.role()].insert(record.node().zone());
+  }
+
+  std::map<std::string, std::string> zone_by_node;
+  std::map<std::string, std::set<std::string>> zones_by_role;
   std::map<std::string, proto::NodeStatus> node_statuses;
   std::multimap<uint64_t, proto::LogState> log_states;
   /// By timeline: the agent and its compute.

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "catalog/zone_spread.h"
+
 namespace baton::cluster_status {
 namespace {
 
@@ -72,6 +74,32 @@ void describe_waits(uint64_t timeline, const NodeReports& reports, Json& tenant,
   tenant["awaited_nodes"] = awaited_nodes;
 }
 
+/// Adds the zone whose loss leaves fewer than `required_count` of `node_ids`, unless `role` has too few zones
+/// to avoid that.
+void add_critical_zone(const NodeReports& reports, const std::string& role, const auto& node_ids,
+                       size_t required_count, std::set<std::string>& critical_zones) {
+  const auto role_zones = reports.zones_by_role.find(role);
+  if (role_zones == reports.zones_by_role.end() || role_zones->second.size() <= required_count) return;
+  std::vector<std::string> zones;
+  for (const std::string& node_id : node_ids) {
+    const auto zone = reports.zone_by_node.find(node_id);
+    if (zone == reports.zone_by_node.end()) return;
+    zones.push_back(zone->second);
+  }
+  if (auto zone = catalog::find_critical_zone(zones, required_count)) critical_zones.insert(*std::move(zone));
+}
+
+void check_zones(const proto::TenantRecord& record, const NodeReports& reports,
+                 const std::vector<std::string>& keeper_ids, Problems& problems) {
+  std::set<std::string> zones;
+  add_critical_zone(reports, "keeper", keeper_ids, keeper_ids.size() / 2 + 1, zones);
+  add_critical_zone(reports, "agent", record.agents(), 1, zones);
+  for (const auto& shard : record.shards())
+    add_critical_zone(reports, "pageserver", shard.pageservers(), 1, zones);
+  for (const std::string& zone : zones)
+    problems.warnings.push_back(fmt::format("the loss of zone {} would stop the tenant", zone));
+}
+
 void check_uploads(uint64_t timeline, const NodeReports& reports, size_t keeper_count, Problems& problems) {
   size_t exhausted_count = 0;
   bool has_upload_error = false;
@@ -125,6 +153,7 @@ void describe_health(const proto::TenantRecord& record, const NodeReports& repor
   Problems problems;
   describe_waits(record.timeline(), reports, tenant, problems);
   check_nodes(record, reports, tenant, problems);
+  check_zones(record, reports, tenant["keepers"].get<std::vector<std::string>>(), problems);
   check_uploads(record.timeline(), reports, tenant["keepers"].size(), problems);
   describe_replica_lag(record.timeline(), reports, load, tenant, problems);
   if (problems.failures.empty() && has_load && load->is_throttled())

@@ -44,10 +44,12 @@ class TenantDocument {
     std::vector<proto::NodeRecord> event_sources;
     for (const auto& record : catalog_->list_nodes("controller")) event_sources.push_back(*record);
     for (const auto& record : catalog_->list_nodes("keeper")) {
+      reports_.add_registration(*record);
       if (consensus::is_listed(tenant_->keepers(), record->node().id()))
         requests.push_back(cluster_status::query_node(client_, *record, &reports_, timeline_));
     }
     for (const auto& record : catalog_->list_nodes("agent")) {
+      reports_.add_registration(*record);
       if (!cluster_status::is_tenant_agent(*tenant_, record->node().id())) continue;
       event_sources.push_back(*record);
       requests.push_back(cluster_status::query_node(client_, *record, &reports_, timeline_));

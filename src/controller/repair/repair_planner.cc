@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/upgrade_agent.h"
+#include "catalog/zone_spread.h"
 #include "controller/placement/placement.h"
 
 namespace baton::controller {
@@ -19,6 +20,10 @@ GroupPolicy get_policy(GroupKind kind) {
   if (kind == GroupKind::kPageServers) return {kPageServer, kPageServerCount, "page servers"};
   return kind == GroupKind::kAgents ? GroupPolicy{kAgent, kCandidateAgentCount, "candidate agents"}
                                     : GroupPolicy{kAgent, 0, "replica agents"};
+}
+
+size_t count_required_nodes(GroupKind kind, size_t node_count) {
+  return kind == GroupKind::kKeepers ? node_count / 2 + 1 : 1;
 }
 
 NodeIds remove_node(NodeIds node_ids, const std::string& node_id) {
@@ -50,7 +55,7 @@ class GroupPlanner {
       if (const NodeUsage* spare = select_spare(nodes_))
         return Move{nodes_, append_node(nodes_, *spare), spare->node.id() + " is available"};
     }
-    return std::nullopt;
+    return plan_zone_spreading();
   }
 
   [[nodiscard]] std::optional<Move> plan_balancing() const {
@@ -157,6 +162,31 @@ class GroupPlanner {
     new_nodes.resize(std::min(new_nodes.size(), kCandidateAgentCount));
     return Move{nodes_, new_nodes, fmt::format("{}={}", environment::kUpgradeAgentParameter, agent_id),
                 /*is_failover=*/true};
+  }
+
+  [[nodiscard]] std::optional<std::string> find_critical_zone(const NodeIds& node_ids) const {
+    std::vector<std::string> zones;
+    zones.reserve(node_ids.size());
+    for (const std::string& node_id : node_ids) zones.push_back(get_node(node_id).node.zone());
+    return catalog::find_critical_zone(zones, count_required_nodes(group_.kind, node_ids.size()));
+  }
+
+  /// Replaces one node if the loss of its zone would stop the tenant, and afterwards no zone's would.
+  [[nodiscard]] std::optional<Move> plan_zone_spreading() const {
+    const std::optional<std::string> zone = find_critical_zone(nodes_);
+    if (!zone) return std::nullopt;
+    const auto leaving = std::find_if(nodes_.rbegin(), nodes_.rend(), [&](const std::string& id) {
+      return get_node(id).node.zone() == *zone && id != inventory_.get_primary_agent_id(*group_.tenant);
+    });
+    if (leaving == nodes_.rend()) return std::nullopt;
+    const NodeIds peers = remove_node(nodes_, *leaving);
+    if (!std::ranges::all_of(peers, [&](const std::string& id) { return get_node(id).health.is_live; }))
+      return std::nullopt;
+    const NodeUsage* spare = select_spare(peers);
+    if (spare == nullptr || spare->health.duration < options_.failover_timeout ||
+        find_critical_zone(append_node(peers, *spare)))
+      return std::nullopt;
+    return Move{nodes_, append_node(peers, *spare), "they depend on zone " + *zone};
   }
 
   [[nodiscard]] std::optional<Move> plan_replica_replacement() const {
@@ -322,8 +352,7 @@ int count_tolerated_failures(const Group& group, const Inventory& inventory) {
   const NodeIds node_ids = group.get_node_ids();
   const auto live_count = std::ranges::count_if(
       node_ids, [&](const std::string& id) { return inventory.get_node(id).health.is_live; });
-  return static_cast<int>(live_count) -
-         (group.kind == GroupKind::kKeepers ? static_cast<int>(node_ids.size()) / 2 + 1 : 1);
+  return static_cast<int>(live_count) - static_cast<int>(count_required_nodes(group.kind, node_ids.size()));
 }
 
 }  // namespace baton::controller

@@ -55,7 +55,8 @@ struct Move {
 /// Returns the record of the group's tenant with the new nodes of `move`.
 proto::TenantRecord preview_move(const Group& group, const Move& move, const Inventory& inventory);
 
-/// Returns the move that replaces a dead or draining node of `group`, or completes a short group.
+/// Returns the move that replaces a dead or draining node of `group`, completes a short group, or ends its
+/// dependence on one zone.
 std::optional<Move> plan_repair(const Group& group, const Inventory& inventory, const RepairOptions& options);
 
 /// Returns a move that spreads a healthy `group` over more zones or evens out the load. Each such move

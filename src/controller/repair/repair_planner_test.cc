@@ -246,6 +246,12 @@ TEST_F(PlanningTest, ZoneSpreadIsRestoredAfterZoneReturns) {
   for (const auto& [id, health] : health_) EXPECT_EQ(get_load(id) > 0, health.is_live) << id;
 
   health_ = live_health;
+  run_planner(plan_repair);
+  for (const auto& tenant : tenants_) {
+    std::set<std::string> zones;
+    for (const auto& keeper : tenant->keepers().members()) zones.insert(keeper.zone());
+    ASSERT_EQ(zones.size(), 3);
+  }
   run_planner(plan_balancing);
   expect_distinct_zones();
 }

@@ -285,3 +285,21 @@ def test_command_sees_a_node_that_has_just_restarted(new_cluster):
         new_cluster.kill_node("proxy-2")
         wait_until(lambda: count_failed_probes() > previous_count, "the controller's probe")
         new_cluster.start_node("proxy-2")
+
+
+def test_keeper_majority_in_one_zone_is_degraded_until_it_is_repaired(new_cluster):
+    new_cluster.start("--keepers=6", node_options={**SHORT_TIMEOUTS, "controller.balance": "false"})
+    new_cluster.query("CREATE TABLE parcel AS SELECT 1 AS id")
+    lost_ids = ["keeper-3", "keeper-6"]
+    for keeper_id in lost_ids:
+        new_cluster.kill_node(keeper_id)
+    wait_until(lambda: set(lost_ids).isdisjoint(new_cluster.get_tenant()["keepers"]), "the replacement")
+    assert any("the loss of zone" in problem for problem in new_cluster.get_tenant()["problems"])
+
+    for keeper_id in lost_ids:
+        new_cluster.start_node(keeper_id)
+    wait_until(lambda: new_cluster.get_tenant()["health"] == "ok", "keepers in three zones")
+    for keeper_id in ("keeper-2", "keeper-5"):
+        new_cluster.kill_node(keeper_id)
+
+    assert new_cluster.query("UPDATE parcel SET id = id + 1 RETURNING id") == [(2,)]
