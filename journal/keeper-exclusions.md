@@ -37,6 +37,7 @@ Within that design:
 - **A disk without a marker in etcd lost all proof,** also for a log that it had just recovered during an etcd outage. An existing unit test showed it. Only logs that were proven
   before the record's last incarnation lose it now.
 - **An empty etcd made every restarted keeper unproven,** so that losing etcd and one disk needed an operator. An empty record now counts like an unreachable etcd.
+- **Random faults found none of four planted bugs in exclusions** in 2,000 schedules each. A directed sequence, `lose_disk_around_exclusion`, finds each within 650.
 - **An exclusion of a learner** made the election look up a voter that it lacked. The simulator found it in about 1,000 schedules.
 
 The model found no counterexample if a restored exclusion confirms certificates, at four reboots. The rule stays, because it is cheap and the bound is small.
@@ -65,6 +66,7 @@ a torn write that counted as damage would make a keeper stale after a power loss
   its record, which takes a second, and before it has reached the third keeper.
 - An excluded keeper that returns while etcd and the third keeper are both down stays excluded until one of them answers. Recording the release in object storage would end
   that wait, but every recovery with a certificate would then need object storage.
+- A certificate helps an empty disk only while its holder is active. If that keeper restarts too, both wait for the dead one.
 - A restored memory snapshot of a machine passes as a crashed process.
 - If a keeper is cut off from both peers but not from the writer, and one of those peers then dies, writes wait until the other two reach each other.
 

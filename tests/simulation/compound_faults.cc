@@ -10,7 +10,7 @@ void start_keeper(SimulatedHost* host) {
 }  // namespace
 
 void CompoundFaults::lose_data_beside_lagging_keeper(Duration duration) {
-  const std::vector<SimulatedHost*> hosts = shuffle_members();
+  const std::vector<SimulatedHost*> hosts = world_.shuffle_members();
   SimulatedHost* faulty = hosts[0];
   SimulatedHost* intact = hosts[1];
   SimulatedHost* lagging = hosts[2];
@@ -39,7 +39,7 @@ void CompoundFaults::lose_data_beside_lagging_keeper(Duration duration) {
 }
 
 void CompoundFaults::rotate_dead_keeper(Duration duration) {
-  const std::vector<SimulatedHost*> hosts = shuffle_members();
+  const std::vector<SimulatedHost*> hosts = world_.shuffle_members();
   world_.record_event("fault_rotating_dead_keeper", hosts[0]->get_machine_index());
   const int step_count = 3 + static_cast<int>(world_.pick_index(3));
   const Duration step = duration / step_count;
@@ -67,7 +67,7 @@ void CompoundFaults::rotate_dead_keeper(Duration duration) {
 }
 
 void CompoundFaults::return_replaced_disk(Duration duration) {
-  const std::vector<SimulatedHost*> hosts = shuffle_members();
+  const std::vector<SimulatedHost*> hosts = world_.shuffle_members();
   world_.record_event("fault_returned_disk", hosts[0]->get_machine_index());
   disks_.take_snapshot(*hosts[0]);
   disks_.wipe_disk(*hosts[0]);
@@ -84,7 +84,7 @@ void CompoundFaults::return_replaced_disk(Duration duration) {
 }
 
 void CompoundFaults::create_rival_tails(Duration duration) {
-  const std::vector<SimulatedHost*> hosts = shuffle_members();
+  const std::vector<SimulatedHost*> hosts = world_.shuffle_members();
   world_.record_event("fault_rival_tails", hosts[0]->get_machine_index());
   const Duration election_duration = std::min<Duration>(duration, 40ms);
   block_agents(*hosts[1], election_duration);
@@ -99,7 +99,7 @@ void CompoundFaults::create_rival_tails(Duration duration) {
 }
 
 void CompoundFaults::elect_with_outdated_tail(Duration duration) {
-  const std::vector<SimulatedHost*> hosts = shuffle_members();
+  const std::vector<SimulatedHost*> hosts = world_.shuffle_members();
   world_.record_event("fault_outdated_tail", hosts[0]->get_machine_index());
   const Duration write_duration = std::min<Duration>(duration, 20ms);
   for (const SimulatedHost* host : {hosts[1], hosts[2]}) {
@@ -122,7 +122,7 @@ void CompoundFaults::elect_with_outdated_tail(Duration duration) {
 }
 
 void CompoundFaults::lose_vote_during_election(Duration duration) {
-  SimulatedHost* host = shuffle_members()[0];
+  SimulatedHost* host = world_.shuffle_members()[0];
   world_.record_event("fault_lost_vote", host->get_machine_index());
   candidates_.emplace_back(world_, Candidate::Plan{{host->get_id()}, "", duration});
   world_.schedule(duration / 64, [this, host] {
@@ -141,15 +141,6 @@ void CompoundFaults::split_votes_during_membership_change(Duration duration) {
       plans[world_.pick_index(2)].voter_ids.insert(host.get_id());
     for (const Candidate::Plan& plan : plans) candidates_.emplace_back(world_, plan);
   });
-}
-
-std::vector<SimulatedHost*> CompoundFaults::shuffle_members() {
-  std::vector<SimulatedHost*> hosts;
-  for (const proto::NodeAddress& member : world_.get_tenant().keepers().members()) {
-    hosts.push_back(&world_.find_host(member.id()));
-    std::swap(hosts.back(), hosts[world_.pick_index(hosts.size())]);
-  }
-  return hosts;
 }
 
 void CompoundFaults::reboot_keeper(SimulatedHost& host) {

@@ -29,8 +29,6 @@ class CompoundFaults {
   void split_votes_during_membership_change(Duration duration);
 
  private:
-  /// Returns the members in a random order.
-  std::vector<SimulatedHost*> shuffle_members();
   /// Reboots the keeper, with its disk, an empty one or an older copy.
   void reboot_keeper(SimulatedHost& host);
   void request_swap();

@@ -27,10 +27,7 @@ void LastingFaults::crash_compute_beside_faulty_donor() {
     write_wal(donor.storage.capacity_bytes);
   }
   for (const SimulatedHost& host : world_.hosts) {
-    if (&host == &donor) continue;
-    for (const Compute* compute : nodes_.list_computes())
-      world_.network.block_link(compute->get_machine_index(), host.get_machine_index(),
-                                world_.get_time() + 50ms);
+    if (&host != &donor) block_computes(host, 50ms);
   }
   write_wal(32 * kKiB);
   crash_compute();
@@ -56,12 +53,11 @@ void LastingFaults::fill_disks() {
 }
 
 void LastingFaults::reboot_beside_dead_keeper() {
-  SimulatedHost& dead = pick_member();
-  SimulatedHost* rebooted = &dead;
-  while (rebooted == &dead) rebooted = &pick_member();
+  const std::vector<SimulatedHost*> hosts = world_.shuffle_members();
+  SimulatedHost* rebooted = hosts[0];
   const uint64_t kind = world_.pick_index(3);
   world_.record_event("fault_reboot_beside_dead_keeper", rebooted->get_machine_index(), kind);
-  dead.cut_power();
+  hosts[1]->cut_power();
   world_.run_for(2s);
   const keeper::MemoryStorage old_disk = rebooted->storage;
   write_wal(8 * kKiB);
@@ -70,6 +66,41 @@ void LastingFaults::reboot_beside_dead_keeper() {
   if (kind == 2) rebooted->wipe();
   rebooted->start();
   if (world_.pick_event(2)) crash_compute();
+}
+
+void LastingFaults::lose_disk_around_exclusion() {
+  const std::vector<SimulatedHost*> hosts = world_.shuffle_members();
+  SimulatedHost& owner = *hosts[0];
+  SimulatedHost& excluded = *hosts[1];
+  SimulatedHost& certifier = *hosts[2];
+  world_.record_event("fault_loss_around_exclusion", owner.get_machine_index());
+  if (world_.pick_event(4)) {
+    block_computes(certifier, 2s);
+    write_wal(8 * kKiB);
+    excluded.kill();
+    const auto& certificate_ids =
+        certifier.get_keeper().find_log(kTimeline)->acceptor.get_metadata().certificate_ids();
+    const std::vector<uint64_t> previous_ids(certificate_ids.begin(), certificate_ids.end());
+    std::ignore = world_.run_until([&] { return !std::ranges::equal(certificate_ids, previous_ids); }, 2s);
+  } else {
+    excluded.kill();
+    world_.run_for(2s);
+    owner.has_witness_outage = !world_.pick_event(3);
+    excluded.start();
+    if (world_.pick_event(2)) world_.run_for(500ms);
+    certifier.set_isolated(true);
+    block_computes(certifier, 2s);
+    world_.run_for(1s);
+    write_wal(8 * kKiB);
+    excluded.kill();
+  }
+  crash_compute();
+  owner.wipe();
+  owner.has_witness_outage = false;
+  owner.start();
+  certifier.set_isolated(false);
+  world_.run_for(500ms);
+  excluded.start();
 }
 
 void LastingFaults::change_members_beside_skipping_keeper() {
@@ -158,6 +189,12 @@ bool LastingFaults::write_small_frames(Duration timeout, const std::function<boo
 SimulatedHost& LastingFaults::pick_member() {
   const auto& members = world_.get_tenant().keepers().members();
   return world_.find_host(members[static_cast<int>(world_.pick_index(members.size()))].id());
+}
+
+void LastingFaults::block_computes(const SimulatedHost& host, Duration duration) {
+  for (const Compute* compute : nodes_.list_computes())
+    world_.network.block_link(compute->get_machine_index(), host.get_machine_index(),
+                              world_.get_time() + duration);
 }
 
 void LastingFaults::write_wal(uint64_t size_bytes) {

@@ -23,6 +23,9 @@ class LastingFaults {
   void fill_disks();
   /// A member stays down. A second one then reboots, with its disk, an older copy or an empty one.
   void reboot_beside_dead_keeper();
+  /// A member loses its disk just after its exclusion was certified, or after it may have been released. The
+  /// only other copy of its last commits is down for a while.
+  void lose_disk_around_exclusion();
   /// Object storage fails, one member skips WAL that it copies slowly, and a membership change begins.
   void change_members_beside_skipping_keeper();
   /// Reports a violation unless a majority of the members can serve all WAL that preceded that change.
@@ -33,6 +36,7 @@ class LastingFaults {
 
  private:
   SimulatedHost& pick_member();
+  void block_computes(const SimulatedHost& host, Duration duration);
   void write_wal(uint64_t size_bytes);
   /// Commits `size_bytes` to the idle log in a new term, and then stops its writer.
   void write_idle_log(const proto::Configuration& configuration, uint64_t size_bytes);

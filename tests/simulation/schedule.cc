@@ -142,7 +142,7 @@ class Schedule {
 
   void run_lasting_fault(const DiskFaults& disks) {
     wait_for_primary();
-    const uint64_t kind = world_.pick_index(5);
+    const uint64_t kind = world_.pick_index(6);
     if (kind == 0) {
       lasting_faults_.change_members_beside_skipping_keeper();
       wait_until("the membership change did not finish during an object storage outage", kRepairTimeout,
@@ -153,6 +153,8 @@ class Schedule {
       world_.object_store->has_outage = false;
     } else if (kind == 2 && !disks.has_corrupt_disk()) {
       lasting_faults_.reboot_beside_dead_keeper();
+    } else if (kind == 3 && !disks.has_corrupt_disk()) {
+      lasting_faults_.lose_disk_around_exclusion();
     } else {
       lasting_faults_.crash_compute_beside_faulty_donor();
     }

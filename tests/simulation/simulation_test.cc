@@ -36,6 +36,7 @@ TEST(SimulationTest, ShortSchedulesKeepEveryInvariantUnderEveryFault) {
                                       "fault_lasting_donor",
                                       "fault_skip_during_membership_change",
                                       "fault_loss_beside_lagging_keeper",
+                                      "fault_loss_around_exclusion",
                                       "fault_rival_tails",
                                       "fault_reboot_beside_dead_keeper",
                                       "fault_returned_disk",

@@ -31,4 +31,13 @@ void Timer::set_deadline(TimePoint deadline) {
   });
 }
 
+std::vector<SimulatedHost*> World::shuffle_members() {
+  std::vector<SimulatedHost*> members;
+  for (const proto::NodeAddress& member : get_tenant().keepers().members()) {
+    members.push_back(&find_host(member.id()));
+    std::swap(members.back(), members[pick_index(members.size())]);
+  }
+  return members;
+}
+
 }  // namespace baton::simulation

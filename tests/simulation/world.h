@@ -27,6 +27,8 @@ class World : public keeper::SimulatedCluster {
   bool pick_event(uint64_t period) { return pick_index(period) == 0; }
   /// Every order of magnitude between `minimum` and `maximum` is about equally likely.
   Duration pick_duration(Duration minimum, Duration maximum);
+  /// Returns the members of the main log in a random order.
+  std::vector<SimulatedHost*> shuffle_members();
 
   /// Counts the event `name`, adds it to the trace hash and logs it.
   void record_event(std::string_view name, uint64_t subject = 0, uint64_t value = 0);

@@ -1,28 +1,18 @@
 """What a keeper needs to rejoin its quorums after a reboot, or after the return of its disk."""
 
 import shutil
-from pathlib import Path
 
 import psutil
 import psycopg
 import pytest
 
 from support.cluster import run_program
+from support.keeper_power import cut_power
 from support.load import WriteLoad
 from support.processes import kill_trees
 from support.restored_machines import start_nodes
 from support.rpc import call_node
 from support.waiting import wait_until
-
-
-def cut_power(keepers, other_pids=()):
-    """Kills the keepers at once, and empties their shared memory as a reboot does."""
-    paths = [entry.path for keeper in keepers for entry in psutil.Process(keeper["pid"]).open_files()]
-    marker_paths = [Path(path) for path in paths if path.startswith("/dev/shm/baton-keeper-")]
-    assert len(marker_paths) == len(keepers)
-    kill_trees([*(keeper["pid"] for keeper in keepers), *other_pids])
-    for marker_path in marker_paths:
-        marker_path.unlink()
 
 
 def wait_until_keeper_awaits(cluster, keeper_id, awaited_id):

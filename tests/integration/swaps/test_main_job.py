@@ -9,6 +9,7 @@ import psycopg
 import pytest
 
 from support.cluster import CLIENT_ENVIRONMENT, run_program
+from support.keeper_power import cut_power
 from support.load import WriteLoad
 from support.processes import freeze_tree, resume_processes
 from support.workload import WORKLOAD_DIRECTORY, run_parcel_workload
@@ -100,6 +101,26 @@ def test_frozen_compute_is_replaced_and_fenced(cluster, frozen_process):
     assert cluster.query(old_rows_query) == old_row_count
     # Only the proxy's repetition of the request took effect.
     assert cluster.query(f"SELECT term > {old['term']} FROM write_load WHERE id < 0") == [(True,)]
+
+
+def test_parcel_workload_survives_a_compute_crash_a_keeper_reboot_and_a_lost_keeper_disk(cluster):
+    url = cluster.get_url()
+    with run_background_parcel_load(url), WriteLoad(url) as load:
+        cluster.kill_primary()
+        assert load.wait_for_progress() < RECOVERY_LIMIT_SECONDS
+        cut_power([cluster.get_node("keeper-1")])
+        cluster.start_node("keeper-1")
+        assert load.wait_for_progress() < RECOVERY_LIMIT_SECONDS
+        cluster.wait_until_up("keeper-1")
+        cluster.wipe_nodes(["keeper-2"])
+        assert load.wait_for_progress() < RECOVERY_LIMIT_SECONDS
+        cluster.wait_until_up("keeper-2")
+
+        # The next term is elected by the two keepers that have recovered.
+        cluster.kill_node("keeper-3")
+        cluster.kill_primary()
+        assert load.wait_for_progress() < RECOVERY_LIMIT_SECONDS
+    load.check_durability()
 
 
 def test_commits_survive_wiping_a_keeper_and_all_page_servers_and_computes(cluster):
