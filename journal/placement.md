@@ -45,3 +45,14 @@ is that a node full of cold data counts like one that is busy with ingest.
   overloaded. `balance_primaries` turns it on. In the planner's test, 30 Zipf-distributed primaries on three agents leave the
   busiest at over twice the mean after three agents are added; with the setting, the busiest tenant ends up alone. It became the
   default once sessions survived a planned swap and such a move could wait until it interrupts none.
+
+## Zone spread is a repair
+
+After a zone had been down for `dead_timeout`, its tenants had two keepers in another zone. Only balancing moved them back: after `balance_delay`, four
+at a time, never beside a repair, and not at all with `balance=false`. Their health was `ok` meanwhile, and the next zone loss stopped them.
+
+| Option | Result |
+| --- | --- |
+| Replace no keeper while its whole zone is down | Not built. Any further keeper failure would stop the tenant for as long as the zone is down |
+| Treat every uneven spread as a repair | Not built. Three agents in two zones survive any zone loss, so their moves would only delay real repairs |
+| Repair a group only if one zone's loss stops it, and one move ends that | Chosen. Health uses the same function, and ignores roles with too few zones |
