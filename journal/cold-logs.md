@@ -19,6 +19,13 @@ The check could not simply wait, because it ran for every term, also during a ro
 to each peer. After a reboot of all machines, each keeper causes one GET per shard, one LIST and one range GET for each log, and
 tenants wait for a page server or a bucket that is down. Each keeper leaves one page in `/dev/shm` until the next reboot.
 
+From `baton up` to the first write, in two alternating runs on four cores of a busy machine:
+
+| Logs | Warm | Cold |
+| --- | --- | --- |
+| 1 | 2.9 s, 3.0 s | 2.9 s, 2.9 s |
+| 1,001 | 2.9 s, 2.9 s | 3.4 s, 4.0 s |
+
 **Limits.** A restored memory snapshot looks warm. A page server that is replaced before any keeper has started is not awaited. Only the last
 WAL object is compared. A fork that is shorter than the stored history counts as behind, and a recovery or deletion may upload its WAL.
 
