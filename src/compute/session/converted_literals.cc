@@ -11,7 +11,6 @@ extern "C" {
 #include "common/hashfn.h"
 #include "parser/parse_expr.h"
 #include "parser/parse_type.h"
-#include "utils/array.h"
 #include "utils/datum.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
@@ -96,28 +95,6 @@ uint32_t hash_layout(Oid type) {
   return hash;
 }
 
-/// A plan does not depend on the object that a value of a type such as regconfig names, but most ways to drop
-/// that object invalidate all plans, which no fingerprint shows.
-bool names_dropped_object(Oid type, Datum value) {
-  constexpr Oid kAliasTypes[] = {REGCLASSOID,     REGCOLLATIONOID, REGCONFIGOID, REGDICTIONARYOID,
-                                 REGNAMESPACEOID, REGOPERATOROID,  REGOPEROID,   REGPROCEDUREOID,
-                                 REGPROCOID,      REGROLEOID,      REGTYPEOID};
-  if (std::ranges::count(kAliasTypes, type) != 0) {
-    Oid output_function = InvalidOid;
-    bool is_varlena = false;
-    getTypeOutputInfo(type, &output_function, &is_varlena);
-    // A name that starts with a digit is quoted.
-    return isdigit(static_cast<unsigned char>(*OidOutputFunctionCall(output_function, value))) != 0;
-  }
-  const Oid element_type = get_element_type(type);
-  if (std::ranges::count(kAliasTypes, element_type) == 0) return false;
-  ArrayIterator elements = array_create_iterator(DatumGetArrayTypeP(value), 0, nullptr);
-  for (bool is_null = false; array_iterate(elements, &value, &is_null);) {
-    if (!is_null && names_dropped_object(element_type, value)) return true;
-  }
-  return false;
-}
-
 std::span<RecordedValue> parse_values(std::string_view record) {
   record.remove_prefix(sizeof(uint64_t));
   auto* values = static_cast<RecordedValue*>(
@@ -177,7 +154,7 @@ Datum convert_literal(const Const* constant, HeapTuple type, char* text) {
   const LiteralKey key = {constant->location, constant->consttype, constant->consttypmod,
                           hash_combine(text_hash, hash_layout(constant->consttype))};
   std::optional<Datum> value = take_value(*active_recorder, key);
-  if (!value || names_dropped_object(key.type, *value)) {
+  if (!value) {
     // A domain's check can analyze other statements, which a recorded value skips.
     run_with_recorder(nullptr, [&] { value = stringTypeDatum(type, text, constant->consttypmod); });
     if (constant->constlen == -1) value = PointerGetDatum(PG_DETOAST_DATUM(*value));

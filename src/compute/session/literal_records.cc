@@ -212,6 +212,7 @@ List* build_plan(CachedPlanSource* source, List* queries, ParamListInfo paramete
 
 void install_literal_record_hooks() {
   install_literal_hooks();
+  install_fingerprint_callbacks();
   first_analysis_hook = analyze_new_statement;
   reanalysis_hook = analyze_cached_statement;
   cached_plan_hook = build_plan;

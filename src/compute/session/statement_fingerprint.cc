@@ -3,16 +3,25 @@
 #include "compute/session/stored_session.h"
 
 extern "C" {
+#include "access/genam.h"
 #include "access/htup_details.h"
 #include "access/relation.h"
 #include "catalog/namespace.h"
+#include "catalog/objectaddress.h"
+#include "catalog/pg_amop_d.h"
+#include "catalog/pg_foreign_data_wrapper_d.h"
+#include "catalog/pg_foreign_server_d.h"
 #include "catalog/pg_inherits.h"
+#include "catalog/pg_namespace.h"
+#include "catalog/pg_operator_d.h"
 #include "common/hashfn.h"
 #include "nodes/nodeFuncs.h"
 #include "nodes/plannodes.h"
 #include "optimizer/optimizer.h"
 #include "storage/lmgr.h"
 #include "utils/datum.h"
+#include "utils/fmgroids.h"
+#include "utils/inval.h"
 #include "utils/plancache.h"
 #include "utils/rel.h"
 #include "utils/rls.h"
@@ -24,6 +33,50 @@ namespace {
 
 /// The text of a longer statement's query tree could exceed the 1 GB of a string.
 constexpr size_t kMaxStatementBytes = 4 << 20;
+
+/// Any change of these catalogs invalidates all plans. Each has the system cache that reports it.
+constexpr std::pair<Oid, SysCacheIdentifier> kGlobalCatalogs[] = {
+    {NamespaceRelationId, NAMESPACEOID},
+    {OperatorRelationId, OPEROID},
+    {AccessMethodOperatorRelationId, AMOPOPID},
+    {ForeignServerRelationId, FOREIGNSERVEROID},
+    {ForeignDataWrapperRelationId, FOREIGNDATAWRAPPEROID}};
+
+uint64_t global_change_count = 1;
+
+/// Omits the built-in operators, and the temporary schemas, which pooled backends create at other times.
+uint64_t hash_catalog_rows(Oid catalog_id) {
+  const bool has_schemas = catalog_id == NamespaceRelationId;
+  ScanKeyData key;
+  ScanKeyInit(&key, get_object_attnum_oid(catalog_id), BTGreaterEqualStrategyNumber, F_OIDGE,
+              ObjectIdGetDatum(has_schemas ? InvalidOid : FirstNormalObjectId));
+  Relation catalog = relation_open(catalog_id, AccessShareLock);
+  SysScanDesc scan = systable_beginscan(catalog, get_object_oid_index(catalog_id), true, nullptr, 1, &key);
+  uint64_t hash = 0;
+  while (HeapTuple row = systable_getnext(scan)) {
+    // Only temporary and built-in schemas can have this prefix.
+    if (has_schemas &&
+        strncmp(NameStr(reinterpret_cast<Form_pg_namespace>(GETSTRUCT(row))->nspname), "pg_", 3) == 0)
+      continue;
+    hash += hash_bytes_extended(reinterpret_cast<unsigned char*>(GETSTRUCT(row)),
+                                static_cast<int>(row->t_len - row->t_data->t_hoff),
+                                HeapTupleHeaderGetRawXmin(row->t_data));
+  }
+  systable_endscan(scan);
+  relation_close(catalog, AccessShareLock);
+  return hash;
+}
+
+uint64_t hash_global_catalogs() {
+  static uint64_t hashed_change_count = 0;
+  static uint64_t hash = 0;
+  if (const uint64_t change_count = global_change_count; hashed_change_count != change_count) {
+    hash = 0;
+    for (const auto& [catalog_id, cache_id] : kGlobalCatalogs) hash += hash_catalog_rows(catalog_id);
+    hashed_change_count = change_count;
+  }
+  return hash;
+}
 
 /// Calls `Visit` for each node of a query tree.
 template <void (*Visit)(Node*, void*)>
@@ -113,6 +166,11 @@ void append_search_path(StringInfo description) {
 
 }  // namespace
 
+void install_fingerprint_callbacks() {
+  for (const auto& [catalog_id, cache_id] : kGlobalCatalogs)
+    CacheRegisterSyscacheCallback(cache_id, [](Datum, int, uint32) { ++global_change_count; }, 0);
+}
+
 uint64_t compute_fingerprint(const CachedPlanSource& source, List* queries, List* plans, uint64_t version) {
   List* relation_ids = NIL;
   List* other_dependencies = NIL;
@@ -130,7 +188,8 @@ uint64_t compute_fingerprint(const CachedPlanSource& source, List* queries, List
   for (int index = 0; index < list_length(relation_ids); ++index)
     append_relation_version(description, list_nth_oid(relation_ids, index));
   walk_queries<append_function_versions>(reinterpret_cast<Node*>(queries), description);
-  return hash_bytes_extended(reinterpret_cast<unsigned char*>(description->data), description->len, version);
+  return hash_bytes_extended(reinterpret_cast<unsigned char*>(description->data), description->len,
+                             version + hash_global_catalogs());
 }
 
 }  // namespace baton::compute::session

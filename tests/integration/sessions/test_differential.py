@@ -156,6 +156,7 @@ def test_now_keeps_the_time_of_its_analysis(connect, shared_cluster):
         "GRANT SELECT ON {0} TO PUBLIC",
         "ANALYZE {0}",
         "ALTER FUNCTION check_{0} COST 5",
+        "CREATE OPERATOR ### (RIGHTARG = int, FUNCTION = check_{0})",
     ],
 )
 def test_literal_is_converted_again_after_a_change_on_another_backend(connect, change):
@@ -305,6 +306,21 @@ def test_literals_keep_denoting_renamed_objects(connect, shared_cluster):
 
     expected = "shipped {sent,shipped} (1,shipped) shipped [shipped,sent] measure tags"
     assert execute_on_other_backends(connect, shared_cluster, executions) == {(expected,)}
+
+
+def test_literals_are_converted_again_after_two_schemas_are_exchanged(connect, shared_cluster):
+    admin = connect(admin=True)
+    for schema, source in (("shop", "english"), ("next", "simple")):
+        admin.query(
+            f"""CREATE SCHEMA {schema} AUTHORIZATION courier;
+            CREATE TEXT SEARCH CONFIGURATION {schema}.words (COPY = {source})"""
+        )
+    executions = prepare_in_each_way(connect, "exchanged", "to_tsvector('shop.words', 'parcels')")
+    for session, request in executions * 6:
+        session.query(request)
+    admin.query("ALTER SCHEMA shop RENAME TO former; ALTER SCHEMA next RENAME TO shop")
+
+    assert execute_on_other_backends(connect, shared_cluster, executions) == {("'parcels':1",)}
 
 
 @pytest.mark.parametrize("execution_count, expected_day", [(3, "1"), (6, "2")])

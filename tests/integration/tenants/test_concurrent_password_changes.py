@@ -11,6 +11,7 @@ from support.control_plane import ControllerCrasher, disconnect_from_etcd
 from support.items import create_item_tenant, insert_item, list_items, run_sql
 from support.libpq_requests import has_result, read_result, send_query
 from support.processes import kill_trees
+from support.waiting import wait_until
 
 # The held catalog write has a timeout of 2 s.
 REPLY_TIMEOUT_SECONDS = 0.3
@@ -64,13 +65,13 @@ def test_password_change_after_a_swap_within_a_restore_is_not_reverted(new_clust
 
     def change_password_after_swap():
         kill_trees([primary_pid])
-        run_sql(tenant.url, CHANGE_PASSWORD)
+        run_sql(tenant.url, f"{CHANGE_PASSWORD}; INSERT INTO item VALUES (2)")
 
     change = tenant.crasher.call_before_write(FINAL_WRITE_NUMBERS["restore"], change_password_after_swap)
-    restore = new_cluster.run("tenant", "restore", "depot", "--at", tenant.start_time, check=False)
-    change.result(timeout=60)
-    # A slow swap makes the held catalog write time out. The password must also survive that unknown outcome.
-    assert restore.returncode == 0 or "etcd" in restore.stderr, restore.stderr
+    arguments = ["tenant", "restore", "depot", "--at", tenant.start_time]
+    # A slow swap makes the held catalog write time out, and the first attempt fail.
+    wait_until(lambda: new_cluster.run(*arguments, check=False).returncode == 0, "the restore")
+    change.result(timeout=0)
     assert list_items(make_conninfo(tenant.url, password="changed")) == [1]
 
 
