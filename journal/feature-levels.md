@@ -51,3 +51,10 @@ a common header without changing a byte. A request record outside a commit grows
 Three clusters were upgraded except for two to four nodes, among them a controller, keepers, a shard's owner, its follower and the primary's agent.
 The new nodes accepted and flushed 100,000 rows beside them. After the full upgrade, and again after deleting the page servers' disks, all 201,000
 rows were there.
+
+The outage of `baton down` and `baton up`, under a write load on three cores of a busy machine (load average 73 to 86). No acknowledged row was missing.
+
+| Tenants | Longest pause of the loaded tenant, s | Until every tenant had written, s |
+| --- | --- | --- |
+| 1 | 3.1, 3.0, 3.1 | 3.3, 3.1, 3.3 |
+| 20 | 5.0, 5.1, 5.3 | 7.3, 7.4, 8.1 |
