@@ -15,6 +15,8 @@ A procedure's reads end at its next read after a commit, if it returns no row an
 | Revert at every abort | A consumer whose driver or pool rolls back its read-only transactions would get the same changes forever |
 | **Revert at every abort but the client's own end of a transaction without an error or a write** | Chosen |
 
+At first, only a transaction id counted as a write. An independent tester (a model) showed that a write to a foreign table has none.
+
 **Cost.** One test of an empty vector per transaction event. A procedure that has sent output waits for one round trip to the proxy per read.
 
 **What remains.** `ROLLBACK PREPARED` reverts nothing. A crash repeats the last result, also if its transaction committed.

@@ -11,6 +11,8 @@ becomes `08007`, except the answer of the only written server. After an effect t
 
 **Failed attempt.** A wrapper's handler is a volatile C function, so it first counted as an effect that had already happened. The commit then waited for a page server instead of failing.
 
-**Cost.** Two comparisons per commit. Such a commit can exceed the quota by its own record.
+An independent tester (a model) found that counting servers misses the second remote transaction of another user mapping. Writing roles and `TRUNCATE` now count too.
+
+**Cost.** Two comparisons per commit, and one pass over the range table per statement. Such a commit can exceed the quota by its own record.
 
 **Test.** `tests/integration/log/test_remote_commits.py` tries every combination of the steps that a commit runs.

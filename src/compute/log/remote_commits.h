@@ -13,6 +13,9 @@ void init_remote_commits();
 /// Call it for each foreign table that the current transaction uses.
 void record_foreign_table_use(RelationData* table);
 
+/// Such a write needs no local transaction id.
+bool has_written_foreign_table();
+
 /// Call it after the commit's own writes and before the callbacks for XACT_EVENT_PRE_COMMIT. It raises the
 /// last errors that mean that the transaction had no effect.
 void begin_remote_commits();

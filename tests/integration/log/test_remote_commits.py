@@ -27,7 +27,7 @@ def connection(cluster):
     cluster.query(
         "CREATE TABLE payment (id int UNIQUE INITIALLY DEFERRED); CREATE TABLE refund (LIKE payment INCLUDING ALL)"
     )
-    cluster.create_tenant("depot", "--log-quota=16MB")
+    cluster.create_tenant("depot", "--log-quota=16MB", settings={"wal_level": "logical"})
     password = conninfo_to_dict(cluster.get_url())["password"]
     with cluster.connect("depot", admin=True) as connection:
         connection.execute("CREATE EXTENSION postgres_fdw; CREATE TABLE filler (payload text STORAGE EXTERNAL)")
@@ -116,3 +116,29 @@ def test_failure_after_a_possible_remote_commit_has_an_unknown_outcome(cluster, 
         assert connection.pgconn.get_result() is None
         blocker.execute("ROLLBACK")
     assert connection.pgconn.exec_(b"SELECT 1 / 0").error_field(ord("C")) == b"22012"
+
+
+def test_refusal_beside_another_written_remote_transaction_has_an_unknown_outcome(cluster, connection):
+    password = conninfo_to_dict(cluster.get_url())["password"]
+    connection.execute(
+        f"""CREATE USER MAPPING FOR app SERVER payment OPTIONS (user 'app', password '{password}');
+            CREATE TABLE ledger (id int) PARTITION BY RANGE (id); ALTER TABLE ledger ATTACH PARTITION payment DEFAULT;
+            GRANT ALL ON payment, ledger TO app;
+            CREATE VIEW app_payment AS TABLE payment; ALTER VIEW app_payment OWNER TO app"""
+    )
+    for statement in (
+        "INSERT INTO app_payment VALUES (1)",
+        "SET LOCAL ROLE app; INSERT INTO ledger VALUES (3)",
+        "TRUNCATE refund",
+    ):
+        connection.execute(f"BEGIN; INSERT INTO payment VALUES (2), (2); {statement}")
+        assert try_commit(connection) == "08007", statement
+
+
+def test_rollback_of_a_remote_write_returns_the_changes_of_a_slot(connection):
+    connection.execute("SELECT pg_create_logical_replication_slot('feed', 'test_decoding')")
+    connection.execute("INSERT INTO filler VALUES ('a')")
+    read = "SELECT 1 FROM pg_logical_slot_get_changes('feed', NULL, NULL) WHERE data ^@ 'table'"
+    connection.execute(f"BEGIN; INSERT INTO payment {read}; ROLLBACK")
+
+    assert connection.execute(read).fetchall() == [(1,)]
