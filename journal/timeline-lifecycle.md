@@ -41,6 +41,10 @@ Records were selected by name. Five bugs followed from that:
 - A deletion first made one whole attempt at the archival, which took about 20 s during an outage of object storage. It now waits for at most 3 s.
 - Page servers first backed off gradually for `ARCHIVED` timelines too. Ten seconds after 600 deletions, etcd used 38% of a core of a busy
   machine. They now go to the longest interval at once.
+- A tester (a model) showed that the permanent sweep had added a way to lose data. An older bucket had a purged source and lacked its branch, so
+  the sweep took the missing member object for proof and deleted the branch's layers. `FamilyCheck` now compares the members with the catalog first.
+  Records have no family, so it reads each derived timeline's manifest once per process, and one that is lost for good postpones all purges until it is purged.
+- The same tester purged an earlier tenant by name after the later one had expired or was purged by id. Only the purge of an active tenant had set the mark.
 
 ## Cost
 

@@ -1,4 +1,5 @@
 #include "log_client/wal_archive.h"
+#include "pageserver/family_check.h"
 #include "pageserver/read_handlers.h"
 #include "pageserver/remote/branch.h"
 #include "pageserver/remote/family.h"
@@ -75,9 +76,11 @@ class LifecycleHandlers {
 
   Task<StatusOr<proto::DeleteTimelineReply>> delete_timeline(proto::DeleteTimelineRequest request) {
     const TimelineId timeline(request.timeline());
+    const TimelineId family(request.family());
     co_return co_await context_.upload_pool.run(timeline, [&]() -> StatusOr<proto::DeleteTimelineReply> {
       ASSIGN_OR_RETURN(const TimelineId unrecorded_family,
-                       sweep_timeline(*context_.objects, timeline, TimelineId(request.family())));
+                       sweep_timeline(*context_.objects, timeline, family,
+                                      [&] { return family_check_.check_members(family); }));
       if (unrecorded_family == TimelineId())
         RETURN_IF_ERROR(log_client::WalArchive(context_.objects, timeline).remove_below(Lsn(UINT64_MAX)));
       proto::DeleteTimelineReply reply;
@@ -174,6 +177,7 @@ class LifecycleHandlers {
   Context& context_;
   Registry& registry_;
   TenantTemplate& template_;
+  FamilyCheck family_check_{context_};
 };
 
 }  // namespace

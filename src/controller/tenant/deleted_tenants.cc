@@ -22,6 +22,13 @@ std::optional<TenantId> find_tenant_at_time(const std::vector<DeletionState>& st
   return latest == nullptr ? std::nullopt : std::optional(get_tenant_id(*latest));
 }
 
+/// Returns whether `later` is another tenant that has had the name of the deleted `earlier` since.
+bool has_reused_name(const TenantRecord& later, const TenantRecord& earlier) {
+  if (later.name() != earlier.name() || get_tenant_id(later) == get_tenant_id(earlier)) return false;
+  return later.has_history_end() ? later.history_end().time_us() > earlier.history_end().time_us()
+                                 : later.state() == TenantRecord::ACTIVE;
+}
+
 }  // namespace
 
 std::vector<TenantRecord> select_deleted_tenants(const std::vector<DeletionState>& states) {
@@ -58,11 +65,11 @@ Task<StatusOr<TenantRecord>> find_deleted_tenant(Cluster* cluster, proto::Create
 
 StatusOr<TenantId> select_tenant_to_purge(const std::vector<DeletionState>& states, const std::string& name) {
   std::vector<TenantId> ids;
-  uint64_t timeline = 0;
+  TenantRecord selected;
   for (const TenantRecord& tenant : select_deleted_tenants(states)) {
     if (tenant.name() != name) continue;
     ids.push_back(get_tenant_id(tenant));
-    timeline = tenant.timeline();
+    selected = tenant;
   }
   if (ids.empty()) return make_missing_tenant_error(name);
   if (ids.size() > 1) {
@@ -71,13 +78,28 @@ StatusOr<TenantId> select_tenant_to_purge(const std::vector<DeletionState>& stat
                       ids.size(), name, fmt::join(ids, ", "));
   }
   const bool is_name_reused = std::ranges::any_of(states, [&](const DeletionState& state) {
-    return state.deletion.tenant().timeline() == timeline && state.deletion.is_name_reused();
+    const TenantRecord& record = state.deletion.tenant();
+    return record.timeline() == selected.timeline() ? state.deletion.is_name_reused()
+                                                    : has_reused_name(record, selected);
   });
   if (!is_name_reused) return ids.front();
   return make_error(
       StatusCode::kNotFound,
       "tenant {:?} does not exist; to purge an earlier deleted tenant of that name, pass --id {}", name,
       ids.front());
+}
+
+Task<Status> mark_name_reused(Cluster* cluster, const std::vector<DeletionState>* states,
+                              TenantRecord tenant) {
+  for (const auto& [deletion, is_retained] : *states) {
+    if (!is_retained || deletion.is_name_reused() || !has_reused_name(tenant, deletion.tenant())) continue;
+    const auto result = co_await modify_deletion(cluster, deletion.tenant(), [](auto& current) {
+      if (current) current->set_is_name_reused(true);
+      return OkStatus();
+    });
+    CO_RETURN_IF_ERROR(result.status());
+  }
+  co_return OkStatus();
 }
 
 Task<StatusOr<proto::DeletedTenantList>> list_deleted_tenants(Cluster* cluster,

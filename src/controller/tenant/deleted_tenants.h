@@ -17,6 +17,11 @@ Task<StatusOr<proto::TenantRecord>> find_deleted_tenant(Cluster* cluster, proto:
 /// and FailedPrecondition for several.
 StatusOr<TenantId> select_tenant_to_purge(const std::vector<DeletionState>& states, const std::string& name);
 
+/// Precedes the purge or the expiry of `tenant`'s timeline. A purge by its name that comes later, such as a
+/// repeated request, then selects no earlier tenant.
+Task<Status> mark_name_reused(Cluster* cluster, const std::vector<DeletionState>* states,
+                              proto::TenantRecord tenant);
+
 Task<StatusOr<proto::DeletedTenantList>> list_deleted_tenants(Cluster* cluster,
                                                               proto::ListDeletedTenantsRequest request);
 

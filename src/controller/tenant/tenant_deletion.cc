@@ -104,21 +104,6 @@ Task<Status> delete_and_retain(Cluster* cluster, proto::DeleteTenantRequest requ
   co_return OkStatus();
 }
 
-/// Keeps a repetition of the request that purges `tenant` from selecting an earlier tenant of its name.
-Task<Status> mark_name_reused(Cluster* cluster, TenantRecord tenant) {
-  CO_ASSIGN_OR_RETURN(const auto states, co_await list_deletions(cluster));
-  for (const TenantRecord& record : select_deleted_tenants(states)) {
-    if (record.name() != tenant.name() || catalog::get_tenant_id(record) == catalog::get_tenant_id(tenant))
-      continue;
-    const auto result = co_await modify_deletion(cluster, record, [](std::optional<Deletion>& current) {
-      if (current) current->set_is_name_reused(true);
-      return OkStatus();
-    });
-    CO_RETURN_IF_ERROR(result.status());
-  }
-  co_return OkStatus();
-}
-
 /// Returns the one tenant that a purge applies to, after marking it if it is ACTIVE.
 Task<StatusOr<TenantId>> begin_purge(Cluster* cluster, proto::DeleteTenantRequest request) {
   const std::string name = request.name();
@@ -126,7 +111,8 @@ Task<StatusOr<TenantId>> begin_purge(Cluster* cluster, proto::DeleteTenantReques
   if (!absl::IsNotFound(tenant.status())) CO_RETURN_IF_ERROR(tenant.status());
   if (tenant.ok() && is_requested_tenant(request, *tenant)) {
     request.set_tenant_id(catalog::get_tenant_id(*tenant).value);
-    CO_RETURN_IF_ERROR(co_await mark_name_reused(cluster, *tenant));
+    CO_ASSIGN_OR_RETURN(const auto states, co_await list_deletions(cluster));
+    CO_RETURN_IF_ERROR(co_await mark_name_reused(cluster, &states, *tenant));
     const auto marked = co_await mark_deleted(cluster, name, /*purges_history=*/true,
                                               std::bind_front(is_requested_tenant, request));
     if (marked.ok()) co_return TenantId(request.tenant_id());
@@ -151,7 +137,10 @@ Task<StatusOr<std::vector<TenantRecord>>> end_retentions(Cluster* cluster, std::
   for (const DeletionState& state : states) {
     const TenantRecord& record = state.deletion.tenant();
     if (catalog::get_tenant_id(record) != id) continue;
-    if (record.has_history_end()) CO_RETURN_IF_ERROR(co_await end_retention(cluster, record));
+    if (record.has_history_end()) {
+      CO_RETURN_IF_ERROR(co_await mark_name_reused(cluster, &states, record));
+      CO_RETURN_IF_ERROR(co_await end_retention(cluster, record));
+    }
     records.push_back(record);
   }
   co_return records;

@@ -2,7 +2,7 @@
 
 #include "consensus/quorum.h"
 #include "controller/recovery/catalog_backup.h"
-#include "controller/tenant/deletion_records.h"
+#include "controller/tenant/deleted_tenants.h"
 #include "controller/tenant/inherited_verifiers.h"
 #include "controller/tenant/timeline_archival.h"
 #include "controller/tenant/tombstones.h"
@@ -98,6 +98,7 @@ Task<Status> resume_deletions(Cluster* cluster) {
     if (is_retained || !deletion.tenant().has_history_end()) continue;
     // A change that etcd has lost may have raised the retention.
     CO_RETURN_IF_ERROR(co_await cluster->prove_catalog());
+    CO_RETURN_IF_ERROR(co_await mark_name_reused(cluster, &states, deletion.tenant()));
     CO_RETURN_IF_ERROR(co_await end_retention(cluster, deletion.tenant()));
     deletion.mutable_tenant()->clear_history_end();
     deletion.set_state(proto::TIMELINE_PURGED);

@@ -122,10 +122,10 @@ Task<Status> purge_objects(Cluster* cluster, proto::TenantRecord tenant) {
 
 Task<> sweep_tombstones(Cluster* cluster, const LeaderElection* election) {
   Sweeper sweeper(*cluster);
-  for (bool has_failed = false;; co_await sleep_for(kRoundInterval)) {
+  for (Status reported_status;; co_await sleep_for(kRoundInterval)) {
     if (!election->is_leader()) continue;
     const Status status = co_await sweeper.run_round();
-    if (!std::exchange(has_failed, !status.ok()) && !status.ok())
+    if (!status.ok() && std::exchange(reported_status, status) != status)
       spdlog::info("postponed the deletion of late uploads: {}", status);
   }
 }

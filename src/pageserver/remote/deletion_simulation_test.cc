@@ -163,9 +163,9 @@ class DeletionSimulation {
   void sweep_tombstone(TimelineId timeline) {
     TimelineId& recorded_family = tombstone_families_[timeline];
     retry_operation([&]() -> Status {
-      ASSIGN_OR_RETURN(
-          const TimelineId unrecorded_family,
-          sweep_timeline(store_, timeline, recorded_family, family_.draw_creation_cutoff_time_us()));
+      ASSIGN_OR_RETURN(const TimelineId unrecorded_family,
+                       sweep_timeline(store_, timeline, recorded_family, OkStatus,
+                                      family_.draw_creation_cutoff_time_us()));
       if (unrecorded_family == TimelineId()) return OkStatus();
       // Otherwise the controller fails before it stores the family.
       if (scheduler_.draw_boolean(80)) recorded_family = unrecorded_family;

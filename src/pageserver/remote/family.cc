@@ -205,6 +205,10 @@ Status register_family_member(ObjectStore& objects, TimelineId family, const Sha
   return objects.put(get_member_key(family, member), "");
 }
 
+StatusOr<std::set<ShardKey>> list_family_members(ObjectStore& objects, TimelineId family) {
+  return list_members(objects, family, {});
+}
+
 StatusOr<StoredManifest> join_family(ObjectStore& objects, TimelineId family, const ShardKey& member) {
   proto::Manifest manifest;
   manifest.set_family(family.value);
@@ -299,7 +303,7 @@ Status remove_late_uploads(ObjectStore& objects, TimelineId family, const ShardK
 }
 
 StatusOr<TimelineId> sweep_timeline(ObjectStore& objects, TimelineId timeline, TimelineId recorded_family,
-                                    int64_t cutoff_time_us) {
+                                    const std::function<Status()>& check_members, int64_t cutoff_time_us) {
   ASSIGN_OR_RETURN(std::set<ShardKey> shards, list_shards(objects, timeline));
   if (recorded_family == TimelineId()) {
     for (const ShardKey& shard : shards) {
@@ -310,6 +314,7 @@ StatusOr<TimelineId> sweep_timeline(ObjectStore& objects, TimelineId timeline, T
     return TimelineId();
   }
   if (!shards.empty()) {
+    RETURN_IF_ERROR(check_members());
     RETURN_IF_ERROR(delete_shards(objects, timeline, std::nullopt, cutoff_time_us));
     ASSIGN_OR_RETURN(shards, list_shards(objects, timeline));
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -18,6 +19,8 @@ namespace baton::pageserver {
 int64_t get_creation_cutoff_time_us();
 
 Status register_family_member(ObjectStore& objects, TimelineId family, const ShardKey& member);
+
+StatusOr<std::set<ShardKey>> list_family_members(ObjectStore& objects, TimelineId family);
 
 /// Creates and registers the CREATING manifest of `member`, or returns the manifest that exists. An aborted
 /// creation starts again.
@@ -64,7 +67,9 @@ Status delete_shards(ObjectStore& objects, TimelineId timeline,
 /// Deletes the shards of a PURGED `timeline` and their late uploads, and returns 0. Only its manifests name
 /// its family, which later sweeps need. So if `recorded_family` is 0 and one exists, this only returns that
 /// family.
+/// `check_members` must succeed before any layer is deleted.
 StatusOr<TimelineId> sweep_timeline(ObjectStore& objects, TimelineId timeline, TimelineId recorded_family,
+                                    const std::function<Status()>& check_members,
                                     int64_t cutoff_time_us = get_creation_cutoff_time_us());
 
 /// Returns the lowest reclaimed_lsn among the shards of `timeline`.

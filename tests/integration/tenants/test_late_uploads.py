@@ -1,7 +1,9 @@
 """Objects that arrive after their tenant was purged."""
 
+from support.bucket_copies import lose_uploads
 from support.control_plane import list_etcd_keys, list_stored_timelines, make_s3_client
 from support.items import create_item_tenant, insert_item, list_items
+from support.page_store import create_items, get_digest, list_cached_layers, list_objects, wait_for_log_line
 from support.rpc import call_node
 from support.waiting import wait_until
 
@@ -76,3 +78,30 @@ def test_restored_catalog_deletes_a_purged_tenant_that_is_copied_back(cluster):
         client.put_object(Bucket="baton", Key=key, Body=content)
 
     wait_until(lambda: timeline not in list_stored_timelines(cluster), "the deletion of the objects")
+
+
+def test_sweep_keeps_the_layers_of_a_branch_that_an_older_bucket_lacks(new_cluster):
+    cluster = new_cluster
+    cluster.start("--pageservers", "1")
+    create_items(cluster, "main", 3_000)
+    expected, timeline = get_digest(cluster, "main"), cluster.get_tenant()["timeline"]
+    cluster.run("tenant", "flush", "main")
+    layer_keys = set(list_objects(cluster, f"{timeline}/shard-0-1/layer-"))
+    with lose_uploads(cluster):
+        cluster.run("tenant", "branch", "main", "child")
+        cluster.run("tenant", "flush", "child")
+        # A deleted tenant does not repair itself before its undeletion.
+        cluster.run("tenant", "delete", "child")
+        wait_until(lambda: "archived" in cluster.run("tenant", "list", "--deleted").stdout, "the archival")
+        cluster.run("tenant", "delete", "main", "--purge")
+        cluster.stop_node("pageserver-1")
+        for path in list_cached_layers(cluster, "pageserver-1"):
+            if any(key.endswith(path.name) for key in layer_keys):
+                path.unlink()
+    cluster.start_node("pageserver-1")
+
+    wait_for_log_line(cluster, "controller-1", "which may need the layers")
+    assert layer_keys <= set(list_objects(cluster, timeline))
+    cluster.run("tenant", "undelete", "child")
+    assert get_digest(cluster, "child") == expected
+    wait_until(lambda: not list_objects(cluster, f"{timeline}/shard-0-1/manifest"), "the next sweep")

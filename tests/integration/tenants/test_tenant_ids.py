@@ -2,7 +2,11 @@
 
 import json
 
+import pytest
+
+from support.control_plane import list_etcd_keys
 from support.items import create_item_tenant, insert_item, list_items
+from support.waiting import wait_until
 
 
 def list_ids(cluster, name, *flags):
@@ -18,17 +22,23 @@ def create_deleted_tenant(cluster, name, item):
     return tenant_id, time
 
 
-def test_purge_and_its_repetition_spare_an_earlier_tenant_of_that_name(shared_cluster):
+@pytest.mark.parametrize("name", ["purged_while_active", "purged_by_id", "expired"])
+def test_purge_and_its_repetition_spare_an_earlier_tenant_of_that_name(shared_cluster, name):
     cluster = shared_cluster
-    tenant_id, _ = create_deleted_tenant(cluster, "recreated", 1)
-    cluster.create_tenant("recreated", "--no-start")
+    tenant_id, _ = create_deleted_tenant(cluster, name, 1)
+    cluster.create_tenant(name, "--no-start", *["--retention=1s"] * (name == "expired"))
+    [later_id] = list_ids(cluster, name)
+    key = f"/baton/v1/deletions/{cluster.get_tenant(name)['timeline']}"
 
-    cluster.run("tenant", "delete", "recreated", "--purge")
-    cluster.run("tenant", "delete", "recreated", "--purge", "--if-exists")
-    assert f"--id {tenant_id}" in cluster.run("tenant", "delete", "recreated", "--purge", check=False).stderr
+    cluster.run("tenant", "delete", name, *["--purge"] * (name == "purged_while_active"))
+    if name == "purged_by_id":
+        cluster.run("tenant", "delete", "--purge", "--id", later_id)
+    wait_until(lambda: not list_etcd_keys(cluster, key), "the end of the later tenant")
+    cluster.run("tenant", "delete", name, "--purge", "--if-exists")
+    assert f"--id {tenant_id}" in cluster.run("tenant", "delete", name, "--purge", check=False).stderr
 
-    cluster.run("tenant", "undelete", "recreated")
-    assert list_items(cluster.get_url("recreated")) == [1]
+    cluster.run("tenant", "undelete", name)
+    assert list_items(cluster.get_url(name)) == [1]
 
 
 def test_purge_of_an_ambiguous_name_needs_an_id(shared_cluster):
