@@ -18,10 +18,14 @@ void CompoundFaults::lose_data_beside_lagging_keeper(Duration duration) {
   const Duration step = duration / 4;
   const bool has_etcd_outage = world_.pick_event(2) && !disks_.needs_witness() && !faulty->has_witness_outage;
   faulty->has_witness_outage |= has_etcd_outage;
-  if (world_.pick_event(2)) faulty->cut_power();
+  // After a crash of its process, a keeper needs only one peer.
+  const auto end_process = [has_reboots = world_.pick_event(2)](SimulatedHost* host) {
+    has_reboots ? host->cut_power() : host->kill();
+  };
+  if (world_.pick_event(2)) end_process(faulty);
   disks_.take_snapshot(*faulty);
   start_keeper(faulty);
-  world_.schedule(world_.pick_duration(1ms, step / 4), [=] { lagging->cut_power(); });
+  world_.schedule(world_.pick_duration(1ms, step / 4), [=] { end_process(lagging); });
   if (world_.pick_event(2)) world_.schedule(step, [=, this] { disks_.take_snapshot(*faulty); });
   world_.schedule(2 * step, [=, this] {
     write_frames(1);
@@ -29,7 +33,7 @@ void CompoundFaults::lose_data_beside_lagging_keeper(Duration duration) {
       intact->cut_power();
       faulty->kill();
       world_.pick_event(3) ? disks_.corrupt_journal(*faulty) : disks_.restore_snapshot(*faulty);
-      faulty->cut_power();
+      end_process(faulty);
       faulty->has_witness_outage &= !has_etcd_outage;
       start_keeper(faulty);
       start_keeper(lagging);

@@ -1,5 +1,6 @@
 #include "simulation/lasting_faults.h"
 
+#include "common/bytes.h"
 #include "keeper/testing/cluster_fixture.h"
 
 namespace baton::simulation {
@@ -101,6 +102,27 @@ void LastingFaults::lose_disk_around_exclusion() {
   certifier.set_isolated(false);
   world_.run_for(500ms);
   excluded.start();
+}
+
+void LastingFaults::damage_vote(DiskFaults& disks) {
+  const std::vector<SimulatedHost*> hosts = world_.shuffle_members();
+  SimulatedHost& damaged = *hosts[0];
+  world_.record_event("fault_damaged_vote", damaged.get_machine_index());
+  hosts[2]->kill();
+  const Term previous_term = world_.checker.get_latest_term();
+  crash_compute();
+  if (world_.run_until([&] { return world_.checker.get_latest_term() > previous_term; })) {
+    const uint64_t nonce = damaged.get_keeper().find_log(kTimeline)->acceptor.get_metadata().nonce();
+    world_.run_for(100ms);
+    hosts[1]->kill();
+    damaged.kill();
+    disks.mark_corrupt(damaged);
+    if (nonce != 0) damaged.storage.corrupt(view_bytes(nonce));
+    damaged.start();
+  }
+  hosts[2]->start();
+  world_.run_for(200ms);
+  hosts[1]->start();
 }
 
 void LastingFaults::change_members_beside_skipping_keeper() {

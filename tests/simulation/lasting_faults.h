@@ -26,6 +26,9 @@ class LastingFaults {
   /// A member loses its disk just after its exclusion was certified, or after it may have been released. The
   /// only other copy of its last commits is down for a while.
   void lose_disk_around_exclusion();
+  /// Two members elect a term without the third. Damage hides the vote of one, and the other is down for a
+  /// while.
+  void damage_vote(DiskFaults& disks);
   /// Object storage fails, one member skips WAL that it copies slowly, and a membership change begins.
   void change_members_beside_skipping_keeper();
   /// Reports a violation unless a majority of the members can serve all WAL that preceded that change.

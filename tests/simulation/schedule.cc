@@ -140,9 +140,9 @@ class Schedule {
     if (!has_failed()) world_.checker.check_archive(world_.object_store, uploaded_lsn);
   }
 
-  void run_lasting_fault(const DiskFaults& disks) {
+  void run_lasting_fault(DiskFaults& disks) {
     wait_for_primary();
-    const uint64_t kind = world_.pick_index(6);
+    const uint64_t kind = world_.pick_index(7);
     if (kind == 0) {
       lasting_faults_.change_members_beside_skipping_keeper();
       wait_until("the membership change did not finish during an object storage outage", kRepairTimeout,
@@ -155,6 +155,8 @@ class Schedule {
       lasting_faults_.reboot_beside_dead_keeper();
     } else if (kind == 3 && !disks.has_corrupt_disk()) {
       lasting_faults_.lose_disk_around_exclusion();
+    } else if (kind == 4 && !disks.has_corrupt_disk()) {
+      lasting_faults_.damage_vote(disks);
     } else {
       lasting_faults_.crash_compute_beside_faulty_donor();
     }

@@ -31,6 +31,7 @@ TEST(SimulationTest, ShortSchedulesKeepEveryInvariantUnderEveryFault) {
                                       "fault_cluster_power_loss",
                                       "fault_compute_crash",
                                       "fault_damage_after_relocation",
+                                      "fault_damaged_vote",
                                       "fault_flipped_bit",
                                       "fault_full_disks",
                                       "fault_lasting_donor",
