@@ -13,6 +13,7 @@ The check could not simply wait, because it ran for every term, also during a ro
 | A cold log refuses votes, reads and background uploads, and the keeper collects evidence from its start | Chosen |
 | A clean stop counts as a reboot, since it removed the marker in shared memory | Restarting three processes during an outage would stop all tenants. The marker now stays with a flag: it shows continuity, but makes no disk stale |
 | Compare LSNs and terms | The first design. Two restores of one backup grant the same term at the same position, so terms also carry their election's nonce |
+| Any warm peer makes a log warm | The first version. An independent tester (a model) stopped one keeper, committed with the others and restored them: the stopped keeper made both warm, and an acknowledged write was lost. A single peer must now also show that etcd was not restored |
 | Await the page servers that the catalog assigns now | The controller's `dead_timeout` would then decide the verdict. The keeper stores whom it awaits |
 
 **Cost.** Nothing on the commit path; one hash lookup for each vote and WAL read; 24 bytes in each WAL object. After one reboot, one request

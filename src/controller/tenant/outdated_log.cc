@@ -13,15 +13,19 @@ Task<Status> check_log_is_current(Cluster* cluster, proto::TenantRecord tenant) 
   proto::ListWarmLogsRequest request;
   request.add_timelines(tenant.timeline());
   std::vector<std::string> errors;
+  size_t warm_count = 0;
   for (const proto::LogState& state : *states) {
     const auto list =
         co_await cluster->call_node<proto::WarmLogList>(state.keeper_id(), request, kRequestTimeout);
     if (!list.ok()) continue;
-    if (!list->logs().empty()) co_return OkStatus();
+    for (const auto& [timeline, log] : list->logs()) {
+      if (log.is_corroborated() || ++warm_count == states->size()) co_return OkStatus();
+    }
     for (const auto& [timeline, error] : list->outdated_log_errors()) errors.push_back(error);
   }
   // Every quorum of a current log has all committed WAL.
-  if (errors.size() == states->size()) co_return absl::FailedPreconditionError(errors.front());
+  if (!errors.empty() && errors.size() + warm_count == states->size())
+    co_return absl::FailedPreconditionError(errors.front());
   co_return make_error(
       StatusCode::kUnavailable,
       "the keepers of tenant {:?} may have been restored from a backup; `baton status` names what they await",

@@ -16,6 +16,8 @@ constexpr Duration kFirstSurveyDelay = 40ms;
 constexpr Duration kSurveyRetryDelay = 100ms;
 /// An operator may replace a store that is ahead of the log.
 constexpr Duration kBehindSurveyDelay = 10s;
+/// A process that was frozen for this long may not have noticed the end of its watch on etcd yet.
+constexpr Duration kMaxRoundGap = 3s;
 constexpr Duration kMinReportedWait = 1s;
 constexpr Duration kSaveInterval = 20ms;
 constexpr size_t kMaxSurveyCount = 64;
@@ -107,6 +109,7 @@ proto::WarmLogList ColdLogs::list_warm_logs(const proto::ListWarmLogsRequest& re
     }
     const Lsn lsn = std::max(log->readable_lsn, Lsn(file_.proven_lsns().at(timeline)));
     proto::WarmLog& entry = (*list.mutable_logs())[timeline];
+    entry.set_is_corroborated(corroborated_timelines_.contains(log->timeline) && !has_lost_etcd());
     entry.set_last_log_term(log->get_position().last_log_term.value);
     entry.mutable_end()->set_lsn(lsn.value);
     if (lsn > log->readable_lsn) continue;
@@ -132,7 +135,7 @@ void ColdLogs::collect_waits(std::vector<Wait>& waits) const {
       waits.push_back({timeline,
                        {"an operator"},
                        "recover commits that are stored beyond the keepers' log",
-                       "if every keeper reports this, run `baton tenant recover`",
+                       "if most keepers report this, run `baton tenant recover`",
                        true});
     }
   }
@@ -160,6 +163,7 @@ void ColdLogs::track_all_logs() {
 
 void ColdLogs::mark_warm(TimelineId timeline, Lsn proven_lsn) {
   (*file_.mutable_proven_lsns())[timeline.value] = proven_lsn.value;
+  corroborated_timelines_.insert(timeline);
   file_.mutable_awaited_pageservers()->erase(timeline.value);
   has_unsaved_changes_ = true;
   file_changed_.notify_all();
@@ -208,24 +212,58 @@ void ColdLogs::evaluate_evidence(ColdLog& cold_log) {
   }
 }
 
-void ColdLogs::start_requests() {
+bool ColdLogs::has_lost_etcd() const {
+  return etcd_session_ == 0 || etcd_session_ != node_.catalog->get_session() ||
+         Clock::now() > round_time_ + kMaxRoundGap;
+}
+
+void ColdLogs::handle_peer_report(const Log& log, const std::string& peer_id, const proto::WarmLog& report) {
+  const proto::Configuration& configuration = log.acceptor.get_configuration();
+  if (!is_cold(log.timeline) && consensus::has_quorum(configuration, [&](const std::string& id) {
+        return id == peer_id || id == node_.get_id();
+      }))
+    corroborated_timelines_.insert(log.timeline);
+  const ColdLogPtr cold_log = track_log(&log);
+  if (!cold_log || cold_log->peer_report) return;
+  auto& peers = cold_log->warm_peers;
+  peers[peer_id] = report;
+  if (!report.is_corroborated() &&
+      !consensus::has_quorum(configuration, [&](const std::string& id) { return peers.contains(id); }))
+    return;
+  const auto latest =
+      std::ranges::max_element(peers, {}, [](const auto& peer) { return peer.second.end().lsn(); });
+  cold_log->peer_report = latest->second;
+  cold_log->verdict = Verdict::make_unknown({latest->first});
+  evaluate_evidence(*cold_log);
+}
+
+void ColdLogs::query_peers() {
   std::map<std::string, std::pair<proto::NodeAddress, proto::ListWarmLogsRequest>> requests;
-  for (const auto& [timeline, cold_log] : cold_logs_) {
-    evaluate_evidence(*cold_log);
-    if (!is_cold(timeline) || cold_log->peer_report) continue;
-    for (const proto::NodeAddress& peer :
-         consensus::list_keepers(keeper_.find_log(timeline)->acceptor.get_configuration())) {
+  for (const auto& [timeline, log] : keeper_.get_logs()) {
+    const auto entry = cold_logs_.find(timeline);
+    const bool needs_report = is_cold(timeline)
+                                  ? entry != cold_logs_.end() && !entry->second->peer_report
+                                  : etcd_session_ != 0 && !corroborated_timelines_.contains(timeline);
+    if (!needs_report) continue;
+    for (const proto::NodeAddress& peer : consensus::list_keepers(log->acceptor.get_configuration())) {
       if (peer.id() == node_.get_id() || queried_peer_ids_.contains(peer.id())) continue;
-      requests.try_emplace(peer.id(), peer, proto::ListWarmLogsRequest())
-          .first->second.second.add_timelines(timeline.value);
+      auto& [address, request] = requests[peer.id()];
+      address = peer;
+      request.add_timelines(timeline.value);
     }
-    if (Clock::now() < cold_log->survey_time) continue;
-    cold_log->survey_time = TimePoint::max();
-    survey_queue_.push_back(cold_log);
   }
   for (auto& [peer_id, entry] : requests) {
     queried_peer_ids_.insert(peer_id);
     spawn(node_.executor, query_peer(std::move(entry.first), std::move(entry.second)));
+  }
+}
+
+void ColdLogs::start_surveys() {
+  for (const auto& [timeline, cold_log] : cold_logs_) {
+    evaluate_evidence(*cold_log);
+    if (!is_cold(timeline) || cold_log->peer_report || Clock::now() < cold_log->survey_time) continue;
+    cold_log->survey_time = TimePoint::max();
+    survey_queue_.push_back(cold_log);
   }
   for (size_t count = std::min(survey_queue_.size(), kMaxSurveyCount - survey_count_); count > 0; --count) {
     ++survey_count_;
@@ -238,11 +276,7 @@ Task<> ColdLogs::query_peer(proto::NodeAddress peer, proto::ListWarmLogsRequest 
   queried_peer_ids_.erase(peer.id());
   if (!list.ok()) co_return;
   for (const auto& [timeline, report] : list->logs()) {
-    const ColdLogPtr cold_log = track_log(keeper_.find_log(TimelineId(timeline)));
-    if (!cold_log || cold_log->peer_report) continue;
-    cold_log->peer_report = report;
-    cold_log->verdict = Verdict::make_unknown({peer.id()});
-    evaluate_evidence(*cold_log);
+    if (const Log* log = keeper_.find_log(TimelineId(timeline))) handle_peer_report(*log, peer.id(), report);
   }
 }
 
@@ -271,8 +305,12 @@ Task<> ColdLogs::run_surveys() {
 Task<> ColdLogs::run_rounds() {
   while (true) {
     const TimePoint start_time = Clock::now();
+    if (has_lost_etcd()) corroborated_timelines_.clear();
+    etcd_session_ = node_.catalog->get_session();
+    round_time_ = start_time;
     track_all_logs();
-    start_requests();
+    start_surveys();
+    query_peers();
     if (cold_logs_.empty()) {
       co_await log_added_.wait(Clock::now() + kIdleRoundInterval);
     } else {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 
 #include "keeper/cold/store_survey.h"
@@ -40,7 +42,8 @@ class ColdLogs {
     const TimelineId timeline;
     const TimePoint start_time = Clock::now();
     Verdict verdict = Verdict::make_unknown({kAwaitedEtcd});
-    /// The first one, because a lagging keeper might never reach the latest.
+    std::map<std::string, proto::WarmLog> warm_peers;
+    /// The first sufficient one, because a lagging keeper might never reach the latest.
     std::optional<proto::WarmLog> peer_report;
     log_client::StoreReports reports;
     /// TimePoint::max() while a survey is queued or running.
@@ -58,7 +61,11 @@ class ColdLogs {
   /// Also remembers the current page servers of `tenant`.
   AwaitedNodes update_stores(const proto::TenantRecord& tenant);
   void evaluate_evidence(ColdLog& cold_log);
-  void start_requests();
+  /// Whether etcd may have been restored since the previous round.
+  [[nodiscard]] bool has_lost_etcd() const;
+  void handle_peer_report(const Log& log, const std::string& peer_id, const proto::WarmLog& report);
+  void query_peers();
+  void start_surveys();
   Task<> query_peer(proto::NodeAddress peer, proto::ListWarmLogsRequest request);
   Task<> run_surveys();
   Task<> run_rounds();
@@ -71,6 +78,10 @@ class ColdLogs {
   bool has_unsaved_changes_ = false;
   AsyncCondition file_changed_{node_.executor};
   std::map<TimelineId, ColdLogPtr> cold_logs_;
+  /// See WarmLog.is_corroborated.
+  absl::flat_hash_set<TimelineId> corroborated_timelines_;
+  uint64_t etcd_session_ = 0;
+  TimePoint round_time_;
   AsyncCondition log_added_{node_.executor};
   std::set<std::string> queried_peer_ids_;
   std::deque<ColdLogPtr> survey_queue_;

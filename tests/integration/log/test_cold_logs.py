@@ -10,6 +10,7 @@ import psycopg
 import pytest
 
 from support.items import create_item_tenant, insert_item, list_items, run_sql
+from support.processes import freeze_tree, resume_processes
 from support.restored_machines import copy_disks, restore_disks, start_nodes
 from support.rpc import call_node, run_protoc
 from support.waiting import wait_until
@@ -38,8 +39,8 @@ def back_up_machines(cluster, node_ids, output_directory):
     cluster.start()
 
 
-def wait_for_refusal(cluster, expected_nodes, name="main"):
-    """Waits until every keeper awaits expected_nodes, and checks that none would grant a term."""
+def wait_for_refusal(cluster, expected_nodes, name="main", keeper_ids=KEEPER_IDS):
+    """Waits until each of keeper_ids awaits expected_nodes, and checks that none would grant a term."""
 
     def has_expected_waits():
         return all(
@@ -48,13 +49,14 @@ def wait_for_refusal(cluster, expected_nodes, name="main"):
                 for wait in keeper["waits"]
             )
             for keeper in cluster.list_nodes("keeper")
+            if keeper["id"] in keeper_ids
         )
 
     timeline = cluster.get_tenant(name)["timeline"]
     wait_until(has_expected_waits, f"keepers that await {expected_nodes}")
     tenant = cluster.get_tenant(name)
     assert tenant["health"] == "unavailable" and set(expected_nodes) <= set(tenant["awaited_nodes"])
-    for keeper_id in KEEPER_IDS:
+    for keeper_id in keeper_ids:
         with pytest.raises(AssertionError, match="restored from a backup"):
             call_node(cluster, keeper_id, "VoteRequest", f"timeline: 0x{timeline} is_pre_vote: true", "VoteReply")
 
@@ -94,6 +96,37 @@ def test_restored_machines_refuse_writes_although_object_storage_is_down(cluster
     assert "keeper-1 awaits object storage to prove" in cluster.run("status").stdout
     cluster.start_node("blob-1")
     recover_tenant(cluster)
+    assert list_items(url) == [1]
+
+
+@pytest.mark.parametrize("fault", ["stop", "freeze"])
+def test_keeper_that_missed_the_later_commits_does_not_vouch_for_restored_peers(cluster, tmp_path, fault):
+    url = cluster.get_url()
+    run_sql(url, "CREATE TABLE item (id int)")
+    node_ids = list_other_ids(cluster, ["blob-1", "keeper-3"])
+
+    def stop_machines():
+        for node_id in sorted(node_ids, key=lambda node_id: node_id == "etcd-1"):
+            cluster.stop_node(node_id)
+
+    with contextlib.ExitStack() as stack:
+        if fault == "stop":
+            cluster.stop_node("keeper-3")
+            stack.callback(cluster.start_node, "keeper-3")
+        else:
+            stack.callback(resume_processes, freeze_tree(cluster.get_node("keeper-3")["pid"]))
+        stop_machines()
+        copy_disks(cluster, node_ids, tmp_path)
+        start_nodes(cluster, node_ids)
+        cluster.wait_for_primary()
+        insert_item(url, 1)
+        cluster.run("tenant", "flush", "main")
+        stop_machines()
+        restore_disks(cluster, node_ids, tmp_path)
+    start_nodes(cluster, node_ids)
+
+    wait_for_refusal(cluster, [OPERATOR], keeper_ids=KEEPER_IDS[:2])
+    cluster.run("tenant", "recover", "main", "--accept-data-loss")
     assert list_items(url) == [1]
 
 
