@@ -94,11 +94,13 @@ def call_node(cluster, node_id, request_name, request_text, reply_name, later_fr
     return run_protoc(f"--decode=baton.proto.{reply_name}", message).decode()
 
 
-def stop_without_successor(cluster, name):
-    """Acts like a successor that fails before its election, so that the primary resumes."""
-    tenant = cluster.wait_for_primary(name)
+def request_stop(cluster, tenant):
+    """Sends one request of a successor, and returns whether the stop is complete."""
     request = f"timeline: {int(tenant['timeline'], 16)} term: {tenant['term']} drain_timeout_ms: 1000"
-    agent_id = tenant["primary"]["agent"]
-    wait_until(
-        lambda: "true" in call_node(cluster, agent_id, "StopPrimaryRequest", request, "StopProgress"), "the stop"
-    )
+    return "true" in call_node(cluster, tenant["primary"]["agent"], "StopPrimaryRequest", request, "StopProgress")
+
+
+def stop_without_successor(cluster, name):
+    """Acts like a successor that fails before its election."""
+    tenant = cluster.wait_for_primary(name)
+    wait_until(lambda: request_stop(cluster, tenant), "the stop")

@@ -62,6 +62,8 @@ LocalTransactionId immediate_effect_transaction_id = InvalidLocalTransactionId;
 LocalTransactionId deferred_effect_transaction_id = InvalidLocalTransactionId;
 /// The last transaction that called a function whose WAL may take effect without a commit record.
 LocalTransactionId unrepeatable_transaction_id = InvalidLocalTransactionId;
+/// Of the current transaction. An abort clears the local transaction id before its callbacks run.
+bool has_notification = false;
 needs_fmgr_hook_type previous_needs_function_hook = nullptr;
 fmgr_hook_type previous_function_hook = nullptr;
 object_access_hook_type previous_access_hook = nullptr;
@@ -69,6 +71,7 @@ ProcessUtility_hook_type previous_utility_hook = nullptr;
 
 /// PostgreSQL commits a transaction without an id asynchronously.
 void handle_transaction_event(XactEvent event, void* /*argument*/) {
+  if (event != XACT_EVENT_PRE_COMMIT) has_notification = false;
   if (event == XACT_EVENT_PRE_COMMIT && MyProc->vxid.lxid == unrepeatable_transaction_id &&
       !TransactionIdIsValid(GetTopTransactionIdIfAny()))
     add_reply_dependency(Lsn(XactLastRecEnd));
@@ -164,6 +167,7 @@ void handle_object_access(ObjectAccessType access, Oid class_id, Oid object_id, 
                           void* argument) {
   if (previous_access_hook != nullptr)
     previous_access_hook(access, class_id, object_id, subobject_id, argument);
+  if (access == OAT_FUNCTION_EXECUTE && object_id == F_PG_NOTIFY) has_notification = true;
   if (access == OAT_FUNCTION_EXECUTE && object_id == F_PG_REPLICATION_SLOT_ADVANCE)
     deferred_effect_transaction_id = MyProc->vxid.lxid;
   if (access == OAT_FUNCTION_EXECUTE && changes_replication_state(object_id)) prepare_outside_effect();
@@ -190,6 +194,7 @@ void handle_utility(PlannedStmt* statement, const char* query, bool is_tree_read
                     DestReceiver* destination, QueryCompletion* completion) {
   const Node* node = statement->utilityStmt;
   if (can_act_outside(node)) prepare_immediate_effect();
+  if (IsA(node, NotifyStmt)) has_notification = true;
   // The records of two-phase transactions have no room for a trailer. This one precedes them in the WAL.
   if (IsA(node, TransactionStmt) && reinterpret_cast<const TransactionStmt*>(node)->gid != nullptr)
     log_no_repeat_record();
@@ -209,6 +214,8 @@ void init_outside_effects() {
   init_remote_commits();
   RegisterXactCallback(handle_transaction_event, nullptr);
 }
+
+bool has_write_without_xid() { return has_written_foreign_table() || has_notification; }
 
 void continue_outside_effects() {
   // A transaction keeps its local id in a failed subtransaction, from which it can still commit.

@@ -8,7 +8,7 @@
 
 #include "common/lost_transaction.h"
 #include "compute/gateway/backend_io.h"
-#include "compute/log/remote_commits.h"
+#include "compute/log/outside_effects.h"
 
 #include "compute/postgres_api.h"
 
@@ -202,7 +202,7 @@ void confirm_advances() {
 /// that only read, and such a consumer would otherwise get the same changes forever.
 void abort_moves(SubTransactionId subtransaction_id, bool is_requested_by_client, TransactionId xid) {
   const bool keeps_moves = is_requested_by_client && !has_failed_subtransaction &&
-                           !TransactionIdIsValid(xid) && !has_written_foreign_table();
+                           !TransactionIdIsValid(xid) && !has_write_without_xid();
   // The parent transaction can still fail.
   if (keeps_moves && subtransaction_id != TopSubTransactionId) return;
   const auto is_aborted = [&](const SlotMove& move) { return move.subtransaction_id >= subtransaction_id; };

@@ -135,10 +135,11 @@ def test_refusal_beside_another_written_remote_transaction_has_an_unknown_outcom
         assert try_commit(connection) == "08007", statement
 
 
-def test_rollback_of_a_remote_write_returns_the_changes_of_a_slot(connection):
+def test_rollback_of_a_write_without_xid_returns_the_changes_of_a_slot(connection):
     connection.execute("SELECT pg_create_logical_replication_slot('feed', 'test_decoding')")
     connection.execute("INSERT INTO filler VALUES ('a')")
     read = "SELECT 1 FROM pg_logical_slot_get_changes('feed', NULL, NULL) WHERE data ^@ 'table'"
     connection.execute(f"BEGIN; INSERT INTO payment {read}; ROLLBACK")
+    connection.execute(f"BEGIN; SELECT pg_notify('feed', change::text) FROM ({read}) AS change; ROLLBACK")
 
     assert connection.execute(read).fetchall() == [(1,)]

@@ -9,10 +9,10 @@ import pytest
 
 from support.cluster import run_program
 from support.computes import crash_primary
-from support.libpq_requests import start_sleeping_query
+from support.libpq_requests import read_error, start_sleeping_query
 from support.namespaces import add_partition, needs_namespaces, run_in_namespaces
 from support.processes import freeze_tree, resume_processes
-from support.rpc import stop_without_successor
+from support.rpc import request_stop, stop_without_successor
 from support.storage import get_value
 from support.waiting import wait_until
 
@@ -73,19 +73,35 @@ def test_primary_restarts_in_a_term_that_a_late_successor_cannot_replace(shared_
     assert cluster.query("TABLE cart", name=name) == []
 
 
+@pytest.mark.parametrize("fault, expected_rows", [("crash", []), ("swap", [(2,)])])
+def test_primary_that_resumes_from_an_unconfirmed_stop_revokes_its_rows(shared_cluster, fault, expected_rows):
+    cluster, name = shared_cluster, f"resumed_{fault}"
+    cluster.create_tenant(name)
+    cluster.query(CREATE_CART, name=name)
+    tenant = cluster.wait_for_primary(name)
+    with contextlib.closing(cluster.connect(name)) as connection:
+        connection.execute("BEGIN; SELECT 1")
+        start_sleeping_query(cluster, connection, name=name)
+        assert not request_stop(cluster, tenant)
+        read_error(connection)
+
+    assert cluster.query("UPDATE cart SET id = 2 RETURNING baton.get_term()", name=name) == [(tenant["term"],)]
+    crash_primary(cluster, name) if fault == "crash" else cluster.swap(name)
+    assert cluster.query("TABLE cart", name=name) == expected_rows
+
+
 def test_swap_reports_a_primary_that_was_fenced_during_its_stop(cluster):
     cluster.query(CREATE_CART)
-    pid = cluster.wait_for_primary()["primary"]["pid"]
-    agent_pids = [node["pid"] for node in cluster.list_nodes("agent")]
+    tenant = cluster.wait_for_primary()
+    directory_pattern = f"data/agent-*/computes/{tenant['timeline']}-primary-*/"
     with contextlib.closing(cluster.connect()) as connection, ThreadPoolExecutor() as executor:
         start_sleeping_query(cluster, connection)
-        initial_count = sum(len(psutil.Process(agent_pid).children()) for agent_pid in agent_pids)
         swap = executor.submit(cluster.run, "tenant", "swap", "main", check=False)
         wait_until(
-            lambda: sum(len(psutil.Process(agent_pid).children()) for agent_pid in agent_pids) > initial_count,
-            "the successor's postmaster",
+            lambda: len({path.parent for path in cluster.directory.glob(directory_pattern)}) == 2,
+            "the successor's data directory",
         )
-        processes = freeze_tree(pid)
+        processes = freeze_tree(tenant["primary"]["pid"])
         result = swap.result()
         resume_processes(processes)
 
