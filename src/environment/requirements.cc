@@ -34,6 +34,10 @@ void retain_resources(uint32_t owner, const Resources& resources, proto::Require
   remove_unowned_entries(requirements);
 }
 
+bool lacks_fingerprint(const Requirement& entry) {
+  return is_locale_category(entry.kind()) && entry.fingerprint().empty();
+}
+
 bool is_database(uint32_t owner) { return owner != kSharedCatalogsOwner && owner != kSettingsOwner; }
 
 std::string describe_resource(const Requirement& entry) {
@@ -92,6 +96,10 @@ Resources list_owned_resources(const proto::Requirements& requirements, uint32_t
     if (has_owner(entry, owner)) resources.insert(get_resource(entry));
   }
   return resources;
+}
+
+bool is_locale_category(Kind kind) {
+  return kind >= Requirement::LOCALE_COLLATE && kind <= Requirement::LOCALE_TIME;
 }
 
 void add_locale(Kind kind, std::string_view name, Resources& resources) {
@@ -154,7 +162,9 @@ void add_requirements(uint32_t owner, const Resources& resources, FingerprintRea
                       proto::Requirements& requirements) {
   Resources new_resources = resources;
   for (Requirement& entry : *requirements.mutable_entries()) {
-    if (new_resources.erase(get_resource(entry)) > 0 && !has_owner(entry, owner)) entry.add_owners(owner);
+    if (new_resources.erase(get_resource(entry)) == 0) continue;
+    if (!has_owner(entry, owner)) entry.add_owners(owner);
+    if (lacks_fingerprint(entry)) entry.set_fingerprint(read_fingerprint(get_resource(entry)).value_or(""));
   }
   for (const Resource& resource : new_resources) {
     if (const Fingerprint fingerprint = read_fingerprint(resource)) {
@@ -162,6 +172,9 @@ void add_requirements(uint32_t owner, const Resources& resources, FingerprintRea
     } else {
       mark_unscanned(owner, requirements);
     }
+  }
+  for (const Requirement& entry : requirements.entries()) {
+    if (lacks_fingerprint(entry) && has_owner(entry, owner)) mark_unscanned(owner, requirements);
   }
 }
 

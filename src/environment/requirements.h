@@ -49,6 +49,8 @@ proto::Requirement make_requirement(const Resource& resource, const std::string&
 bool has_owner(const proto::Requirement& entry, uint32_t owner);
 Resources list_owned_resources(const proto::Requirements& requirements, uint32_t owner);
 
+/// An entry of such a kind without a fingerprint gets it from the first machine that has the locale.
+bool is_locale_category(Kind kind);
 /// Ignores the locales C, POSIX and C.UTF-8, which PostgreSQL also treats as unversioned.
 void add_locale(Kind kind, std::string_view name, Resources& resources);
 /// Adds what PostgreSQL reads from the machine for the parameter `name` with `value`.

@@ -1,6 +1,7 @@
 #include "agent/process/compute_configuration.h"
 
 #include "catalog/tenant_size.h"
+#include "catalog/upgrade_agent.h"
 #include "common/address.h"
 #include "common/ids.h"
 #include "common/units.h"
@@ -52,6 +53,8 @@ catalog::Parameters make_compute_parameters(const proto::TenantRecord& record, c
   parameters.try_emplace("cluster_name", local.label);
   parameters.try_emplace("log_line_prefix", fmt::format("%m [{}] [%p] ", local.label));
   if (local.is_autovacuum_expedited) parameters["autovacuum_naptime"] = "1s";
+  // An apply worker would look rows up in indexes that are not rebuilt yet.
+  if (!catalog::get_upgrade_agent_id(record).empty()) parameters["max_logical_replication_workers"] = "0";
   if (local.is_replica) {
     parameters["primary_conninfo"] = "baton";
     parameters["wal_retrieve_retry_interval"] = "100ms";

@@ -109,6 +109,15 @@ void record_changes() {
   });
 }
 
+/// SQL accepts only a locale that exists, so a missing one was on an earlier primary's machine. PostgreSQL
+/// would refuse its database, or ignore its setting. An upgrade lets the operator remove such objects.
+environment::Fingerprint compute_shared_fingerprint(const environment::Resource& resource) {
+  const bool is_required = environment::is_locale_category(resource.kind) &&
+                           *GetConfigOption(environment::kUpgradeAgentParameter, false, false) == '\0';
+  const environment::Fingerprint fingerprint = compute_local_fingerprint(resource);
+  return is_required ? fingerprint.value_or("") : fingerprint;
+}
+
 void scan_requested_catalogs() {
   InvalidateCatalogSnapshot();
   findings = {};
@@ -131,7 +140,7 @@ void record_complete_scan() {
     const auto record = is_complete ? environment::replace_requirements : environment::add_requirements;
     if (scan_request == kDatabaseScan)
       return record(MyDatabaseId, findings.database_resources, compute_local_fingerprint, requirements);
-    record(kSharedCatalogsOwner, findings.shared_resources, compute_local_fingerprint, requirements);
+    record(kSharedCatalogsOwner, findings.shared_resources, compute_shared_fingerprint, requirements);
     environment::replace_requirements(environment::kSettingsOwner, findings.setting_resources,
                                       compute_local_fingerprint, requirements);
     if (is_complete) environment::set_databases(findings.databases, requirements);

@@ -206,6 +206,22 @@ def test_tenant_without_recorded_requirements_gets_them_from_its_catalogs(tenant
     wait_until(lambda: path.exists() and path.read_bytes() == expected_content, "the scan of all databases")
 
 
+def test_tenant_without_recorded_requirements_leaves_a_machine_without_its_locale(tenant, machines, locales):
+    machines[1].install_locale(tenant.locale, locales / "is_IS")
+    tenant.query("ALTER ROLE app SET lc_monetary = 'C'")
+    tenant.query(f"UPDATE pg_db_role_setting SET setconfig = '{{lc_monetary={tenant.locale}}}'")
+    (Path(tenant.get_status()["primary"]["data_dir"]) / "baton_replication_requirements").unlink()
+    wait_until(lambda: (tenant.get_status()["primary"] or {}).get("agent") == "agent-2", "the primary to leave")
+    assert tenant.query("SHOW lc_monetary", admin=False) == [(tenant.locale,)]
+
+    machines[1].remove_locale(tenant.locale)
+    tenant.wait_for_problem("the primary does not start: LC_MONETARY")
+    tenant.run("set", "baton.upgrade_agent=agent-1")
+    tenant.query("ALTER ROLE app RESET lc_monetary")
+    tenant.run("set", "--reset", "baton.upgrade_agent")
+    assert tenant.query("SHOW lc_monetary", admin=False) == [("C",)]
+
+
 def test_replica_exits_before_it_replays_an_index_of_another_collation(tenant, different_collations):
     tenant.run("set", "--replicas=1")
     (replica,) = wait_until(lambda: tenant.get_status()["replicas"], "the replica")
@@ -265,10 +281,11 @@ def test_collation_upgrade_of_all_machines(tenant, machines, locales):
     assert tenant.query(COUNT_INDEXED_KEYS, admin=False) == [(500,)]
 
     assert "names no agent" in tenant.run("set", "baton.upgrade_agent=agent-9", check=False).stderr
-    tenant.run("set", "baton.upgrade_agent=agent-1")
+    tenant.run("set", "baton.upgrade_agent=agent-1", "wal_level=logical")
     with pytest.raises(psycopg.OperationalError, match="only superusers can connect"):
         tenant.query(COUNT_INDEXED_KEYS, admin=False)
     assert tenant.query(COUNT_INDEXED_KEYS) != [(500,)]
+    assert tenant.query("SHOW max_logical_replication_workers") == [("0",)]
     tenant.query("REINDEX DATABASE")
     tenant.query("ALTER COLLATION street REFRESH VERSION")
     tenant.run("set", "--reset", "baton.upgrade_agent")
