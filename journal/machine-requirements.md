@@ -33,6 +33,9 @@ the tenants that use them.
 - `pg_depend` seemed to list every collation in use. It omits pinned objects, and the ICU collation `unicode` is one.
 - The first draft ran the scans in their own coroutine. A scan could then log a record after a suspension had fixed the end of the log.
 - The first draft took every time zone with a slash for a file. PostgreSQL also accepts such a value as a POSIX rule if it has a digit.
+- An upgrade's only state was a setting, which a restore does not take back. An independent tester (a model) restored to a point
+  before the `REINDEX` and found 0 of 500 keys. The list now names the timeline of an unfinished upgrade.
+- The same tester altered a built-in dictionary, whose files were not recorded.
 - Two tests of the fallback removed a preloaded library and expected the tenant to start without it. A library can mask or audit
   data, so they now lower the stack limit below `max_stack_depth`.
 

@@ -82,9 +82,12 @@ Task<Status> RequirementScanner::scan_if_needed() {
   co_return status;
 }
 
-Task<Status> adopt_fingerprints(std::shared_ptr<const Compute> primary) {
-  const auto result = co_await execute_in_any_database(std::move(primary), make_scan_statement("adopt"));
-  co_return add_context(result.status(), "cannot record the collations of this machine");
+Task<Status> record_upgrade_state(std::shared_ptr<const Compute> primary, bool is_upgrading) {
+  CO_ASSIGN_OR_RETURN(const proto::Requirements requirements, read_requirements(*primary));
+  if (!is_upgrading && requirements.upgrade_timeline() == 0) co_return OkStatus();
+  const auto result = co_await execute_in_any_database(
+      primary, make_scan_statement(is_upgrading ? "start_upgrade" : "end_upgrade"));
+  co_return add_context(result.status(), "cannot record the state of the collation upgrade");
 }
 
 }  // namespace baton::agent

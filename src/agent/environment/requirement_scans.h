@@ -25,7 +25,8 @@ class RequirementScanner {
   TimePoint retry_time_;
 };
 
-/// Has `primary` commit its machine's fingerprints as the required ones.
-Task<Status> adopt_fingerprints(std::shared_ptr<const Compute> primary);
+/// Has a new primary commit its machine's fingerprints as the required ones if `is_upgrading`, and otherwise
+/// the end of an earlier upgrade.
+Task<Status> record_upgrade_state(std::shared_ptr<const Compute> primary, bool is_upgrading);
 
 }  // namespace baton::agent

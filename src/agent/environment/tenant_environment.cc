@@ -24,7 +24,15 @@ catalog::Parameters get_settings(const proto::TenantRecord& tenant) {
 Task<Status> TenantEnvironment::check_start(catalog::TenantPtr tenant, std::string requirements_file,
                                             bool is_replica) {
   CO_ASSIGN_OR_RETURN(recorded_, environment::parse_requirements(requirements_file));
-  if (const std::string agent_id = catalog::get_upgrade_agent_id(*tenant); !agent_id.empty() && !is_replica) {
+  const std::string agent_id = catalog::get_upgrade_agent_id(*tenant);
+  // The reset of the parameter confirms the rebuilt indexes of one timeline only.
+  if (agent_id.empty() && recorded_.upgrade_timeline() != 0 &&
+      recorded_.upgrade_timeline() != tenant->timeline()) {
+    co_return make_error(StatusCode::kFailedPrecondition,
+                         "the data is from an unfinished collation upgrade: set {} and rebuild the indexes",
+                         environment::kUpgradeAgentParameter);
+  }
+  if (!agent_id.empty() && !is_replica) {
     if (agent_id != context_.node.get_id()) {
       co_return make_error(StatusCode::kFailedPrecondition, "{} reserves the primary for {:?}",
                            environment::kUpgradeAgentParameter, agent_id);

@@ -124,7 +124,7 @@ Task<Status> Primary::start_term() {
   spawn(context_.node.executor, watch_start_progress(shared_from_this()));
   compute_->prestart();
   CO_RETURN_IF_ERROR(co_await start_compute());
-  if (!upgrade_agent_id_.empty()) CO_RETURN_IF_ERROR(co_await adopt_fingerprints(compute_));
+  CO_RETURN_IF_ERROR(co_await record_upgrade_state(compute_, !upgrade_agent_id_.empty()));
   CO_RETURN_IF_ERROR(co_await provision_compute());
   proto::Writer writer = describe_writer();
   writer.set_address(compute_->get_info().address());

@@ -127,7 +127,7 @@ Oid find_next_used_collation(Oid previous) {
   return collation;
 }
 
-void add_dictionary_files(const List* options, Resources& resources) {
+void add_dictionary_files(const List* options, bool is_built_in, Resources& resources) {
   const auto find_option = [&](const char* name) -> const char* {
     for (int index = 0; index < list_length(options); ++index) {
       auto* option = static_cast<DefElem*>(list_nth(options, index));
@@ -135,12 +135,15 @@ void add_dictionary_files(const List* options, Resources& resources) {
     }
     return nullptr;
   };
+  // Unless it was altered, a built-in dictionary uses the release's stop words for its language.
+  const char* default_name = is_built_in ? find_option("language") : nullptr;
   // Only a thesaurus has a subdictionary.
   const bool is_thesaurus = find_option("dictionary") != nullptr;
   for (const auto& [option_name, extension] : kDictionaryFileOptions) {
-    if (const char* name = find_option(option_name))
-      add_resource(Requirement::TEXT_SEARCH_FILE, psprintf("%s.%s", name, is_thesaurus ? "ths" : extension),
-                   resources);
+    const char* name = find_option(option_name);
+    if (name == nullptr || (default_name != nullptr && strcmp(name, default_name) == 0)) continue;
+    add_resource(Requirement::TEXT_SEARCH_FILE, psprintf("%s.%s", name, is_thesaurus ? "ths" : extension),
+                 resources);
   }
 }
 
@@ -235,11 +238,11 @@ void scan_dependencies(Resources& resources) {
                add_resource(Requirement::EXTENSION,
                             psprintf("%s--%s", name, row.get_text(Anum_pg_extension_extversion)), resources);
              });
-  visit_rows(TSDictionaryRelationId, TSDictionaryOidIndexId, std::array{match_object(Anum_pg_ts_dict_oid)},
-             [&](Row row) {
-               if (const Datum options = row.get_value(Anum_pg_ts_dict_dictinitoption); options != 0)
-                 add_dictionary_files(deserialize_deflist(options), resources);
-             });
+  visit_rows(TSDictionaryRelationId, InvalidOid, {}, [&](Row row) {
+    if (const Datum options = row.get_value(Anum_pg_ts_dict_dictinitoption); options != 0)
+      add_dictionary_files(deserialize_deflist(options),
+                           row.get_oid(Anum_pg_ts_dict_oid) < FirstNormalObjectId, resources);
+  });
 }
 
 void scan_object(uint32_t class_id, uint32_t object_id, Resources& resources) {

@@ -4,6 +4,7 @@
 
 #include "compute/environment/catalog_scan.h"
 #include "compute/environment/requirements_file.h"
+#include "compute/spec.h"
 
 #include "compute/postgres_api.h"
 
@@ -27,11 +28,12 @@ namespace {
 using environment::kSharedCatalogsOwner;
 using environment::Resources;
 
-enum ScanRequest : uint8_t { kNoScan, kSharedScan, kDatabaseScan, kAdoption };
+enum ScanRequest : uint8_t { kNoScan, kSharedScan, kDatabaseScan, kUpgradeStart, kUpgradeEnd };
 constexpr config_enum_entry kScanRequests[] = {{"none", kNoScan, false},
                                                {"shared", kSharedScan, false},
                                                {"database", kDatabaseScan, false},
-                                               {"adopt", kAdoption, false},
+                                               {"start_upgrade", kUpgradeStart, false},
+                                               {"end_upgrade", kUpgradeEnd, false},
                                                {nullptr, 0, false}};
 
 /// What the current transaction has changed and found. Rolled back subtransactions only cause further scans.
@@ -101,12 +103,14 @@ void record_changes() {
   for (const auto& [class_id, object_id] : findings.changed_objects)
     scan_object(class_id, object_id, findings.database_resources);
   // It is held until the changes are visible, by a prepared transaction too.
-  if (findings.has_shared_changes || !findings.database_resources.empty())
-    LockSharedObject(CollationRelationId, InvalidOid, 0, RowExclusiveLock);
-  update_requirements_file([](proto::Requirements& requirements) {
+  LockSharedObject(CollationRelationId, InvalidOid, 0, RowExclusiveLock);
+  bool needs_lock = findings.has_shared_changes;
+  update_requirements_file([&](proto::Requirements& requirements) {
     if (findings.has_shared_changes) add_shared_findings(requirements);
     if (findings.has_database_changes) add_database_findings(requirements);
+    needs_lock |= !environment::list_owned_resources(requirements, MyDatabaseId).empty();
   });
+  if (!needs_lock) UnlockSharedObject(CollationRelationId, InvalidOid, 0, RowExclusiveLock);
 }
 
 /// SQL accepts only a locale that exists, so a missing one was on an earlier primary's machine. PostgreSQL
@@ -148,10 +152,14 @@ void record_complete_scan() {
 }
 
 void run_requested_scan() {
-  if (scan_request == kAdoption) {
+  if (scan_request == kUpgradeStart) {
     update_requirements_file([](proto::Requirements& requirements) {
       environment::adopt_fingerprints(compute_local_fingerprint, requirements);
+      requirements.set_upgrade_timeline(get_spec().timeline());
     });
+  } else if (scan_request == kUpgradeEnd) {
+    update_requirements_file(
+        [](proto::Requirements& requirements) { requirements.clear_upgrade_timeline(); });
   } else {
     record_complete_scan();
   }

@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
@@ -120,6 +121,12 @@ SQL_REQUIREMENTS = {
         'text search file "street.syn" is missing',
         "DROP TEXT SEARCH DICTIONARY street",
     ),
+    "altered built-in dictionary": (
+        {"tsearch_data/street.stop": "road"},
+        "ALTER TEXT SEARCH DICTIONARY english_stem (STOPWORDS = street)",
+        'text search file "street.stop" is missing',
+        "ALTER TEXT SEARCH DICTIONARY english_stem (STOPWORDS = english)",
+    ),
     "version of an extension": (
         {"extension/seg--1.4--9.0.sql": ""},
         "CREATE EXTENSION seg; COMMIT; ALTER EXTENSION seg UPDATE TO '9.0'",
@@ -184,18 +191,24 @@ def test_copied_database_and_branch_inherit_requirements(tenant, different_colla
     branch.run("delete", "--purge")
 
 
+def commit_prepared_after_scans(tenant, statement):
+    count_sessions = "SELECT sessions FROM pg_stat_database WHERE datname = current_database()"
+    with tenant.cluster.connect(tenant.name, admin=True) as connection:
+        connection.execute(statement)
+        (session_count,) = connection.execute(count_sessions).fetchone()
+        wait_until(lambda: connection.execute(count_sessions).fetchone()[0] > session_count + 1, "the agent's scans")
+        connection.execute("COMMIT PREPARED 'a'")
+
+
 def test_prepared_transaction_keeps_its_requirements_through_a_crash_and_a_scan(tenant, different_collations):
     tenant.query(f"CREATE EXTENSION cube; CREATE COLLATION street (locale = '{tenant.locale}')")
     tenant.query(f"BEGIN; CREATE TABLE item (name text COLLATE street UNIQUE); {FILL_TABLE}; PREPARE TRANSACTION 'a'")
     crash_primary(tenant.cluster, tenant.name)
-    count_sessions = "SELECT sessions FROM pg_stat_database WHERE datname = current_database()"
-    with tenant.cluster.connect(tenant.name, admin=True) as connection:
-        connection.execute("DROP EXTENSION cube")
-        (session_count,) = connection.execute(count_sessions).fetchone()
-        wait_until(lambda: connection.execute(count_sessions).fetchone()[0] > session_count + 1, "the agent's scans")
-        connection.execute("COMMIT PREPARED 'a'")
+    commit_prepared_after_scans(tenant, "DROP EXTENSION cube")
     tenant.assert_swap_is_declined("agent-2", "LC_COLLATE")
     assert tenant.query(COUNT_INDEXED_KEYS) == [(500,)]
+    commit_prepared_after_scans(tenant, "BEGIN; DROP TABLE item; PREPARE TRANSACTION 'a'")
+    wait_until(lambda: tenant.try_swap("agent-2"), "agent-2 to accept the tenant")
 
 
 def test_tenant_without_recorded_requirements_gets_them_from_its_catalogs(tenant, different_collations):
@@ -294,6 +307,24 @@ def test_collation_upgrade_of_all_machines(tenant, machines, locales):
     tenant.assert_swap_is_declined("agent-2", "LC_COLLATE")
     machines[1].install_locale(tenant.locale, locales / "sv_SE")
     tenant.run("swap", "--agent", "agent-2")
+    assert tenant.query(COUNT_INDEXED_KEYS, admin=False) == [(500,)]
+
+
+def test_restore_into_a_collation_upgrade_waits_for_its_repetition(tenant, different_collations):
+    def finish_upgrade():
+        tenant.query("REINDEX TABLE item")
+        tenant.run("set", "--reset", "baton.upgrade_agent")
+
+    tenant.create_indexed_table()
+    tenant.run("set", "baton.upgrade_agent=agent-2")
+    [(lsn,)] = tenant.query("SELECT pg_current_wal_flush_lsn()::text")
+    finish_upgrade()
+    with ThreadPoolExecutor() as executor:
+        # The command waits for a client's write after the restore itself.
+        executor.submit(tenant.run, "restore", "--at", lsn, check=False)
+        tenant.wait_for_problem("the primary does not start: the data is from an unfinished collation upgrade")
+        tenant.run("set", "baton.upgrade_agent=agent-2")
+        finish_upgrade()
     assert tenant.query(COUNT_INDEXED_KEYS, admin=False) == [(500,)]
 
 
