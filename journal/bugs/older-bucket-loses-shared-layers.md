@@ -24,4 +24,5 @@ a disk is not derived from its source again. Runs in a relative's history object
 **Cost.** By count: one more GET and one listing per shard and flush.
 
 **Tests.** `SharedRunsTest` in `restoration_test.cc` generates 40 histories of splits and branches.
-`test_shard_without_a_disk_is_restored_from_the_layers_of_another_shard` runs a cluster.
+`test_shard_without_a_disk_is_restored_from_the_layers_of_another_shard` runs a cluster. Its first version also lost the WAL after the split, and
+assumed that an idle tenant changes no page. That failed in about one run of six: the one that was examined had logged 8 kB, and the flush reported the loss.

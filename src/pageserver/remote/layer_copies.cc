@@ -35,6 +35,14 @@ void rename_layer(proto::LayerInfo& info, const std::string& object_key) {
   info.set_object_key(object_key);
 }
 
+RunWriter::LayerHandler make_seal_handler(LayerStore& layers, const Memtable& memtable) {
+  return [&layers, covers_all_shards = !memtable.has_ignored_version()](const LayerPtr& layer) {
+    const auto marked_layer = std::make_shared<Layer>(*layer);
+    marked_layer->info.set_covers_all_shards(covers_all_shards);
+    return make_syncer(layers)(marked_layer);
+  };
+}
+
 std::optional<ShardKey> find_run_writer(const proto::RunInfo& run) {
   // Bulk layers come last, and may be those of a merge's inputs.
   if (run.layers().empty() || run.layers(0).bulk_end_lsn() != 0) return std::nullopt;

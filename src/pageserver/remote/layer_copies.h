@@ -4,12 +4,16 @@
 #include <set>
 
 #include "pageserver/remote/manifest.h"
+#include "pageserver/store/memtable.h"
 
 /// Finds what has survived of a shard's lost objects. All functions that use a store block.
 namespace baton::pageserver {
 
 /// Changes the object key, and keeps the first one in `original_key`.
 void rename_layer(proto::LayerInfo& info, const std::string& object_key);
+
+/// Like make_syncer, and sets `covers_all_shards`. `memtable` is frozen, and was filled from WAL.
+RunWriter::LayerHandler make_seal_handler(LayerStore& layers, const Memtable& memtable);
 
 /// Returns the shard that wrote `run`, or nullopt for a run of the template or without layers.
 std::optional<ShardKey> find_run_writer(const proto::RunInfo& run);

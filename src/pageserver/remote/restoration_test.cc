@@ -149,6 +149,12 @@ TEST_F(RestorationTest, CombinesThePartialCachesOfTwoNodes) {
   expect_cold_content(kKey, other_shard.lsn);
 }
 
+PageKey find_stored_page(ShardId shard) {
+  PageKey page = make_page_key(0);
+  while (!is_stored_by_shard(page, shard)) ++page.block;
+  return page;
+}
+
 /// A relative, which is another shard or a branch, continues with random writes and base runs. Only its disk
 /// survives.
 class SharedRunsTest : public RestorationTest, public testing::WithParamInterface<int> {};
@@ -177,6 +183,7 @@ TEST_P(SharedRunsTest, RestoreAShardExactlyUpToItsSeparationFromARelative) {
   for (size_t count = random() % 4; count > 0; --count) {
     if (random() % 2 == 0) relative.compact(/*is_base=*/true);
     write_all_pages(relative);
+    relative.write_page(find_stored_page(lost_key.shard));
     ASSERT_OK(relative.flush());
   }
   roll_back_bucket();
@@ -194,6 +201,26 @@ TEST_P(SharedRunsTest, RestoreAShardExactlyUpToItsSeparationFromARelative) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SharedRunsTest, testing::Range(0, 40));
+
+TEST_F(RestorationTest, CopiesAnotherShardsRunsUntilOneHasIgnoredAPage) {
+  const ShardKey lost_key{kKey.timeline, {1, 2}};
+  const ShardKey other_key{kKey.timeline, {0, 2}};
+  write_run();
+  for (const ShardKey& key : {lost_key, other_key}) ASSERT_OK(create_split_shard(*bucket_, key));
+  TestShard other_shard(node_, other_key);
+  other_shard.set_size(kBlockCount + 1);
+  ASSERT_OK(other_shard.flush());
+  const Lsn shared_lsn = other_shard.lsn;
+  other_shard.write_page(find_stored_page(lost_key.shard));
+  ASSERT_OK(other_shard.flush());
+  other_shard.set_size(kBlockCount + 2);
+  ASSERT_OK(other_shard.flush());
+
+  ASSERT_EQ(restore_shared_runs(node_.layers, lost_key, shard_.lsn), StatusOr<bool>(true));
+
+  EXPECT_EQ(get_uploaded_lsn(get_value(read_active_manifest(*bucket_, lost_key)).manifest), shared_lsn);
+  expect_cold_content(lost_key, shared_lsn);
+}
 
 TEST_F(RestorationTest, NeitherReadsNorReplacesAManifestOfAnotherPostgresVersion) {
   write_run();

@@ -7,6 +7,7 @@
 #include "object_store/memory_store.h"
 #include "pageserver/remote/family.h"
 #include "pageserver/remote/history.h"
+#include "pageserver/remote/layer_copies.h"
 #include "pageserver/remote/manifest_edit.h"
 #include "pageserver/store/compaction.h"
 #include "pageserver/store/view_reader.h"
@@ -127,8 +128,9 @@ class TestShard {
     freeze();
     while (!layers.get_frozen_memtables().empty()) {
       const ViewPtr view = layers.make_view();
-      layers.add_local_run(get_value(seal_memtable({node_.storage, *view, make_syncer(node_.layers)},
-                                                   *layers.get_frozen_memtables().front().memtable)));
+      const Memtable& memtable = *layers.get_frozen_memtables().front().memtable;
+      layers.add_local_run(get_value(
+          seal_memtable({node_.storage, *view, make_seal_handler(node_.layers, memtable)}, memtable)));
     }
   }
   void acquire(uint64_t owner_epoch = 1) {

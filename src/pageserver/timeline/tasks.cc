@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "pageserver/low_priority.h"
+#include "pageserver/remote/layer_copies.h"
 #include "pageserver/store/compaction.h"
 #include "runtime/metrics.h"
 
@@ -57,13 +58,8 @@ Task<StatusOr<RunPtr>> write_memtable(TimelinePtr timeline, MemtablePtr memtable
       metrics::get_latency_histogram("baton_pageserver_seal_seconds", "Time to write a memtable");
   Context& context = timeline->context;
   const ViewPtr view = timeline->layers.make_view();
-  const auto handle_layer = [&](const LayerPtr& layer) {
-    const auto marked_layer = std::make_shared<Layer>(*layer);
-    marked_layer->info.set_covers_all_shards(timeline->key.shard.count > 1 &&
-                                             !memtable->has_ignored_version());
-    return make_syncer(context.layers)(marked_layer);
-  };
-  const RunJob job{context.storage, *view, handle_layer, !timeline->sync.is_object_storage_failing};
+  const RunJob job{context.storage, *view, make_seal_handler(context.layers, *memtable),
+                   !timeline->sync.is_object_storage_failing};
   const bool is_keeping_up = timeline->layers.get_frozen_memtables().size() == 1;
   co_return co_await context.seal_pool.run(timeline->key.timeline, [&] {
     const LowPriority priority(is_keeping_up);

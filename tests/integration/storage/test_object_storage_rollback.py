@@ -295,13 +295,14 @@ def test_shard_without_a_disk_is_restored_from_the_layers_of_another_shard(new_c
     owner, follower = cluster.get_tenant(TENANT)["pageservers"]
     timeline = get_timeline(cluster, TENANT)
     with lose_uploads(cluster):
-        expected = rewrite_items(cluster, 2)
-        emit_message = "SELECT pg_logical_emit_message(true, 'test', '')"
-        # The first execution can prune catalog pages. The WAL of the second is lost too, but changes no page.
-        cluster.query(emit_message, name=TENANT)
+        rewrite_items(cluster, 2)
+        lost_wal_keys = set(list_objects(cluster, f"{timeline}/wal/"))
+        # The split then starts after the end of the lost WAL, even if a background process has extended that.
+        update_items(cluster, TENANT, "id <= 10")
         cluster.run("tenant", "flush", TENANT)
         cluster.run("tenant", "split", TENANT)
-        cluster.query(emit_message, name=TENANT)
+        update_items(cluster, TENANT, "id <= 10")
+        expected = get_digest(cluster, TENANT)
         cluster.run("tenant", "flush", TENANT)
         state_path = cluster.directory / f"data/{owner}/timelines/{timeline}-0-2"
         last_key = max(list_objects(cluster, f"{timeline}/shard-0-2/layer-")).encode()
@@ -311,6 +312,12 @@ def test_shard_without_a_disk_is_restored_from_the_layers_of_another_shard(new_c
         for path in (cluster.directory / f"data/{owner}").glob("*/*"):
             if path.parent.name in ("timelines", "discarded") and path != state_path:
                 path.unlink()
+        wal_paths = list_objects(cluster, f"{timeline}/wal/")
+        later_wal = {path: path.read_bytes() for key, path in wal_paths.items() if key not in lost_wal_keys}
+    cluster.stop_node("blob-1")
+    for path, content in later_wal.items():
+        path.write_bytes(content)
+    cluster.start_node("blob-1")
     cluster.start_node(owner)
 
     cluster.run("tenant", "flush", TENANT, timeout=60)
