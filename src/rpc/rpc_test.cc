@@ -19,6 +19,10 @@ class RpcTest : public testing::Test {
           co_await sleep_for(200ms);
           co_return absl::NotFoundError("no such log");
         });
+    // Answers as a node of 0.1.0 answers a Hello without a token.
+    router->add_handler<proto::GetNodeStatusRequest>([](const Responder& responder, auto&&, auto) {
+      responder.get_connection()->queue_error(0, absl::UnauthenticatedError("invalid credential"));
+    });
     auto listener =
         std::make_shared<asio::ip::tcp::acceptor>(*open_listener(context_.get_executor(), "127.0.0.1:0"));
     address_ = fmt::format("127.0.0.1:{}", listener->local_endpoint().port());
@@ -59,6 +63,13 @@ TEST_F(RpcTest, RejectsAnotherClustersCredential) {
           .status();
   EXPECT_EQ(status.code(), StatusCode::kUnavailable);
   EXPECT_NE(status.message().find("both ends need the same cluster secret"), std::string::npos) << status;
+}
+
+TEST_F(RpcTest, NamesTheVersionOfAServerThatExpectsAToken) {
+  const Status status =
+      call<proto::NodeStatus>(secret_.get_cluster_credential(), proto::GetNodeStatusRequest()).status();
+  EXPECT_TRUE(is_retryable(status));
+  EXPECT_NE(status.message().find("the node runs Baton 0.1.0"), std::string::npos) << status;
 }
 
 TEST_F(RpcTest, TimelineCredentialReachesOnlyItsTimeline) {

@@ -57,5 +57,12 @@ TEST(TlsSessionTest, RefusesAnotherClustersOrTimelinesKey) {
   }
 }
 
+TEST(ClusterSecretTest, EtcdKeyDiffersFromThatOfTheFirstVersion) {
+  const ClusterSecret secret("secret");
+  const std::string key = secret.get_etcd_identity().value().private_key;
+  ASSERT_EQ(key, secret.get_etcd_identity().value().private_key);
+  EXPECT_NE(key, derive_tls_identity(secret.derive_secret("etcd"), {"localhost"}).value().private_key);
+}
+
 }  // namespace
 }  // namespace baton::rpc
