@@ -19,11 +19,8 @@ invalidation of the session's plan.
 **Limits.** PostgreSQL promises no value across an invalidation, which any other session or autovacuum can cause. These act like one:
 
 - An analysis by a request whose reply a crash lost leaves no record.
-- An enum's label is looked up again. It is the one of [five later finds](literal-records-miss-cases.md) that is open.
+- An enum's label was looked up again, until [records had values](../literal-values.md).
 - A function's body is parsed with the current `standard_conforming_strings`, and an extension's type with its current settings.
-
-The fingerprint omits changes that invalidate all plans, such as `CREATE SCHEMA`: these renew the literals only while the session
-stays on its backend.
 
 **Failed attempts.**
 

@@ -12,6 +12,6 @@
 
 **Cost.** Without etcd, a wrong password for a stopped tenant also gets `57P03`.
 
-**What remains.** The proxy detects a silent partition only after a few seconds, and answers `28P01` until then.
+**Second fix.** The proxy detects a silent partition only after a few seconds, and answered `28P01` until then. It now does so only after a read of etcd and of the keepers that followed the attempt.
 
 **Test.** `test_proxy_without_etcd_does_not_report_a_rotated_password_as_wrong` in `tests/integration/operations/test_nodes_without_etcd.py`. It failed without the fix.
