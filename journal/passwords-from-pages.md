@@ -31,7 +31,7 @@ had never run took the passwords of the point.
   log, and so is a restore to before the loss of a bucket's objects. The pending record therefore has the last verifiers that a page
   server had, which count only if the end is lost.
 - The generated test first failed because a single-user server gives new roles oids below 16384, which the reader takes for the
-  template's. It then found no defect in the reader.
+  template's. It then found no defect in the reader, and each of five planted ones with every seed.
 
 ## Cost
 
