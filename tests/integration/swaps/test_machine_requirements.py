@@ -149,6 +149,19 @@ def test_agent_declines_before_fencing_until_the_object_is_dropped(tenant, machi
     wait_until(lambda: tenant.get_status()["health"] == "ok", "the end of the warning")
 
 
+def test_agent_declines_after_its_election_if_the_drain_commits_a_requirement(tenant, different_collations):
+    tenant.query(f"CREATE COLLATION street (locale = '{tenant.locale}')")
+    status = tenant.get_status()
+    computes_directory = tenant.cluster.directory / "data/agent-2/computes"
+    earlier_computes = set(computes_directory.iterdir())
+    with ThreadPoolExecutor() as executor, tenant.cluster.connect(tenant.name) as connection, connection.transaction():
+        connection.execute(f"CREATE UNLOGGED TABLE item (name text COLLATE street PRIMARY KEY); {FILL_TABLE}")
+        executor.submit(tenant.try_swap, "agent-2")
+        wait_until(lambda: set(computes_directory.glob(f"{status['timeline']}*")) - earlier_computes, "the successor")
+    assert tenant.query(COUNT_INDEXED_KEYS) == [(500,)]
+    assert tenant.cluster.wait_for_primary(tenant.name, above_term=status["term"] + 1)["primary"]["agent"] == "agent-1"
+
+
 def test_suspended_tenant_resumes_on_the_only_agent_with_its_locale(tenant, machines, locales):
     for machine in machines:
         machine.install_locale(tenant.locale, locales / "en_US")
