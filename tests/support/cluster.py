@@ -33,7 +33,7 @@ def run_program(*arguments, check=True, timeout=600, **options):
 class Cluster:
     """Each cluster listens on a loopback address of its own, so any number can run at once."""
 
-    program = BATON
+    program = None  # Replaces BATON.
 
     def __init__(self, directory):
         self.directory = Path(directory)
@@ -42,7 +42,7 @@ class Cluster:
 
     def run(self, *arguments, **options):
         """Runs a CLI command and returns the completed process."""
-        return run_program(self.program, "--dir", self.directory, *arguments, **options)
+        return run_program(self.program or BATON, "--dir", self.directory, *arguments, **options)
 
     def start(self, *arguments, node_options=None):
         """Runs `baton up`. node_options maps ROLE.KEY or NODE_ID.KEY to a value."""
