@@ -8,6 +8,7 @@
 #include <list>
 
 #include "common/page_key.h"
+#include "rpc/tls_session.h"
 
 namespace baton::compute {
 namespace {
@@ -15,6 +16,8 @@ namespace {
 using namespace std::chrono_literals;
 using CallState = PageServerClient::CallState;
 using Clock = PageServerClient::Clock;
+
+constexpr const char* kToken = "token";
 
 /// Answers size requests with its own `block_count`, or with `error`, whenever serve_requests is called.
 /// Every byte of a requested page is the number of its block.
@@ -37,15 +40,9 @@ class FakeServer {
   void serve_requests() {
     if (is_frozen) return;
     FileDescriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK));
-    if (socket.is_open()) peers_.push_back({.socket = std::move(socket)});
+    if (socket.is_open()) peers_.emplace_back().socket = std::move(socket);
     for (Peer& peer : peers_) {
-      const std::span<char> space = peer.reader.prepare();
-      peer.reader.commit(std::max<ssize_t>(recv(peer.socket.get(), space.data(), space.size(), 0), 0));
-      while (const auto frame = *peer.reader.read_frame()) {
-        if (frame->kind == rpc::FrameKind::kRequest) append_reply(*frame, peer.output);
-      }
-      const ssize_t size = send(peer.socket.get(), peer.output.data(), peer.output.size(), MSG_NOSIGNAL);
-      peer.output.erase(0, std::max<ssize_t>(size, 0));
+      if (peer.status.ok()) peer.status = serve_peer(peer);
     }
   }
 
@@ -56,8 +53,24 @@ class FakeServer {
   struct Peer {
     FileDescriptor socket;
     rpc::FrameReader reader{rpc::kMaxRequestBytes};
+    rpc::TlsSession tls{std::vector<rpc::Credential>{{.token = kToken}}};
+    Status status;
     std::string output;
   };
+
+  Status serve_peer(Peer& peer) const {
+    const std::span<char> space = peer.tls.prepare_input();
+    const ssize_t received_bytes = recv(peer.socket.get(), space.data(), space.size(), 0);
+    RETURN_IF_ERROR(peer.tls.commit_input(std::max<ssize_t>(received_bytes, 0), peer.reader));
+    std::string replies;
+    while (const auto frame = *peer.reader.read_frame()) {
+      if (frame->kind == rpc::FrameKind::kRequest) append_reply(*frame, replies);
+    }
+    RETURN_IF_ERROR(peer.tls.encrypt(replies, peer.output));
+    const ssize_t sent_bytes = send(peer.socket.get(), peer.output.data(), peer.output.size(), MSG_NOSIGNAL);
+    peer.output.erase(0, std::max<ssize_t>(sent_bytes, 0));
+    return OkStatus();
+  }
 
   void append_reply(const rpc::Frame& frame, std::string& output) const {
     if (!error.ok()) return rpc::append_error_frame(output, frame.request_id, error);
@@ -81,6 +94,7 @@ class FakeServer {
 class PageServerClientTest : public testing::Test {
  protected:
   PageServerClientTest() {
+    spec_.set_timeline_token(kToken);
     auto* route = spec_.add_shards();
     route->add_pageservers()->set_address(owner_.get_address());
     route->add_pageservers()->set_address(follower_.get_address());
