@@ -25,3 +25,22 @@ idle 32-core virtual machine. All runs were correct.
 Saturation and transfers lost 12%, and a read beside writes takes twice as long. The other ranges overlap. The likely cause is that
 [every reply now waits for the latest commit](bugs/index-only-scan-reads-unflushed-commit.md), but no fix was measured alone.
 Three zones, failures and many tenants were not measured again.
+
+# What the mechanisms of 0.2.0 cost together
+
+This compares 4c35059 with 86a9a3c, which has exclusions, cold logs, timeline states, machine requirements, literal values and TLS on loopback. The method is
+as above, with 10 s for the first case and 4 s for the others. The host took CPU time from the last run of 4c35059 and the second of 86a9a3c.
+
+| Transactions/s, unless stated | 4c35059 | 86a9a3c |
+| --- | --- | --- |
+| Saturated, 512 clients | 98,461 (92,434–99,798) | 99,288 (98,163–102,614) |
+| Write p50 at half the peak, ms | 1.62 (1.60–2.12) | 1.65 (1.51–2.71) |
+| Read p50 at half the peak, ms | 1.44 (1.43–1.91) | 1.48 (1.34–2.49) |
+| Transfers of several statements | 12,438 (8,942–12,816) | 11,669 (11,433–11,830) |
+| Commits of one connection | 757 (736–888) | 738 (712–763) |
+| A connection per transaction | 80 (80–96) | 94 (91–103) |
+| On loopback: from killing an idle primary until a new `psql` has committed, ms; 15 crashes | 202 (190–243) | 227 (203–272) |
+
+All ranges overlap. Transfers were 5 to 11% slower in the two pairs whose first run was undisturbed, so that loss may be real. No mechanism was measured alone.
+The throughput cases run off loopback, where both commits encrypt. On loopback, point reads fell from 14,800–16,900/s to 11,300–13,700/s in three alternating runs
+on four busy cores. TLS is the likely cause, which was not isolated.
