@@ -56,12 +56,19 @@ int scan_request = kNoScan;
 object_access_hook_type previous_access_hook = nullptr;
 void (*previous_commit_hook)() = nullptr;
 
+/// Fetches the pages that the commit will scan, so that a failed read fails the statement instead.
+void fetch_dependency_pages() {
+  scan_dependencies(findings.database_resources);
+  findings.database_resources.clear();
+}
+
 void note_change(bool is_drop, bool is_creation, Oid class_id, Oid object_id) {
   if (class_id == DatabaseRelationId || class_id == DbRoleSettingRelationId || class_id == AuthIdRelationId) {
     findings.has_shared_changes |= is_drop || class_id != AuthIdRelationId;
     if (class_id == DatabaseRelationId && is_creation) findings.created_database = object_id;
     if (class_id == DatabaseRelationId && is_drop) findings.dropped_database = object_id;
   } else if (class_id != LargeObjectRelationId && object_id != InvalidOid) {
+    if (is_drop && !findings.has_database_changes) fetch_dependency_pages();
     findings.has_database_changes = true;
     if (is_drop) return scan_object(class_id, object_id, findings.dropped_resources);
     findings.changed_objects.emplace(class_id, object_id);
