@@ -86,22 +86,16 @@ Task<Status> SqlConnection::connect() {
   const std::string user(kAgentRole);
   std::string options = fmt::format("{} -c baton.proxy_token={}", kSessionOptions, target_.proxy_token);
   if (target_.database.empty()) options += " -c baton.control_password=" + target_.password;
-  const std::array<const char*, 11> keys = {"host",        "port",     "user",
-                                            "dbname",      "options",  "sslmode",
-                                            "gssencmode",  "password", "application_name",
-                                            "sslrootcert", nullptr};
-  const std::array<const char*, 11> values = {
-      target_.host.c_str(),
-      port.c_str(),
-      user.c_str(),
-      target_.database.empty() ? "postgres" : target_.database.c_str(),
-      options.c_str(),
-      "verify-ca",
-      "disable",
-      target_.password.c_str(),
-      "baton agent",
-      target_.authority_file.c_str(),
-      nullptr};
+  const std::array<const char*, 13> keys = {
+      "host",        "port",       "user",     "dbname",           "options",
+      "sslmode",     "gssencmode", "password", "application_name", "sslrootcert",
+      "sslcertmode", "sslcrl",     nullptr};
+  const std::array<const char*, 13> values = {
+      target_.host.c_str(), port.c_str(), user.c_str(),
+      target_.database.empty() ? "postgres" : target_.database.c_str(), options.c_str(), "verify-ca",
+      "disable", target_.password.c_str(), "baton agent", target_.authority_file.c_str(),
+      // Without these two, libpq would use the files in ~/.postgresql.
+      "disable", "/dev/null", nullptr};
   connection_ = PQconnectStartParams(keys.data(), values.data(), 0);
   if (PQstatus(connection_) == CONNECTION_BAD) co_return close_with_error();
   PQsetErrorVerbosity(connection_, PQERRORS_VERBOSE);

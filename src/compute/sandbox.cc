@@ -89,7 +89,7 @@ Status restrict_resources(int version) {
     RETURN_IF_ERROR(check_call(
         syscall(SYS_landlock_add_rule, ruleset.get(), LANDLOCK_RULE_PATH_BENEATH, &rule, 0), path));
   }
-  // A listener on the port of a stopped node would receive the credentials of that node's loopback peers.
+  // A listener on the port of a stopped node would keep that node from starting.
   if (version >= kNetworkVersion) {
     const PortRule rule = {kBindTcp, static_cast<uint64_t>(PostPortNumber)};
     RETURN_IF_ERROR(

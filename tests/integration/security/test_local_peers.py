@@ -7,7 +7,7 @@ import tomllib
 import psutil
 import pytest
 
-from support.cluster import run_program
+from support.cluster import CLIENT_ENVIRONMENT, run_program
 from support.computes import read_proxy_token
 from support.monitoring import get_http_addresses
 from support.preshared_keys import make_client_context
@@ -70,6 +70,16 @@ def test_nodes_verify_the_certificate_of_the_local_blob_service(shared_cluster):
     for node_id in ("controller-1", "keeper-1", "pageserver-1"):
         settings = tomllib.loads((shared_cluster.directory / f"nodes/{node_id}.toml").read_text())
         assert settings["object_store"]["endpoint"].startswith("https://")
+
+
+def test_agent_ignores_the_client_certificate_of_its_user(new_cluster, tmp_path, monkeypatch):
+    (tmp_path / ".postgresql").mkdir()
+    (tmp_path / ".postgresql/postgresql.crt").write_text("invalid")
+    monkeypatch.setitem(CLIENT_ENVIRONMENT, "HOME", str(tmp_path))
+
+    new_cluster.start()
+
+    assert new_cluster.query("SELECT 1") == [(1,)]
 
 
 def test_only_a_tenants_process_needs_the_monitoring_token(cluster):
