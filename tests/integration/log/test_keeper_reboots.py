@@ -7,11 +7,11 @@ import psycopg
 import pytest
 
 from support.cluster import run_program
+from support.keeper_certificates import wait_for_certificate
 from support.keeper_power import cut_power
 from support.load import WriteLoad
 from support.processes import kill_trees
 from support.restored_machines import start_nodes
-from support.rpc import call_node
 from support.waiting import wait_until
 
 
@@ -20,14 +20,6 @@ def wait_until_keeper_awaits(cluster, keeper_id, awaited_id):
         return any(wait["awaited_nodes"] == [awaited_id] for wait in cluster.get_node(keeper_id)["waits"] or [])
 
     wait_until(is_awaited, f"{keeper_id} to await {awaited_id}")
-
-
-def wait_for_certificate(cluster, keeper_id):
-    request = f'keeper_id: "test" logs {{ timeline: 0x{cluster.get_tenant()["timeline"]} }}'
-    wait_until(
-        lambda: "excluded_id" in call_node(cluster, keeper_id, "PollPeerRequest", request, "PollPeerReply"),
-        f"a certificate on {keeper_id}",
-    )
 
 
 def test_keeper_detects_a_snapshot_from_its_last_marker_interval(new_cluster, tmp_path):
@@ -63,7 +55,7 @@ def test_keeper_detects_a_snapshot_from_its_last_marker_interval(new_cluster, tm
 def test_writes_continue_after_a_reboot_and_a_lost_disk_beside_a_dead_keeper(cluster):
     with WriteLoad(cluster.get_url()) as load:
         cluster.kill_node("keeper-1")
-        wait_for_certificate(cluster, "keeper-3")
+        wait_for_certificate(cluster, "keeper-3", excluded_id="keeper-1")
         cut_power([cluster.get_node("keeper-2")])
         cluster.start_node("keeper-2")
         assert load.wait_for_progress() < 10
