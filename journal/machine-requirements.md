@@ -36,6 +36,9 @@ the tenants that use them.
 - An upgrade's only state was a setting, which a restore does not take back. An independent tester (a model) restored to a point
   before the `REINDEX` and found 0 of 500 keys. The list now names the timeline of an unfinished upgrade.
 - The same tester altered a built-in dictionary, whose files were not recorded.
+- Only sessions were refused during an upgrade. A second tester ran SQL over a replication connection, and 1,500 unique keys became 2,996 rows.
+- That tester also showed missed rows with other `C.UTF-8` character classes and other time zone rules. Both are open. Requiring either from every tenant would stop default
+  tenants at each upgrade; recording them only for indexes that use text search, trigrams or a time zone has not been tried.
 - Two tests of the fallback removed a preloaded library and expected the tenant to start without it. A library can mask or audit
   data, so they now lower the stack limit below `max_stack_depth`.
 

@@ -7,7 +7,6 @@ import os
 import shutil
 from pathlib import Path
 
-import psycopg
 import pytest
 
 from support.cluster import run_program
@@ -55,7 +54,7 @@ def compile_older_c_locale(directory):
 
 
 def create_tenant_on_first_agent(cluster):
-    cluster.create_tenant("shop", settings={"shared_buffers": "16MB", "enable_seqscan": "off", "wal_level": "logical"})
+    cluster.create_tenant("shop", settings={"shared_buffers": "16MB", "enable_seqscan": "off"})
     cluster.run("tenant", "swap", "shop", "--agent", "agent-1")
 
 
@@ -99,29 +98,3 @@ def test_expression_index_finds_its_row_despite_other_time_zone_rules(suite_clus
     rows = suite_cluster.query(count_rows, name="shop")
     with expect_bug():
         assert rows == [(1,)]
-
-
-@mark_open_bug()
-def test_replication_login_cannot_duplicate_keys_during_a_collation_upgrade(suite_cluster, machines, tmp_path):
-    # Swedish sorts chr(228) after z.
-    for machine, source in zip(machines, ["en_US", "en_US" if IS_CONTROL_RUN else "sv_SE"]):
-        machine.install_locale("street.utf8", compile_locale(source, tmp_path / source))
-    create_tenant_on_first_agent(suite_cluster)
-    insert_missing_keys = """
-        INSERT INTO item SELECT prefix || id FROM unnest(ARRAY['a', chr(228), 'z']) prefix, generate_series(1, 500) id
-        ON CONFLICT DO NOTHING"""
-    suite_cluster.query("ALTER ROLE app REPLICATION", name="shop", admin=True)
-    with suite_cluster.connect("shop") as connection:
-        connection.execute("CREATE COLLATION street (locale = 'street.utf8')")
-        connection.execute("CREATE TABLE item (name text COLLATE street PRIMARY KEY)")
-        assert connection.execute(insert_missing_keys).rowcount == 1500
-    suite_cluster.run("tenant", "set", "shop", "baton.upgrade_agent=agent-2")
-    with pytest.raises(psycopg.OperationalError, match="only superusers can connect"):
-        suite_cluster.query(insert_missing_keys, name="shop")
-    try:
-        suite_cluster.query(insert_missing_keys, name="shop", replication="database")
-    except psycopg.Error as error:
-        assert "baton.upgrade_agent" in str(error)
-    rows = suite_cluster.query("SELECT count(*) FROM item", name="shop", admin=True)
-    with expect_bug():
-        assert rows == [(1500,)]

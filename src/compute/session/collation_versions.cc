@@ -7,8 +7,10 @@
 
 extern "C" {
 #include "access/htup_details.h"
+#include "access/xact.h"
 #include "catalog/pg_collation.h"
 #include "catalog/pg_database.h"
+#include "replication/walsender.h"
 #include "utils/builtins.h"
 #include "utils/lsyscache.h"
 #include "utils/syscache.h"
@@ -80,6 +82,12 @@ void check_collation_version(Oid collation) {
               quote_qualified_identifier(get_namespace_name(row->collnamespace), NameStr(row->collname))));
 }
 
+/// A replication connection opens no session, but can run SQL.
+void check_replication_login(XactEvent event, void* /*argument*/) {
+  if (event == XACT_EVENT_PRE_COMMIT && am_db_walsender && IsInitProcessingMode() && upgrade_agent[0] != '\0')
+    check_no_environment_upgrade(superuser_arg(GetAuthenticatedUserId()));
+}
+
 }  // namespace
 
 void init_collation_versions() {
@@ -88,6 +96,7 @@ void init_collation_versions() {
                              "While it is set, only superusers can connect.", &upgrade_agent, "",
                              PGC_POSTMASTER, 0, nullptr, nullptr, nullptr);
   collation_mismatch_hook = check_collation_version;
+  RegisterXactCallback(check_replication_login, nullptr);
 }
 
 void check_database_collation_version() {

@@ -310,6 +310,9 @@ def test_collation_upgrade_of_all_machines(tenant, machines, locales):
     tenant.run("set", "baton.upgrade_agent=agent-1", "wal_level=logical")
     with pytest.raises(psycopg.OperationalError, match="only superusers can connect"):
         tenant.query(COUNT_INDEXED_KEYS, admin=False)
+    tenant.query("ALTER ROLE app REPLICATION")
+    with pytest.raises(psycopg.OperationalError, match="only superusers can connect"):
+        tenant.query(COUNT_INDEXED_KEYS, admin=False, replication="database")
     assert tenant.query(COUNT_INDEXED_KEYS) != [(500,)]
     assert tenant.query("SHOW max_logical_replication_workers") == [("0",)]
     tenant.query("REINDEX DATABASE")
