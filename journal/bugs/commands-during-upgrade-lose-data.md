@@ -16,3 +16,5 @@ apart.
 
 **Test.** `test_commands_that_need_upgraded_nodes_are_refused_until_the_last_one` in
 `tests/integration/operations/test_upgrade.py`. It failed without the fix.
+
+This fix and its test were removed in 0.2.0, which [cannot run beside 0.1.0](../../docs/upgrades.md#from-010).

@@ -19,3 +19,5 @@ not suspended, and settings with `wal_level=logical` are refused. This now also 
 
 **Test.** `test_paused_page_server_of_the_first_release_ingests_a_planned_swap` in `tests/integration/operations/test_upgrade.py`.
 It failed without the fix. The open case is in `tests/known_issues/test_open_tenant_bugs.py`.
+
+This fix and its test were removed in 0.2.0, which [cannot run beside 0.1.0](../../docs/upgrades.md#from-010).

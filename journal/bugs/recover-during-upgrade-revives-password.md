@@ -12,3 +12,5 @@
 
 **Test.** `test_recovery_needs_upgraded_agents_and_keeps_a_password_that_sql_has_set` in `tests/integration/operations/test_upgrade.py`.
 It failed without the fix.
+
+This fix and its test were removed in 0.2.0, which [cannot run beside 0.1.0](../../docs/upgrades.md#from-010).

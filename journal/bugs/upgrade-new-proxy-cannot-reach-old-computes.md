@@ -17,3 +17,5 @@ and the name of the agent, so that a driver tries the next proxy.
 `test_upgrade_in_the_wrong_order_names_the_old_nodes_and_loses_nothing` in `tests/integration/operations/test_upgrade.py`. The
 second failed without the fix.
 The first also limits the interval between two commits through each proxy to 10 s.
+
+This fix and its test were removed in 0.2.0, which [cannot run beside 0.1.0](../../docs/upgrades.md#from-010).

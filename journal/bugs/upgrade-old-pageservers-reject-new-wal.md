@@ -17,3 +17,5 @@ page server that is not upgraded.
 
 **Test.** `test_upgrade_by_the_manual_keeps_every_proxy_writing` in `tests/integration/operations/test_upgrade.py`. From 0.1.0, it
 failed without the fix.
+
+This fix and its test were removed in 0.2.0, which [cannot run beside 0.1.0](../../docs/upgrades.md#from-010).

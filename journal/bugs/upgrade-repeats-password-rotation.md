@@ -18,3 +18,5 @@ that a release had provisioned then removed the other roles' passwords. `test_re
 
 **Test.** `test_rotation_by_an_agent_of_a_release_is_not_repeated` in `tests/integration/operations/test_upgrade.py`. It failed for
 both releases without the fix.
+
+This fix and its test were removed in 0.2.0, which [cannot run beside 0.1.0](../../docs/upgrades.md#from-010).
