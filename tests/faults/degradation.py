@@ -41,8 +41,10 @@ def add_delay(network, node_id, milliseconds):
         for name in ("all", device):
             with open(f"/proc/sys/net/ipv4/conf/{name}/rp_filter", "w") as setting:
                 setting.write("0")
-        command = [sys.executable, "-m", __name__, str(tun.fileno()), str(milliseconds / 1000)]
-        with Popen(command, stdin=PIPE, pass_fds=[tun.fileno()], cwd=os.path.dirname(os.path.dirname(__file__))):
+        # A wait for a CPU would add to the delay. The kernel can group priorities by session.
+        command = ["nice", "-n", "-20", sys.executable, "-m", __name__, str(tun.fileno()), str(milliseconds / 1000)]
+        directory = os.path.dirname(os.path.dirname(__file__))
+        with Popen(command, stdin=PIPE, pass_fds=[tun.fileno()], cwd=directory, start_new_session=True):
             script = f"""link set dev {device} txqueuelen 10000 mtu {network.mtu} up
                 route add default dev {device} table {100 + index}
                 rule add {rule}\n"""
