@@ -84,8 +84,8 @@ def test_password_change_between_the_catalog_write_and_the_sealing_is_not_revert
         for node in new_cluster.list_nodes("pageserver") + new_cluster.list_nodes("agent"):
             new_cluster.wait_until_up(node["id"])
         tenant.crasher.arm(FINAL_WRITE_NUMBERS["restore"])
-        new_cluster.run("tenant", "restore", "depot", "--at", lsn, check=False)
-        assert tenant.crasher.has_crashed.is_set()
+        result = new_cluster.run("tenant", "restore", "depot", "--at", lsn, check=False)
+        assert tenant.crasher.has_crashed.wait(30), result.stderr
         run_sql(tenant.url, f"{CHANGE_PASSWORD}; INSERT INTO item VALUES (2)")
         reconnect()
 
