@@ -14,6 +14,7 @@
 #include "agent/term/pageserver_client.h"
 #include "agent/term/predecessor.h"
 #include "catalog/tenant_size.h"
+#include "node/role_reads.h"
 #include "protocol/disaster_recovery.pb.h"
 #include "protocol/planned_swap.pb.h"
 #include "runtime/metrics.h"
@@ -192,6 +193,7 @@ void AgentService::write_stop_report() {
 }
 
 void AgentService::add_handlers(node::Node& node) {
+  node::add_role_relay_handler(node);
   node.router->add_async_handler<proto::CheckPageserversRequest>(
       [this](const proto::CheckPageserversRequest& request) {
         return check_pageserver_access(TimelineId(request.timeline()));

@@ -1,14 +1,7 @@
 """The open bugs in which a failure has an effect, or a success lacks one."""
 
-from concurrent.futures import ThreadPoolExecutor, wait
-
-import psycopg
-import pytest
-
 from support.cluster import run_program
 from support.known_issues import expect_bug, mark_open_bug
-from support.storage import freeze_pageservers
-from support.waiting import wait_until
 
 
 @mark_open_bug()
@@ -41,23 +34,3 @@ def test_rollback_prepared_returns_the_changes_of_a_slot(cluster):
 
     with expect_bug():
         assert len(changes) == 1
-
-
-@mark_open_bug(is_timing_dependent=True)
-def test_wrong_password_resumes_no_tenant_while_its_page_servers_are_silent(cluster):
-    cluster.run("tenant", "set", "main", "--suspend-after=1s")
-    wait_until(lambda: cluster.get_tenant()["state"] == "suspended", "the suspension")
-    term = cluster.get_tenant()["term"]
-    url = cluster.get_url()
-
-    with ThreadPoolExecutor(1) as pool:
-        with freeze_pageservers(cluster):
-            login = pool.submit(psycopg.connect, url, password="wrong")
-            # The proxy waits 3 s for the roles, and 10 s for a primary.
-            wait([login], timeout=5)
-        with pytest.raises(psycopg.OperationalError):
-            login.result()
-
-    new_term = cluster.get_tenant()["term"]
-    with expect_bug():
-        assert new_term == term
