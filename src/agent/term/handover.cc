@@ -66,9 +66,10 @@ Task<Status> stop_primary_cleanly(node::Node* node, std::shared_ptr<const Primar
   co_await hand_over_primary(node, primary, std::move(reason), consensus::kForcedDrain);
   const std::shared_ptr<CleanStop> clean_stop = primary->get_clean_stop();
   for (TimePoint deadline = Clock::now() + kBlockedStopTimeout; primary->is_serving();) {
-    CO_ASSIGN_OR_RETURN(const std::optional<Lsn> stop_lsn,
-                        co_await clean_stop->request_stop(consensus::kForcedDrain));
-    if (stop_lsn) co_return OkStatus();
+    const StatusOr<std::optional<Lsn>> stop_lsn = co_await clean_stop->request_stop(consensus::kForcedDrain);
+    // A suspension may have stopped the compute meanwhile.
+    if (!stop_lsn.ok()) co_return clean_stop->is_complete() ? OkStatus() : stop_lsn.status();
+    if (*stop_lsn) co_return OkStatus();
     // An earlier stop that cannot resume blocks this one.
     if (!clean_stop->is_in_progress() && Clock::now() >= deadline)
       co_return absl::UnavailableError("the compute does not respond");
