@@ -66,6 +66,16 @@ Json compare_revision(const std::string& key, int64_t revision) {
   return comparison;
 }
 
+Json make_write_request(const std::string& key, const std::optional<std::string>& value) {
+  Json operation = select_key(key);
+  if (value) operation["value"] = absl::Base64Escape(*value);
+  return {{value ? "request_put" : "request_delete_range", operation}};
+}
+
+bool is_tenant_key(const std::string& key) {
+  return key.starts_with(kTenantPrefix) || key.starts_with(kDeletionPrefix);
+}
+
 bool is_compaction_error(const Status& status) {
   return status.message().find("has been compacted") != absl::string_view::npos;
 }
@@ -195,11 +205,9 @@ struct EtcdClient::Implementation {
   /// Stores `value` under `key`, or deletes the key without one.
   StatusOr<int64_t> write(const std::string& key, const std::optional<std::string>& value,
                           std::optional<int64_t> expected_revision, const std::optional<KeyValue>& guard) {
-    Json operation = select_key(key);
-    if (value) operation["value"] = absl::Base64Escape(*value);
     Json transaction;
-    transaction["success"][0][value ? "request_put" : "request_delete_range"] = operation;
-    const bool changes_tenant = key.starts_with(kTenantPrefix) || key.starts_with(kDeletionPrefix);
+    transaction["success"][0] = make_write_request(key, value);
+    const bool changes_tenant = is_tenant_key(key);
     if (changes_tenant || key.starts_with(kCatalogPrefix))
       transaction["success"][1]["request_put"] = select_key(kLastChangeKey);
     if (expected_revision) transaction["compare"].push_back(compare_revision(key, *expected_revision));
@@ -261,6 +269,26 @@ StatusOr<int64_t> EtcdClient::put(const std::string& key, const std::string& val
 
 Status EtcdClient::remove(const std::string& key, std::optional<int64_t> expected_revision) {
   return implementation_->write(key, std::nullopt, expected_revision, std::nullopt).status();
+}
+
+Status EtcdClient::commit_writes(const std::vector<ConditionalWrite>& writes) {
+  Json transaction;
+  bool changes_tenant = false;
+  bool changes_catalog = false;
+  for (const auto& [key, value, expected_revision] : writes) {
+    transaction["success"].push_back(make_write_request(key, value));
+    if (expected_revision) transaction["compare"].push_back(compare_revision(key, *expected_revision));
+    changes_tenant |= is_tenant_key(key);
+    changes_catalog |= key.starts_with(kCatalogPrefix);
+  }
+  if (changes_tenant || changes_catalog)
+    transaction["success"].push_back(make_write_request(kLastChangeKey, ""));
+  Status attempt_error;
+  ASSIGN_OR_RETURN(const Json reply, changes_tenant
+                                         ? implementation_->commit_tenant_change(transaction, attempt_error)
+                                         : implementation_->call("kv/txn", transaction));
+  if (get_member(reply, "succeeded") == true) return OkStatus();
+  return make_error(StatusCode::kAborted, "cannot write {}: a revision has changed", writes.front().key);
 }
 
 bool EtcdClient::has_empty_member() { return implementation_->call(kEmptyMemberPath, Json::object()).ok(); }

@@ -106,6 +106,7 @@ class ControllerService : public node::Service {
     repairer_ = std::make_unique<Repairer>(*cluster_, *election_, repair_options_);
     spawn(node.executor, initialize_catalog(cluster_.get()));
     spawn(node.executor, back_up_catalog(cluster_.get(), election_.get()));
+    spawn(node.executor, complete_restorations(cluster_.get(), election_.get()));
     spawn(node.executor, monitor_load(cluster_.get(), election_.get(), load_window_));
     spawn(node.executor, replace_lagging_owners(cluster_.get(), election_.get()));
     spawn(node.executor, replace_owners_without_object_storage(cluster_.get(), election_.get()));

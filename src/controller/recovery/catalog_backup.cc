@@ -10,6 +10,9 @@ constexpr Duration kBackupInterval = 1s;
 Status write_backup(const node::Node& node) {
   // The comparisons require that etcd is read after the backup.
   const StatusOr<CatalogBackup> stored = read_backup(node);
+  ASSIGN_OR_RETURN(const proto::CatalogIdentity identity, read_catalog_identity(*node.etcd));
+  if (identity.lacks_backup())
+    return absl::UnavailableError("the restored catalog has not been completed from the previous backup yet");
   ASSIGN_OR_RETURN(const proto::CatalogSnapshot snapshot, catalog::read_catalog_with_deletions(*node.etcd));
   if (absl::IsNotFound(stored.status())) return store_backup(node, snapshot, std::nullopt);
   RETURN_IF_ERROR(stored.status());
@@ -24,6 +27,12 @@ Status write_backup(const node::Node& node) {
 }
 
 }  // namespace
+
+StatusOr<proto::CatalogIdentity> read_catalog_identity(catalog::EtcdClient& etcd) {
+  ASSIGN_OR_RETURN(const auto stored,
+                   catalog::read_record<proto::CatalogIdentity>(etcd, catalog::kIdentityKey));
+  return stored.record.value_or(proto::CatalogIdentity());
+}
 
 Task<StatusOr<CatalogBackup>> read_catalog_backup(Cluster* cluster) {
   return run_blocking(cluster->node.blocking_executor, [cluster] { return read_backup(cluster->node); });

@@ -76,6 +76,7 @@ void adopt_successor(TenantRecord& tenant, const TenantRecord& successor, const 
   *tenant.mutable_agents() = successor.agents();
   *tenant.mutable_replica_agents() = successor.replica_agents();
   tenant.clear_keeper_change();
+  tenant.clear_replaced_pageservers();
   tenant.clear_pending_shard_count();
   tenant.clear_obsolete_shard_counts();
 }

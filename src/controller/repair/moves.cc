@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "controller/repair/keeper_change.h"
+#include "controller/tenant/outdated_log.h"
 #include "controller/tenant/tenant_flush.h"
 #include "log_client/log_reader.h"
 #include "protocol/agent.pb.h"
@@ -92,8 +93,17 @@ Task<Status> move_stateless_nodes(Cluster* cluster, Group group, Move move) {
     CO_RETURN_IF_ERROR(co_await wait_for_pageservers(cluster, group, move));
   if (group.kind == GroupKind::kAgents && move.is_optional && !move.is_swap)
     CO_RETURN_IF_ERROR(co_await check_no_swap(cluster, group, move));
+  // If the keepers were restored from a backup, only a leaving page server may have the later commits.
+  NodeIds awaited_ids = group.kind == GroupKind::kPageServers ? move.old_nodes : NodeIds();
+  std::erase_if(awaited_ids,
+                [&](const std::string& id) { return std::ranges::count(move.new_nodes, id) > 0; });
+  if (!awaited_ids.empty() && (co_await check_log_is_current(cluster, *group.tenant)).ok())
+    awaited_ids.clear();
   const auto result =
-      co_await cluster->modify_active_tenant(*group.tenant, std::bind_front(replace_nodes, group, move));
+      co_await cluster->modify_active_tenant(*group.tenant, [&](proto::TenantRecord& current) {
+        current.mutable_replaced_pageservers()->Add(awaited_ids.begin(), awaited_ids.end());
+        return replace_nodes(group, move, current);
+      });
   co_return result.status();
 }
 

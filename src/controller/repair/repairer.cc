@@ -7,6 +7,7 @@
 #include "controller/repair/keeper_change.h"
 #include "controller/repair/moves.h"
 #include "controller/tenant/deletion_records.h"
+#include "controller/tenant/outdated_log.h"
 #include "controller/tenant/tenant_creation.h"
 #include "controller/tenant/tenant_deletion.h"
 #include "controller/tenant/tenant_split.h"
@@ -93,6 +94,9 @@ void Repairer::start_cleanups(const std::vector<catalog::TenantPtr>& tenants) {
     } else if (has_unfinished_split(cluster_, *tenant)) {
       start_job("finish the split of tenant " + tenant->name(), JobClass::kCleanup,
                 resume_split(&cluster_, *tenant));
+    } else if (!tenant->replaced_pageservers().empty()) {
+      start_job("forget the replaced page servers of tenant " + tenant->name(), JobClass::kCleanup,
+                forget_replaced_pageservers(&cluster_, *tenant));
     }
   }
 }

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "log_client/stored_ends.h"
 #include "pageserver/remote/manifest_edit.h"
 #include "pageserver/timeline/discarded_shard.h"
 
@@ -157,7 +158,7 @@ void Timeline::publish_ingested_lsn() {
 }
 
 void Timeline::advance_read_position(const proto::CommittedPosition& position) {
-  if (position.term() != 0 && position.lsn() > read_position.lsn()) read_position = position;
+  log_client::advance_position(read_position, position);
 }
 
 void Timeline::add_local_run(const RunPtr& run) {
