@@ -37,8 +37,9 @@ def test_removing_a_rule_gives_a_counterexample(rule, definitions, tmp_path):
     assert "assertion violated" in check_model(f"{definitions} WITHOUT_{rule}", tmp_path)
 
 
-def test_witnesses_confirm_no_disk_that_has_lost_data(tmp_path):
-    assert is_exhaustive_without_errors(check_model("", tmp_path, "witnesses.pml"))
+@pytest.mark.parametrize("definitions", ["MAX_BATCH=4", "MAX_BATCH=5 HAS_SPARES=0"])
+def test_witnesses_confirm_no_disk_that_has_lost_data(definitions, tmp_path):
+    assert is_exhaustive_without_errors(check_model(definitions, tmp_path, "witnesses.pml"))
 
 
 @pytest.mark.parametrize(
@@ -47,6 +48,8 @@ def test_witnesses_confirm_no_disk_that_has_lost_data(tmp_path):
         "LOCAL_CHECK",
         "ETCD_CHECK",
         "PEER_CHECK",
+        "FIRST_MARKER",
+        "CLEAN_SHUTDOWN_PROOF",
         "INTERRUPTION",
         "DURABLE_INTERRUPTION",
         "CLAIM_OF_STALE_LOG",
