@@ -62,7 +62,15 @@ def test_removing_a_witness_rule_gives_a_counterexample(rule, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "definitions", ["REBOOTS=2", "ATOMIC_QUORUMS REBOOTS=4", "ATOMIC_QUORUMS EXCLUSIONS=2", "MEMBERSHIP REBOOTS=1"]
+    "definitions",
+    [
+        "REBOOTS=2",
+        "ATOMIC_QUORUMS REBOOTS=4",
+        "ATOMIC_QUORUMS EXCLUSIONS=2",
+        "MEMBERSHIP REBOOTS=1",
+        "ETCD_RESTORE REBOOTS=1",
+        "ETCD_RESTORE ATOMIC_QUORUMS",
+    ],
 )
 def test_recovery_by_pairs_loses_nothing_with_an_undetected_old_disk(definitions, tmp_path):
     assert is_exhaustive_without_errors(check_model(definitions, tmp_path, "exclusions.pml"))
@@ -76,6 +84,7 @@ def test_recovery_by_pairs_loses_nothing_with_an_undetected_old_disk(definitions
         "WITHOUT_EXCLUSION_IN_QUORUMS ATOMIC_QUORUMS",
         "WITHOUT_COPY ATOMIC_QUORUMS",
         "WITHOUT_ETCD_READ ATOMIC_QUORUMS",
+        "WITHOUT_BUCKET ETCD_RESTORE ATOMIC_QUORUMS",
         "WITHOUT_REVOCATION ATOMIC_QUORUMS",
         "WITHOUT_CONFIRMATION ATOMIC_QUORUMS",
         "WITHOUT_RELEASING_PHASE ATOMIC_QUORUMS",

@@ -56,7 +56,7 @@ void Exclusions::exclude_peer(const std::string& peer_id) {
   exclusion.set_id(environment_.generate_random_id());
   exclusion.set_owner_id(options_.keeper_id);
   exclusion.set_excluded_id(peer_id);
-  needs_etcd_write_ = true;
+  outdated_witnesses_.insert(Witness::kEtcd);
   handlers_.handle_progress();
 }
 
@@ -77,7 +77,8 @@ void Exclusions::discard_unused_entries() {
       save_phase(exclusion, Exclusion::RELEASING);
   }
   erase_exclusions([&](const Exclusion& exclusion) {
-    return !peer_ids.contains(exclusion.excluded_id()) && progress_.at(exclusion.id()).records.is_in_etcd;
+    return !peer_ids.contains(exclusion.excluded_id()) &&
+           progress_.at(exclusion.id()).records.has_all_witnesses();
   });
   auto& certificates = *state.mutable_certificates();
   const auto unused = std::remove_if(certificates.begin(), certificates.end(), [&](const auto& certificate) {
@@ -88,42 +89,54 @@ void Exclusions::discard_unused_entries() {
   store_.save_state();
 }
 
-void Exclusions::restore_from_etcd(const ExclusionList& listed) {
+void Exclusions::restore_exclusions(Witness witness, const ExclusionList& listed) {
   // An older copy of the disk can have an exclusion that was released since.
   for (Exclusion& exclusion : *store_.get_state().mutable_exclusions()) {
-    if (exclusion.phase() == Exclusion::OPEN && !contains_exclusion(listed, exclusion.id()))
+    if (exclusion.phase() == Exclusion::OPEN && !progress_.at(exclusion.id()).is_new &&
+        !contains_exclusion(listed, exclusion.id()))
       save_phase(exclusion, Exclusion::RESTORED);
   }
   for (const Exclusion& exclusion : listed) {
     if (!progress_.contains(exclusion.id())) add_exclusion(exclusion, Exclusion::RESTORED);
-    progress_[exclusion.id()].is_listed_in_etcd = true;
+    progress_[exclusion.id()].listing_witnesses.insert(witness);
   }
 }
 
-ExclusionList Exclusions::list_for_etcd() const {
+ExclusionList Exclusions::list_for_witness(Witness witness) const {
   ExclusionList listed;
   for (const Exclusion& exclusion : store_.get_state().exclusions()) {
-    if (progress_.at(exclusion.id()).is_listed_in_etcd && !has_durable_phase(exclusion, Exclusion::RELEASING))
+    const Progress& progress = progress_.at(exclusion.id());
+    if ((progress.is_new || progress.listing_witnesses.contains(witness)) &&
+        !has_durable_phase(exclusion, Exclusion::RELEASING))
       *listed.Add() = exclusion;
   }
-  for (const auto& [peer_id, exclusion] : proposals_) *listed.Add() = exclusion;
+  if (witness == Witness::kEtcd) {
+    for (const auto& [peer_id, exclusion] : proposals_) *listed.Add() = exclusion;
+  }
   return listed;
 }
 
-void Exclusions::handle_etcd_write(const ExclusionList& listed) {
+void Exclusions::handle_write(Witness witness, const ExclusionList& listed) {
   for (const Exclusion& exclusion : listed) {
     const auto proposal = proposals_.find(exclusion.excluded_id());
     if (proposal == proposals_.end() || proposal->second.id() != exclusion.id()) continue;
     proposals_.erase(proposal);
     spdlog::info("{} is silent, so this keeper excludes it from its quorums", exclusion.excluded_id());
     add_exclusion(exclusion, Exclusion::OPEN);
-    progress_.at(exclusion.id()).is_listed_in_etcd = true;
+    progress_.at(exclusion.id()).is_new = true;
+    outdated_witnesses_.insert(Witness::kBucket);
   }
-  needs_etcd_write_ = !std::ranges::equal(listed, list_for_etcd(), {}, &Exclusion::id, &Exclusion::id);
+  outdated_witnesses_.insert(witness);
+  if (std::ranges::equal(listed, list_for_witness(witness), {}, &Exclusion::id, &Exclusion::id))
+    outdated_witnesses_.erase(witness);
   bool has_new_record = false;
   for (const Exclusion& exclusion : store_.get_state().exclusions()) {
-    if (has_durable_phase(exclusion, Exclusion::RELEASING) && !contains_exclusion(listed, exclusion.id()))
-      has_new_record |= !std::exchange(progress_.at(exclusion.id()).records.is_in_etcd, true);
+    Progress& progress = progress_.at(exclusion.id());
+    if (contains_exclusion(listed, exclusion.id())) {
+      has_new_record |= progress.listing_witnesses.insert(witness).second;
+    } else if (has_durable_phase(exclusion, Exclusion::RELEASING)) {
+      has_new_record |= progress.records.witnesses.insert(witness).second;
+    }
   }
   if (has_new_record) handlers_.handle_progress();
 }
@@ -135,7 +148,8 @@ ExclusionList Exclusions::begin_request(const std::string& peer_id, bool is_hear
     Progress& progress = progress_.at(exclusion.id());
     if (exclusion.excluded_id() == peer_id) {
       progress.records_at_request = progress.records;
-    } else if ((is_heartbeat && has_durable_phase(exclusion, Exclusion::OPEN)) ||
+    } else if ((is_heartbeat && has_durable_phase(exclusion, Exclusion::OPEN) &&
+                progress.listing_witnesses.contains(Witness::kBucket)) ||
                (has_durable_phase(exclusion, Exclusion::RELEASING) &&
                 !progress.records.peer_ids.contains(peer_id))) {
       *exclusions.Add() = exclusion;
@@ -161,7 +175,7 @@ void Exclusions::handle_reply(const proto::PollPeerRequest& request, const proto
     if (exclusion.phase() == Exclusion::RELEASING && progress != progress_.end())
       has_new_record |= progress->second.records.peer_ids.insert(peer_id).second;
   }
-  needs_etcd_write_ |= proposals_.erase(peer_id) > 0;
+  if (proposals_.erase(peer_id) > 0) outdated_witnesses_.insert(Witness::kEtcd);
   advance_release(peer_id);
   if (has_new_record) handlers_.handle_progress();
 }
@@ -173,14 +187,14 @@ void Exclusions::advance_release(const std::string& excluded_id) {
     if (exclusion.phase() != Exclusion::RELEASING && !should_delay_release(excluded_id))
       save_phase(exclusion, Exclusion::RELEASING);
     Progress& progress = progress_.at(exclusion.id());
-    has_quorum_change |= progress.records_at_request.is_in_etcd ||
+    has_quorum_change |= progress.records_at_request.has_all_witnesses() ||
                          progress.released_peer_ids != progress.records_at_request.peer_ids;
     progress.released_peer_ids = progress.records_at_request.peer_ids;
   }
   if (!has_quorum_change) return;
   erase_exclusions([&](const Exclusion& exclusion) {
     return exclusion.excluded_id() == excluded_id &&
-           progress_.at(exclusion.id()).records_at_request.is_in_etcd;
+           progress_.at(exclusion.id()).records_at_request.has_all_witnesses();
   });
   handlers_.handle_quorum_change(excluded_id);
 }
@@ -200,7 +214,7 @@ void Exclusions::save_phase(Exclusion& exclusion, Exclusion::Phase phase) {
     const auto current = std::ranges::find(exclusions, exclusion_id, &Exclusion::id);
     if (current == exclusions.end() || current->phase() != phase) return;
     progress_.at(exclusion_id).is_durable = true;
-    needs_etcd_write_ |= phase == Exclusion::RELEASING;
+    if (phase == Exclusion::RELEASING) outdated_witnesses_.insert(kWitnesses.begin(), kWitnesses.end());
     handlers_.handle_progress();
   });
 }

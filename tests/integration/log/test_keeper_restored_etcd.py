@@ -1,4 +1,4 @@
-"""The open bugs of keepers."""
+"""What keepers may conclude from an etcd that was restored from an older copy."""
 
 import contextlib
 import shutil
@@ -7,8 +7,7 @@ import psutil
 import psycopg
 
 from support.items import list_items, run_sql
-from support.keeper_certificates import wait_for_certificate
-from support.known_issues import expect_bug, mark_open_bug
+from support.keeper_certificates import wait_for_certificate, wait_until_keeper_awaits
 from support.processes import freeze_tree, kill_trees, list_process_tree, resume_processes
 from support.restored_machines import copy_disks, restore_disks, start_nodes, wait_for_keepers
 from support.waiting import wait_until
@@ -41,7 +40,6 @@ def try_list_items(url):
         return list_items(url)
 
 
-@mark_open_bug()
 def test_older_copy_of_etcd_does_not_reopen_a_released_exclusion(new_cluster, tmp_path):
     cluster = new_cluster
     # Item 2 stays out of layer files and object storage, however long the set-up takes.
@@ -73,10 +71,6 @@ def test_older_copy_of_etcd_does_not_reopen_a_released_exclusion(new_cluster, tm
     finally:
         resume_processes(frozen_processes)
     start_nodes(cluster, CRASHED_NODE_IDS)
-    try:
-        items = wait_until(lambda: try_list_items(url), "a read without keeper-1")
-    except AssertionError:  # The timeout is correct, because only keeper-1 has item 2.
-        cluster.start_node("keeper-1")
-        items = wait_until(lambda: try_list_items(url), "a read after the start of keeper-1")
-    with expect_bug():
-        assert items == [1, 2]
+    wait_until_keeper_awaits(cluster, "keeper-2", "keeper-1")  # Only keeper-1 has item 2.
+    cluster.start_node("keeper-1")
+    assert wait_until(lambda: try_list_items(url), "a read after the start of keeper-1") == [1, 2]
