@@ -274,7 +274,16 @@ Status copy_database(ClusterClient& cluster, const proto::TenantRecord& tenant, 
     ASSIGN_OR_RETURN(generated_digests, read_generated_digests(options.source_url, snapshot.name));
   }
   snapshot.connection.reset();
+  // The restore records its dump as a source of missing tokens, although copy_tokens() has copied them.
+  const std::string source_rows = R"(baton.tokens WHERE token > E'\2' AND token < E'\3')";
+  std::string delete_new_sources;
+  if (has_tokens) {
+    ASSIGN_OR_RETURN(const std::string names,
+                     run_query(url, "SELECT quote_literal(ARRAY(SELECT token FROM " + source_rows + "))"));
+    delete_new_sources = fmt::format("DELETE FROM {} AND token <> ALL ({})", source_rows, names);
+  }
   RETURN_IF_ERROR(restore_dump(url, refresh_url, dump_directory, jobs));
+  if (has_tokens) RETURN_IF_ERROR(run_query(url, delete_new_sources).status());
   RETURN_IF_ERROR(check_generated_columns(url, generated_digests));
   RETURN_IF_ERROR(refresh_materialized_views(refresh_url, view_names));
   fmt::print(stderr, "analyzing\n");

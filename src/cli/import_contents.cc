@@ -114,7 +114,7 @@ StatusOr<std::string> find_differences(const std::string& tenant_url,
   return fmt::to_string(fmt::join(descriptions, ", "));
 }
 
-Status check_tokens_are_copyable(PGconn* source, PGconn* tenant) {
+Status check_tokens_are_readable(PGconn* source) {
   ASSIGN_OR_RETURN(
       const std::string role_name,
       run_query(source,
@@ -127,18 +127,7 @@ Status check_tokens_are_copyable(PGconn* source, PGconn* tenant) {
         "GRANT SELECT ON baton.tokens TO {0} in the source",
         role_name);
   }
-  // The fingerprint of a purged token is a hash of its bytes in the database's encoding.
-  ASSIGN_OR_RETURN(const std::string tenant_encoding, run_query(tenant, "SHOW server_encoding"));
-  ASSIGN_OR_RETURN(const std::string source_encoding, run_query(source, R"(
-    SELECT getdatabaseencoding() FROM baton.tokens
-    WHERE getdatabaseencoding() <> $1 AND resolved_at = 'infinity' LIMIT 1)",
-                                                                {tenant_encoding}));
-  if (source_encoding.empty()) return OkStatus();
-  return make_error(
-      StatusCode::kFailedPrecondition,
-      "the source's purged transaction tokens need the encoding {}, but the tenant has {}: import "
-      "without --ignore-locale",
-      source_encoding, tenant_encoding);
+  return OkStatus();
 }
 
 Status insert_tokens(PGconn* source, PGconn* tenant) {
@@ -220,7 +209,7 @@ Status copy_tokens(const std::string& source_url, const std::string& snapshot_na
   ASSIGN_OR_RETURN(const std::string size_bytes,
                    run_query(source.get(), "SELECT pg_relation_size('baton.tokens')"));
   if (size_bytes != "0") {
-    RETURN_IF_ERROR(check_tokens_are_copyable(source.get(), tenant.get()));
+    RETURN_IF_ERROR(check_tokens_are_readable(source.get()));
     RETURN_IF_ERROR(add_context(insert_tokens(source.get(), tenant.get()), "cannot copy baton.tokens"));
   }
   return run_statement(tenant.get(), "COMMIT").status();

@@ -29,6 +29,7 @@
 #include "compute/sql/allowed_extensions.h"
 #include "compute/sql/commit_visibility.h"
 #include "compute/sql/lost_transaction.h"
+#include "compute/sql/missing_tokens.h"
 #include "compute/sql/positions.h"
 #include "compute/sql/token_dumps.h"
 #include "compute/sql/unsupported.h"
@@ -71,6 +72,7 @@ void init_compute() {
   init_lost_transactions();
   init_positions();
   init_token_dumps();
+  init_missing_tokens();
   init_full_disk_handling();
   init_storage();
   init_statistics();

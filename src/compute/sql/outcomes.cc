@@ -149,6 +149,13 @@ Outcome resolve_outcome(text* token) {
               "Call baton.get_outcome() in the source, or drop the subscription %s of an abandoned import.",
               kImportSubscription));
     }
+    if (const char* source_name = find_incomplete_source()) {
+      ereport(ERROR, errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
+              errmsg("the outcome of token \"%s\" is unknown", text_to_cstring(token)),
+              errdetail("This database has rows of another one without their tokens, from %s.",
+                        strstr(source_name, kSubscriptionSourcePrefix) != nullptr ? source_name : "a dump"),
+              errhint(kIncompleteSourceHint));
+    }
     insert_aborted_token(token);
     outcome = Outcome::kAborted;
   }
