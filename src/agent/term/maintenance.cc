@@ -30,8 +30,9 @@ Task<std::optional<Lsn>> maintain_primary(Context* context, std::shared_ptr<Comp
   // Prewarming starts now.
   Status error = co_await saved_state.synchronize();
   // With restored statistics, autovacuum starts no worker in a term that is much shorter than its naptime.
-  const TimePoint vacuum_end_time =
-      co_await needs_wraparound_vacuum(&connection) ? Clock::now() + kAutovacuumRoundDuration : TimePoint();
+  const TimePoint vacuum_end_time = co_await needs_wraparound_vacuum(&connection)
+                                        ? Clock::now() + get_autovacuum_round_duration(*compute)
+                                        : TimePoint();
   Status last_error;
   while (compute->get_end_cause().ok()) {
     error.Update(co_await saved_state.synchronize());

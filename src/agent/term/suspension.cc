@@ -7,10 +7,19 @@ constexpr int kSamplesPerTimeout = 8;
 
 }  // namespace
 
+Duration get_autovacuum_round_duration(const Compute& compute) {
+  // PostgreSQL's launcher starts at most one worker in 110 ms, whatever autovacuum_naptime is.
+  constexpr Duration kDurationPerDatabase = 200ms;
+  constexpr Duration kLauncherDelay = 1700ms;
+  std::error_code ignored_error;
+  const std::filesystem::directory_iterator databases(compute.get_directory() / "base", ignored_error);
+  return kLauncherDelay + kDurationPerDatabase * std::distance(databases, {});
+}
+
 Task<StatusOr<std::optional<Lsn>>> IdleMonitor::try_stop_compute() {
   CO_ASSIGN_OR_RETURN(const bool is_idle, co_await is_idle_timeout_reached());
   if (!is_idle) {
-    autovacuum_start_.reset();
+    autovacuum_end_time_.reset();
     co_return std::nullopt;
   }
   // Losing the counters, for example to an exhausted log quota, must not keep the tenant running.
@@ -47,12 +56,12 @@ Task<StatusOr<bool>> IdleMonitor::is_idle_timeout_reached() {
 bool IdleMonitor::run_autovacuum_round() {
   if (!saved_state_->have_counters_changed()) return true;
   // A term can be shorter than autovacuum_naptime. The clean stop waits for running workers.
-  if (!autovacuum_start_) autovacuum_start_ = Clock::now();
+  if (!autovacuum_end_time_) autovacuum_end_time_ = Clock::now() + get_autovacuum_round_duration(*compute_);
   return !is_waiting_for_autovacuum();
 }
 
 bool IdleMonitor::is_waiting_for_autovacuum() const {
-  return autovacuum_start_ && Clock::now() < *autovacuum_start_ + kAutovacuumRoundDuration;
+  return autovacuum_end_time_ && Clock::now() < *autovacuum_end_time_;
 }
 
 Task<StatusOr<Lsn>> IdleMonitor::wait_for_clean_stop() {
