@@ -42,6 +42,8 @@ constexpr std::array kRefusals = {
     Refusal{"logging_collector", kSetByAgent},
     Refusal{"log_destination", kSetByAgent},
     Refusal{"baton.configuration_version", kSetByAgent},
+    Refusal{"baton.reserved_disk", kSetByAgent},
+    Refusal{"baton.max_idle_memory", kSetByAgent},
     Refusal{"ssl*", "proxies terminate TLS"},
     Refusal{"baton.tenant", kSetByProxy},
     Refusal{"baton.proxy_token", kSetByProxy},

@@ -23,6 +23,7 @@
 #include "compute/replica/replay_progress.h"
 #include "compute/replica/wal_receiver.h"
 #include "compute/sandbox.h"
+#include "compute/session/backend_size.h"
 #include "compute/session/collation_versions.h"
 #include "compute/session/session_state.h"
 #include "compute/spec.h"
@@ -78,6 +79,7 @@ void init_compute() {
   init_statistics();
   define_replay_settings();
   init_control_sessions();
+  session::init_backend_size();
   session::init_collation_versions();
   session::init_session_state();
   init_outside_effects();

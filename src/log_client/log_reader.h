@@ -78,6 +78,8 @@ class LogReader {
   std::string unresponsive_address_;
   TimePoint unresponsive_until_;
   Duration reply_timeout_;
+  /// How often the size of a read is halved, so that a slow reader gets its replies within the timeout.
+  int size_halving_count_ = 0;
   /// Whether a keeper has answered the probe that followed the last round of timeouts.
   std::shared_ptr<bool> has_probe_answer_;
   Lsn commit_lsn_;

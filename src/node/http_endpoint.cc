@@ -52,6 +52,8 @@ Task<metrics::Snapshot> collect_metrics(const Node* node, const Service* service
                      get_cluster_feature_level());
   snapshot.add_gauge("baton_node_is_recovering", "1 until the node has caught up on every tenant", {},
                      service->is_recovering());
+  snapshot.add_gauge("baton_node_is_healthy", "0 while the node answers but counts as down", {},
+                     service->check_health().ok());
   snapshot.add_gauge("baton_node_is_catalog_current", "0 while the node works from its cached catalog", {},
                      node->catalog->is_current());
   std::error_code error;

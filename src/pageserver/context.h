@@ -9,6 +9,7 @@
 #include "pageserver/fair_pool.h"
 #include "pageserver/options.h"
 #include "pageserver/store/view_reader.h"
+#include "pageserver/swap_priority.h"
 #include "runtime/metrics.h"
 
 namespace baton::pageserver {
@@ -48,6 +49,7 @@ struct Context {
   FairPool compaction_pool;
   /// Set when a manifest was found rolled back, so that the registry attaches the idle shards too.
   std::atomic<bool> should_check_manifests = false;
+  SwapList swaps;
   prometheus::Counter& rollback_counter = metrics::get_counter(
       "baton_pageserver_manifest_rollbacks_total", "Manifests found older than this node had seen them");
   std::atomic<size_t> attached_timeline_count = 0;

@@ -1,11 +1,13 @@
 #include "pageserver/service.h"
 
 #include "node/catalog_proof.h"
+#include "node/disk_monitor.h"
 #include "node/object_storage.h"
 #include "pageserver/read_handlers.h"
 #include "pageserver/store/postgres_redo.h"
 #include "pageserver/stored_ends_handler.h"
 #include "pageserver/timeline_handlers.h"
+#include "protocol/fleet.pb.h"
 
 namespace baton::pageserver {
 namespace {
@@ -40,11 +42,17 @@ class PageServer final : public node::Service {
     add_stored_ends_handler(*node.router, *context_, *registry_);
     add_role_handlers(node, *context_, *registry_);
     add_lifecycle_handlers(node, *context_, *registry_, *template_);
+    node.router->add_handler<proto::SwapNotice>(
+        [this](const rpc::Responder&, proto::SwapNotice&& notice, auto) {
+          context_->swaps.record_notice(TimelineId(notice.timeline()), Clock::now());
+        });
+    disk_monitor_.emplace(node);
     spawn(node::start_event_loops("ps-cache", 1).front(), sweep_cache());
     return OkStatus();
   }
 
   [[nodiscard]] bool is_recovering() const override { return registry_->is_recovering(); }
+  [[nodiscard]] Status check_health() const override { return disk_monitor_->check_health(); }
   void collect_metrics(metrics::Snapshot& snapshot) const override { registry_->collect_metrics(snapshot); }
   void collect_waits(std::vector<Wait>& waits) const override {
     if (catalog_proof_) catalog_proof_->collect_waits(waits);
@@ -73,6 +81,7 @@ class PageServer final : public node::Service {
   std::unique_ptr<Context> context_;
   std::unique_ptr<TenantTemplate> template_;
   std::unique_ptr<Registry> registry_;
+  std::optional<node::DiskMonitor> disk_monitor_;
   /// Created when history first expires.
   std::optional<node::CatalogProof> catalog_proof_;
 };

@@ -66,10 +66,13 @@ def freeze_pageservers(cluster, node_ids=None):
         resume_processes(processes)
 
 
-@contextlib.contextmanager
 def slow_down_pageservers(cluster, node_ids):
-    """Lets the page servers run about 2% of the time."""
-    pids = [cluster.get_node(node_id)["pid"] for node_id in node_ids]
+    return slow_down_processes([cluster.get_node(node_id)["pid"] for node_id in node_ids])
+
+
+@contextlib.contextmanager
+def slow_down_processes(pids):
+    """Lets the processes run about 2% of the time."""
 
     def pause_once():
         for signal_number, seconds in ((signal.SIGSTOP, 0.098), (signal.SIGCONT, 0.002)):

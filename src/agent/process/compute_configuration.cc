@@ -38,6 +38,12 @@ std::optional<uint64_t> find_shared_buffers_bytes(const proto::TenantRecord& rec
   return catalog::find_buffers_bytes(select_settings(record, fallback_settings));
 }
 
+uint64_t get_private_memory_limit_bytes(const proto::TenantRecord& tenant, uint64_t default_bytes) {
+  const std::optional<uint64_t> size_bytes = catalog::find_non_buffer_memory_bytes(tenant);
+  // The margin lets one backend end before the control group's limit ends the whole compute.
+  return size_bytes ? *size_bytes / 4 * 3 : default_bytes;
+}
+
 catalog::Parameters make_compute_parameters(const proto::TenantRecord& record, const LocalParameters& local) {
   proto::TenantRecord tenant = select_settings(record, local.fallback_settings);
   if (local.keeps_logical_wal) (*tenant.mutable_settings())["wal_level"] = "logical";
@@ -46,6 +52,10 @@ catalog::Parameters make_compute_parameters(const proto::TenantRecord& record, c
   parameters["port"] = std::to_string(local.port);
   parameters["unix_socket_directories"] = "";
   parameters["ssl"] = "on";
+  // Temporary files must fail before the agent gives its computes up.
+  parameters["baton.reserved_disk"] = std::to_string(3 * local.min_free_disk_bytes / kMiB);
+  parameters["baton.max_idle_memory"] =
+      std::to_string(get_private_memory_limit_bytes(tenant, local.private_memory_limit_bytes) / 2 / kMiB);
   if (!tenant.settings().contains("shared_buffers")) {
     parameters["shared_buffers"] =
         format_size(catalog::find_buffers_bytes(tenant).value_or(local.shared_buffers_bytes));

@@ -8,6 +8,7 @@
 #include "compute/log/request_log.h"
 #include "compute/logical/undelivered_changes.h"
 #include "compute/replica/replay_progress.h"
+#include "compute/session/backend_size.h"
 #include "compute/session/listen_channels.h"
 #include "compute/session/login.h"
 #include "compute/spec.h"
@@ -196,7 +197,7 @@ void claim_session() {
 void start_task() {
   if (claimed_session->is_terminated) return release_session(Pin::kNone);
   if (claimed_session->task != SessionTask::kReadLogin &&
-      session::is_backend_outdated(claimed_session->handle))
+      (session::is_backend_outdated(claimed_session->handle) || session::is_backend_oversized()))
     retire_backend();
   switch (claimed_session->task) {
     case SessionTask::kServe:

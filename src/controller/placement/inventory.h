@@ -105,9 +105,9 @@ class Inventory {
   /// Describes an addition to `peers`. Nodes that are `excluded` but not `peers` are leaving the tenant.
   [[nodiscard]] Demand make_demand(const proto::TenantRecord& tenant, const std::string& role, NodeIds peers,
                                    NodeIds excluded) const;
-  /// Returns the best node, or null: neither draining nor excluded, then by preference live and in the zone
-  /// with the fewest peers. Of those that are not overloaded beside the least utilized one, the greatest
-  /// affinity wins.
+  /// Returns the best node, or null: neither draining nor excluded, then by preference live, in the zone
+  /// with the fewest peers, and not slow. Of those that are not overloaded beside the least utilized one, the
+  /// greatest affinity wins.
   [[nodiscard]] const NodeUsage* select_node(const Demand& demand) const;
   /// Whether `source`, with `added_load`, should leave the assignment to `target`. A node with a greater
   /// affinity to the tenant's other hosts tolerates more load.

@@ -55,7 +55,9 @@ class GroupPlanner {
       if (const NodeUsage* spare = select_spare(nodes_))
         return Move{nodes_, append_node(nodes_, *spare), spare->node.id() + " is available"};
     }
-    return plan_zone_spreading();
+    if (auto move = plan_zone_spreading()) return move;
+    if (auto move = plan_slow_owner_exchange()) return move;
+    return plan_slow_replacement();
   }
 
   [[nodiscard]] std::optional<Move> plan_balancing() const {
@@ -150,6 +152,31 @@ class GroupPlanner {
     const NodeUsage* spare = select_spare(peers);
     if (spare == nullptr) return std::nullopt;
     return Move{nodes_, append_node(peers, *spare), describe_defect(*leaving), /*is_failover=*/true};
+  }
+
+  [[nodiscard]] std::optional<Move> plan_slow_owner_exchange() const {
+    if (group_.kind != GroupKind::kPageServers || !get_node(nodes_.back()).health.is_healthy() ||
+        !get_node(nodes_.front()).health.is_slow_for(options_.failover_timeout))
+      return std::nullopt;
+    return Move{.old_nodes = nodes_,
+                .new_nodes = {nodes_.rbegin(), nodes_.rend()},
+                .reason = nodes_.front() + " has a slow disk",
+                .is_optional = true};
+  }
+
+  /// A slow node still serves, so it is replaced only by a healthy one, and never at the cost of a zone.
+  [[nodiscard]] std::optional<Move> plan_slow_replacement() const {
+    for (const std::string& node_id : nodes_) {
+      const NodeUsage& leaving = get_node(node_id);
+      if (!leaving.health.is_slow_for(options_.dead_timeout)) continue;
+      const NodeIds peers = remove_node(nodes_, node_id);
+      const NodeUsage* spare = select_spare(peers);
+      if (spare == nullptr || spare->health.is_slow() ||
+          (find_critical_zone(append_node(peers, *spare)) && !find_critical_zone(nodes_)))
+        continue;
+      return Move{nodes_, order_live_first(append_node(peers, *spare)), node_id + " has a slow disk"};
+    }
+    return std::nullopt;
   }
 
   [[nodiscard]] std::optional<Move> plan_upgrade_candidacy() const {
@@ -250,7 +277,8 @@ class GroupPlanner {
       demand.weight += primary_weight;
     }
     const NodeUsage* spare = select_spare(demand);
-    if (spare == nullptr || spare->health.duration < options_.balance_delay) return std::nullopt;
+    if (spare == nullptr || spare->health.is_slow() || spare->health.duration < options_.balance_delay)
+      return std::nullopt;
     const size_t old_zone_count = inventory_.count_in_zone(peers, source.node.zone());
     const size_t new_zone_count = inventory_.count_in_zone(peers, spare->node.zone());
     if (new_zone_count > old_zone_count ||
@@ -274,7 +302,7 @@ class GroupPlanner {
     const int64_t weight = inventory_.get_weight(*group_.tenant, first.role);
     for (size_t index = 1; index < nodes_.size(); ++index) {
       const NodeUsage& other = get_node(nodes_[index]);
-      if (other.health.duration < options_.balance_delay ||
+      if (other.health.is_slow() || other.health.duration < options_.balance_delay ||
           first.get_first_rank_utilization(-first.get_tolerated_load()) <=
               kImbalanceFactor * other.get_first_rank_utilization(weight)) {
         continue;

@@ -2,6 +2,7 @@
 
 #include "consensus/swap_policy.h"
 #include "controller/tenant/tenant_options.h"
+#include "node/tenant_exchange.h"
 #include "protocol/agent.pb.h"
 
 namespace baton::controller {
@@ -17,20 +18,24 @@ bool have_equal_settings(const TenantRecord& left, const TenantRecord& right) {
          catalog::Parameters(right.settings().begin(), right.settings().end());
 }
 
-/// Returns whether `agent_id` is down and has no replica, and the tenant's primary runs on another agent.
+/// Returns whether `agent_id` is down and has no replica, and the tenant is suspended or runs on another
+/// agent.
 Task<bool> is_idle_candidate(Cluster* cluster, TenantRecord tenant, std::string agent_id) {
   if (cluster->is_live(agent_id) || std::ranges::count(tenant.replica_agents(), agent_id) > 0)
     co_return false;
   const StatusOr<consensus::QuorumView> view = co_await cluster->read_quorum_view(tenant, kRequestTimeout);
   if (!view.ok()) co_return false;
-  const proto::Writer* writer = consensus::find_ready_writer(*view);
-  co_return writer != nullptr && writer->agent_id() != agent_id;
+  if (const proto::Writer* writer = consensus::find_ready_writer(*view))
+    co_return writer->agent_id() != agent_id;
+  co_return view->has_quorum([](const proto::LogState& state) {
+    return state.term() == state.writer().term() && (state.writer().phase() == proto::Writer::SUSPENDED ||
+                                                     state.writer().phase() == proto::Writer::NONE);
+  });
 }
 
-/// A change of options needs a reply of every candidate, because one with an outdated catalog would revert it
-/// in a swap without etcd. Passwords that a primary has applied are versioned in the log, and do not revert.
+/// An idle candidate that is down learns the change from the keepers; see node/tenant_exchange.h.
 Task<Status> wait_until_applied(Cluster* cluster, TenantRecord tenant, bool checks_settings,
-                                bool checks_passwords, bool needs_every_candidate) {
+                                bool checks_passwords) {
   proto::CheckOptionsAppliedRequest request;
   request.set_timeline(tenant.timeline());
   request.set_options_version(tenant.options_version());
@@ -41,8 +46,12 @@ Task<Status> wait_until_applied(Cluster* cluster, TenantRecord tenant, bool chec
     Status status;
     NodeIds agent_ids;
     for (const std::string& agent_id : list_agents(tenant)) {
-      if (needs_every_candidate || !co_await is_idle_candidate(cluster, tenant, agent_id))
-        agent_ids.push_back(agent_id);
+      if (!co_await is_idle_candidate(cluster, tenant, agent_id)) agent_ids.push_back(agent_id);
+    }
+    if (agent_ids.size() < list_agents(tenant).size()) {
+      status = (co_await node::exchange_tenant(&cluster->node, tenant, /*requires_adoption=*/true,
+                                               kRequestTimeout))
+                   .status();
     }
     for (const auto& reply :
          co_await cluster->call_live_nodes<proto::Empty>(agent_ids, request, kRequestTimeout)) {
@@ -65,7 +74,7 @@ Task<Status> restore_settings(Cluster* cluster, TenantRecord original, TenantRec
                         return OkStatus();
                       }));
   co_return co_await wait_until_applied(cluster, restored, /*checks_settings=*/true,
-                                        /*checks_passwords=*/false, /*needs_every_candidate=*/true);
+                                        /*checks_passwords=*/false);
 }
 
 }  // namespace
@@ -95,8 +104,7 @@ Task<StatusOr<TenantRecord>> update_tenant(Cluster* cluster, proto::UpdateTenant
   CO_RETURN_IF_ERROR(updated.status());
 
   const Status status =
-      co_await wait_until_applied(cluster, *updated, has_settings, request.rotate_passwords(),
-                                  /*needs_every_candidate=*/options.ByteSizeLong() > 0);
+      co_await wait_until_applied(cluster, *updated, has_settings, request.rotate_passwords());
   if (status.ok()) co_return updated;
   if (!absl::IsInvalidArgument(status))
     co_return add_context(status, "the change is stored, but not yet in effect");

@@ -103,7 +103,7 @@ class IngestTask {
       if (Clock::now() > replay_retry_time_) timeline_.ingester.reset();
       co_return timeline_.ingest_error;
     }
-    if (timeline_.layers.get_frozen_memtables().size() >= kMaxFrozenMemtableCount) {
+    if (has_too_many_frozen_memtables() || pause_.should_pause(timeline_.gate.has_waiters(), Clock::now())) {
       co_await timeline_.changed.wait(Clock::now() + kPollWait);
       co_return OkStatus();
     }
@@ -117,6 +117,8 @@ class IngestTask {
     if (!timeline_.ingester) co_return OkStatus();
     const Lsn lsn = timeline_.ingester->get_received_lsn();
     is_caught_up_ = false;
+    // A read that does not complete counts as lag.
+    pause_.record_backlog(UINT64_MAX, Clock::now());
     auto result = co_await reader_.read(lsn, is_failing_ ? 0ms : kPollWait);
     if (absl::IsOutOfRange(result.status())) co_return co_await handle_missing_wal(lsn);
     CO_ASSIGN_OR_RETURN(const auto chunk, std::move(result));
@@ -136,8 +138,17 @@ class IngestTask {
       CO_RETURN_IF_ERROR(ingest_slice(std::string_view(chunk.wal).substr(offset, kSliceBytes)));
       offset += kSliceBytes;
       if (offset < chunk.wal.size()) co_await asio::post(timeline_.executor, asio::use_awaitable);
+      while (pause_.should_pause(timeline_.gate.has_waiters(), Clock::now())) co_await sleep_for(kRetryDelay);
     }
     co_return OkStatus();
+  }
+
+  /// A swap gets twice the memory, so that it does not wait for a slow disk.
+  [[nodiscard]] bool has_too_many_frozen_memtables() const {
+    const size_t count = timeline_.layers.get_frozen_memtables().size();
+    return count >= kMaxFrozenMemtableCount &&
+           (count >= 2 * kMaxFrozenMemtableCount ||
+            !context_.swaps.has_swap(timeline_.key.timeline, Clock::now()));
   }
 
   void schedule_next_read(size_t chunk_bytes) {
@@ -175,6 +186,7 @@ class IngestTask {
 
   void record_lag(Lsn lsn, Lsn commit_lsn) {
     timeline_.lag_bytes = commit_lsn - std::min(commit_lsn, lsn);
+    pause_.record_backlog(commit_lsn - std::min(commit_lsn, timeline_.ingested_lsn), Clock::now());
     if (!catch_up_start_ && timeline_.lag_bytes > kMaxCaughtUpLagBytes)
       catch_up_start_.emplace(lsn, Clock::now());
     if (!catch_up_start_ || timeline_.lag_bytes > kBatchBytes) return;
@@ -255,6 +267,7 @@ class IngestTask {
   catalog::TenantPtr tenant_;
   log_client::LogReader reader_;
   ErrorLog log_;
+  IngestPause pause_{context_.swaps, timeline_.key.timeline};
   bool is_failing_ = false;
   bool is_caught_up_ = false;
   std::optional<std::pair<Lsn, TimePoint>> catch_up_start_;
