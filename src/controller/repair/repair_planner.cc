@@ -198,7 +198,16 @@ class GroupPlanner {
     return catalog::find_critical_zone(zones, count_required_nodes(group_.kind, node_ids.size()));
   }
 
-  /// Replaces one node if the loss of its zone would stop the tenant, and afterwards no zone's would.
+  /// Whether no zone is critical for `node_ids`, at the latest after the replacement of their first node.
+  [[nodiscard]] bool can_finish_zone_spreading(const NodeIds& node_ids) const {
+    if (!find_critical_zone(node_ids)) return true;
+    const NodeIds peers = remove_node(node_ids, node_ids.front());
+    const NodeUsage* spare = select_spare(peers);
+    return spare != nullptr && !find_critical_zone(append_node(peers, *spare));
+  }
+
+  /// Replaces one node if the loss of its zone would stop the tenant. Three keepers in one zone need two
+  /// moves.
   [[nodiscard]] std::optional<Move> plan_zone_spreading() const {
     const std::optional<std::string> zone = find_critical_zone(nodes_);
     if (!zone) return std::nullopt;
@@ -211,7 +220,7 @@ class GroupPlanner {
       return std::nullopt;
     const NodeUsage* spare = select_spare(peers);
     if (spare == nullptr || spare->health.duration < options_.failover_timeout ||
-        find_critical_zone(append_node(peers, *spare)))
+        !can_finish_zone_spreading(append_node(peers, *spare)))
       return std::nullopt;
     return Move{nodes_, append_node(peers, *spare), "they depend on zone " + *zone};
   }

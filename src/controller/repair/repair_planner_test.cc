@@ -234,6 +234,18 @@ TEST_F(PlanningTest, AddedNodesTakeLoadWithFewMoves) {
   EXPECT_LT(move_count, 1500);
 }
 
+TEST_F(PlanningTest, KeepersOfOneZoneMoveOnceThreeZonesAreLive) {
+  add_nodes_of_each_role(9);
+  for (const int number : {2, 3, 5, 6, 8, 9}) health_[fmt::format("keeper-{}", number)] = kDead;
+  create_tenants(10);
+
+  health_["keeper-2"] = {.duration = 1h};
+  EXPECT_EQ(run_planner(plan_repair), 0);
+  health_["keeper-3"] = {.duration = 1h};
+  EXPECT_EQ(run_planner(plan_repair), 20);
+  expect_distinct_zones();
+}
+
 TEST_F(PlanningTest, ZoneSpreadIsRestoredAfterZoneReturns) {
   add_nodes_of_each_role(6);
   create_tenants(100);
