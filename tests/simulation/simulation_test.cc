@@ -22,7 +22,7 @@ Counters run_seeds(uint64_t seed_count, std::chrono::seconds fault_duration) {
 }
 
 TEST(SimulationTest, ShortSchedulesKeepEveryInvariantUnderEveryFault) {
-  Counters counters = run_seeds(1000, 3s);
+  Counters counters = run_seeds(1750, 3s);
   for (const std::string_view name : {"client_rollback",
                                       "fault_block_rollback",
                                       "fault_blocked_link",
@@ -81,7 +81,7 @@ TEST(SimulationTest, ShortSchedulesKeepEveryInvariantUnderEveryFault) {
 }
 
 TEST(SimulationTest, LongSchedulesKeepEveryInvariant) {
-  Counters counters = run_seeds(150, 30s);
+  Counters counters = run_seeds(265, 30s);
   EXPECT_GT(counters["ready"], 750);
 }
 
