@@ -7,11 +7,9 @@
 namespace baton::cli {
 namespace {
 
-const std::map<std::string, UrlFormat> kUrlFormats = {{"plain", UrlFormat::kPlain},
-                                                      {"libpq", UrlFormat::kLibpq},
-                                                      {"rails", UrlFormat::kRails},
-                                                      {"jdbc", UrlFormat::kJdbc},
-                                                      {"list", UrlFormat::kList}};
+const std::map<std::string, UrlFormat> kUrlFormats = {
+    {"plain", UrlFormat::kPlain}, {"libpq", UrlFormat::kLibpq}, {"rails", UrlFormat::kRails},
+    {"jdbc", UrlFormat::kJdbc},   {"node", UrlFormat::kNode},   {"list", UrlFormat::kList}};
 
 struct Options {
   std::string name;
@@ -60,8 +58,9 @@ void add_connection_commands(CLI::App& app, CLI::App& tenant, CommandLine& comma
       tenant, "url", "Print a tenant's connection URL",
       [options](ClusterClient& cluster) { return print_url(cluster, *options); });
   add_url_options(url, *options);
-  url->add_option("--format", options->format,
-                  "libpq, rails and jdbc add timeouts that skip a dead proxy; list prints one URL per proxy")
+  url->add_option(
+         "--format", options->format,
+         "libpq, rails and jdbc add timeouts that skip a dead proxy; node and list print one URL per proxy")
       ->check(CLI::IsMember(kUrlFormats));
   CLI::App* psql = command_line.add_cluster_command(
       app, "psql", "Open psql on a tenant; further arguments go to psql",

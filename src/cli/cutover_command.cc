@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/import_contents.h"
+#include "cli/import_extensions.h"
 #include "cli/import_schema.h"
 #include "cli/import_stream.h"
 #include "cli/import_views.h"
@@ -153,6 +154,7 @@ Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
   const Duration pause = Clock::now() - start_time;
   fmt::print(stderr, "tenant {} has all data, {} ms after writes stopped: point the clients at it\n",
              options.name, to_milliseconds(pause));
+  print_job_hint(tenant);
   return clean_up_source(stream, block);
 }
 

@@ -79,6 +79,16 @@ void add_tenant_options(CLI::App* command, proto::TenantOptions& options) {
       "--replicas", [&options](uint32_t count) { options.set_replica_count(count); },
       "Number of read replicas");
   command
+      ->add_option_function<std::vector<std::string>>(
+          "--extension",
+          [&options](const std::vector<std::string>& names) {
+            options.mutable_extensions()->Add(names.begin(), names.end());
+          },
+          "Prepare the tenant for CREATE EXTENSION, for example postgis, vector or pg_cron")
+      ->type_name("NAME")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command
       ->add_option_function<uint32_t>(
           "--cpu", [&options](uint32_t weight) { options.set_cpu_weight(weight); },
           "Share of a busy machine's CPU time, from 1 to 10000 (default 100)")

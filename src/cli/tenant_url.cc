@@ -113,10 +113,14 @@ StatusOr<std::string> format_tenant_url(ClusterClient& cluster, const proto::Ten
       return fmt::format(
           "jdbc:postgresql://{}/{}?user={}&password={}&connectTimeout=1&sslResponseTimeout=1000",
           fmt::join(addresses, ","), tenant.name(), get_user(options), get_password(tenant, options));
+    case UrlFormat::kNode:
     case UrlFormat::kList:
       break;
   }
-  for (std::string& address : addresses) address = make_plain_url({address}, tenant, options);
+  // Unlike libpq, node-postgres uses TLS only on request, and its "require" rejects a self-signed
+  // certificate.
+  const char* query = format == UrlFormat::kNode ? "?sslmode=no-verify" : "";
+  for (std::string& address : addresses) address = make_plain_url({address}, tenant, options) + query;
   return fmt::format("{}", fmt::join(addresses, "\n"));
 }
 

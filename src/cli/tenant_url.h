@@ -12,7 +12,7 @@ struct UrlOptions {
 };
 
 /// See "Reaching a live proxy" in docs/clients.md.
-enum class UrlFormat { kPlain, kLibpq, kRails, kJdbc, kList };
+enum class UrlFormat { kPlain, kLibpq, kRails, kJdbc, kNode, kList };
 
 StatusOr<std::string> format_tenant_url(ClusterClient& cluster, const proto::TenantRecord& tenant,
                                         UrlOptions options, UrlFormat format);

@@ -29,6 +29,7 @@
 #include "compute/spec.h"
 #include "compute/sql/allowed_extensions.h"
 #include "compute/sql/commit_visibility.h"
+#include "compute/sql/extension_privileges.h"
 #include "compute/sql/lost_transaction.h"
 #include "compute/sql/missing_tokens.h"
 #include "compute/sql/positions.h"
@@ -70,6 +71,7 @@ void init_compute() {
   init_client_admission();
   init_unsupported_checks();
   init_allowed_extensions();
+  init_extension_privileges();
   init_lost_transactions();
   init_positions();
   init_token_dumps();

@@ -15,6 +15,7 @@ std::string format_size(uint64_t size_bytes) { return fmt::format("{}kB", size_b
 proto::TenantRecord select_settings(const proto::TenantRecord& tenant,
                                     const FallbackSettings& fallback_settings) {
   proto::TenantRecord selected;
+  selected.set_name(tenant.name());
   selected.set_memory_limit_bytes(tenant.memory_limit_bytes());
   selected.set_default_buffers_bytes(tenant.default_buffers_bytes());
   if (fallback_settings) {
@@ -61,7 +62,10 @@ catalog::Parameters make_compute_parameters(const proto::TenantRecord& record, c
         format_size(catalog::find_buffers_bytes(tenant).value_or(local.shared_buffers_bytes));
   }
   parameters.try_emplace("cluster_name", local.label);
-  parameters.try_emplace("log_line_prefix", fmt::format("%m [{}] [%p] ", local.label));
+  // An audit record names neither its role nor its database.
+  const bool is_audited = parameters["shared_preload_libraries"].find("pgaudit") != std::string::npos;
+  parameters.try_emplace("log_line_prefix",
+                         fmt::format("%m [{}] [%p] {}", local.label, is_audited ? "%q%u@%d " : ""));
   if (local.is_autovacuum_expedited) parameters["autovacuum_naptime"] = "1s";
   // An apply worker would look rows up in indexes that are not rebuilt yet.
   if (!catalog::get_upgrade_agent_id(record).empty()) parameters["max_logical_replication_workers"] = "0";

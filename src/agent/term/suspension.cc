@@ -1,5 +1,8 @@
 #include "agent/term/suspension.h"
 
+#include "agent/term/scheduled_jobs.h"
+#include "catalog/extensions.h"
+
 namespace baton::agent {
 namespace {
 
@@ -30,6 +33,11 @@ Task<StatusOr<std::optional<Lsn>>> IdleMonitor::try_stop_compute() {
   if (absl::IsFailedPrecondition(stop_lsn.status())) co_return std::nullopt;
   if (!stop_lsn.ok()) idle_start_.reset();
   CO_RETURN_IF_ERROR(stop_lsn.status());
+  if (catalog::preloads_library(*compute_->get_tenant(), "pg_cron")) {
+    // A session may have scheduled a job since the last sample. The compute resumes when the stop expires.
+    CO_ASSIGN_OR_RETURN(const auto status, co_await get_gateway_status(compute_->get_gateway_address()));
+    if (status.opened_session_count() != opened_session_count_) co_return std::nullopt;
+  }
   co_return *stop_lsn;
 }
 
@@ -50,6 +58,11 @@ Task<StatusOr<bool>> IdleMonitor::is_idle_timeout_reached() {
       !idle_start_)
     idle_start_ = Clock::now();
   if (status.session_count() > 0) idle_start_.reset();
+  if (is_expired()) {
+    const StatusOr<bool> has_jobs = co_await has_scheduled_jobs(compute_);
+    if (has_jobs.value_or(true)) idle_start_.reset();
+    CO_RETURN_IF_ERROR(has_jobs.status());
+  }
   co_return is_expired();
 }
 

@@ -12,6 +12,7 @@
 #include "compute/session/literal_records.h"
 #include "compute/session/named_statements.h"
 #include "compute/session/outdated_definitions.h"
+#include "compute/session/pinned_sessions.h"
 #include "compute/session/plan_sharing.h"
 #include "compute/session/sequence_values.h"
 #include "compute/session/session_registry.h"
@@ -193,6 +194,7 @@ void init_session_state() {
   init_libraries();
   init_listen_channels();
   init_backend_resources();
+  init_pinned_sessions();
 }
 
 void init_pooled_backend(uint32_t role_oid, uint32_t database_oid) {
@@ -312,12 +314,18 @@ bool peek_state_changes(ChangeVisitor visit_change) {
   return true;
 }
 
-Pin get_pin() {
+static Pin compute_pin() {
   if (has_backend_resources() || (attached_session != nullptr && attached_session->has_unreported_state))
     return Pin::kImmovable;
   if (GetListenChannels() != NIL) return std::max(get_library_pin(), Pin::kMovableAtHandover);
   const bool is_pinned = has_pinning_setting() || has_kept_temporary_schema();
   return std::max(get_library_pin(), is_pinned ? Pin::kMovable : Pin::kNone);
+}
+
+Pin get_pin() {
+  const Pin pin = compute_pin();
+  publish_pin(pin);
+  return pin;
 }
 
 void detach_session() {

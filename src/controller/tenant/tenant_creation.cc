@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "catalog/extensions.h"
 #include "catalog/tenant_size.h"
 #include "common/crypto.h"
 #include "common/postgres_version.h"
@@ -104,6 +105,8 @@ Task<StatusOr<Creation>> plan_creation(Cluster* cluster, proto::CreateTenantRequ
   }
   TenantRecord& tenant = creation.tenant = make_initial_record(request.name(), creation.source);
   if (creation.source && request.keep_passwords()) inherit_passwords(*creation.source, tenant);
+  if (!request.is_undeletion() && catalog::preloads_library(tenant, "pg_cron"))
+    (*tenant.mutable_settings())[catalog::kCronLaunchParameter] = "off";
   creation.starts_at_end = !request.has_source_lsn() && !request.has_source_time_us();
   if (creation.source && request.is_undeletion()) {
     tenant.set_id(catalog::get_tenant_id(*creation.source).value);

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "catalog/extensions.h"
 #include "catalog/tenant_size.h"
 #include "common/crypto.h"
 #include "controller/placement/placement.h"
@@ -32,6 +33,12 @@ Status apply_settings(const proto::TenantOptions& options, proto::TenantRecord& 
     RETURN_IF_ERROR(catalog::check_parameter(name, value));
     (*tenant.mutable_settings())[absl::AsciiStrToLower(name)] = value;
   }
+  RETURN_IF_ERROR(check_range("extension_count", options.extensions().size(), 0, kMaxSettingCount));
+  for (const std::string& name : options.extensions())
+    RETURN_IF_ERROR(catalog::enable_extension(name, tenant));
+  // The default has the same value, and follows the database's new name in a branch.
+  if (catalog::list_setting_elements(tenant, catalog::kCronDatabaseParameter) == std::vector{tenant.name()})
+    tenant.mutable_settings()->erase(catalog::kCronDatabaseParameter);
   return check_range("setting_count", tenant.settings().size(), 0, kMaxSettingCount);
 }
 

@@ -81,8 +81,8 @@ Task<Status> restore_settings(Cluster* cluster, TenantRecord original, TenantRec
 
 Task<StatusOr<TenantRecord>> update_tenant(Cluster* cluster, proto::UpdateTenantRequest request) {
   const proto::TenantOptions& options = request.options();
-  const bool has_settings =
-      !options.settings().empty() || !options.reset_settings().empty() || options.has_memory_limit_bytes();
+  const bool has_settings = !options.settings().empty() || !options.reset_settings().empty() ||
+                            !options.extensions().empty() || options.has_memory_limit_bytes();
   TenantRecord original;
   StatusOr<TenantRecord> updated;
   // The validated settings are the stored ones only if no other request changed any in between.

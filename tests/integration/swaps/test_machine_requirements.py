@@ -280,7 +280,8 @@ def test_definitions_require_only_the_character_classes_and_zones_that_they_can_
     path = Path(tenant.get_status()["primary"]["data_dir"]) / "baton_replication_requirements"
     tenant.query(
         """CREATE EXTENSION pg_trgm; CREATE EXTENSION btree_gist;
-        CREATE FUNCTION convert_time(timestamptz) RETURNS text LANGUAGE sql AS 'SELECT $1 at time zone ''Asia/Tokyo'''"""
+        CREATE FUNCTION convert_time(timestamptz) RETURNS text LANGUAGE sql
+            AS 'SELECT $1 at time zone ''Asia/Tokyo'''"""
     )
     for definition, expected_names in DEFINITION_REQUIREMENTS.items():
         tenant.query("CREATE SCHEMA shop CREATE TABLE item (name text, sold_at timestamptz)")
