@@ -9,4 +9,7 @@ proxies and page servers.
 start the tenant either, and the login waits and then fails with `57P03`. The compute still decides if a page server
 answers with a permanent error, so a catalog that the page server cannot parse locks nobody out.
 
+**Failed attempt.** The first version reported nothing when the relay failed. No start was tried, so such a tenant's
+health stayed `ok`. The agent now records the relay's error as a start error.
+
 **Tests.** The last two in `tests/integration/security/test_logins_while_suspended.py`.

@@ -203,7 +203,10 @@ void AgentService::write_stop_report() {
 }
 
 void AgentService::add_handlers(node::Node& node) {
-  node::add_role_relay_handler(node);
+  node::add_role_relay_handler(node, [this](TimelineId timeline, const Status& error) {
+    if (const SupervisorPtr supervisor = find_supervisor(timeline.value))
+      supervisor->record_login_error(error);
+  });
   node.router->add_async_handler<proto::CheckPageserversRequest>(
       [this](const proto::CheckPageserversRequest& request) {
         return check_pageserver_access(TimelineId(request.timeline()));

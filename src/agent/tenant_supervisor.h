@@ -42,6 +42,11 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   bool stop_spares();
   /// Returns the error of a recent start, unless some agent's primary has been ready since.
   [[nodiscard]] Status get_recent_start_error() const;
+  /// A login that cannot read the roles requests no start, so its `error` is reported as that of one.
+  void record_login_error(Status error) {
+    last_start_error_ = std::move(error);
+    start_error_time_ = Clock::now();
+  }
   [[nodiscard]] Status check_options_applied(const proto::CheckOptionsAppliedRequest& request) const;
 
   void list_computes(proto::ComputeList& list) const;
