@@ -61,6 +61,7 @@ void CachedFile::release(uint64_t user) {
 void CachedFile::update_flags() {
   is_obsolete_ = uses_.empty();
   is_history_ = std::ranges::all_of(uses_, [](const auto& use) { return use.second == FileUse::kHistory; });
+  is_reclaimable_ = std::ranges::none_of(uses_, [](const auto& use) { return use.second == FileUse::kCurrent; });
 }
 
 Status DiskCache::load(const absl::flat_hash_set<uint64_t>& referenced_ids) {
@@ -174,7 +175,16 @@ void DiskCache::evict(CachedFile& file) {
 }
 
 bool DiskCache::has_room(uint64_t size_bytes) const {
-  return disk_bytes_ + size_bytes <= get_low_watermark(capacity_bytes_);
+  return disk_bytes_ + size_bytes <= get_low_watermark(capacity_bytes_) + reclaimable_bytes_;
+}
+
+void DiskCache::update_reclaimable_bytes() {
+  const std::lock_guard lock(mutex_);
+  uint64_t size_bytes = 0;
+  for (const auto& [id, file] : files_) {
+    if (file->is_reclaimable_ && !file->is_pinned) size_bytes += file->disk_bytes_;
+  }
+  reclaimable_bytes_ = size_bytes;
 }
 
 std::vector<FilePtr> DiskCache::list_least_recent_first() {
@@ -182,7 +192,7 @@ std::vector<FilePtr> DiskCache::list_least_recent_first() {
   {
     const std::lock_guard lock(mutex_);
     for (const auto& [id, file] : files_) {
-      ranked_files.emplace_back(file->is_obsolete_ || file->is_history_ ? 0 : file->last_use_tick_ + 1, file);
+      ranked_files.emplace_back(file->is_reclaimable_ ? 0 : file->last_use_tick_ + 1, file);
     }
   }
   std::ranges::sort(ranked_files);
@@ -202,6 +212,7 @@ void DiskCache::shrink_to(uint64_t target_bytes) {
     if (!file->is_pinned) evictions.Increment(static_cast<double>(file->disk_bytes_));
     evict(*file);
   }
+  update_reclaimable_bytes();
 }
 
 void DiskCache::release_unreferenced_files() {
@@ -250,6 +261,7 @@ void DiskCache::sweep() {
   ++tick_;
   release_unreferenced_files();
   close_excess_files();
+  update_reclaimable_bytes();
   std::error_code error;
   const auto space = std::filesystem::space(directory_, error);
   if (!error) {

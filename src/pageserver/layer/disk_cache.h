@@ -19,6 +19,8 @@ using IndexPtr = std::shared_ptr<const LayerIndex>;
 
 enum class FileUse {
   kCurrent,
+  /// A pending base run has the file's pages, so it is evicted when the cache needs room.
+  kSuperseded,
   /// Only reads of old positions need the file, so it is evicted when they stop.
   kHistory,
 };
@@ -62,6 +64,8 @@ class CachedFile {
   absl::flat_hash_map<uint64_t, FileUse> uses_;
   std::atomic<bool> is_obsolete_ = false;
   std::atomic<bool> is_history_ = false;
+  /// No use is kCurrent.
+  std::atomic<bool> is_reclaimable_ = false;
   DescriptorPtr descriptor_;
   IndexPtr index_;
   std::atomic<uint64_t> disk_bytes_ = 0;
@@ -108,7 +112,7 @@ class DiskCache {
   /// Removes the local copy unless it is pinned.
   void evict(CachedFile& file);
 
-  /// Returns whether `size_bytes` more fit without an eviction.
+  /// Returns whether `size_bytes` more fit without evicting a current file.
   [[nodiscard]] bool has_room(uint64_t size_bytes) const;
   /// The file system's available space at the last sweep.
   [[nodiscard]] uint64_t get_available_bytes() const { return available_bytes_; }
@@ -124,6 +128,7 @@ class DiskCache {
   void record_use(CachedFile& file);
   Status try_write(CachedFile& file, std::string_view bytes, uint64_t offset, WriteMode mode);
   std::vector<FilePtr> list_least_recent_first();
+  void update_reclaimable_bytes();
   void shrink_to(uint64_t target_bytes);
   void release_unreferenced_files();
   void close_excess_files();
@@ -131,6 +136,8 @@ class DiskCache {
   std::filesystem::path directory_;
   DiskCacheLimits limits_;
   std::atomic<uint64_t> disk_bytes_ = 0;
+  /// The size of the reclaimable files at the last sweep or eviction.
+  std::atomic<uint64_t> reclaimable_bytes_ = 0;
   /// The size limit, lowered while the file system is nearly full.
   std::atomic<uint64_t> capacity_bytes_ = limits_.disk_bytes;
   std::atomic<uint64_t> available_bytes_ = UINT64_MAX;

@@ -30,6 +30,11 @@ inline bool is_page_key(const PageKey& key) {
   return key.kind != KeyKind::kRelationSize && key.kind != kSnapshotKey.kind;
 }
 inline bool is_relation_page_key(const PageKey& key) { return key.kind <= KeyKind::kInitFork; }
+/// Returns the first page of the fork whose sparse growth `growth_key` names.
+inline PageKey get_grown_fork(PageKey growth_key) {
+  growth_key.kind = static_cast<KeyKind>(std::exchange(growth_key.block, 0) & ~wal::kSparseGrowthFlag);
+  return growth_key;
+}
 inline bool is_stored_by_shard(const PageKey& key, ShardId shard) {
   return shard.count == 1 || key.kind == kSnapshotKey.kind || shard.stores_key(key);
 }

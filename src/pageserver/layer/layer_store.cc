@@ -1,8 +1,6 @@
 #include "pageserver/layer/layer_store.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <sys/mman.h>
-#include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -183,20 +181,13 @@ StatusOr<LayerPtr> LayerStore::upload(const Layer& layer, const std::string& obj
       metrics::get_counter("baton_pageserver_uploaded_bytes_total", "Layer bytes written to object storage");
   const auto descriptor = cache_.open_descriptor(*layer.file);
   if (!descriptor.ok()) return make_lost_layer_error(layer, descriptor.status());
+  // A mapping of the file would turn a read error into SIGBUS.
   const size_t size_bytes = layer.info.size_bytes();
-  struct stat attributes{};
-  if (::fstat((*descriptor)->get(), &attributes) != 0 ||
-      attributes.st_size != static_cast<off_t>(size_bytes)) {
-    return make_lost_layer_error(layer, make_error(StatusCode::kDataLoss, "its size is not {}", size_bytes));
-  }
-  // A mapping avoids the first touch of a file-sized buffer.
-  void* mapping = ::mmap(nullptr, size_bytes, PROT_READ, MAP_SHARED | MAP_POPULATE, (*descriptor)->get(), 0);
-  if (mapping == MAP_FAILED) return make_errno_error(errno, "cannot map a layer file");
-  const absl::Cleanup unmap = [&] { ::munmap(mapping, size_bytes); };
-  const std::string_view content(static_cast<const char*>(mapping), size_bytes);
-  if (const Status status = verify_layer(layer.info, content); !status.ok()) {
-    return make_lost_layer_error(layer, status);
-  }
+  const auto buffer = std::make_unique_for_overwrite<char[]>(size_bytes);
+  const std::string_view content(buffer.get(), size_bytes);
+  Status status = read_at((*descriptor)->get(), {buffer.get(), size_bytes}, 0);
+  if (status.ok()) status = verify_layer(layer.info, content);
+  if (!status.ok()) return make_lost_layer_error(layer, status);
   RETURN_IF_ERROR(objects_->put_paced(object_key, content, get_transfer_rate(layer, rate_bytes)));
   uploaded_bytes.Increment(static_cast<double>(size_bytes));
   auto uploaded_layer = std::make_shared<Layer>(layer);

@@ -48,7 +48,6 @@ Status RunCursor::load_next_block() {
     layers_ = layers_.subspan(1);
     return OkStatus();
   }
-  decoded_bytes_ += index_->get_block(next_block_index_).raw_bytes;
   if (decode_from_window(layer).ok()) return OkStatus();
   if (fill_window(layer, false).ok() && decode_from_window(layer).ok()) return OkStatus();
   if (!layer.is_uploaded()) {

@@ -219,10 +219,10 @@ class Restoration {
     for (proto::LayerInfo& info : *run.mutable_layers()) {
       if (stored_keys_.contains(info.object_key())) continue;
       // An object that has the old name may be about to be deleted.
-      const std::string object_key =
-          make_layer_key(to_string(key_), {Lsn(run.end_lsn()), generation}, info.id());
-      RETURN_IF_ERROR(copies_.upload_layer(info, object_key));
-      rename_layer(info, object_key);
+      const auto [entry, is_new] = new_keys_by_id_.try_emplace(
+          info.id(), make_layer_key(to_string(key_), {Lsn(run.end_lsn()), generation}, info.id()));
+      if (is_new) RETURN_IF_ERROR(copies_.upload_layer(info, entry->second));
+      rename_layer(info, entry->second);
     }
     return OkStatus();
   }
@@ -255,6 +255,8 @@ class Restoration {
   ShardKey key_;
   const proto::Manifest& stored_;
   absl::flat_hash_set<std::string> stored_keys_;
+  /// Several runs can list one layer.
+  std::map<uint64_t, std::string> new_keys_by_id_;
 };
 
 }  // namespace

@@ -19,6 +19,9 @@ struct View {
   RunList runs;
   /// Oldest first. They may overlap the runs.
   std::vector<MemtablePtr> memtables;
+  /// The part of the next base run that has been written, or null. It has the keys below `pending_end_key`.
+  RunPtr pending_base;
+  PageKey pending_end_key;
 };
 
 using ViewPtr = std::shared_ptr<const View>;

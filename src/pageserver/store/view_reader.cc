@@ -15,6 +15,16 @@ constexpr size_t kMaxRetainedBlockCount = 64;
 /// How many buffers a chain searches for a block that the previous chain decoded.
 constexpr ptrdiff_t kBlockSearchDistance = 4;
 
+/// Returns the view's pending base run if it has `key` at `lsn`. While its layers are still being downloaded,
+/// its inputs are the better source.
+const Run* find_pending_base(const View& view, const PageKey& key, Lsn lsn) {
+  const Run* run = view.pending_base.get();
+  if (run == nullptr || key >= view.pending_end_key || lsn < run->end_lsn || !is_relation_page_key(key))
+    return nullptr;
+  const auto is_downloaded = [](const LayerPtr& layer) { return LayerStore::is_downloaded(*layer); };
+  return std::ranges::all_of(find_layers(run->get_merged_layers(), key), is_downloaded) ? run : nullptr;
+}
+
 }  // namespace
 
 /// The versions that make up one value, newest first, with the buffers that hold them.
@@ -186,8 +196,11 @@ Status ViewReader::collect_chain(const PageKey& key, Lsn lsn, Chain& chain) {
     while (entry != nullptr && chain.add_version(entry->get_version())) entry = entry->previous;
     chain.skip_to(chain.source_start_lsn);
   }
-  for (const RunPtr& run : std::views::reverse(view_.runs)) {
+  const Run* pending_base = find_pending_base(view_, key, lsn);
+  for (const RunPtr& listed_run : std::views::reverse(view_.runs)) {
     if (chain.complete_from_cache()) break;
+    const bool is_replaced = pending_base != nullptr && listed_run->end_lsn == pending_base->end_lsn;
+    const Run* run = is_replaced ? pending_base : listed_run.get();
     if (!run->is_visible_at(chain.max_lsn)) continue;
     chain.skip_to(run->end_lsn);
     RETURN_IF_ERROR(collect_from_run(*run, chain));

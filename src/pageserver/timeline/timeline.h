@@ -75,6 +75,8 @@ struct CompactionState {
   /// A job waits for the sync task to acquire the manifest.
   bool is_waiting = false;
   std::atomic<bool> is_cancelled = false;
+  /// As in BaseTriggers. Serving threads add to it.
+  std::atomic<uint64_t> excess_read_count = 0;
 };
 
 /// One attached shard of a timeline: the state that its tasks (tasks.h) share. `key`, `executor`,
