@@ -16,7 +16,7 @@
 namespace baton::http {
 namespace {
 
-constexpr size_t kMaxIdleSessionCount = 64;
+constexpr size_t kMaxIdleSessionCount = 256;
 constexpr long kConnectTimeoutMs = 2000;
 constexpr long kBufferBytes = 256 * kKiB;
 constexpr int64_t kMaxReservedBytes = kGiB;

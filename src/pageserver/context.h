@@ -36,10 +36,10 @@ struct Context {
   ValueCache values;
   const Storage storage;
 
-  /// Local reads and redo.
+  /// Redo processes, and the disk reads that no io_uring takes.
   FairPool read_pool{"ps-read", 16};
   /// Object requests that a client waits for.
-  FairPool download_pool{"ps-download", 48};
+  FairPool download_pool{"ps-download", 48, 0, 512};
   /// Manifests, uploads and deletions.
   FairPool upload_pool{"ps-upload", 16};
   /// Downloads that nothing waits for.
@@ -55,8 +55,9 @@ struct Context {
   std::atomic<size_t> attached_timeline_count = 0;
 };
 
-/// Runs `read` on worker threads until it no longer misses. The downloads that an attempt lacks run
-/// concurrently, so a batch costs about two object storage round trips whatever its size.
-Task<Status> read_with_io(Context* context, ViewPtr view, std::function<Status(ViewReader&)> read);
+/// Repeats `read`, on the caller's event loop or on a worker thread, until it no longer misses. The ranges that
+/// an attempt lacks are fetched concurrently. `missing_ranges` are those of an attempt with IoMode::kNonBlocking.
+Task<Status> read_with_io(Context* context, ViewPtr view, std::function<Status(ViewReader&)> read,
+                          std::vector<MissingRange> missing_ranges = {});
 
 }  // namespace baton::pageserver

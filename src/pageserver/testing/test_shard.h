@@ -33,7 +33,7 @@ class DigestRedo final : public Redo {
   Status rebuild_page(TimelineId, const PageKey& key, std::span<const Version> versions,
                       std::span<char, kPageSize> page) override {
     if (key == failing_key) return absl::DataLossError("injected redo failure");
-    max_chain_length = std::max(max_chain_length, versions.size());
+    max_chain_length = std::max(max_chain_length.load(), versions.size());
     uint64_t digest = 0;
     for (const Version& version : versions) {
       if (version.kind != VersionKind::kImage) {
@@ -49,7 +49,7 @@ class DigestRedo final : public Redo {
   [[nodiscard]] bool is_blocking(const PageKey&, std::span<const Version>) const override { return false; }
 
   std::optional<PageKey> failing_key;
-  size_t max_chain_length = 0;
+  std::atomic<size_t> max_chain_length = 0;
 };
 
 using BucketPtr = std::shared_ptr<object_store::MemoryStore>;
