@@ -20,16 +20,18 @@ MIB = 2**20
 PAGESERVER = "pageserver-1"
 ROWS_PER_PAGE = 24
 PAYLOAD = " || ".join(f"sha512(int8send(id::int8 * 4 + {index}))" for index in range(4))
-CREATE_TABLE = f"""CREATE TABLE item (id int, version int, payload bytea) WITH (fillfactor = 88, autovacuum_enabled = off);
+CREATE_TABLE = f"""CREATE TABLE item (id int, version int, payload bytea)
+                       WITH (fillfactor = 88, autovacuum_enabled = off);
                    INSERT INTO item SELECT id, 0, {PAYLOAD} FROM generate_series(1, {{row_count}}) id;
                    ALTER TABLE item ADD PRIMARY KEY (id)"""
 UPDATE = "UPDATE item SET version = version + 1, payload = substr(payload, 1, 192) || sha512(payload) WHERE"
+# One row in each of 64 pages.
+BATCH_IDS = f"SELECT generate_series(:id::int, :id + 63 * {ROWS_PER_PAGE}, {ROWS_PER_PAGE})"
 STATEMENTS = {
     # A missing or wrong row divides by zero.
     "read": "SELECT 1 / count(*) FROM item WHERE id = :id AND substr(payload, 1, 64) = sha512(int8send(id::int8 * 4))",
     "update": f"{UPDATE} id = :id",
-    # One row in each of 64 pages.
-    "batch": f"{UPDATE} id = ANY (ARRAY(SELECT generate_series(:id::int, :id + 63 * {ROWS_PER_PAGE}, {ROWS_PER_PAGE})))",
+    "batch": f"{UPDATE} id = ANY (ARRAY({BATCH_IDS}))",
 }
 
 
@@ -74,9 +76,10 @@ def measure_phase(cluster: LocalCluster, arguments: argparse.Namespace, kind: st
         raise RuntimeError(f"a transaction of kind={kind} failed")
     delta = Counter({name: value - before.get(name, 0) for name, value in after.items()})
     latencies_ms = [latency for second in result.latencies_ms[kind].values() for latency in second]
+    p99_ms = statistics.quantiles(latencies_ms, n=100)[98]
     pages = max(delta["pages"], 1)
     print(
-        f"{kind}: {len(latencies_ms) / arguments.seconds:.0f}/s, p99 {statistics.quantiles(latencies_ms, n=100)[98]:.0f} ms;",
+        f"{kind}: {len(latencies_ms) / arguments.seconds:.0f}/s, p99 {p99_ms:.0f} ms;",
         f"{pages / arguments.seconds:.0f} pages/s, each {delta['block_reads'] / pages:.2f} blocks,",
         f"{delta['disk_read'] / pages / 1000:.0f} kB from disk, {delta['downloads'] / pages:.2f} GETs,",
         f"{delta['downloaded_bytes'] / pages / 1000:.0f} kB downloaded, {delta['cpu'] / pages * 1e6:.0f} us;",
@@ -99,7 +102,12 @@ def main() -> None:
     arguments.node_option.insert(0, "keeper.reader_retention=32MB")
     row_count = arguments.data_mb * MIB // 8192 * ROWS_PER_PAGE
     with start_cluster(arguments, "--pageservers=1", "--agents=1") as cluster:
-        settings = [f"shared_buffers={arguments.data_mb // 8}MB", "baton.file_cache_size=0", "enable_indexscan=off", *arguments.set]
+        settings = [
+            f"shared_buffers={arguments.data_mb // 8}MB",
+            "baton.file_cache_size=0",
+            "enable_indexscan=off",
+            *arguments.set,
+        ]
         cluster.create_tenant(settings, "--retention=10s")
         run_psql(cluster.get_url(), "-c", CREATE_TABLE.format(row_count=row_count))
         cluster.run("tenant", "flush", TENANT)

@@ -43,7 +43,7 @@ struct Context {
   /// Manifests, uploads and deletions.
   FairPool upload_pool{"ps-upload", 16};
   /// Downloads that nothing waits for.
-  FairPool warming_pool{"ps-warm", 4, 10};
+  FairPool warming_pool{"ps-warm", 4, 10, 24};
   FairPool seal_pool;
   FairPool startup_pool;
   FairPool compaction_pool;
@@ -55,8 +55,9 @@ struct Context {
   std::atomic<size_t> attached_timeline_count = 0;
 };
 
-/// Repeats `read`, on the caller's event loop or on a worker thread, until it no longer misses. The ranges that
-/// an attempt lacks are fetched concurrently. `missing_ranges` are those of an attempt with IoMode::kNonBlocking.
+/// Repeats `read`, on the caller's event loop or on a worker thread, until it no longer misses. The ranges
+/// that an attempt lacks are fetched concurrently. `missing_ranges` are those of an attempt with
+/// IoMode::kNonBlocking.
 Task<Status> read_with_io(Context* context, ViewPtr view, std::function<Status(ViewReader&)> read,
                           std::vector<MissingRange> missing_ranges = {});
 

@@ -21,8 +21,11 @@ class FairPool {
   /// `niceness` lowers the threads' scheduling priority. While all threads are busy, `run` adds one, up to
   /// `max_thread_count`.
   FairPool(const char* thread_name, size_t thread_count, int niceness = 0, size_t max_thread_count = 0)
-      : thread_name_(thread_name), niceness_(niceness), thread_count_(thread_count),
-        max_thread_count_(max_thread_count), threads_(thread_count) {}
+      : thread_name_(thread_name),
+        niceness_(niceness),
+        thread_count_(thread_count),
+        max_thread_count_(max_thread_count),
+        threads_(thread_count) {}
   FairPool(const FairPool&) = delete;
   ~FairPool() { threads_.stop(); }
 

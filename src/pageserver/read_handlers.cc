@@ -6,6 +6,7 @@
 
 #include "common/compression.h"
 #include "pageserver/admission_control.h"
+#include "pageserver/timeline/hot_ranges.h"
 #include "runtime/metrics.h"
 
 namespace baton::pageserver {
@@ -23,8 +24,8 @@ using KeyList = absl::InlinedVector<PageKey, 16>;
 
 struct ReadMetrics {
   prometheus::Counter& pages = metrics::get_counter("baton_pageserver_pages_total", "Pages served");
-  prometheus::Counter& block_reads =
-      metrics::get_counter("baton_pageserver_block_reads_total", "Layer blocks that the served pages were built from");
+  prometheus::Counter& block_reads = metrics::get_counter(
+      "baton_pageserver_block_reads_total", "Layer blocks that the served pages were built from");
   prometheus::Counter& deferred_pages =
       metrics::get_counter("baton_pageserver_deferred_pages_total",
                            "Requested pages that could not be served from memory at once");
@@ -108,6 +109,13 @@ Task<Status> repair_view(TimelinePtr timeline, Status error) {
   co_return OkStatus();
 }
 
+Task<StatusOr<proto::HeatMap>> get_heat_map(Registry* registry, proto::GetHeatMapRequest request) {
+  const TimelinePtr timeline = registry->find_timeline(
+      {TimelineId(request.timeline()), {request.shard_index(), request.shard_count()}});
+  if (!timeline) co_return proto::HeatMap();
+  co_return co_await run_on(timeline->executor, encode_heat_map(timeline));
+}
+
 class ReadHandlers {
  public:
   ReadHandlers(Context& context, Registry& registry) : context_(context), registry_(registry) {}
@@ -120,9 +128,13 @@ class ReadHandlers {
       return shed_request("the client is not reading its replies");
     }
     thread_local const auto pages = std::make_unique_for_overwrite<char[]>(kMaxBlockCount * kPageSize);
+    const TimelinePtr timeline = registry_.find_timeline(target.key);
+    if (timeline && !keys.empty()) timeline->heat.record_read(keys.front());
     std::vector<MissingRange> missing_ranges;
-    const auto read = [&](ViewReader& reader, Lsn lsn) { return read_pages(reader, target.key, keys, lsn, pages.get()); };
-    if (try_read(target, read, &missing_ranges)) {
+    const auto read = [&](ViewReader& reader, Lsn lsn) {
+      return read_pages(reader, target.key, keys, lsn, pages.get());
+    };
+    if (try_read(timeline, target, read, &missing_ranges)) {
       send_pages(responder, {pages.get(), keys.size() * kPageSize}, request.accepts_compression());
       return OkStatus();
     }
@@ -130,7 +142,8 @@ class ReadHandlers {
       return shed_request("too many reads are waiting");
     }
     spawn(responder.get_connection()->get_executor(),
-          serve_deferred_pages(responder, target, std::move(keys), request.accepts_compression(), std::move(missing_ranges)));
+          serve_deferred_pages(responder, target, std::move(keys), request.accepts_compression(),
+                               std::move(missing_ranges)));
     return OkStatus();
   }
 
@@ -138,7 +151,8 @@ class ReadHandlers {
     ASSIGN_OR_RETURN(const ReadTarget target, ReadTarget::parse(request));
     ASSIGN_OR_RETURN(const PageKey fork, parse_fork(request.fork()));
     proto::RelationSize size;
-    if (try_read(target, [&](ViewReader& reader, Lsn lsn) { return read_size(reader, fork, lsn, size); })) {
+    if (try_read(registry_.find_timeline(target.key), target,
+                 [&](ViewReader& reader, Lsn lsn) { return read_size(reader, fork, lsn, size); })) {
       responder.reply(size);
       return OkStatus();
     }
@@ -174,7 +188,9 @@ class ReadHandlers {
 
   void record_excess_reads(const ShardKey& shard, uint64_t read_count) {
     const TimelinePtr timeline = registry_.find_timeline(shard);
-    if (timeline && (timeline->compaction.excess_read_count += read_count) % kExcessReadBatchCount < read_count)
+    if (!timeline) return;
+    const uint64_t total_count = timeline->compaction.excess_read_count += read_count;
+    if (total_count % kExcessReadBatchCount < read_count)
       asio::post(timeline->executor, [timeline] { timeline->changed.notify_all(); });
   }
 
@@ -187,8 +203,8 @@ class ReadHandlers {
 
   /// The fast path: no coroutine, no other thread and no allocation.
   template <class Read>
-  bool try_read(const ReadTarget& target, Read read, std::vector<MissingRange>* missing_ranges = nullptr) {
-    const TimelinePtr timeline = registry_.find_timeline(target.key);
+  bool try_read(const TimelinePtr& timeline, const ReadTarget& target, Read read,
+                std::vector<MissingRange>* missing_ranges = nullptr) {
     if (!timeline) return false;
     const std::optional<ReadSnapshot> snapshot = timeline->gate.try_get_snapshot(target.not_modified_since);
     if (!snapshot) return false;
@@ -198,16 +214,18 @@ class ReadHandlers {
     return is_read;
   }
 
-  Task<> serve_deferred_pages(rpc::Responder responder, ReadTarget target, KeyList keys,
-                              bool should_compress, std::vector<MissingRange> missing_ranges) {
+  Task<> serve_deferred_pages(rpc::Responder responder, ReadTarget target, KeyList keys, bool should_compress,
+                              std::vector<MissingRange> missing_ranges) {
     const TimePoint start_time = Clock::now();
     std::unique_ptr<char[]> pages;
     const Status status = co_await read_when_ingested(
         &context_, &registry_, target.key, target.not_modified_since,
         [&](ViewReader& reader, Lsn ingested_lsn) {
           if (!pages) pages = std::make_unique_for_overwrite<char[]>(keys.size() * kPageSize);
-          return read_pages(reader, target.key, keys, std::min(target.request_lsn, ingested_lsn), pages.get());
-        }, std::move(missing_ranges));
+          return read_pages(reader, target.key, keys, std::min(target.request_lsn, ingested_lsn),
+                            pages.get());
+        },
+        std::move(missing_ranges));
     status.ok() ? send_pages(responder, {pages.get(), keys.size() * kPageSize}, should_compress)
                 : responder.fail(status);
     deferred_reads_.release(target.key.timeline, keys.size());
@@ -258,7 +276,8 @@ Task<StatusOr<TimelineSnapshot>> wait_for_lsn(Context* context, Registry* regist
 }
 
 Task<Status> read_when_ingested(Context* context, Registry* registry, ShardKey key, Lsn lsn,
-                                std::function<Status(ViewReader&, Lsn)> read, std::vector<MissingRange> missing_ranges) {
+                                std::function<Status(ViewReader&, Lsn)> read,
+                                std::vector<MissingRange> missing_ranges) {
   Status status;
   for (int attempt = 0; attempt < kMaxReadAttemptCount; ++attempt) {
     CO_ASSIGN_OR_RETURN(const TimelineSnapshot snapshot, co_await wait_for_lsn(context, registry, key, lsn));
@@ -270,7 +289,8 @@ Task<Status> read_when_ingested(Context* context, Registry* registry, ShardKey k
     }
     if (is_miss(status)) {
       const auto read_snapshot = [&](ViewReader& reader) { return read(reader, snapshot.ingested_lsn); };
-      status = co_await read_with_io(context, snapshot.view, read_snapshot, std::exchange(missing_ranges, {}));
+      status =
+          co_await read_with_io(context, snapshot.view, read_snapshot, std::exchange(missing_ranges, {}));
     }
     if (!absl::IsNotFound(status) && !is_local_layer_lost(status)) co_return status;
     CO_RETURN_IF_ERROR(co_await run_on(snapshot.timeline->executor, repair_view(snapshot.timeline, status)));
@@ -280,6 +300,7 @@ Task<Status> read_when_ingested(Context* context, Registry* registry, ShardKey k
 
 void add_read_handlers(rpc::Router& router, Context& context, Registry& registry) {
   const auto handlers = std::make_shared<ReadHandlers>(context, registry);
+  router.add_async_handler<proto::GetHeatMapRequest>(std::bind_front(get_heat_map, &registry));
   router.add_handler<proto::GetPagesRequest, rpc::Access::kTimeline>(
       [handlers](const rpc::Responder& responder, proto::GetPagesRequest&& request, std::string_view) {
         if (const Status status = handlers->handle_pages(responder, request); !status.ok())

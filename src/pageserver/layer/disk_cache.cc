@@ -76,7 +76,8 @@ void CachedFile::record_hit(uint64_t offset, uint64_t size_bytes) {
 void CachedFile::update_flags() {
   is_obsolete_ = uses_.empty();
   is_history_ = std::ranges::all_of(uses_, [](const auto& use) { return use.second == FileUse::kHistory; });
-  is_reclaimable_ = std::ranges::none_of(uses_, [](const auto& use) { return use.second == FileUse::kCurrent; });
+  is_reclaimable_ =
+      std::ranges::none_of(uses_, [](const auto& use) { return use.second == FileUse::kCurrent; });
 }
 
 Status DiskCache::load(const absl::flat_hash_set<uint64_t>& referenced_ids) {
@@ -220,7 +221,9 @@ bool DiskCache::has_room(uint64_t size_bytes) const {
   return disk_bytes_ + size_bytes <= get_low_watermark(capacity_bytes_) + reclaimable_bytes_;
 }
 
-bool DiskCache::has_evicted_recently() const { return Clock::now() < eviction_time_.load() + kRecentEvictionPeriod; }
+bool DiskCache::has_evicted_recently() const {
+  return Clock::now() < eviction_time_.load() + kRecentEvictionPeriod;
+}
 
 void DiskCache::update_reclaimable_bytes() {
   const std::lock_guard lock(mutex_);
@@ -255,7 +258,8 @@ void DiskCache::shrink_to(uint64_t target_bytes, bool should_wait) {
   const auto evict_from = [&](CachedFile& file) {
     const uint64_t previous_bytes = file.disk_bytes_;
     file.is_reclaimable_ ? evict(file) : evict_cold_extents(file);
-    evictions.Increment(static_cast<double>(previous_bytes - std::min(previous_bytes, file.disk_bytes_.load())));
+    evictions.Increment(
+        static_cast<double>(previous_bytes - std::min(previous_bytes, file.disk_bytes_.load())));
   };
   std::vector<FilePtr> files = list_least_recent_first();
   std::erase_if(files, [](const FilePtr& file) { return file->is_pinned || file->disk_bytes_ == 0; });

@@ -51,7 +51,7 @@ class CachedFile {
   /// Protects a byte range from the next pass of the eviction.
   void record_hit(uint64_t offset, uint64_t size_bytes);
 
-  [[nodiscard]] bool is_obsolete() const { return is_obsolete_; }
+  [[nodiscard]] bool is_reclaimable() const { return is_reclaimable_; }
   [[nodiscard]] uint64_t get_disk_bytes() const { return disk_bytes_; }
   /// Returns the size of the file's first part that has no hole.
   [[nodiscard]] uint64_t get_contiguous_bytes() const { return contiguous_bytes_; }

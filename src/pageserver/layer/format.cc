@@ -104,10 +104,12 @@ LayerIndex LayerIndex::make_summary(uint64_t layer_id) const {
   summary.is_summary_ = true;
   summary.filter_ = filter_;
   for (size_t begin = 0; begin < blocks_.size(); begin += kSegmentEntryCount) {
-    const auto segment = std::span(blocks_).subspan(begin, std::min(kSegmentEntryCount, blocks_.size() - begin));
+    const auto segment =
+        std::span(blocks_).subspan(begin, std::min(kSegmentEntryCount, blocks_.size() - begin));
     BlockEntry& entry = summary.blocks_.emplace_back(segment.back());
     entry.raw_bytes = segment.size_bytes();
-    entry.crc = compute_layer_crc(layer_id, {reinterpret_cast<const char*>(segment.data()), segment.size_bytes()});
+    entry.crc =
+        compute_layer_crc(layer_id, {reinterpret_cast<const char*>(segment.data()), segment.size_bytes()});
   }
   return summary;
 }

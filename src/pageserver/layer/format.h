@@ -74,8 +74,8 @@ inline LayerRange get_index_range(const proto::LayerInfo& info) {
   return {info.index_offset(), info.size_bytes() - info.index_offset(), info.index_crc()};
 }
 
-/// The in-memory form of a file's block index and key filter. A summary has one entry per segment of the block
-/// index, and readers fetch the segment that they need from the file. Immutable.
+/// The in-memory form of a file's block index and key filter. A summary has one entry per segment of the
+/// block index, and readers fetch the segment that they need from the file. Immutable.
 class LayerIndex {
  public:
   /// `bytes` is the file from `info.index_offset` on. Returns DataLoss if it is damaged.

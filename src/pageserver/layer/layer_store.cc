@@ -35,8 +35,9 @@ Status make_lost_layer_error(const Layer& layer, const Status& cause) {
 }
 
 Status make_damage_error(const Layer& layer, const LayerRange& range) {
-  return make_error(StatusCode::kDataLoss, "layer {:016x} is damaged: {} bytes at offset={} fail their checksum",
-                    layer.info.id(), range.size_bytes, range.offset);
+  return make_error(StatusCode::kDataLoss,
+                    "layer {:016x} is damaged: {} bytes at offset={} fail their checksum", layer.info.id(),
+                    range.size_bytes, range.offset);
 }
 
 uint64_t get_transfer_rate(const Layer& layer, uint64_t rate_bytes) {
@@ -76,7 +77,8 @@ Status LayerStore::read_local(const Layer& layer, uint64_t offset, std::span<cha
 StatusOr<std::string> LayerStore::read_remote(const Layer& layer, uint64_t offset, uint64_t size_bytes) {
   static auto& downloaded_bytes =
       metrics::get_counter("baton_pageserver_downloaded_bytes_total", "Layer bytes read from object storage");
-  static auto& downloads = metrics::get_counter("baton_pageserver_downloads_total", "Object requests for layer bytes");
+  static auto& downloads =
+      metrics::get_counter("baton_pageserver_downloads_total", "Object requests for layer bytes");
   downloads.Increment();
   auto object = objects_->get(layer.info.object_key(), object_store::ByteRange{offset, size_bytes});
   if (absl::IsOutOfRange(object.status())) return make_error(StatusCode::kDataLoss, "{}", object.status());
@@ -96,13 +98,15 @@ StatusOr<std::string_view> LayerStore::read_range(const Layer& layer, const Laye
     return bytes;
   }
   if (mode == IoMode::kNonBlocking) return make_miss();
-  if (!layer.is_uploaded()) return make_lost_layer_error(layer, status.ok() ? make_damage_error(layer, range) : status);
+  if (!layer.is_uploaded())
+    return make_lost_layer_error(layer, status.ok() ? make_damage_error(layer, range) : status);
   if (mode == IoMode::kLocal) return make_miss();
   RETURN_IF_ERROR(fetch_ranges(layer, {&range, 1}, output));
   return bytes;
 }
 
-Status LayerStore::fetch_ranges(const Layer& layer, std::span<const LayerRange> ranges, std::span<char> output) {
+Status LayerStore::fetch_ranges(const Layer& layer, std::span<const LayerRange> ranges,
+                                std::span<char> output) {
   const uint64_t offset = ranges.front().offset;
   const auto verify_output = [&] {
     for (const LayerRange& range : ranges) {
@@ -112,14 +116,14 @@ Status LayerStore::fetch_ranges(const Layer& layer, std::span<const LayerRange> 
     return OkStatus();
   };
   std::unique_lock lock(mutex_);
-  const bool is_chunk = running_downloads_.size() < kMaxChunkDownloadCount && cache_.has_room(2 * kChunkBytes) &&
-                        !cache_.has_evicted_recently();
+  const bool is_chunk = running_downloads_.size() < kMaxChunkDownloadCount &&
+                        cache_.has_room(2 * kChunkBytes) && !cache_.has_evicted_recently();
   const uint64_t unit_bytes = is_chunk ? kChunkBytes : kFileSystemBlockBytes;
   const uint64_t begin = offset - offset % unit_bytes;
-  const uint64_t end = std::min(
-      std::max(boost::alignment::align_up(offset + output.size(), kFileSystemBlockBytes),
-               is_chunk ? begin + kChunkBytes + kChunkOverlapBytes : 0),
-      layer.info.size_bytes());
+  const uint64_t end =
+      std::min(std::max(boost::alignment::align_up(offset + output.size(), kFileSystemBlockBytes),
+                        is_chunk ? begin + kChunkBytes + kChunkOverlapBytes : 0),
+               layer.info.size_bytes());
   const std::pair download(layer.info.id(), begin);
   download_finished_.wait(lock, [&] { return running_downloads_.insert(download).second; });
   lock.unlock();
@@ -157,6 +161,19 @@ Status LayerStore::download_range(const Layer& layer, uint64_t offset, uint64_t 
                                 layer.info.size_bytes());
   ASSIGN_OR_RETURN(const std::string bytes, read_remote(layer, begin, end - begin));
   return cache_.write(*layer.file, bytes, begin, mode);
+}
+
+Status LayerStore::retain_range(const Layer& layer, uint64_t offset, uint64_t size_bytes) {
+  layer.file->record_hit(offset, size_bytes);
+  const StatusOr<DescriptorPtr> descriptor = cache_.open_descriptor(*layer.file);
+  if (descriptor.ok() && ::lseek((*descriptor)->get(), static_cast<off_t>(offset), SEEK_HOLE) >=
+                             static_cast<off_t>(offset + size_bytes)) {
+    return OkStatus();
+  }
+  const Status status = download_range(layer, offset, size_bytes, WriteMode::kOnDemand);
+  // The cache refuses the write while another thread is evicting.
+  return absl::IsResourceExhausted(status) ? download_range(layer, offset, size_bytes, WriteMode::kBackground)
+                                           : status;
 }
 
 Status LayerStore::download(const Layer& layer, WriteMode mode, uint64_t rate_bytes) {

@@ -50,6 +50,8 @@ class LayerStore {
 
   /// Copies the file system blocks of a byte range into the cache.
   Status download_range(const Layer& layer, uint64_t offset, uint64_t size_bytes, WriteMode mode);
+  /// Downloads a byte range unless the cache has it, and counts that as a hit.
+  Status retain_range(const Layer& layer, uint64_t offset, uint64_t size_bytes);
   /// Copies the whole layer into the cache. `rate_bytes` is as in `upload`.
   Status download(const Layer& layer, WriteMode mode, uint64_t rate_bytes = 0);
   [[nodiscard]] static bool is_downloaded(const Layer& layer) {

@@ -1,5 +1,7 @@
 #include <fcntl.h>
 
+#include <random>
+
 #include "pageserver/testing/test_shard.h"
 
 namespace baton::pageserver {
@@ -128,7 +130,8 @@ TEST_F(LargeLayerTest, ScanEvictsTheColdRangesOfAFileAndKeepsTheHotOnes) {
 
   for (uint32_t block = 0; block < kPageCount; ++block) {
     for (const uint32_t hot_block : {5, 500, 900})
-      ASSERT_OK(shard.read_digest(make_page_key(hot_block), shard.lsn, block == 0 ? IoMode::kRemote : IoMode::kLocal));
+      ASSERT_OK(shard.read_digest(make_page_key(hot_block), shard.lsn,
+                                  block == 0 ? IoMode::kRemote : IoMode::kLocal));
     ASSERT_OK(shard.read_digest(make_page_key(block), shard.lsn));
     ASSERT_LE(node.cache.get_disk_bytes(), kLimitBytes + 64 * kKiB);
   }
@@ -142,7 +145,12 @@ TEST_F(LargeLayerTest, ReadsUseASummaryOfAnIndexThatExceedsItsCache) {
   node.cache.sweep();
 
   shard.expect_all_pages(shard.lsn);
-  shard.expect_all_pages(Lsn(shard.lsn.value / 2));
+  std::mt19937_64 random(1);
+  for (int count = 0; count < 2000; ++count) {
+    const PageKey page = make_page_key(random() % kPageCount);
+    const Lsn lsn(shard.lsn.value - random() % (shard.lsn.value / 2));
+    ASSERT_EQ(get_value(shard.read_digest(page, lsn)), shard.get_expected_digest(page, lsn));
+  }
 
   const IndexPtr index = node.cache.find_index(*shard.layers.get_remote_runs().back()->layers.back()->file);
   EXPECT_TRUE(index && index->is_summary());

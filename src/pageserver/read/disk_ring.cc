@@ -76,10 +76,11 @@ class DiskRing final : public asio::execution_context::service {
         asio::post(descriptor_->get_executor(), std::move(batch.resume));
     }
     if (free_count_ == kMaxRunningReadCount || std::exchange(is_waiting_, true)) return;
-    descriptor_->async_wait(asio::posix::descriptor_base::wait_read, [this](const boost::system::error_code&) {
-      is_waiting_ = false;
-      handle_completions();
-    });
+    descriptor_->async_wait(asio::posix::descriptor_base::wait_read,
+                            [this](const boost::system::error_code&) {
+                              is_waiting_ = false;
+                              handle_completions();
+                            });
   }
 
   io_uring ring_{};

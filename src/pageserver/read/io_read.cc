@@ -71,7 +71,8 @@ Task<DiskResult> fetch_from_disk(DiskCache* cache, ViewReader* reader, std::vect
   std::vector<DescriptorPtr> descriptors;
   std::vector<DiskRead> reads;
   for (RangeGroup& group : groups) {
-    const DescriptorPtr& descriptor = descriptors.emplace_back(cache->find_descriptor(*group.get_layer().file));
+    const DescriptorPtr& descriptor =
+        descriptors.emplace_back(cache->find_descriptor(*group.get_layer().file));
     if (!descriptor) co_return DiskResult::kNeedsThread;
     group.buffer = std::make_shared_for_overwrite<char[]>(group.size_bytes);
     reads.push_back({descriptor->get(), group.get_offset(), {group.buffer.get(), group.size_bytes}});

@@ -36,7 +36,8 @@ class IoReadTest : public ShardTest, public testing::WithParamInterface<uint64_t
     if (!read(reader).ok())
       CO_RETURN_IF_ERROR(co_await read_with_io(context, view, read, reader.take_missing_ranges()));
     for (size_t index = 0; index < keys.size(); ++index)
-      EXPECT_EQ(load_value<uint64_t>(&pages[index * kPageSize]), shard_.get_expected_digest(keys[index], lsn));
+      EXPECT_EQ(load_value<uint64_t>(&pages[index * kPageSize]),
+                shard_.get_expected_digest(keys[index], lsn));
     co_return OkStatus();
   }
 

@@ -75,7 +75,8 @@ bool is_redundant_base(const proto::History& history, const proto::RunInfo& base
 
 /// Removes the manifest's last history object and returns its content, if that makes the manifest's first run
 /// redundant. Otherwise returns an empty history.
-StatusOr<proto::History> reopen_last_history(ObjectStore& objects, proto::Manifest& manifest, int64_t now_us) {
+StatusOr<proto::History> reopen_last_history(ObjectStore& objects, proto::Manifest& manifest,
+                                             int64_t now_us) {
   if (manifest.history().empty()) return proto::History();
   const std::string object_key = manifest.history().rbegin()->object_key();
   StatusOr<proto::History> history = read_history(objects, object_key);

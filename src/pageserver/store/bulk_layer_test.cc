@@ -164,7 +164,9 @@ TEST_F(KeptLayerTest, ChildOfASplitShedsTheOtherChildsPages) {
   ASSERT_OK(create_split_shard(*bucket_, child_key));
   TestShard child(node_, child_key);
   child.acquire();
-  const auto assess = [&] { return assess_base_need(get_current_runs(child.layers.get_remote_runs()), {2, kMiB}); };
+  const auto assess = [&] {
+    return assess_base_need(get_current_runs(child.layers.get_remote_runs()), {2, kMiB});
+  };
   ASSERT_NE(assess(), BaseNeed::kNone);
 
   child.compact(true);

@@ -206,7 +206,8 @@ std::optional<std::vector<LayerPtr>> collect_bulk_layers(std::span<const RunPtr>
 
 RunStep combine_steps(std::span<const RunStep> steps) {
   Run run = *steps.front().run;
-  for (const RunStep& step : steps.subspan(1)) std::ranges::copy(step.run->layers, std::back_inserter(run.layers));
+  for (const RunStep& step : steps.subspan(1))
+    std::ranges::copy(step.run->layers, std::back_inserter(run.layers));
   std::ranges::stable_partition(run.layers, std::not_fn(&Layer::is_bulk));
   return {std::make_shared<Run>(std::move(run)), steps.back().next_key};
 }
@@ -272,7 +273,7 @@ StatusOr<RunStep> build_base_run(const RunJob& job, std::span<const RunPtr> runs
   auto cut_key = job.unit.cut_keys.begin();
   while (true) {
     ASSIGN_OR_RETURN(const bool has_key, cursor.advance_key());
-    if (!has_key) 
+    if (!has_key)
       return finish_step(job, writer, {lsn, lsn, true, runs.back()->logical_bytes}, job.unit.kept_layers);
     for (; cut_key != job.unit.cut_keys.end() && *cut_key <= cursor.get_key(); ++cut_key)
       RETURN_IF_ERROR(writer.cut_layer());

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "pageserver/remote/manifest.h"
-#include "pageserver/store/kept_layers.h"
+#include "pageserver/store/view.h"
 
 namespace baton::pageserver {
 namespace {
@@ -66,7 +66,8 @@ bool do_reads_justify_base(std::span<const RunPtr> current_runs, uint64_t total_
     if (!find_layers(kept_layers, layer->first_key, layer->last_key).empty())
       carried_bytes += layer->info.raw_bytes();
   }
-  const uint64_t cost_bytes = std::min(total_bytes, (kKeptGarbageDivisor + 1) * delta_bytes + carried_bytes);
+  const uint64_t cost_bytes =
+      std::min(total_bytes, (100 / kMaxKeptGarbagePercent + 1) * delta_bytes + carried_bytes);
   return delta_bytes >= std::max(triggers.min_garbage_bytes, carried_bytes / kMaxCarriedFactor) &&
          triggers.excess_read_count * kBlockReadCostBytes >= cost_bytes;
 }
@@ -102,7 +103,8 @@ BaseNeed assess_base_need(std::span<const RunPtr> current_runs, const BaseTrigge
   const uint64_t expected_bytes = estimate_base_bytes(current_runs, triggers.shard_count);
   const uint64_t garbage_bytes = total_bytes - std::min(total_bytes, expected_bytes);
   const uint64_t limit_bytes = std::max(expected_bytes / kGarbageDivisor, triggers.min_garbage_bytes);
-  if (std::max(garbage_bytes, foreign_bytes) >= limit_bytes + std::max(limit_bytes / 4, triggers.min_garbage_bytes))
+  if (std::max(garbage_bytes, foreign_bytes) >=
+      limit_bytes + std::max(limit_bytes / 4, triggers.min_garbage_bytes))
     return BaseNeed::kUrgent;
   return garbage_bytes >= limit_bytes || foreign_bytes >= triggers.min_garbage_bytes ? BaseNeed::kDue
                                                                                      : BaseNeed::kNone;

@@ -211,7 +211,8 @@ TEST(CompactionPolicyTest, BuildsABaseForGarbageButNotForGrowth) {
 }
 
 TEST(CompactionPolicyTest, BaseLargerThanItsRelationsIsNotRebuiltForEverySeal) {
-  EXPECT_EQ(assess_base_need(RunList{make_run(0, 1000, 10), make_run(1000, 1200, 10)}, {1, 100}), BaseNeed::kNone);
+  EXPECT_EQ(assess_base_need(RunList{make_run(0, 1000, 10), make_run(1000, 1200, 10)}, {1, 100}),
+            BaseNeed::kNone);
 }
 
 TEST(CompactionPolicyTest, ReadsCauseABaseOnceTheyHaveCostAsMuch) {

@@ -45,7 +45,9 @@ StatusOr<LayerPtr> KeptLayerSelector::try_keep_layer(const Run& run, const Layer
   ASSIGN_OR_RETURN(const uint64_t overlapping_bytes, estimate_overlapping_bytes(layer));
   ASSIGN_OR_RETURN(const uint64_t live_bytes, estimate_live_bytes(layer));
   const uint64_t garbage_bytes = overlapping_bytes + raw_bytes - std::min(live_bytes, raw_bytes);
-  return garbage_bytes < raw_bytes / kKeptGarbageDivisor ? make_bulk_layer(layer, start_lsn, end_lsn) : nullptr;
+  return 100 * garbage_bytes < raw_bytes * storage_.max_kept_garbage_percent
+             ? make_bulk_layer(layer, start_lsn, end_lsn)
+             : nullptr;
 }
 
 /// Of two layers that overlap, a delta run's bulk layer has priority, then one of the base run.

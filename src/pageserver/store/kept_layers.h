@@ -8,9 +8,6 @@
 
 namespace baton::pageserver {
 
-/// A base run rewrites a layer once the garbage in its key range reaches its size divided by this.
-inline constexpr uint64_t kKeptGarbageDivisor = 8;
-
 /// Smaller layers are rewritten, which bounds their number.
 inline uint64_t get_min_kept_bytes(const Storage& storage) { return storage.max_layer_bytes / 16; }
 

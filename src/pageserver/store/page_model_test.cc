@@ -108,9 +108,11 @@ class Scenario {
     const uint32_t relation = 1 + draw(1 + draw(kRelationCount));
     const uint32_t size = model_.get_size(relation);
     const uint64_t choice = draw(100);
+    if (size == 0 && choice >= 20) return;
     if (size <= kFirstBlock || choice == 0) {
-      model_.grow_sparsely(relation, std::min<uint32_t>(std::max(size, kFirstBlock) + 1 + draw(30), kEndBlock));
-    } else if (choice < 3) {
+      model_.grow_sparsely(relation,
+                           std::min<uint32_t>(std::max(size, kFirstBlock) + 1 + draw(30), kEndBlock));
+    } else if (choice < 5) {
       model_.set_size(relation, draw(4) == 0 ? 0 : size - 1 - draw(1 + draw(size - kFirstBlock)));
     } else if (choice < 20) {
       const uint32_t new_size = std::min<uint32_t>(size + draw(24), kEndBlock);
@@ -118,14 +120,15 @@ class Scenario {
       for (uint32_t block = size; block < new_size; ++block)
         model_.write_page(make_page_key(block, relation), kind, 5000);
       model_.set_size(relation, new_size);
-    } else if (choice < 24) {
+    } else if (choice < 30) {
       // Gives a bulk layer over older pages, some of whose chains continue below it.
       const uint32_t first_block = kFirstBlock + draw(size - kFirstBlock);
       for (uint32_t block = first_block; block < std::min(first_block + 30, size); ++block)
-        model_.write_page(make_page_key(block, relation), draw(8) == 0 ? VersionKind::kRecord : VersionKind::kImage, 40);
+        model_.write_page(make_page_key(block, relation),
+                          draw(4) == 0 ? VersionKind::kRecord : VersionKind::kImage, 40);
     } else {
       const PageKey page = make_page_key(size - 1 - draw(1 + draw(size - kFirstBlock)), relation);
-      for (uint64_t count = draw(15) == 0 ? draw(300) : 1 + draw(4); count > 0; --count)
+      for (uint64_t count = draw(6) == 0 ? draw(130) : 1 + draw(4); count > 0; --count)
         model_.write_page(page, VersionKind::kRecord, 8 + draw(40));
     }
   }
@@ -185,7 +188,13 @@ class Scenario {
     StoredManifest branch = get_value(join_family(*bucket_, kFamily, branch_key));
     const proto::Manifest source = get_value(read_active_manifest(*bucket_, key_)).manifest;
     const Lsn min_lsn(source.history().empty() ? source.runs(0).end_lsn() : source.history(0).start_lsn());
-    const Lsn lsn = draw_lsn(min_lsn, get_uploaded_lsn(source));
+    Lsn lsn = draw_lsn(min_lsn, get_uploaded_lsn(source));
+    // Prefers a position among the new pages of a bulk layer.
+    const auto is_at_new_page = [&] {
+      return lsn < model_.get_lsn() && model_.wal[(lsn - TestShard::kStartLsn) / 8].bytes.size() > 1000;
+    };
+    for (int attempt = 0; attempt < 3 && !is_at_new_page(); ++attempt)
+      lsn = draw_lsn(min_lsn, get_uploaded_lsn(source));
     *branch.manifest.mutable_runs() = get_value(HistoryReader(*bucket_, source).read_runs(lsn));
     ASSERT_OK(activate_manifest(*bucket_, branch_key, branch));
     model_.truncate_wal(lsn);
@@ -210,6 +219,8 @@ class Scenario {
       server.node = std::make_unique<TestNode>(bucket_, draw(2) == 0 ? tiny_limits : DiskCacheLimits(),
                                                draw(2) * draw(4 * kMiB));
       server.node->storage.max_layer_bytes = 512 << draw(4);
+      // No estimate of garbage may be what keeps a read right.
+      if (draw(3) != 0) server.node->storage.max_kept_garbage_percent = 10 << draw(12);
     }
     server.shard = std::make_unique<TestShard>(*server.node, key_);
     ingest_wal(*server.shard);
@@ -217,14 +228,16 @@ class Scenario {
 
   void compare_pages(TestShard& shard) {
     const ViewPtr view = shard.layers.make_view();
-    coverage_.kept_layer_count += static_cast<int>(!get_current_runs(view->runs).front()->get_bulk_layers().empty());
+    coverage_.kept_layer_count +=
+        static_cast<int>(!get_current_runs(view->runs).front()->get_bulk_layers().empty());
     coverage_.pending_base_count += static_cast<int>(view->pending_base != nullptr);
     const Lsn lsn = draw(2) == 0 ? shard.lsn : draw_lsn(view->runs.front()->end_lsn, shard.lsn);
     const uint32_t relation = 1 + draw(kRelationCount);
     for (uint32_t block = kFirstBlock; block < kEndBlock; ++block) {
       const PageKey page = make_page_key(block, relation);
       if (!is_stored_by_shard(page, key_.shard)) continue;
-      ASSERT_EQ(shard.read_digest(page, lsn, IoMode::kRemote, view), StatusOr<uint64_t>(model_.get_digest(page, lsn)))
+      ASSERT_EQ(shard.read_digest(page, lsn, IoMode::kRemote, view),
+                StatusOr<uint64_t>(model_.get_digest(page, lsn)))
           << to_string(page) << " at " << to_string(lsn);
     }
   }

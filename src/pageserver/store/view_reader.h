@@ -68,7 +68,9 @@ class ViewReader {
     fetched_ranges_[{range.layer->info.id(), range.offset, range.size_bytes}] = std::move(bytes);
   }
   void set_mode(IoMode mode) { mode_ = mode; }
-  [[nodiscard]] bool has_waited_for_io() const { return !fetched_ranges_.empty() || mode_ != IoMode::kNonBlocking; }
+  [[nodiscard]] bool has_waited_for_io() const {
+    return !fetched_ranges_.empty() || mode_ != IoMode::kNonBlocking;
+  }
   /// The sum, over the pages of the last read_pages, of the blocks that each is built from.
   [[nodiscard]] size_t get_block_read_count() const { return block_read_count_; }
 

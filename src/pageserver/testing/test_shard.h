@@ -183,7 +183,8 @@ class TestShard {
     std::vector<RunStep> steps;
     for (const CompactionUnit& unit :
          get_value(plan_step(node_.storage, *view, runs, {start_key, max_input_bytes, unit_count}))) {
-      const RunJob job{node_.storage, *view, make_uploader(node_.layers, to_string(key), origin), true, nullptr, unit};
+      const RunJob job{node_.storage, *view,   make_uploader(node_.layers, to_string(key), origin),
+                       true,          nullptr, unit};
       steps.push_back(get_value(is_base ? build_base_run(job, runs) : merge_runs(job, runs)));
     }
     const RunStep step = combine_steps(steps);

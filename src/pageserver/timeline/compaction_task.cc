@@ -30,9 +30,10 @@ struct Plan {
 };
 
 BaseNeed get_base_need(const Timeline& timeline) {
-  return assess_base_need(get_current_runs(timeline.layers.get_remote_runs()),
-                          {timeline.key.shard.count, kMinGarbageFactor * timeline.context.options.memtable_bytes,
-                           timeline.compaction.excess_read_count});
+  return assess_base_need(
+      get_current_runs(timeline.layers.get_remote_runs()),
+      {timeline.key.shard.count, kMinGarbageFactor * timeline.context.options.memtable_bytes,
+       timeline.compaction.excess_read_count});
 }
 
 std::vector<Plan> list_pending_plans(const LayerSet& layers) {
@@ -95,8 +96,9 @@ Task<StatusOr<RunStep>> compact_remote_runs(Timeline* timeline, const Plan* plan
 
   const std::string prefix = to_string(timeline->key);
   const ObjectOrigin origin{plan->inputs.back()->end_lsn, generation};
-  const auto upload = make_uploader(context.layers, prefix, origin,
-                                    is_keeping_up ? timeline->transfer_rate.get_limit_bytes(Clock::now()) : 0);
+  const auto upload =
+      make_uploader(context.layers, prefix, origin,
+                    is_keeping_up ? timeline->transfer_rate.get_limit_bytes(Clock::now()) : 0);
   std::mutex mutex;
   std::vector<std::string> object_keys;
   const auto handle_layer = [&](const LayerPtr& layer) {

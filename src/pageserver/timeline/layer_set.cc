@@ -101,8 +101,8 @@ void LayerSet::record_file_uses() const {
   // The newest run that lists a file decides its use.
   absl::flat_hash_set<uint64_t> visited_ids;
   for (size_t index = runs.size(); index-- > 0;) {
-    const bool is_input = pending_base && index < remote_runs_.size() &&
-                          runs[index]->end_lsn <= pending_base->end_lsn;
+    const bool is_input =
+        pending_base && index < remote_runs_.size() && runs[index]->end_lsn <= pending_base->end_lsn;
     for (const LayerPtr& layer : runs[index]->layers) {
       if (!visited_ids.insert(layer->info.id()).second) continue;
       FileUse use = is_input && layer->last_key < pending_end_key && is_relation_page_key(layer->last_key)

@@ -9,6 +9,7 @@
 #include "pageserver/remote/manifest_owner.h"
 #include "pageserver/store/compaction.h"
 #include "pageserver/store/compaction_policy.h"
+#include "pageserver/timeline/heat_map.h"
 #include "pageserver/timeline/layer_set.h"
 #include "pageserver/timeline/read_gate.h"
 #include "pageserver/timeline/transfer_rate.h"
@@ -80,7 +81,8 @@ struct CompactionState {
 };
 
 /// One attached shard of a timeline: the state that its tasks (tasks.h) share. `key`, `executor`,
-/// `gate` and the atomics may be used on any thread; everything else belongs to the event loop `executor`.
+/// `gate`, `heat` and the atomics may be used on any thread; everything else belongs to the event loop
+/// `executor`.
 struct Timeline : std::enable_shared_from_this<Timeline> {
   enum class Phase {
     kRunning,
@@ -141,6 +143,7 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
   const Executor executor;
   rpc::Client& client;
   ReadGate gate;
+  HeatMap heat;
   /// Committed WAL that has yet to be ingested; the maximum until a keeper has answered.
   std::atomic<uint64_t> lag_bytes = UINT64_MAX;
   /// Ingested WAL beyond the manifest.
