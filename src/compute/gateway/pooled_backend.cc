@@ -6,6 +6,7 @@
 #include "compute/log/outside_effects.h"
 #include "compute/log/reply_dependency.h"
 #include "compute/log/request_log.h"
+#include "compute/log/tracked_operations.h"
 #include "compute/logical/undelivered_changes.h"
 #include "compute/replica/replay_progress.h"
 #include "compute/session/backend_size.h"
@@ -271,6 +272,7 @@ bool prepare_command() {
 /// A cancel request may have waited for a backend or for a swap. PostgreSQL would have ignored it, so clients
 /// that pipeline a transaction rely on the success of the statements that control it.
 void start_statement(int tag) {
+  classify_statement(tag);
   continue_outside_effects();
   is_statement_cancelable = tag != CMDTAG_BEGIN && tag != CMDTAG_START_TRANSACTION &&
                             tag != CMDTAG_SAVEPOINT && tag != CMDTAG_RELEASE && tag != CMDTAG_ROLLBACK;
