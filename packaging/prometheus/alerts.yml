@@ -21,6 +21,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "No page server ingests the log of {{ $labels.tenant }}"}
+      - alert: BatonBackupLagging
+        expr: min by (tenant) (baton_controller_backup_lag_seconds) > 5
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The second bucket lacks {{ $value | humanizeDuration }} of {{ $labels.tenant }}"}
       - alert: BatonLogQuotaNearlyFull
         expr: max by (tenant) (baton_keeper_log_quota_usage_ratio) > 0.6
         for: 1m

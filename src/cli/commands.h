@@ -67,6 +67,7 @@ void add_logs_command(CLI::App& tenant, CommandLine& command_line);
 void add_monitoring_commands(CLI::App& app, CLI::App& tenant, CommandLine& command_line);
 void add_recovery_commands(CLI::App& app, CLI::App& tenant, CommandLine& command_line);
 void add_demo_command(CLI::App& app, CommandLine& command_line);
+void add_backup_commands(CLI::App& app, CommandLine& command_line);
 void add_blob_commands(CLI::App& app, CommandLine& command_line);
 
 }  // namespace baton::cli

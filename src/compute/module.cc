@@ -32,6 +32,7 @@
 #include "compute/sql/extension_privileges.h"
 #include "compute/sql/lost_transaction.h"
 #include "compute/sql/missing_tokens.h"
+#include "compute/sql/outcomes.h"
 #include "compute/sql/positions.h"
 #include "compute/sql/token_dumps.h"
 #include "compute/sql/unsupported.h"
@@ -73,6 +74,7 @@ void init_compute() {
   init_allowed_extensions();
   init_extension_privileges();
   init_lost_transactions();
+  init_outcomes();
   init_positions();
   init_token_dumps();
   init_missing_tokens();

@@ -2,6 +2,7 @@
 
 #include "common/crypto.h"
 #include "console/console.h"
+#include "controller/backup/backup_service.h"
 #include "controller/etcd_maintenance.h"
 #include "controller/event_collector.h"
 #include "controller/placement/load_monitor.h"
@@ -79,9 +80,11 @@ class ControllerService : public node::Service {
   explicit ControllerService(Settings& settings)
       : repair_options_(read_repair_options(settings)),
         compaction_interval_(settings.get_duration("etcd_compaction_interval", 5min)),
+        backup_interval_(settings.get_duration("backup_interval", 5min)),
         load_window_(settings.get_duration("load_window", 5min)),
         min_keeper_count_(settings.get_integer("min_keepers", kKeeperCount, 1, kKeeperCount)),
         etcd_endpoints_(settings.get_list("etcd")) {
+    if (backup_interval_ < 1s) settings.reject("backup_interval", "the minimum is 1s");
     if (load_window_ < 3s || load_window_ > 5min)
       settings.reject("load_window", "it must be from 3s to 5min");
     if (compaction_interval_ < 100ms) settings.reject("etcd_compaction_interval", "the minimum is 100ms");
@@ -103,6 +106,7 @@ class ControllerService : public node::Service {
     add_operation(restore_tenant);
     console::add_console_routes(node, etcd_endpoints_);
     election_ = std::make_unique<LeaderElection>(*cluster_);
+    backup_ = std::make_unique<BackupService>(*cluster_, *election_, backup_interval_);
     repairer_ = std::make_unique<Repairer>(*cluster_, *election_, repair_options_);
     spawn(node.executor, initialize_catalog(cluster_.get()));
     spawn(node.executor, back_up_catalog(cluster_.get(), election_.get()));
@@ -117,6 +121,7 @@ class ControllerService : public node::Service {
     return OkStatus();
   }
 
+  void collect_metrics(metrics::Snapshot& snapshot) const override { backup_->collect_metrics(snapshot); }
   void collect_waits(std::vector<Wait>& waits) const override {
     cluster_->catalog_proof.collect_waits(waits);
   }
@@ -138,11 +143,13 @@ class ControllerService : public node::Service {
 
   RepairOptions repair_options_;
   Duration compaction_interval_;
+  Duration backup_interval_;
   Duration load_window_;
   int64_t min_keeper_count_;
   std::vector<std::string> etcd_endpoints_;
   std::unique_ptr<Cluster> cluster_;
   std::unique_ptr<LeaderElection> election_;
+  std::unique_ptr<BackupService> backup_;
   std::unique_ptr<Repairer> repairer_;
 };
 

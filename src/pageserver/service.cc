@@ -1,8 +1,10 @@
 #include "pageserver/service.h"
 
+#include "backup/jobs.h"
 #include "node/catalog_proof.h"
 #include "node/disk_monitor.h"
 #include "node/object_storage.h"
+#include "pageserver/backup/backup_handlers.h"
 #include "pageserver/read_handlers.h"
 #include "pageserver/store/postgres_redo.h"
 #include "pageserver/stored_ends_handler.h"
@@ -23,7 +25,7 @@ class PageServer final : public node::Service {
       return make_error(StatusCode::kInvalidArgument, "a page server needs object storage");
     ASSIGN_OR_RETURN(const PostgresRuntime runtime, PostgresRuntime::open(options_.postgres_user));
     context_ = std::make_unique<Context>(
-        options_, node.data_directory, node.object_store,
+        options_, node.data_directory, backup::make_fallback_store(node.object_store, node.secret),
         std::make_unique<PostgresRedo>(runtime, std::max<Duration>(options_.idle_timeout, 1s)));
     node_ = &node;
     context_->node_id = node.get_id();
@@ -41,6 +43,7 @@ class PageServer final : public node::Service {
     add_state_handlers(*node.router, *context_, *registry_);
     add_stored_ends_handler(*node.router, *context_, *registry_);
     add_role_handlers(node, *context_, *registry_);
+    add_backup_handlers(node);
     add_lifecycle_handlers(node, *context_, *registry_, *template_);
     node.router->add_handler<proto::SwapNotice>(
         [this](const rpc::Responder&, proto::SwapNotice&& notice, auto) {

@@ -1,5 +1,6 @@
 #include <boost/asio/use_future.hpp>
 
+#include "common/lost_data.h"
 #include "pageserver/read_handlers.h"
 #include "pageserver/remote/restoration.h"
 #include "pageserver/timeline_handlers.h"
@@ -104,6 +105,10 @@ class StateHandlers {
       }
       state = request.is_replica() ? timeline->ingester->get_replica_state()
                                    : timeline->ingester->get_primary_state();
+      // The checkpoint shows whether this is the timeline's first term.
+      if (!request.is_replica() && timeline->tenant->settings().contains(kDataLostAfterParameter) &&
+          timeline->ingester->get_checkpoint_redo_lsn() < Lsn(timeline->tenant->start_lsn()))
+        state = wal::skip_xid_epochs(*state);
       requirements_file = timeline->ingester->get_file_content(wal::kRequirementsFile);
       co_return OkStatus();
     }));

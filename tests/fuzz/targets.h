@@ -24,6 +24,7 @@ extern const Target kJournalTarget;
 extern const Target kLayerIndexTarget;
 extern const Target kLayerBlockTarget;
 extern const Target kManifestTarget;
+extern const Target kBackupBatchTarget;
 extern const Target kWalStreamTarget;
 extern const Target kWalRecordTarget;
 extern const Target kRequestRecordTarget;
@@ -36,6 +37,7 @@ inline const std::map<std::string, const Target*> kTargets = {{"rpc_frame", &kRp
                                                               {"layer_index", &kLayerIndexTarget},
                                                               {"layer_block", &kLayerBlockTarget},
                                                               {"manifest", &kManifestTarget},
+                                                              {"backup_batch", &kBackupBatchTarget},
                                                               {"wal_stream", &kWalStreamTarget},
                                                               {"wal_record", &kWalRecordTarget},
                                                               {"request_record", &kRequestRecordTarget}};

@@ -214,6 +214,8 @@ class ArchivalAttempt {
 Task<Status> attempt_preparation(Cluster* cluster, TenantRecord* tenant) {
   CO_ASSIGN_OR_RETURN(const std::optional<Deletion> deletion, co_await read_deletion(cluster, *tenant));
   CO_RETURN_IF_ERROR(check_not_purged(deletion, *tenant));
+  // A history from a backup has had no nodes in this cluster.
+  if (!deletion->tenant().has_keepers()) co_return OkStatus();
   ArchivalAttempt attempt(*cluster, *deletion);
   const Status status = co_await attempt.run();
   *tenant = attempt.deletion.tenant();

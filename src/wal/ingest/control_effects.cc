@@ -48,6 +48,8 @@ void RecordEffects::apply_shutdown_checkpoint() {
   // A checkpointer of an earlier release could log one amid other WAL, just before its server crashed.
   if (checkpoint.redo != record_.start_lsn.value) return;
   get_counters() = checkpoint;
+  // See skip_xid_epochs.
+  state_.cluster.rename_two_phase_files();
   state_.cluster.control.checkPoint = record_.start_lsn.value;
   if (!std::exchange(state_.keeps_clean_stop, false)) state_.cluster.files.erase(kCleanStopFile);
   drop_temporary_slots();

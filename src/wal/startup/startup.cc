@@ -223,6 +223,15 @@ StatusOr<Startup> build_startup(const StartupState& state, const PageReader& rea
                           : build_primary_startup(state, read_pages, scope, keeps_clean_stop);
 }
 
+std::shared_ptr<const StartupState> skip_xid_epochs(const StartupState& state) {
+  constexpr uint64_t kSkippedXidCount = uint64_t{2} << 32;
+  const auto result = std::make_shared<StartupState>(state);
+  result->cluster.control.checkPointCopy.nextXid.value += kSkippedXidCount;
+  result->cluster.reserved_xid_limit += kSkippedXidCount;
+  result->cluster.rename_two_phase_files();
+  return result;
+}
+
 bool has_unlogged_relations(const StartupState& state) { return !state.init_forks.empty(); }
 
 }  // namespace baton::wal

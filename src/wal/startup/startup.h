@@ -42,6 +42,11 @@ StatusOr<Startup> build_startup(const StartupState& state, const PageReader& rea
 StatusOr<std::string> create_template(const PostgresRuntime& runtime,
                                       const std::filesystem::path& scratch_directory, VersionSink& sink);
 
+/// Returns a primary's `state` with the same 32-bit transaction ids, two epochs later. PostgreSQL then
+/// reports no status for any earlier id, or for the next 2^32 ids, which a lost continuation of the log may
+/// have used.
+std::shared_ptr<const StartupState> skip_xid_epochs(const StartupState& state);
+
 bool has_unlogged_relations(const StartupState& state);
 
 }  // namespace baton::wal
