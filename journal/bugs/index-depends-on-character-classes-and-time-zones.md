@@ -27,7 +27,7 @@ and the zones that they can reach. A function that it cannot analyze requires th
 
 ## Cost
 
-A transaction that replaces a function scans all definitions of its database once. An index on a function such as
+A transaction that replaces a stable or immutable function scans all definitions of its database once. An index on a function such as
 `SELECT $1::timestamptz` requires all zones, so its tenant needs the upgrade steps after any change of tzdata.
 
 ## Test

@@ -20,7 +20,7 @@ extern "C" {
 #include "catalog/pg_type.h"
 #include "commands/defrem.h"
 #include "utils/array.h"
-#include "utils/lsyscache.h"
+#include "utils/syscache.h"
 }
 
 namespace baton::compute {
@@ -162,9 +162,12 @@ void scan_relations(Oid relation, Resources& resources) {
              });
   visit_rows(AttrDefaultRelationId, AttrDefaultIndexId,
              std::array{match_object(Anum_pg_attrdef_adrelid, relation)}, [&](Row row) {
+               // Another session may have dropped the relation since this scan began.
+               HeapTuple column = SearchSysCacheCopyAttNum(
+                   row.get_oid(Anum_pg_attrdef_adrelid), DatumGetInt16(row.get_value(Anum_pg_attrdef_adnum)));
                const bool is_generated =
-                   get_attgenerated(row.get_oid(Anum_pg_attrdef_adrelid),
-                                    DatumGetInt16(row.get_value(Anum_pg_attrdef_adnum))) != '\0';
+                   column != nullptr &&
+                   reinterpret_cast<Form_pg_attribute>(GETSTRUCT(column))->attgenerated != '\0';
                (is_generated ? add_definition : add_expression_collations)(
                    row.get_text(Anum_pg_attrdef_adbin), resources);
              });
@@ -231,7 +234,10 @@ bool is_replaced_function(uint32_t class_id, uint32_t object_id) {
   if (class_id != ProcedureRelationId) return false;
   bool is_replaced = false;
   visit_rows(ProcedureRelationId, ProcedureOidIndexId, std::array{match_oid(Anum_pg_proc_oid, object_id)},
-             [&](Row row) { is_replaced = (row.tuple->t_data->t_infomask & HEAP_UPDATED) != 0; });
+             [&](Row row) {
+               is_replaced = (row.tuple->t_data->t_infomask & HEAP_UPDATED) != 0 &&
+                             DatumGetChar(row.get_value(Anum_pg_proc_provolatile)) != PROVOLATILE_VOLATILE;
+             });
   return is_replaced;
 }
 

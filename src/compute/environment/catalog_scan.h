@@ -19,7 +19,7 @@ void scan_dependencies(environment::Resources& resources);
 /// omits the built-in collation "unicode".
 void scan_object(uint32_t class_id, uint32_t object_id, environment::Resources& resources);
 void scan_all_objects(environment::Resources& resources);
-/// Such a function can change what unmodified objects require.
+/// Such a function can change what unmodified objects require. A volatile one does not count.
 bool is_replaced_function(uint32_t class_id, uint32_t object_id);
 /// Whether `resource` can be in use although scan_dependencies does not find it.
 bool needs_object_scan(const environment::Resource& resource);
