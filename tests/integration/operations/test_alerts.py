@@ -43,6 +43,7 @@ def make_keeper_series(name, *values):
 
 
 CASES = {
+    "BackupLagging": make_tenant_case("controller_backup_lag_seconds", 30, 2, "The second bucket lacks 30s of depot"),
     "LogDiverged": make_tenant_case(
         "keeper_log_is_diverged", 1, 0, "Two histories of depot have committed different WAL"
     ),
