@@ -32,6 +32,7 @@ def format_listing_page(index):
 class VersionedBucket(BaseHTTPRequestHandler):
     def send_body(self, text):
         self.send_response(200)
+        self.send_header("ETag", "1")
         self.end_headers()
         self.wfile.write(text.encode())
 
