@@ -2,12 +2,12 @@
 #include <absl/strings/match.h>
 
 #include "catalog/candidates.h"
-#include "catalog/tenant_size.h"
 #include "cli/commands.h"
 #include "cli/deleted_tenants.h"
 #include "cli/point_in_time.h"
 #include "cli/table.h"
 #include "cli/tenant_access.h"
+#include "cluster_status/tenant_record.h"
 #include "consensus/swap_policy.h"
 #include "log_client/log_reader.h"
 #include "protocol/agent.pb.h"
@@ -17,6 +17,8 @@
 
 namespace baton::cli {
 namespace {
+
+using cluster_status::describe_record;
 
 constexpr Duration kFlushTimeout = 1h;
 constexpr Duration kSwapTimeout = 30s;
@@ -75,6 +77,23 @@ void add_tenant_options(CLI::App* command, proto::TenantOptions& options) {
   const auto parse_seconds = [](const std::string& flag, const std::string& text) {
     return std::chrono::ceil<std::chrono::seconds>(get_or_throw(flag, parse_duration(text))).count();
   };
+  command
+      ->add_option_function<std::string>(
+          "--project", [&options](const std::string& name) { options.set_project(name); },
+          "The project whose tokens reach the tenant")
+      ->type_name("NAME");
+  command->add_flag_function(
+      "--protect,!--no-protect", [&options](int64_t count) { options.set_is_protected(count > 0); },
+      "Refuse a deletion, a restore and a shorter retention");
+  command
+      ->add_option_function<std::string>(
+          "--expires",
+          [=, &options](const std::string& text) {
+            const int64_t seconds = parse_seconds("--expires", text);
+            options.set_expires_at_us(seconds == 0 ? 0 : get_unix_time_us() + seconds * 1'000'000);
+          },
+          "Delete the tenant after this time; 0 never does (default)")
+      ->type_name("DURATION");
   command->add_option_function<uint32_t>(
       "--replicas", [&options](uint32_t count) { options.set_replica_count(count); },
       "Number of read replicas");
@@ -143,24 +162,6 @@ Status set_branch_point(ClusterClient& cluster, const std::string& text,
       add_context(time_us.status(), fmt::format("cannot read --at {:?} as an LSN or a time", text)));
   request.set_source_time_us(*time_us);
   return OkStatus();
-}
-
-Json describe_record(const proto::TenantRecord& tenant) {
-  return {
-      {"name", tenant.name()},
-      {"id", to_string(catalog::get_tenant_id(tenant))},
-      {"timeline", to_string(TimelineId(tenant.timeline()))},
-      {"postgres_major_version", catalog::get_postgres_major_version(tenant)},
-      {"replica_count", tenant.replica_agents_size()},
-      {"shard_count", tenant.shards_size()},
-      {"size_bytes", tenant.size_bytes()},
-      {"cpu_weight", catalog::get_cpu_weight(tenant)},
-      {"memory_limit_bytes", tenant.memory_limit_bytes()},
-      {"shared_buffers_bytes", catalog::find_buffers_bytes(tenant).value_or(0)},
-      {"log_quota_bytes", tenant.log_quota_bytes()},
-      {"retention_seconds", tenant.retention_seconds()},
-      {"suspend_after_seconds", tenant.suspend_after_seconds()},
-      {"settings", std::map<std::string, std::string>(tenant.settings().begin(), tenant.settings().end())}};
 }
 
 StatusOr<std::string> resolve_name(ClusterClient& cluster, const Arguments& arguments) {

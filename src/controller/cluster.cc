@@ -93,10 +93,6 @@ NodeIds Cluster::rank_pageservers(const proto::TenantRecord& tenant) const {
   return node_ids;
 }
 
-Status make_missing_tenant_error(const std::string& name) {
-  return make_error(StatusCode::kNotFound, "tenant {:?} does not exist", name);
-}
-
 Task<Status> retry_until(TimePoint deadline, std::function<Task<Status>()> attempt) {
   for (Duration delay = 10ms;; delay = std::min<Duration>(2 * delay, 500ms)) {
     const Status status = co_await attempt();

@@ -5,21 +5,19 @@
 #include "controller/backup/backup_service.h"
 #include "controller/etcd_maintenance.h"
 #include "controller/event_collector.h"
+#include "controller/operation/cluster_environment.h"
+#include "controller/operation/reconciler.h"
+#include "controller/operation/requests.h"
 #include "controller/placement/load_monitor.h"
 #include "controller/placement/placement.h"
 #include "controller/recovery/catalog_backup.h"
 #include "controller/recovery/catalog_restoration.h"
-#include "controller/recovery/tenant_recovery.h"
 #include "controller/repair/node_drain.h"
 #include "controller/repair/owner_access.h"
 #include "controller/repair/owner_lag.h"
 #include "controller/repair/repairer.h"
 #include "controller/tenant/deleted_tenants.h"
-#include "controller/tenant/tenant_creation.h"
-#include "controller/tenant/tenant_deletion.h"
 #include "controller/tenant/tenant_flush.h"
-#include "controller/tenant/tenant_split.h"
-#include "controller/tenant/tenant_update.h"
 #include "controller/tenant/tombstones.h"
 
 namespace baton::controller {
@@ -93,6 +91,11 @@ class ControllerService : public node::Service {
   Status start(node::Node& node) override {
     cluster_ = std::make_unique<Cluster>(node);
     cluster_->min_keeper_count = min_keeper_count_;
+    environment_ = make_cluster_environment(*cluster_);
+    operations_ = std::make_unique<OperationExecutor>(*environment_, node.get_id());
+    cluster_->operations = operations_.get();
+    node.router->add_async_handler<proto::CheckExecutorRequest>(
+        std::bind_front(check_executor, cluster_.get()));
     add_operation(create_tenant);
     add_operation(update_tenant);
     add_operation(delete_tenant);
@@ -109,6 +112,7 @@ class ControllerService : public node::Service {
     backup_ = std::make_unique<BackupService>(*cluster_, *election_, backup_interval_);
     repairer_ = std::make_unique<Repairer>(*cluster_, *election_, repair_options_);
     spawn(node.executor, initialize_catalog(cluster_.get()));
+    spawn(node.executor, reconcile_operations(cluster_.get(), election_.get()));
     spawn(node.executor, back_up_catalog(cluster_.get(), election_.get()));
     spawn(node.executor, complete_restorations(cluster_.get(), election_.get()));
     spawn(node.executor, monitor_load(cluster_.get(), election_.get(), load_window_));
@@ -148,6 +152,8 @@ class ControllerService : public node::Service {
   int64_t min_keeper_count_;
   std::vector<std::string> etcd_endpoints_;
   std::unique_ptr<Cluster> cluster_;
+  std::unique_ptr<OperationEnvironment> environment_;
+  std::unique_ptr<OperationExecutor> operations_;
   std::unique_ptr<LeaderElection> election_;
   std::unique_ptr<BackupService> backup_;
   std::unique_ptr<Repairer> repairer_;

@@ -69,10 +69,11 @@ def find_bug(name: str, bug: dict[str, str], options: argparse.Namespace) -> boo
         return find_bug_with_unit_test(name, bug)
     with tempfile.TemporaryDirectory(prefix="baton-planted-bug-") as directory:
         command = [
-            str(build_program("simulate", bug, Path(directory))),
+            str(build_program(bug.get("program", "simulate"), bug, Path(directory))),
             f"--count={options.count}",
-            f"--seconds={options.seconds}",
         ]
+        if "program" not in bug:
+            command.append(f"--seconds={options.seconds}")
         result = subprocess.run(command, capture_output=True, text=True)
     is_found = result.returncode != 0 and "seed " in result.stderr
     print(f"{name}: {' '.join(result.stderr.splitlines()) if is_found else 'NOT FOUND'}", flush=True)
@@ -89,7 +90,7 @@ def main() -> int:
     options = parser.parse_args()
     if unknown_names := set(options.names) - set(bugs):
         parser.error(f"unknown bugs: {', '.join(sorted(unknown_names))}")
-    subprocess.run([REPOSITORY / "baton", "build", "simulate", "keeper_test"], check=True)
+    subprocess.run([REPOSITORY / "baton", "build", "simulate", "simulate_operations", "keeper_test"], check=True)
     with ThreadPoolExecutor(options.jobs) as executor:
         results = list(executor.map(lambda name: find_bug(name, bugs[name], options), options.names or bugs))
     print(f"found {sum(results)} of {len(results)} planted bugs")

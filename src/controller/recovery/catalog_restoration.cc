@@ -3,6 +3,7 @@
 #include "catalog/lineage.h"
 #include "consensus/election.h"
 #include "consensus/membership.h"
+#include "controller/operation/executor.h"
 #include "controller/placement/placement.h"
 #include "controller/recovery/catalog_backup.h"
 #include "controller/tenant/deletion_records.h"
@@ -430,6 +431,12 @@ class Restoration {
   /// They stem from an older copy of etcd's data or from an interrupted restoration.
   Task<Status> remove_older_records(const catalog::KeyRange* range) {
     return cluster_.call_etcd([this, range](catalog::EtcdClient& etcd) -> Status {
+      ASSIGN_OR_RETURN(const catalog::KeyRange operations, etcd.get_prefix(kRunningOperationPrefix));
+      for (const catalog::KeyValue& entry : operations.entries) {
+        proto::Operation operation;
+        RETURN_IF_ERROR(decode_stored_message(entry.value, operation));
+        RETURN_IF_ERROR(etcd.commit_writes({{.key = entry.key}, {.key = get_operation_key(operation.id())}}));
+      }
       for (const catalog::KeyValue& entry : range->entries) {
         if (older_node_keys_.contains(entry.key)) {
           // A node that has registered since keeps its record.

@@ -3,13 +3,9 @@
 #include <algorithm>
 
 #include "consensus/quorum.h"
-#include "controller/recovery/tenant_recovery.h"
 #include "controller/repair/keeper_change.h"
 #include "controller/repair/moves.h"
-#include "controller/tenant/deletion_records.h"
 #include "controller/tenant/outdated_log.h"
-#include "controller/tenant/tenant_creation.h"
-#include "controller/tenant/tenant_deletion.h"
 #include "controller/tenant/tenant_split.h"
 #include "controller/tenant/timeline_lifecycle.h"
 #include "runtime/metrics.h"
@@ -47,20 +43,7 @@ Task<> Repairer::run_rounds() {
   while (true) {
     co_await job_finished_.wait_until([this] { return std::exchange(has_finished_move_, false); },
                                       Clock::now() + kRoundInterval);
-    if (!election_.is_leader()) {
-      // The leader cannot tell that a live controller has restarted since it began these.
-      absl::erase_if(blocked_until_, [](const auto& job) { return job.second <= Clock::now(); });
-      for (const catalog::TenantPtr& tenant : cluster_.node.catalog->list_tenants()) {
-        for (const proto::TenantRecord* record : {tenant.get(), &tenant->pending_successor()}) {
-          if (record->state() != proto::TenantRecord::CREATING ||
-              record->controller_id() != cluster_.node.get_id() || !is_abandoned(cluster_, *record))
-            continue;
-          start_job("delete the unfinished timeline of tenant " + tenant->name(), JobClass::kCleanup,
-                    abandon_tenant(&cluster_, *record));
-        }
-      }
-      continue;
-    }
+    if (!election_.is_leader()) continue;
     const TimePoint start_time = Clock::now();
     absl::erase_if(blocked_until_, [&](const auto& job) { return job.second <= start_time; });
     std::vector<catalog::TenantPtr> tenants = cluster_.node.catalog->list_tenants();
@@ -82,18 +65,9 @@ void Repairer::start_cleanups(const std::vector<catalog::TenantPtr>& tenants) {
     start_job("delete the data of deleted tenants", JobClass::kCleanup, resume_deletions(&cluster_));
   }
   for (const catalog::TenantPtr& tenant : tenants) {
-    if (is_abandoned(cluster_, *tenant)) {
-      start_job("remove the unfinished tenant " + tenant->name(), JobClass::kCleanup,
-                abandon_tenant(&cluster_, *tenant));
-    } else if (tenant->has_abandoned_record()) {
-      start_job("delete the abandoned timeline of tenant " + tenant->name(), JobClass::kCleanup,
-                store_deletions(&cluster_, tenant->name()));
-    } else if (has_abandoned_successor(cluster_, *tenant)) {
-      start_job("delete the unfinished timeline of tenant " + tenant->name(), JobClass::kCleanup,
-                abandon_tenant(&cluster_, tenant->pending_successor()));
-    } else if (has_unfinished_split(cluster_, *tenant)) {
+    if (has_obsolete_shards(*tenant)) {
       start_job("finish the split of tenant " + tenant->name(), JobClass::kCleanup,
-                resume_split(&cluster_, *tenant));
+                retire_shards(&cluster_, tenant->name()));
     } else if (!tenant->replaced_pageservers().empty()) {
       start_job("forget the replaced page servers of tenant " + tenant->name(), JobClass::kCleanup,
                 forget_replaced_pageservers(&cluster_, *tenant));

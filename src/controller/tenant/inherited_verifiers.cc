@@ -191,20 +191,11 @@ Task<StatusOr<InheritedVerifiers>> read_provisional_verifiers(Cluster* cluster, 
     CO_ASSIGN_OR_RETURN(verifiers, co_await derive_verifiers(cluster, tenant, *catalog));
   }
   verifiers.set_timeline(tenant.timeline());
+  verifiers.set_credentials_version(tenant.credentials_version());
   verifiers.set_is_pending(true);
   verifiers.set_lacks_quorum(is_quorum_lost);
   *verifiers.mutable_restored_oids() = selection.oids();
   co_return verifiers;
-}
-
-void set_inherited_verifiers(TenantRecord& tenant, InheritedVerifiers verifiers) {
-  if (verifiers.is_pending() && verifiers.credentials_version() != tenant.credentials_version()) {
-    verifiers.set_credentials_version(tenant.credentials_version());
-    verifiers.clear_roles();
-    verifiers.clear_verifiers_by_oid();
-    verifiers.clear_other_verifiers_by_oid();
-  }
-  *tenant.mutable_inherited_verifiers() = std::move(verifiers);
 }
 
 Task<Status> store_final_verifiers(Cluster* cluster, TenantRecord replaced) {

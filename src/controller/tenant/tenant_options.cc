@@ -87,6 +87,15 @@ Status apply_options(const proto::TenantOptions& options, const Inventory& inven
     RETURN_IF_ERROR(check_range("replica_count", options.replica_count(), 0, kMaxReplicaCount));
     RETURN_IF_ERROR(place_replicas(inventory, options.replica_count(), tenant));
   }
+  if (!options.project().empty())
+    RETURN_IF_ERROR(add_context(validate_tenant_name(options.project()), "a project is named like a tenant"));
+  if (options.has_project()) tenant.set_project(options.project());
+  if (options.has_is_protected()) tenant.set_is_protected(options.is_protected());
+  if (options.has_expires_at_us()) tenant.set_expires_at_us(options.expires_at_us());
+  if (tenant.is_protected()) {
+    if (options.expires_at_us() != 0) return absl::InvalidArgumentError("a protected tenant cannot expire");
+    tenant.clear_expires_at_us();
+  }
   if (options.has_cpu_weight()) {
     RETURN_IF_ERROR(check_range("cpu_weight", options.cpu_weight(), 1, catalog::kMaxCpuWeight));
     tenant.set_cpu_weight(options.cpu_weight());
