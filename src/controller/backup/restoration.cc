@@ -9,8 +9,8 @@
 #include "common/crypto.h"
 #include "common/lost_data.h"
 #include "controller/backup/concurrency.h"
+#include "controller/operation/requests.h"
 #include "controller/tenant/deletion_records.h"
-#include "controller/tenant/tenant_creation.h"
 #include "controller/tenant/tenant_options.h"
 #include "log_client/wal_archive.h"
 
