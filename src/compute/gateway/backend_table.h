@@ -46,7 +46,7 @@ class BackendTable {
   struct Backend {
     FileDescriptor connection;
     /// The beginning of an event that has not been written completely.
-    std::string events;
+    std::string partial_event;
     std::string error_response;
   };
 

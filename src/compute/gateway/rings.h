@@ -45,8 +45,15 @@ class ByteRing {
   /// Like peek_bytes, but also removes the bytes.
   void read_bytes(std::span<char> output) {
     peek_bytes(output);
-    read_position_.store(read_position_.load() + output.size());
+    remove_bytes(output.size());
   }
+
+  /// Returns the first `size_bytes`, which must not exceed get_size(), or their contiguous part.
+  [[nodiscard]] std::string_view view_bytes(size_t size_bytes) const {
+    return std::string_view(bytes_, kCapacityBytes)
+        .substr(read_position_.load() % kCapacityBytes, size_bytes);
+  }
+  void remove_bytes(size_t size_bytes) { read_position_.store(read_position_.load() + size_bytes); }
 
   /// Empties the ring while it has no reader. Short contents then always use the same page.
   void reset_positions() {
