@@ -54,12 +54,14 @@ void BackendTable::send_command(uint32_t backend_index, Command command) {
   request_wakeup(backend_index);
 }
 
-bool BackendTable::is_backend_blocked(uint32_t backend_index) {
+BackendWait BackendTable::get_backend_wait(uint32_t backend_index) {
   const BackendSlot& slot = shared_state.backends[backend_index];
-  if (slot.is_sleeping) return true;
+  if (slot.is_sleeping) return BackendWait::kOther;
   const uint32_t wait_event = std::atomic_ref(GetPGProcByNumber(slot.process_number)->wait_event_info).load();
+  if (wait_event == WAIT_EVENT_DATA_FILE_READ) return BackendWait::kPage;
   // Without `is_sleeping`, WAIT_EVENT_CLIENT_READ means that the input has arrived.
-  return wait_event != 0 && wait_event != WAIT_EVENT_CLIENT_READ && !is_contention_event(wait_event);
+  const bool is_running = wait_event == 0 || wait_event == WAIT_EVENT_CLIENT_READ || is_contention_event(wait_event);
+  return is_running ? BackendWait::kNone : BackendWait::kOther;
 }
 
 bool BackendTable::is_waiting_for_lock(uint32_t backend_index) {

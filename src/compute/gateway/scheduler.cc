@@ -242,7 +242,9 @@ Scheduler::Load Scheduler::measure_load(Pool& pool, TimePoint now) {
     load.starting_count += backend.state == BackendState::kStarting;
     load.waking_count += backend.state == BackendState::kWaking;
     if (backend.state != BackendState::kBusy) continue;
-    const bool is_blocked = host_.is_backend_blocked(index);
+    const BackendWait wait = host_.get_backend_wait(index);
+    const bool is_blocked = wait != BackendWait::kNone;
+    load.page_waiter_count += wait == BackendWait::kPage && now - backend.change_time < kPageWaiterTimeout;
     load.blocked_count += is_blocked;
     if (is_blocked || now - backend.change_time >= kLongRequestTime) continue;
     // Backends that were blocked run again. The margin keeps short waits from causing a wake-up each.
@@ -276,7 +278,7 @@ TimePoint Scheduler::adjust_backends(Pool& pool, TimePoint now) {
   if (wait_time >= kStartDelay || load.running_count + load.waking_count == 0 ||
       (2 * pool.backend_indexes.size() < limits_.core_count && load.starting_count == 0)) {
     while (needs_backend(load.waking_count + load.starting_count, limits_.core_count) &&
-           start_backend(pool, now)) {
+           load.page_waiter_count + load.starting_count < limits_.max_page_waiter_count && start_backend(pool, now)) {
       ++load.starting_count;
     }
   }

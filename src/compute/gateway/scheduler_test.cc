@@ -13,7 +13,7 @@ using testing::Pair;
 using testing::SizeIs;
 
 constexpr size_t kSessionCount = 1000;
-constexpr Scheduler::Limits kLimits = {.core_count = 2, .max_backend_count = 6};
+constexpr Scheduler::Limits kLimits = {.core_count = 2, .max_backend_count = 6, .max_page_waiter_count = 4};
 constexpr Duration kTimeout = 5s;
 
 /// Plays the gateway and the backends.
@@ -24,8 +24,8 @@ class SchedulerTest : public testing::Test, public Scheduler::Host {
     return true;
   }
   void send_command(uint32_t backend_index, Command command) override { commands[backend_index] = command; }
-  bool is_backend_blocked(uint32_t backend_index) override {
-    return blocked_backends.contains(backend_index);
+  BackendWait get_backend_wait(uint32_t backend_index) override {
+    return blocked_backends.contains(backend_index) ? blocked_wait : BackendWait::kNone;
   }
   std::string_view find_statement_text(uint32_t /*session_index*/, std::string_view /*name*/) override {
     return {};
@@ -75,6 +75,7 @@ class SchedulerTest : public testing::Test, public Scheduler::Host {
   uint32_t next_session_index = 0;
   std::vector<uint32_t> starting_backends;
   std::set<uint32_t> blocked_backends;
+  BackendWait blocked_wait = BackendWait::kOther;
   std::map<uint32_t, Command> commands;
   std::map<uint32_t, std::string> rejections;
 };
@@ -132,6 +133,16 @@ TEST_F(SchedulerTest, RepeatsRefusedStartOnlyAfterLongDelay) {
   EXPECT_EQ(get_backend_count(), 1);
   advance_time(Scheduler::kRefusalRetryDelay / 2);
   EXPECT_EQ(get_backend_count(), 2);
+}
+
+TEST_F(SchedulerTest, LimitsPageWaitersUntilTheirTimeout) {
+  blocked_wait = BackendWait::kPage;
+  blocked_backends = {0, 1, 2, 3, 4, 5};
+  enqueue_sessions(pool, 10);
+  for (int count = 0; count < 10; ++count) advance_time();
+  EXPECT_EQ(get_backend_count(), kLimits.max_page_waiter_count);
+  advance_time(Scheduler::kPageWaiterTimeout);
+  EXPECT_EQ(get_backend_count(), kLimits.max_backend_count);
 }
 
 TEST_F(SchedulerTest, ReplacesBlockedBackend) {

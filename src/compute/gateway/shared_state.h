@@ -112,6 +112,9 @@ struct [[gnu::packed]] EventHeader {
   uint32_t body_bytes;
 };
 
+/// kOther is a wait for a lock, a timer or the client.
+enum class BackendWait : uint8_t { kNone, kPage, kOther };
+
 /// kYield asks a backend to become idle although the run queue has entries.
 enum class Command : uint8_t { kNone, kRun, kYield, kExit };
 
