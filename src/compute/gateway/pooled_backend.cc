@@ -2,7 +2,10 @@
 
 #include <netdb.h>
 
+#include <thread>
+
 #include "compute/gateway/backend_io.h"
+#include "compute/gateway/polling.h"
 #include "compute/log/outside_effects.h"
 #include "compute/log/reply_dependency.h"
 #include "compute/log/request_log.h"
@@ -170,16 +173,35 @@ void release_session(Pin pin) {
   queue_event(EventKind::kReleased, static_cast<uint32_t>(pin));
 }
 
+/// Waits for a session without sleeping, if the pool is polled. The gateway counts this time as running.
+std::optional<uint32_t> poll_run_queue() {
+  static PollBudget poll_budget;
+  PoolSlot& pool = shared_state.pools[own_backend->pool_index];
+  std::optional<uint32_t> index;
+  if (!pool.is_polled) return index;
+  publish_events(Urgency::kImmediate);
+  const TimePoint deadline = poll_budget.start_polling(Clock::now());
+  // An interrupt of the idle backend must not affect its next session.
+  while (!InterruptPending && own_backend->command == Command::kNone &&
+         !(index = pool.run_queue.pop_index()) && Clock::now() < deadline) {
+    std::this_thread::yield();
+  }
+  poll_budget.stop_polling(Clock::now());
+  return index;
+}
+
 void claim_session() {
   process_idle_interrupts();
   std::optional<uint32_t> index;
   Urgency urgency = Urgency::kWithinPollInterval;
   while (own_backend->command == Command::kYield || !(index = get_run_queue().pop_index())) {
+    // The gateway reads the claim before it next acts on the session.
+    urgency = Urgency::kNone;
+    index = poll_run_queue();
+    if (index) break;
     queue_event(EventKind::kIdle);
     publish_events(get_run_queue().is_empty() ? Urgency::kImmediate : Urgency::kWithinPollInterval);
     wait_for_run_command();
-    // The gateway reads the claim before it next acts on the session.
-    urgency = Urgency::kNone;
   }
   claimed_session = &shared_state.sessions[*index];
   queue_event(EventKind::kClaimed, *index);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "compute/gateway/index_allocator.h"
+#include "compute/gateway/polling.h"
 #include "compute/gateway/shared_state.h"
 
 namespace baton::compute::gateway {
@@ -66,6 +67,9 @@ class Scheduler {
   static constexpr Duration kIdleTimeout = 20s;
   /// For this long, a claim or the backend limit shows that a pool's queue waits for busy backends.
   static constexpr Duration kObservationLifetime = 1s;
+  /// After this wait in a polled run queue, this many sleeping backends at a time are woken.
+  static constexpr Duration kPolledWakeDelay = 300us;
+  static constexpr size_t kPolledWakeCount = 2;
 
   Scheduler(Host& host, SharedState state, Limits limits);
 
@@ -138,6 +142,7 @@ class Scheduler {
     TimePoint refusal_time;
     /// The permanent error of its last start, or empty.
     std::string start_error;
+    PollingPolicy polling_policy;
     bool is_active = false;
   };
 
@@ -156,6 +161,8 @@ class Scheduler {
   void move_definition_requests(Pool& pool);
   void expire_sessions(Pool& pool, TimePoint now);
   Load measure_load(Pool& pool, TimePoint now);
+  /// Sets PoolSlot::is_polled and returns it.
+  bool update_polling(Pool& pool, const Load& load, TimePoint now);
   /// Returns when the pool needs the next call.
   TimePoint adjust_backends(Pool& pool, TimePoint now);
   bool start_backend(Pool& pool, TimePoint now);

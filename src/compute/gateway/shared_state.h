@@ -86,7 +86,9 @@ struct PoolSlot {
   uint64_t replay_lsn;
   /// See PoolKey.
   bool is_for_definitions;
-  IndexQueue run_queue;
+  /// Whether backends poll the empty run queue before they sleep.
+  std::atomic<bool> is_polled;
+  alignas(kCacheLineBytes) IndexQueue run_queue;
 };
 
 enum class EventKind : uint8_t {
