@@ -60,7 +60,8 @@ BackendWait BackendTable::get_backend_wait(uint32_t backend_index) {
   const uint32_t wait_event = std::atomic_ref(GetPGProcByNumber(slot.process_number)->wait_event_info).load();
   if (wait_event == WAIT_EVENT_DATA_FILE_READ) return BackendWait::kPage;
   // Without `is_sleeping`, WAIT_EVENT_CLIENT_READ means that the input has arrived.
-  const bool is_running = wait_event == 0 || wait_event == WAIT_EVENT_CLIENT_READ || is_contention_event(wait_event);
+  const bool is_running =
+      wait_event == 0 || wait_event == WAIT_EVENT_CLIENT_READ || is_contention_event(wait_event);
   return is_running ? BackendWait::kNone : BackendWait::kOther;
 }
 

@@ -61,7 +61,9 @@ extern "C" PGDLLEXPORT void baton_run_gateway(Datum /*argument*/) {
     limit.rlim_cur = limit.rlim_max;
     setrlimit(RLIMIT_NOFILE, &limit);
   }
-  Gateway gateway({.core_count = get_core_count(), .max_backend_count = static_cast<size_t>(MaxConnections), .max_page_waiter_count = get_max_page_waiter_count()});
+  Gateway gateway({.core_count = get_core_count(),
+                   .max_backend_count = static_cast<size_t>(MaxConnections),
+                   .max_page_waiter_count = get_max_page_waiter_count()});
   while (!ShutdownRequestPending) gateway.run_iteration();
 }
 

@@ -21,7 +21,8 @@ class PollingPolicy {
   /// `request_count` is cumulative.
   bool should_poll(uint64_t request_count, TimePoint now) {
     if (const Duration elapsed = now - window_start_time_; elapsed >= kRateWindow) {
-      const auto count = static_cast<double>(request_count - std::exchange(window_start_count_, request_count));
+      const auto count =
+          static_cast<double>(request_count - std::exchange(window_start_count_, request_count));
       has_high_rate_ = count >= kMinRequestsPerSecond * to_seconds(elapsed);
       window_start_time_ = now;
     }

@@ -294,7 +294,8 @@ TimePoint Scheduler::adjust_backends(Pool& pool, TimePoint now) {
                            (2 * pool.backend_indexes.size() < limits_.core_count && load.starting_count == 0);
   if (should_grow && pool.idle_backend_indexes.empty()) {
     while (needs_backend(load.waking_count + load.starting_count, limits_.core_count) &&
-           load.page_waiter_count + load.starting_count < limits_.max_page_waiter_count && start_backend(pool, now)) {
+           load.page_waiter_count + load.starting_count < limits_.max_page_waiter_count &&
+           start_backend(pool, now)) {
       ++load.starting_count;
     }
   }

@@ -19,7 +19,8 @@ constexpr Duration kTimeout = 5s;
 /// Plays the gateway and the backends.
 class SchedulerTest : public testing::Test, public Scheduler::Host {
  protected:
-  explicit SchedulerTest(Scheduler::Limits limits = kLimits) : scheduler(*this, {&gateway, sessions, pools, backends}, limits) {}
+  explicit SchedulerTest(Scheduler::Limits limits = kLimits)
+      : scheduler(*this, {&gateway, sessions, pools, backends}, limits) {}
 
   bool start_backend(uint32_t backend_index) override {
     starting_backends.push_back(backend_index);
@@ -150,7 +151,8 @@ TEST_F(SchedulerTest, LimitsPageWaitersUntilTheirTimeout) {
 /// Backend 0 of a large machine serves a high rate, and the other backends sleep.
 class PolledPoolTest : public SchedulerTest {
  protected:
-  explicit PolledPoolTest(size_t core_count = PollingPolicy::kMinCoreCount) : SchedulerTest({core_count, kLimits.max_backend_count}) {
+  explicit PolledPoolTest(size_t core_count = PollingPolicy::kMinCoreCount)
+      : SchedulerTest({core_count, kLimits.max_backend_count}) {
     enqueue_sessions(pool, kLimits.max_backend_count);
     advance_time();
     for (const TimePoint end_time = now + PollingPolicy::kRateWindow; now <= end_time;) {
