@@ -12,16 +12,7 @@ constexpr Duration kIdentityTimeout = 10s;
 }  // namespace
 
 Inventory Cluster::make_inventory() const {
-  std::vector<catalog::NodePtr> nodes;
-  for (const char* role : {kKeeper, kPageServer, kAgent})
-    std::ranges::move(node.catalog->list_nodes(role), std::back_inserter(nodes));
-  Inventory inventory(
-      nodes, [this](const std::string& node_id) { return monitor.get_health(node_id); }, traffic);
-  for (const catalog::TenantPtr& tenant : node.catalog->list_tenants()) {
-    if (!planned_tenants.contains(TimelineId(tenant->timeline()))) inventory.count_assignments(*tenant);
-  }
-  for (const auto& [timeline, tenant] : planned_tenants) inventory.count_assignments(tenant);
-  return inventory;
+  return inventory_cache_.make_inventory(monitor, traffic, planned_tenants);
 }
 
 Task<Status> Cluster::confirm_catalog() {

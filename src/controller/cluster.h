@@ -6,7 +6,7 @@
 #include <string>
 
 #include "consensus/quorum.h"
-#include "controller/placement/inventory.h"
+#include "controller/placement/inventory_cache.h"
 #include "controller/placement/node_monitor.h"
 #include "controller/tenant/parameter_validator.h"
 #include "controller/tenant/retention.h"
@@ -112,6 +112,7 @@ class Cluster {
   [[nodiscard]] NodeIds rank_pageservers(const proto::TenantRecord& tenant) const;
 
   std::multiset<TimelineId> busy_timelines_;
+  mutable InventoryCache inventory_cache_{*node.catalog};
   /// Concurrent writes share etcd's disk syncs.
   asio::thread_pool etcd_pool_{32};
 };

@@ -88,6 +88,11 @@ class Inventory {
   /// Adds the assignments of `tenant` to the nodes' loads, or subtracts them with `sign` -1.
   void count_assignments(const proto::TenantRecord& tenant, int sign = 1);
 
+  void update_health(absl::FunctionRef<NodeHealth(const std::string&)> get_health) {
+    for (auto& [node_id, usage] : nodes_) usage.health = get_health(node_id);
+  }
+
+  [[nodiscard]] const auto& get_nodes() const { return nodes_; }
   /// An unregistered node is reported as draining and permanently down.
   [[nodiscard]] const NodeUsage& get_node(const std::string& node_id) const;
   /// Returns the number of nodes of `role` that are not draining.

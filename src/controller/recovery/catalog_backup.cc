@@ -6,6 +6,9 @@ namespace baton::controller {
 namespace {
 
 constexpr Duration kBackupInterval = 1s;
+/// A backup reads the whole catalog, so the next one waits this many times as long as it took.
+constexpr int kBackupDelayFactor = 8;
+constexpr Duration kMaxBackupDelay = 5s;
 
 Status write_backup(const node::Node& node) {
   // The comparisons require that etcd is read after the backup.
@@ -65,12 +68,16 @@ Task<> back_up_catalog(Cluster* cluster, const LeaderElection* election) {
     const proto::CatalogSnapshot header = node.catalog->get_header();
     if (!election->is_leader() || header.catalog_id() == 0 || catalog::get_version(header) == saved_version)
       continue;
+    const TimePoint start_time = Clock::now();
     const Status status = co_await run_blocking(node.blocking_executor, [&] { return write_backup(node); });
     if (absl::IsAborted(status)) continue;
     if (status.ok()) saved_version = catalog::get_version(header);
     if (!std::exchange(has_failed, !status.ok()) && !status.ok())
       spdlog::warn("cannot back up the catalog: {}", status);
     gauge.Set(status.ok() ? 1 : 0);
+    if (status.ok())
+      co_await sleep_for(std::min(kBackupDelayFactor * (Clock::now() - start_time), kMaxBackupDelay) -
+                         kBackupInterval);
   }
 }
 

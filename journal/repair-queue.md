@@ -1,0 +1,14 @@
+# Repairs that follow the change
+
+**Problem.** At 10,000 tenants, repair after a zone loss made 10 moves a second with idle CPUs. Each round planned every pending move twice, started 8 in the whole
+fleet, and slept four times as long as it had planned. Each creation of a tenant counted all others.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| When to plan a group | When it is next in a queue. Its tenant is queued when its record changes or a job ends, and all are when a node's state changes | An index from nodes to tenants: a new node concerns tenants that it does not serve |
+| What to limit | The moves of each node, as source or target, and 128 of each kind in the fleet | Targets only: two surviving keepers would feed a hundred spares at once |
+| A group whose node is at its limit | Waits in that node's list, and is planned again when a job there ends | Keeping its plan, which is stale by then |
+| The inventory | Counts changed tenants, and all again when the nodes or the traffic change | |
+| Reloads of the catalog | Pages of 1,000 keys at one revision, after a jitter that grows with the catalog and with failures | A fixed backoff, which would delay small clusters |
+
+**Not done.** Every node still rewrites its whole copy of the catalog after a change, and the backup is one object.
