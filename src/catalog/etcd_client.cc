@@ -166,6 +166,22 @@ struct EtcdClient::Implementation {
     return parse_range(*reply);
   }
 
+  /// Reads all pages at `revision`, or with 0 at that of the first page.
+  StatusOr<KeyRange> read_pages(const std::string& prefix, int64_t revision) {
+    constexpr size_t kPageKeyCount = 1000;
+    Json request = select_prefix(prefix);
+    request["limit"] = kPageKeyCount;
+    ASSIGN_OR_RETURN(KeyRange range, read_at_revision(request, revision));
+    for (size_t key_count = range.entries.size(); key_count == kPageKeyCount;) {
+      request["key"] = absl::Base64Escape(range.entries.back().key + '\0');
+      ASSIGN_OR_RETURN(KeyRange page, read_at_revision(request, revision != 0 ? revision : range.revision));
+      key_count = page.entries.size();
+      std::ranges::move(page.entries, std::back_inserter(range.entries));
+    }
+    range.key_count = range.entries.size();
+    return range;
+  }
+
   StatusOr<std::vector<Json>> list_space_alarms() {
     ASSIGN_OR_RETURN(const Json reply, call("maintenance/alarm", {{"action", "GET"}}));
     std::vector<Json> alarms;
@@ -244,6 +260,11 @@ StatusOr<std::optional<KeyValue>> EtcdClient::get(const std::string& key) {
 }
 
 StatusOr<KeyRange> EtcdClient::get_prefix(const std::string& prefix, int64_t min_revision) {
+  if (min_revision == 0) {
+    StatusOr<KeyRange> range = implementation_->read_pages(prefix, 0);
+    // A compaction between two pages is rare, so one repetition suffices.
+    return absl::IsOutOfRange(range.status()) ? implementation_->read_pages(prefix, 0) : std::move(range);
+  }
   Json request = select_prefix(prefix);
   request["min_mod_revision"] = min_revision;
   ASSIGN_OR_RETURN(const Json reply, implementation_->call("kv/range", request));
@@ -251,7 +272,7 @@ StatusOr<KeyRange> EtcdClient::get_prefix(const std::string& prefix, int64_t min
 }
 
 StatusOr<KeyRange> EtcdClient::get_prefix_at_revision(const std::string& prefix, int64_t revision) {
-  return implementation_->read_at_revision(select_prefix(prefix), revision);
+  return implementation_->read_pages(prefix, revision);
 }
 
 StatusOr<size_t> EtcdClient::count_keys(const std::string& prefix, int64_t revision) {
