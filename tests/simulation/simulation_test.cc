@@ -39,6 +39,7 @@ TEST(SimulationTest, ShortSchedulesKeepEveryInvariantUnderEveryFault) {
                                       "fault_loss_beside_lagging_keeper",
                                       "fault_loss_around_exclusion",
                                       "fault_rival_tails",
+                                      "tail_relay",
                                       "fault_reboot_beside_dead_keeper",
                                       "fault_returned_disk",
                                       "fault_rotating_dead_keeper",

@@ -1,17 +1,15 @@
-"""The open bugs of partitions between keepers."""
+"""Swaps during a partition between keepers."""
 
 import contextlib
 
 import psycopg
 
-from support.known_issues import expect_bug, mark_open_bug
 from support.monitoring import read_flush_lsn
 from support.namespaces import add_partition, needs_namespaces, run_in_namespaces
 from support.waiting import wait_until
 
 
 @needs_namespaces
-@mark_open_bug(is_timing_dependent=True)
 def test_swap_needs_no_link_between_the_two_live_keepers():
     with run_in_namespaces() as cluster:
         cluster.create_tenant("depot")
@@ -28,5 +26,5 @@ def test_swap_needs_no_link_between_the_two_live_keepers():
             wait_until(lambda: read_flush_lsn(cluster, "keeper-1", "depot") > lagging_lsn, "a longer log on keeper-1")
             cluster.kill_nodes([agent_id])
 
-        with expect_bug():
-            cluster.wait_for_primary("depot", above_term=tenant["term"], timeout=10)
+        cluster.wait_for_primary("depot", above_term=tenant["term"], timeout=10)
+        assert cluster.query("SELECT id FROM item ORDER BY id", name="depot")[0] == (1,)
