@@ -6,6 +6,7 @@
 #include "common/file.h"
 #include "common/units.h"
 #include "wal/ingest/slru.h"
+#include "wal/replication_files.h"
 #include "wal/startup/archive.h"
 #include "wal/startup/relation_filter.h"
 #include "wal/startup/term_start.h"
@@ -43,7 +44,17 @@ class ArchiveBuilder {
  public:
   ArchiveBuilder(const ClusterState& cluster, const PageReader& read_pages, Lsn read_lsn, ArchiveScope scope)
       : cluster_(cluster), read_pages_(read_pages), read_lsn_(read_lsn), scope_(scope) {
-    for (const auto& [path, content] : cluster.files) archive_.add_entry(path, content);
+    std::string mappings;
+    for (const auto& [path, content] : cluster.files) {
+      if (!path.starts_with(kMappingFilePrefix)) {
+        archive_.add_entry(path, content);
+        continue;
+      }
+      mappings.append(path, kMappingFilePrefix.size()).push_back('\0');
+      append_value(mappings, static_cast<uint32_t>(content.size()));
+      mappings += content;
+    }
+    if (!mappings.empty()) archive_.add_entry(kPackedMappingsFile, mappings);
   }
 
   void add_control_file(ControlFileData control) {
