@@ -40,6 +40,9 @@ Task<> TenantHistory::observe_tenants() {
       reports = co_await query_nodes(LogSelection::kAll);
       causes = find_unavailable_tenants(reports);
     }
+    metrics::get_gauge("baton_controller_unavailable_tenants",
+                       "Tenants that are not suspended and whose requests fail")
+        .Set(static_cast<double>(causes.size()));
     update_outages(causes, is_first_live_controller(reports, node_.get_id()));
     update_samples(reports);
   }

@@ -7,6 +7,9 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <ctime>
+
+#include "runtime/metrics.h"
 
 namespace baton::proxy {
 namespace {
@@ -69,6 +72,11 @@ StatusOr<TlsContext> load_tls_context(const std::filesystem::path& certificate_f
       SSL_CTX_check_private_key(context.get()) != 1) {
     return make_tls_error("tls_key_file", key_file);
   }
+  std::tm expiry_time{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(context.get())), &expiry_time);
+  metrics::get_gauge("baton_proxy_certificate_expiry_seconds",
+                     "The Unix time at which tls_certificate_file expires")
+      .Set(static_cast<double>(timegm(&expiry_time)));
   SSL_CTX_set_alpn_select_cb(context.get(), select_application_protocol, nullptr);
   return context;
 }
