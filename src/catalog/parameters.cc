@@ -48,6 +48,7 @@ constexpr std::array kRefusals = {
     Refusal{"baton.configuration_version", kSetByAgent},
     Refusal{"baton.reserved_disk", kSetByAgent},
     Refusal{"baton.max_idle_memory", kSetByAgent},
+    Refusal{"baton.xid_stop_margin", kSetByAgent},
     Refusal{"ssl*", "proxies terminate TLS"},
     Refusal{"baton.tenant", kSetByProxy},
     Refusal{"baton.proxy_token", kSetByProxy},

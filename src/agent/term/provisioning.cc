@@ -96,10 +96,13 @@ Task<Status> apply_changes(std::shared_ptr<const Compute> compute, SqlConnection
   if (*applied_version >= tenant->credentials_version()) co_return OkStatus();
   const bool is_new_timeline = *applied_version == 0;
 
-  std::string script;
+  // A tenant at the wraparound stop limit needs a primary in order to remove the cause.
+  std::string script = "SET baton.xid_stop_margin = 1000000;";
   // `baton catalog restore` names a tenant after its timeline if the original name is lost.
   if (is_new_timeline || tenant->name().ends_with(to_string(timeline))) {
-    CO_ASSIGN_OR_RETURN(script, co_await make_rename_script(compute, connection, tenant, plan.marker));
+    CO_ASSIGN_OR_RETURN(const std::string renaming,
+                        co_await make_rename_script(compute, connection, tenant, plan.marker));
+    script += renaming;
   }
   if (is_new_timeline) script += kDetachSubscriptions;
   if (plan.removes_passwords) script += kRemovePasswords;
