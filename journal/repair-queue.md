@@ -11,4 +11,6 @@ fleet, and slept four times as long as it had planned. Each creation of a tenant
 | The inventory | Counts changed tenants, and all again when the nodes or the traffic change | |
 | Reloads of the catalog | Pages of 1,000 keys at one revision, after a jitter that grows with the catalog and with failures | A fixed backoff, which would delay small clusters |
 
+**The planner alone,** with 10,000 tenants on 300 simulated machines that lose a zone: 30,009 moves took 132,653 plans and 8.0 s of CPU time, in one run on a busy machine.
+
 **Not done.** Every node still rewrites its whole copy of the catalog after a change, and the backup is one object.

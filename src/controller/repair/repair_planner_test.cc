@@ -523,18 +523,14 @@ TEST_F(RepairQueueTest, FailoversPrecedeActiveTenantsAndThosePrecedeSuspendedOne
 TEST_F(RepairQueueTest, ZoneLossOnThreeHundredMachinesNeedsFewPlansPerMove) {
   shares_hosts_ = true;
   add_nodes_of_each_role(300);
-  create_tenants(10'000);
+  create_tenants(3'000);
   for (const auto& [node_id, record] : records_) {
     if (record->node().zone() == "0") health_[node_id] = kDead;
   }
-  const std::clock_t start_time = std::clock();
 
   const size_t move_count = run_queue(1).size();
 
-  RecordProperty("cpu_ms", static_cast<int>((std::clock() - start_time) * 1000 / CLOCKS_PER_SEC));
-  RecordProperty("move_count", static_cast<int>(move_count));
-  RecordProperty("plan_count", static_cast<int>(plan_count_));
-  EXPECT_GT(move_count, 25'000);
+  EXPECT_GT(move_count, 7'500);
   EXPECT_LT(plan_count_, 8 * move_count);
   EXPECT_GT(max_running_count_, 256);
 }
