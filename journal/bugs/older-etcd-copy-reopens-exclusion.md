@@ -29,7 +29,10 @@ removes it from both. The loss now needs older copies of etcd and of the bucket,
 | C must have followed etcd without interruption | Fails whenever B's machine also runs an etcd member, or B and C lose power together |
 
 **Cost.** One GET per keeper start, and one GET and PUT when an exclusion begins or ends. During an outage of object storage, two cases that already have two failed
-keepers now wait for it or for the missing keeper: a reboot or a lost disk beside a dead keeper, and a keeper that returns after a second one has died.
+keepers now wait for it or for the missing keeper: a reboot or a lost disk beside a dead keeper, and a keeper that was excluded before the outage and returns after a second one has died.
+
+The first version also excluded keepers during the outage, and listed them in the bucket later. Such an exclusion could help no recovery, but still blocked that quorum. Releasing
+all exclusions when the bucket fails was rejected: a reboot during the outage would then wait for the dead keeper instead of the bucket.
 
 **Tests.** `test_keeper_restored_etcd.py`; `RestoredEtcdTest`; the simulation's `fault_restored_etcd`, with a planted bug; and `ETCD_RESTORE` in the model, which
 loses a commit with `WITHOUT_BUCKET`. The first version of the cluster test lost nothing, because C read the commit from its socket buffer when it resumed.

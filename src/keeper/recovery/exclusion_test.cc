@@ -142,7 +142,18 @@ TEST_F(ExclusionTest, PeersReleaseExclusionWithoutObjectStorage) {
   expect_no_lost_commit_without(1);
 }
 
-TEST_F(RecoveryTest, ExclusionThatTheBucketLacksIsReplacedAfterARestart) {
+TEST_F(RecoveryTest, KeeperThatDiesDuringAnObjectStorageOutageReplacesTheNextDeadOne) {
+  cluster.object_store->has_outage = true;
+  hosts[2].kill();
+  cluster.run_for(3s);
+  hosts[0].start();
+  ASSERT_TRUE(wait_until_active(0));
+  hosts[1].kill();
+  hosts[2].start();
+  EXPECT_TRUE(commit_frames(writer, 1, 1000, 3s));
+}
+
+TEST_F(RecoveryTest, DeadKeeperIsExcludedOnceObjectStorageReturns) {
   cluster.object_store->has_outage = true;
   hosts[2].cut_power();
   cluster.run_for(2s);

@@ -52,7 +52,7 @@ bool Exclusions::can_exclude_peer(const std::string& peer_id) const {
 }
 
 void Exclusions::exclude_peer(const std::string& peer_id) {
-  Exclusion& exclusion = proposals_[peer_id];
+  Exclusion& exclusion = proposals_[peer_id].exclusion;
   exclusion.set_id(environment_.generate_random_id());
   exclusion.set_owner_id(options_.keeper_id);
   exclusion.set_excluded_id(peer_id);
@@ -92,8 +92,7 @@ void Exclusions::discard_unused_entries() {
 void Exclusions::restore_exclusions(Witness witness, const ExclusionList& listed) {
   // An older copy of the disk can have an exclusion that was released since.
   for (Exclusion& exclusion : *store_.get_state().mutable_exclusions()) {
-    if (exclusion.phase() == Exclusion::OPEN && !progress_.at(exclusion.id()).is_new &&
-        !contains_exclusion(listed, exclusion.id()))
+    if (exclusion.phase() == Exclusion::OPEN && !contains_exclusion(listed, exclusion.id()))
       save_phase(exclusion, Exclusion::RESTORED);
   }
   for (const Exclusion& exclusion : listed) {
@@ -106,37 +105,49 @@ ExclusionList Exclusions::list_for_witness(Witness witness) const {
   ExclusionList listed;
   for (const Exclusion& exclusion : store_.get_state().exclusions()) {
     const Progress& progress = progress_.at(exclusion.id());
-    if ((progress.is_new || progress.listing_witnesses.contains(witness)) &&
-        !has_durable_phase(exclusion, Exclusion::RELEASING))
+    if (progress.listing_witnesses.contains(witness) && !has_durable_phase(exclusion, Exclusion::RELEASING))
       *listed.Add() = exclusion;
   }
-  if (witness == Witness::kEtcd) {
-    for (const auto& [peer_id, exclusion] : proposals_) *listed.Add() = exclusion;
+  const auto first_step =
+      witness == Witness::kBucket ? Proposal::Step::kListInBucket : Proposal::Step::kListInEtcd;
+  for (const auto& [peer_id, proposal] : proposals_) {
+    if (proposal.step >= first_step) *listed.Add() = proposal.exclusion;
   }
   return listed;
 }
 
+bool Exclusions::advance_proposal(Proposal& proposal, Witness witness, const ExclusionList& listed) {
+  using enum Proposal::Step;
+  const bool is_listed = contains_exclusion(listed, proposal.exclusion.id());
+  if (proposal.step == kProbeEtcd && witness == Witness::kEtcd) {
+    proposal.step = kListInBucket;
+    outdated_witnesses_.insert(Witness::kBucket);
+  } else if (proposal.step == kListInBucket && is_listed) {
+    proposal.step = kListInEtcd;
+    outdated_witnesses_.insert(Witness::kEtcd);
+  }
+  return is_listed && witness == Witness::kEtcd;
+}
+
 void Exclusions::handle_write(Witness witness, const ExclusionList& listed) {
-  for (const Exclusion& exclusion : listed) {
-    const auto proposal = proposals_.find(exclusion.excluded_id());
-    if (proposal == proposals_.end() || proposal->second.id() != exclusion.id()) continue;
-    proposals_.erase(proposal);
+  for (auto entry = proposals_.begin(); entry != proposals_.end();) {
+    if (!advance_proposal(entry->second, witness, listed)) {
+      ++entry;
+      continue;
+    }
+    const Exclusion exclusion = entry->second.exclusion;
+    entry = proposals_.erase(entry);
     spdlog::info("{} is silent, so this keeper excludes it from its quorums", exclusion.excluded_id());
     add_exclusion(exclusion, Exclusion::OPEN);
-    progress_.at(exclusion.id()).is_new = true;
-    outdated_witnesses_.insert(Witness::kBucket);
+    progress_.at(exclusion.id()).listing_witnesses.insert(kWitnesses.begin(), kWitnesses.end());
   }
   outdated_witnesses_.insert(witness);
   if (std::ranges::equal(listed, list_for_witness(witness), {}, &Exclusion::id, &Exclusion::id))
     outdated_witnesses_.erase(witness);
   bool has_new_record = false;
   for (const Exclusion& exclusion : store_.get_state().exclusions()) {
-    Progress& progress = progress_.at(exclusion.id());
-    if (contains_exclusion(listed, exclusion.id())) {
-      has_new_record |= progress.listing_witnesses.insert(witness).second;
-    } else if (has_durable_phase(exclusion, Exclusion::RELEASING)) {
-      has_new_record |= progress.records.witnesses.insert(witness).second;
-    }
+    if (has_durable_phase(exclusion, Exclusion::RELEASING) && !contains_exclusion(listed, exclusion.id()))
+      has_new_record |= progress_.at(exclusion.id()).records.witnesses.insert(witness).second;
   }
   if (has_new_record) handlers_.handle_progress();
 }
@@ -148,8 +159,7 @@ ExclusionList Exclusions::begin_request(const std::string& peer_id, bool is_hear
     Progress& progress = progress_.at(exclusion.id());
     if (exclusion.excluded_id() == peer_id) {
       progress.records_at_request = progress.records;
-    } else if ((is_heartbeat && has_durable_phase(exclusion, Exclusion::OPEN) &&
-                progress.listing_witnesses.contains(Witness::kBucket)) ||
+    } else if ((is_heartbeat && has_durable_phase(exclusion, Exclusion::OPEN)) ||
                (has_durable_phase(exclusion, Exclusion::RELEASING) &&
                 !progress.records.peer_ids.contains(peer_id))) {
       *exclusions.Add() = exclusion;
@@ -175,7 +185,7 @@ void Exclusions::handle_reply(const proto::PollPeerRequest& request, const proto
     if (exclusion.phase() == Exclusion::RELEASING && progress != progress_.end())
       has_new_record |= progress->second.records.peer_ids.insert(peer_id).second;
   }
-  if (proposals_.erase(peer_id) > 0) outdated_witnesses_.insert(Witness::kEtcd);
+  if (proposals_.erase(peer_id) > 0) outdated_witnesses_.insert(kWitnesses.begin(), kWitnesses.end());
   advance_release(peer_id);
   if (has_new_record) handlers_.handle_progress();
 }

@@ -43,7 +43,7 @@ class Exclusions {
   /// Whether the exclusion is durable and may be certified.
   [[nodiscard]] bool is_open(uint64_t exclusion_id) const;
   [[nodiscard]] bool can_exclude_peer(const std::string& peer_id) const;
-  /// The exclusion takes effect once etcd lists it, unless the peer answers first.
+  /// The exclusion takes effect once both witnesses list it, unless the peer answers first.
   void exclude_peer(const std::string& peer_id);
   /// Ends the exclusions and certificates of keepers that share no log with this one. Requires that the
   /// journal has all logs of the catalog.
@@ -74,11 +74,8 @@ class Exclusions {
   struct Progress {
     /// The entry's current phase has been synced.
     bool is_durable = false;
-    /// The witnesses that list the exclusion.
+    /// The witnesses that list the exclusion. It is added to no other, which may have recorded its release.
     absl::btree_set<Witness> listing_witnesses;
-    /// This process has created the exclusion. No other process may add it to a witness, because it cannot
-    /// rule out a release.
-    bool is_new = false;
     ReleaseRecords records;
     /// `records` when the outstanding request to the excluded peer was sent.
     ReleaseRecords records_at_request;
@@ -86,6 +83,17 @@ class Exclusions {
     absl::btree_set<std::string> released_peer_ids;
   };
 
+  /// An exclusion that is not in force yet. Its release would need both witnesses, so none lists it while the
+  /// other is down.
+  struct Proposal {
+    enum class Step { kProbeEtcd, kListInBucket, kListInEtcd };
+
+    proto::Exclusion exclusion;
+    Step step = Step::kProbeEtcd;
+  };
+
+  /// Returns whether the write of `listed` to `witness` was the proposal's last step.
+  bool advance_proposal(Proposal& proposal, Witness witness, const ExclusionList& listed);
   void add_exclusion(proto::Exclusion exclusion, proto::Exclusion::Phase phase);
   void save_phase(proto::Exclusion& exclusion, proto::Exclusion::Phase phase);
   void erase_exclusions(const std::function<bool(const proto::Exclusion&)>& predicate);
@@ -103,8 +111,8 @@ class Exclusions {
   TimePoint next_discard_time_;
   /// By exclusion identifier.
   absl::btree_map<uint64_t, Progress> progress_;
-  /// Exclusions that wait for etcd, by excluded peer.
-  absl::btree_map<std::string, proto::Exclusion> proposals_;
+  /// By excluded peer.
+  absl::btree_map<std::string, Proposal> proposals_;
   /// The exclusions that this process has ended, and by peer those of them that it still certifies.
   absl::btree_set<uint64_t> ended_ids_;
   absl::btree_map<std::string, ExclusionList> pending_revocations_;
