@@ -20,6 +20,7 @@ LONG_TEST_PATTERNS = [
     "test_model.py::test_promises",
     "test_scenarios.py",
     "test_package.py",
+    "test_postgis_suite",
     "test_postgres_suites.py",
     "test_random_workload",
     "test_far_behind_keeper",

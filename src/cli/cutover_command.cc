@@ -96,6 +96,7 @@ Status copy_final_state(const ImportStream& stream, const WriteBlock& block, Sch
   ASSIGN_OR_RETURN(const std::string query, run_query(stream.source_url, kSequenceQuery));
   ASSIGN_OR_RETURN(const std::string statement, run_query(stream.source_url, query));
   RETURN_IF_ERROR(add_context(run_query(stream.tenant_url, statement).status(), "cannot copy the sequences"));
+  RETURN_IF_ERROR(rename_job_database(stream.source_url, stream.tenant_url));
   // A materialized view can read a sequence.
   ASSIGN_OR_RETURN(const std::string view_names, read_populated_views(stream.source_url));
   ASSIGN_OR_RETURN(const std::string refresh_url, make_refresh_url(stream.tenant_url, stream.source_url));

@@ -27,7 +27,10 @@ Status check_extensions(const std::string& source_url, const std::string& tenant
                              "WHERE extension NOT IN (SELECT name FROM pg_available_extensions)",
                              {names}));
   if (missing_names.empty()) return OkStatus();
-  return make_error(StatusCode::kFailedPrecondition, "the agents lack these extensions: {}", missing_names);
+  return make_error(StatusCode::kFailedPrecondition,
+                    "the agents lack these extensions: {} (in a checkout, `./baton build-extensions` "
+                    "installs the bundled ones)",
+                    missing_names);
 }
 
 Status copy_extension_owners(const std::string& source_url, const std::string& tenant_url) {

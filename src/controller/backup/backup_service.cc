@@ -106,15 +106,22 @@ Task<StatusOr<proto::BackupReport>> BackupService::start_restoration(proto::Rest
   co_return report;
 }
 
+Task<StatusOr<proto::BackupReport>> BackupService::read_status_of_other_controller() {
+  proto::GetBackupStatusRequest request;
+  request.set_is_forwarded(true);
+  NodeIds node_ids = list_node_ids(cluster_, "controller");
+  std::erase(node_ids, cluster_.node.get_id());
+  for (const auto& report :
+       co_await cluster_.call_live_nodes<proto::BackupReport>(node_ids, request, kRequestTimeout)) {
+    if (report.ok()) co_return report;
+  }
+  co_return absl::UnavailableError("no controller leads and can read the cluster's bucket");
+}
+
 Task<StatusOr<proto::BackupReport>> BackupService::get_status(proto::GetBackupStatusRequest request) {
   if (!continuous_backup_ && !election_.is_leader()) {
     if (request.is_forwarded()) co_return absl::UnavailableError("this controller is not the leader");
-    request.set_is_forwarded(true);
-    for (const auto& report : co_await cluster_.call_live_nodes<proto::BackupReport>(
-             list_node_ids(cluster_, "controller"), request, kRequestTimeout)) {
-      if (report.ok()) co_return report;
-    }
-    co_return absl::UnavailableError("no controller leads and can read the cluster's bucket");
+    co_return co_await read_status_of_other_controller();
   }
   const StatusOr<backup::Jobs> jobs = co_await read_jobs();
   if (!continuous_backup_) CO_RETURN_IF_ERROR(jobs.status());
@@ -139,8 +146,10 @@ Task<StatusOr<proto::Empty>> BackupService::reload_jobs(proto::ReloadBackupJobsR
 Task<> BackupService::run_jobs() {
   for (;; co_await sleep_for(250ms)) {
     if (!election_.is_leader()) {
-      // Without etcd no other controller can lead, and this one still moves streams and reports their lag.
-      if (cluster_.node.catalog->is_current()) stop_continuous_backup();
+      // Without etcd, this controller still moves streams and reports their lag, until another one does.
+      if (continuous_backup_ &&
+          (cluster_.node.catalog->is_current() || (co_await read_status_of_other_controller()).ok()))
+        stop_continuous_backup();
       reload_time_ = {};
     } else if (Clock::now() >= reload_time_) {
       reload_time_ = Clock::now() + kReloadInterval;

@@ -21,6 +21,7 @@ class BackupService {
   Task<StatusOr<proto::BackupReport>> get_status(proto::GetBackupStatusRequest request);
   Task<StatusOr<proto::Empty>> reload_jobs(proto::ReloadBackupJobsRequest request);
 
+  Task<StatusOr<proto::BackupReport>> read_status_of_other_controller();
   Task<StatusOr<backup::Jobs>> read_jobs();
   Task<Status> check_is_other_bucket(proto::BackupBucket settings);
   Task<> announce_changed_jobs();

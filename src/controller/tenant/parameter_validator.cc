@@ -43,8 +43,9 @@ Status check_listed_files(const proto::TenantRecord& tenant, const std::string& 
     const std::filesystem::path path = directory / (name + suffix);
     if (std::error_code error; absl::StrContains(name, '/') || !std::filesystem::exists(path, error)) {
       return make_error(StatusCode::kInvalidArgument,
-                        "{} lists {:?}, which is not installed: {} has no file {}{}", parameter, name,
-                        directory.string(), name, suffix);
+                        "{} lists {:?}, which is not installed: {} has no file {}{} (in a checkout, `./baton "
+                        "build-extensions` installs the bundled ones)",
+                        parameter, name, directory.string(), name, suffix);
     }
   }
   return OkStatus();

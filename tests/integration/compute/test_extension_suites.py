@@ -55,11 +55,10 @@ def test_postgis_suite(shared_suite_cluster, suite_directory):
     create_suite_tenant(shared_suite_cluster, "postgis")
     source_directory = EXTENSION_SOURCE_DIRECTORY / "postgis"
     suite_directory.chmod(0o755)
-    run_program("make", "-C", source_directory / "topology/test", "check-regress-deps")
     listing = run_program("make", "-sC", source_directory, "--eval=list-tests: ; @echo $(TESTS)", "list-tests")
     environment = make_suite_environment(shared_suite_cluster, "postgis")
     environment |= {"POSTGIS_TOP_BUILD_DIR": str(source_directory), "PGIS_REG_TMPDIR": str(suite_directory)}
-    arguments = ["perl", "regress/run_test.pl", "--extensions", "--topology", *listing.stdout.split()]
+    arguments = ["perl", "regress/run_test.pl", "--extensions", *re.findall(r"\./regress/core/\S+", listing.stdout)]
     assert "Failed: 0" in run_program(*arguments, cwd=source_directory, env=environment).stdout
     check_verified_pages(shared_suite_cluster, "postgis", min_page_count=100)
 

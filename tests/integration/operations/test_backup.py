@@ -11,6 +11,7 @@ import pytest
 
 from support.computes import crash_primary
 from support.control_plane import make_s3_client
+from support.extensions import build_extensions
 from support.load import WriteLoad
 from support.monitoring import get_http_addresses, list_metric_values
 from support.page_store import (
@@ -22,6 +23,8 @@ from support.page_store import (
     repeat_in_background,
     update_items,
 )
+from support.pgbench_tables import execute_on
+from support.plain_postgres import run_plain_postgres
 from support.second_bucket import SecondBucket, destroy_site, read_bucket_settings, start_empty_site
 from support.storage import get_value, run_amcheck, wipe_compute_and_pageservers
 from support.waiting import wait_until
@@ -240,3 +243,26 @@ def test_continuous_backup_loses_only_the_last_seconds_of_a_destroyed_site(new_c
     bucket.run_backup(cluster, "create", "--continuous")
     cluster.run("backup", "stop")
     assert read_status(cluster)["continuous_bucket"] is None
+
+
+def test_imported_postgis_database_continues_with_its_jobs_at_the_second_site(cluster, bucket):
+    build_extensions()
+    with run_plain_postgres("postgres", wal_level="logical", shared_preload_libraries="pg_cron") as source_url:
+        execute_on(
+            source_url,
+            """CREATE EXTENSION postgis; CREATE EXTENSION pg_cron; CREATE EXTENSION pg_partman;
+               CREATE TABLE scan (id serial PRIMARY KEY, position geography) PARTITION BY RANGE (id);
+               CREATE INDEX ON scan USING gist (position); SELECT create_parent('public.scan', 'id', '10');
+               ALTER TABLE template_public_scan REPLICA IDENTITY FULL""",
+        )
+        cluster.run("tenant", "import", "depot", "--follow", "--from", source_url)
+        execute_on(source_url, "INSERT INTO scan (position) SELECT ST_Point(x, 52) FROM generate_series(1, 35) x")
+        execute_on(source_url, "SELECT cron.schedule('@yearly', 'SELECT run_maintenance()')")
+        cluster.run("tenant", "cutover", "depot", "--from", source_url)
+    cluster.run("tenant", "set", "depot", "--reset", "cron.launch_active_jobs")
+    bucket.run_backup(cluster, "create", "--continuous")
+
+    bucket.recover_site(cluster)
+    assert cluster.query("SELECT id FROM scan WHERE ST_DWithin(position, 'POINT(13 52)', 9)", name="depot") == [(13,)]
+    cluster.query("SELECT cron.alter_job(1, '1 seconds')", name="depot", admin=True)
+    wait_until(lambda: cluster.query("SELECT to_regclass('scan_p70')", name="depot")[0][0], "a new partition")
