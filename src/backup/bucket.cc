@@ -90,7 +90,7 @@ Status run_in_parallel(ThreadPool& pool, size_t width, size_t count,
   std::condition_variable finished;
   size_t running_count = 0;
   Status error;
-  const auto can_continue = [&] { return error.ok() || absl::IsNotFound(error); };
+  const auto can_continue = [&] { return error.ok() || absl::IsNotFound(error) || absl::IsDataLoss(error); };
   std::unique_lock lock(mutex);
   for (size_t index = 0; index < count && can_continue(); ++index) {
     ++running_count;

@@ -41,8 +41,8 @@ std::string format_bucket_name(const proto::BackupBucket& settings);
 
 Status read_message(ObjectStore& store, const std::string& key, google::protobuf::Message& message);
 
-/// Calls `action` on `pool` for each index below `count`, `width` at a time, and returns the first error. An
-/// error other than NotFound skips the remaining calls. The caller must not be a thread of `pool`.
+/// Calls `action` on `pool` for each index below `count`, `width` at a time. NotFound and DataLoss concern
+/// one object, and any other error skips the remaining calls. The caller must not be a thread of `pool`.
 Status run_in_parallel(ThreadPool& pool, size_t width, size_t count,
                        const std::function<Status(size_t)>& action);
 

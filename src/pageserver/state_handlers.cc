@@ -84,6 +84,12 @@ Task<bool> start_rollback_repair(TimelinePtr timeline) {
   co_return !absl::IsDataLoss(timeline->sync.error);
 }
 
+/// An operator may reset the setting before the restored tenant has ever started.
+bool may_lack_commits(const proto::TenantRecord& tenant) {
+  return tenant.settings().contains(kDataLostAfterParameter) ||
+         (!tenant.former_timelines().empty() && tenant.previous_settings().contains(kDataLostAfterParameter));
+}
+
 class StateHandlers {
  public:
   StateHandlers(Context& context, Registry& registry) : context_(context), registry_(registry) {}
@@ -106,7 +112,7 @@ class StateHandlers {
       state = request.is_replica() ? timeline->ingester->get_replica_state()
                                    : timeline->ingester->get_primary_state();
       // The checkpoint shows whether this is the timeline's first term.
-      if (!request.is_replica() && timeline->tenant->settings().contains(kDataLostAfterParameter) &&
+      if (!request.is_replica() && may_lack_commits(*timeline->tenant) &&
           timeline->ingester->get_checkpoint_redo_lsn() < Lsn(timeline->tenant->start_lsn()))
         state = wal::skip_xid_epochs(*state);
       requirements_file = timeline->ingester->get_file_content(wal::kRequirementsFile);

@@ -5,6 +5,7 @@
 #include "backup/index.h"
 #include "backup/jobs.h"
 #include "backup/wal_batch.h"
+#include "catalog/extensions.h"
 #include "catalog/timeline_records.h"
 #include "common/crypto.h"
 #include "common/lost_data.h"
@@ -13,6 +14,7 @@
 #include "controller/tenant/deletion_records.h"
 #include "controller/tenant/tenant_options.h"
 #include "log_client/wal_archive.h"
+#include "protocol/agent.pb.h"
 
 namespace baton::controller {
 namespace {
@@ -22,6 +24,7 @@ using proto::TenantRecord;
 
 constexpr size_t kConcurrentTimelineCount = 32;
 constexpr size_t kWalObjectBytes = 16 * kMiB;
+constexpr Duration kStartTimeout = 30s;
 constexpr int kMaxPinAttemptCount = 10;
 /// Until its tenant is undeleted, a history ends this far in the future, so that no retention can expire.
 constexpr std::chrono::microseconds kAdoptionPeriod = 7 * 24h;
@@ -225,7 +228,18 @@ class Restoration {
     request.set_name(adoption->record.name());
     request.set_is_undeletion(true);
     request.set_deleted_tenant_id(catalog::get_tenant_id(adoption->record).value);
-    co_return (co_await create_tenant(&cluster_, request)).status();
+    CO_ASSIGN_OR_RETURN(const TenantRecord tenant, co_await create_tenant(&cluster_, request));
+    if (!catalog::preloads_library(tenant, "pg_cron")) co_return OkStatus();
+    // Scheduled jobs must not wait for the first client.
+    proto::StartPrimaryRequest start_request;
+    start_request.set_timeline(tenant.timeline());
+    start_request.set_reason("a restored tenant may have scheduled jobs");
+    Status status;
+    for (const std::string& agent_id : tenant.agents()) {
+      status = (co_await cluster_.call_node<proto::Writer>(agent_id, start_request, kStartTimeout)).status();
+      if (status.ok()) break;
+    }
+    co_return add_context(status, "the tenant is restored, but runs no scheduled job until it starts");
   }
 
   /// `record` is that of the backup.

@@ -88,8 +88,11 @@ def test_new_cluster_gets_tenants_options_passwords_and_restore_points(cluster, 
     expected_digest = get_digest(cluster, "depot")
     assert {entry["state"] for entry in bucket.read_report(cluster, "restore")["timelines"]} == {"present"}
     bucket.run_backup(cluster, "create")
+    [(lost_xid,)] = cluster.query("SELECT pg_current_xact_id()::text")
     bucket.recover_site(cluster)
     assert get_digest(cluster, "depot") == expected_digest
+    cluster.run("tenant", "set", "main", "--reset", "baton.data_lost_after")
+    assert cluster.query("SELECT pg_xact_status(%s)", [lost_xid]) == [(None,)]
 
 
 def test_backup_is_consistent_during_compaction_branches_and_splits(new_cluster, bucket):
@@ -263,6 +266,7 @@ def test_imported_postgis_database_continues_with_its_jobs_at_the_second_site(cl
     bucket.run_backup(cluster, "create", "--continuous")
 
     bucket.recover_site(cluster)
+    assert cluster.get_tenant("depot")["primary"]
     assert cluster.query("SELECT id FROM scan WHERE ST_DWithin(position, 'POINT(13 52)', 9)", name="depot") == [(13,)]
     cluster.query("SELECT cron.alter_job(1, '1 seconds')", name="depot", admin=True)
     wait_until(lambda: cluster.query("SELECT to_regclass('scan_p70')", name="depot")[0][0], "a new partition")
