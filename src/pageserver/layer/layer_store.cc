@@ -116,8 +116,8 @@ Status LayerStore::fetch_ranges(const Layer& layer, std::span<const LayerRange> 
     return OkStatus();
   };
   std::unique_lock lock(mutex_);
-  const bool is_chunk = running_downloads_.size() < kMaxChunkDownloadCount &&
-                        cache_.has_room(2 * kChunkBytes) && !cache_.has_evicted_recently();
+  const bool has_room = cache_.has_room(2 * kChunkBytes) && !cache_.has_evicted_recently();
+  const bool is_chunk = has_room && running_downloads_.size() < kMaxChunkDownloadCount;
   const uint64_t unit_bytes = is_chunk ? kChunkBytes : kFileSystemBlockBytes;
   const uint64_t begin = offset - offset % unit_bytes;
   const uint64_t end =
@@ -126,6 +126,7 @@ Status LayerStore::fetch_ranges(const Layer& layer, std::span<const LayerRange> 
                layer.info.size_bytes());
   const std::pair download(layer.info.id(), begin);
   download_finished_.wait(lock, [&] { return running_downloads_.insert(download).second; });
+  const bool should_cache = has_room || admission_filter_.record_download(download);
   lock.unlock();
   const absl::Cleanup finish_download = [&] {
     lock.lock();
@@ -138,7 +139,7 @@ Status LayerStore::fetch_ranges(const Layer& layer, std::span<const LayerRange> 
   ASSIGN_OR_RETURN(const std::string bytes, read_remote(layer, begin, end - begin));
   copy_bytes(output.data(), std::string_view(bytes).substr(offset - begin, output.size()));
   RETURN_IF_ERROR(add_context(verify_output(), "object " + layer.info.object_key()));
-  cache_.write(*layer.file, bytes, begin, WriteMode::kOnDemand).IgnoreError();
+  if (should_cache) cache_.write(*layer.file, bytes, begin, WriteMode::kOnDemand).IgnoreError();
   return OkStatus();
 }
 

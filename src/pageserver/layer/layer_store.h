@@ -6,6 +6,7 @@
 #include <string>
 
 #include "object_store/object_store.h"
+#include "pageserver/layer/admission_filter.h"
 #include "pageserver/layer/run.h"
 
 namespace baton::pageserver {
@@ -32,7 +33,7 @@ bool is_local_layer_lost(const Status& status);
 class LayerStore {
  public:
   LayerStore(DiskCache& cache, std::shared_ptr<object_store::ObjectStore> objects)
-      : cache_(cache), objects_(std::move(objects)) {}
+      : cache_(cache), objects_(std::move(objects)), admission_filter_(cache.get_limits().disk_bytes) {}
 
   /// Never returns a summary.
   StatusOr<IndexPtr> get_index(const Layer& layer, IoMode mode);
@@ -40,7 +41,7 @@ class LayerStore {
   StatusOr<IndexPtr> load_index(const Layer& layer, std::string_view bytes);
   /// The result is valid until this thread's next call.
   StatusOr<std::string_view> read_range(const Layer& layer, const LayerRange& range, IoMode mode);
-  /// Downloads `ranges`, which ascend, with one request and caches them. `output` spans all of them.
+  /// Downloads `ranges`, which ascend, with one request, and may cache them. `output` spans all of them.
   Status fetch_ranges(const Layer& layer, std::span<const LayerRange> ranges, std::span<char> output);
 
   /// Reads unverified bytes from the local copy.
@@ -77,6 +78,7 @@ class LayerStore {
   std::condition_variable download_finished_;
   /// Layer ids and offsets.
   absl::flat_hash_set<std::pair<uint64_t, uint64_t>> running_downloads_;
+  AdmissionFilter admission_filter_;
 };
 
 /// Checks the size and all checksums of a layer file.

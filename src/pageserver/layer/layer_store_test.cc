@@ -132,8 +132,21 @@ TEST_F(LargeLayerTest, ScanEvictsTheColdRangesOfAFileAndKeepsTheHotOnes) {
     for (const uint32_t hot_block : {5, 500, 900})
       ASSERT_OK(shard.read_digest(make_page_key(hot_block), shard.lsn,
                                   block == 0 ? IoMode::kRemote : IoMode::kLocal));
-    ASSERT_OK(shard.read_digest(make_page_key(block), shard.lsn));
+    for (const uint32_t cold_block : {block, (block + 10) % kPageCount})
+      ASSERT_OK(shard.read_digest(make_page_key(cold_block), shard.lsn));
     ASSERT_LE(node.cache.get_disk_bytes(), kLimitBytes + 64 * kKiB);
+  }
+}
+
+TEST_F(LargeLayerTest, FullCacheStoresARangeAtItsSecondDownload) {
+  TestNode node(bucket_, {.disk_bytes = 256 * kKiB});
+  TestShard shard(node, kKey);
+  const Layer& layer = *shard.layers.get_remote_runs().back()->layers.back();
+  const LayerRange range = get_value(node.layers.get_index(layer, IoMode::kRemote))->get_block_range(7);
+
+  for (const bool is_cached : {false, true}) {
+    ASSERT_OK(node.layers.read_range(layer, range, IoMode::kRemote));
+    EXPECT_EQ(node.layers.read_range(layer, range, IoMode::kLocal).ok(), is_cached);
   }
 }
 
