@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <random>
 
@@ -106,8 +107,12 @@ TEST_F(LayerStoreTest, DownloadsIntoAFullCacheEvictOtherFiles) {
   shard.expect_all_pages(shard_.lsn);
 
   uint64_t file_bytes = 0;
-  for (const auto& path : node.list_files()) file_bytes += file_size(path);
-  EXPECT_LE(file_bytes, kLimitBytes + 2 * node.storage.max_layer_bytes);
+  for (const auto& path : node.list_files()) {
+    struct stat attributes{};
+    ASSERT_EQ(::stat(path.c_str(), &attributes), 0);
+    file_bytes += attributes.st_blocks * S_BLKSIZE;
+  }
+  EXPECT_LE(file_bytes, kLimitBytes + 16 * kKiB);
 }
 
 /// One layer of 8 MB, in which each page has about one block.
