@@ -124,7 +124,7 @@ class StateHandlers {
     };
     const auto scope = request.is_minimal() ? wal::ArchiveScope::kMinimal : wal::ArchiveScope::kComplete;
     CO_ASSIGN_OR_RETURN(wal::Startup startup, co_await context_.startup_pool.run(key.timeline, [&] {
-      return wal::build_startup(*state, reader, scope, request.keeps_clean_stop());
+      return wal::build_startup(*state, reader, scope);
     }));
     rpc::Response<proto::StartupReply> response{.payload = std::move(startup.archive)};
     response.message.set_term_start_wal(std::move(startup.term_start_wal));

@@ -98,7 +98,6 @@ Task<StatusOr<rpc::Response<proto::StartupReply>>> fetch_startup_archive(node::N
   request.set_lsn(lsn.value);
   request.set_is_replica(is_replica);
   request.set_is_minimal(true);
-  request.set_keeps_clean_stop(true);
   return node::call_shard_with_retries<proto::StartupReply>(node, std::move(tenant), 0, request,
                                                             Clock::now() + timeout);
 }

@@ -190,8 +190,8 @@ class ArchiveBuilder {
 };
 
 StatusOr<Startup> build_primary_startup(const StartupState& state, const PageReader& read_pages,
-                                        ArchiveScope scope, bool keeps_clean_stop) {
-  ASSIGN_OR_RETURN(TermStart term_start, build_term_start(state, keeps_clean_stop, get_unix_time_us()));
+                                        ArchiveScope scope) {
+  ASSIGN_OR_RETURN(TermStart term_start, build_term_start(state, get_unix_time_us()));
   ControlFileData control = state.cluster.control;
   const SkippedXids skipped_xids{control.checkPointCopy.nextXid.value, term_start.checkpoint.nextXid.value};
   control.state = DB_SHUTDOWNED;
@@ -228,10 +228,9 @@ StatusOr<Startup> build_replica_startup(const ClusterState& cluster, const PageR
 
 }  // namespace
 
-StatusOr<Startup> build_startup(const StartupState& state, const PageReader& read_pages, ArchiveScope scope,
-                                bool keeps_clean_stop) {
+StatusOr<Startup> build_startup(const StartupState& state, const PageReader& read_pages, ArchiveScope scope) {
   return state.is_replica ? build_replica_startup(state.cluster, read_pages, scope)
-                          : build_primary_startup(state, read_pages, scope, keeps_clean_stop);
+                          : build_primary_startup(state, read_pages, scope);
 }
 
 std::shared_ptr<const StartupState> skip_xid_epochs(const StartupState& state) {

@@ -33,9 +33,8 @@ enum class ArchiveScope {
 inline constexpr const char* kOmittedFilesPath = "baton.omitted";
 
 /// Builds what a compute starts from: a primary or a replica, depending on the origin of `state`.
-/// `keeps_clean_stop` is as in proto::GetStartupArchiveRequest.
 StatusOr<Startup> build_startup(const StartupState& state, const PageReader& read_pages,
-                                ArchiveScope scope = ArchiveScope::kComplete, bool keeps_clean_stop = false);
+                                ArchiveScope scope = ArchiveScope::kComplete);
 
 /// Creates the database from which every tenant starts, by running initdb in `scratch_directory`. Emits
 /// one image per key, all at the get_record_end_lsn of the returned Ingester snapshot, in any key order.
