@@ -41,6 +41,11 @@ def evict_pages(connection, *relations, last_fork=3):
     wait_until(evict_buffers, f"the eviction of {relations}")
 
 
+def evict_user_pages(connection):
+    relations = connection.execute("SELECT oid::regclass::text FROM pg_class WHERE relfilenode >= 16384").fetchall()
+    evict_pages(connection, *(name for (name,) in relations))
+
+
 def check_verified_pages(cluster, name, min_page_count):
     """Asserts that baton.verify_pages compared min_page_count pages or more and found no difference."""
     with cluster.connect(name, admin=True) as connection:
