@@ -95,6 +95,7 @@ Datum baton_get_storage_statistics(PG_FUNCTION_ARGS) {
       {"pages_read", counters.pages_read},
       {"pages_prefetched", counters.pages_prefetched},
       {"file_cache_hits", counters.file_cache_hits},
+      {"pages_filled", counters.pages_filled},
       {"sizes_fetched", counters.sizes_fetched},
       {"round_trips", counters.round_trips},
       {"pages_spilled", counters.pages_spilled},
