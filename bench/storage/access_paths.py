@@ -21,7 +21,7 @@ SETTINGS = ["shared_buffers=256MB", "autovacuum=off"]
 MTU = 60_000
 
 
-def time_paths(url: str, repeat_count: int, evict_files: Callable[[], None]) -> dict[str, float]:
+def time_paths(url: str, repeat_count: int, evict_files: Callable[[], object]) -> dict[str, float]:
     """Returns the median milliseconds by path."""
     medians_ms = {}
     with psycopg.connect(url, autocommit=True) as connection:

@@ -71,7 +71,8 @@ std::optional<Fetch> start_fetch(const Extent& extent) {
   for (uint32_t offset = 0; offset < kExtentBlockCount; ++offset) {
     const uint32_t block = extent.first_block + offset;
     const Lsn written_lsn = storage.shared->last_written_lsns.get_page_lsn(fork, block);
-    if (written_lsn > fetch.position.request_lsn || is_page_cached(fork, block) || is_page_buffered(fork, block))
+    if (written_lsn > fetch.position.request_lsn || is_page_cached(fork, block) ||
+        is_page_buffered(fork, block))
       continue;
     fetch.position.not_modified_since = std::max(fetch.position.not_modified_since, written_lsn);
     fetch.blocks.push_back(block);
@@ -116,7 +117,8 @@ void record_cache_miss(const ForkId& fork, uint32_t block) {
     return;
   const uint32_t offset = block % kExtentBlockCount;
   const uint64_t hash = fork.compute_hash(block - offset);
-  const size_t entry_count = std::min<size_t>(get_cache_capacity() / kExtentBlockCount + 1, state->misses.size());
+  const size_t entry_count =
+      std::min<size_t>(get_cache_capacity() / kExtentBlockCount + 1, state->misses.size());
   // Concurrent updates may lose a miss.
   std::atomic<uint64_t>& entry = state->misses[hash % entry_count];
   const uint64_t previous = entry;
@@ -131,7 +133,8 @@ uint32_t fill_queued_extents() {
   while (fetches.size() < kConcurrentExtentCount) {
     const std::optional<Extent> extent = take_extent();
     if (!extent) break;
-    if (auto fetch = can_cache_grow() ? start_fetch(*extent) : std::nullopt) fetches.push_back(std::move(*fetch));
+    if (auto fetch = can_cache_grow() ? start_fetch(*extent) : std::nullopt)
+      fetches.push_back(std::move(*fetch));
   }
   uint32_t page_count = 0;
   for (const TimePoint deadline = Clock::now() + kFetchTimeout; const Fetch& fetch : fetches) {

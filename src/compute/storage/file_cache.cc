@@ -18,7 +18,8 @@
 namespace baton::compute {
 namespace {
 
-/// The automatic size, as a multiple of shared buffers. The index of a full cache takes a fifth of their memory.
+/// The automatic size, as a multiple of shared buffers. The index of a full cache takes a fifth of their
+/// memory.
 constexpr int64_t kAutomaticSizeFactor = 32;
 /// A single cache gets two thirds of the space above the reserve.
 constexpr int64_t kFreeSpaceFactor = 2;
@@ -67,7 +68,9 @@ std::optional<SlotTable::Match> find_page(const PageId& page) {
 
 /// Returns this cache's share of the disk. It is a multiple of the free space, so the caches that want more
 /// converge to equal sizes without knowing each other, and always leave some space.
-int64_t measure_allowed_slot_count() { return kFreeSpaceFactor * measure_spare_disk_bytes() / int64_t{kPageSize}; }
+int64_t measure_allowed_slot_count() {
+  return kFreeSpaceFactor * measure_spare_disk_bytes() / int64_t{kPageSize};
+}
 
 void schedule_writeback(uint32_t slot_index, uint32_t delay_seconds) {
   std::atomic<uint32_t>& writeback_time = writeback_times[slot_index / kStripeSlotCount];
@@ -186,7 +189,8 @@ bool store_fetched_page(const ForkId& fork, uint32_t block, char* bytes, Lsn not
 void init_file_cache() {
   if (get_cache_capacity() == 0) return;
   register_zeroed_memory("baton file cache", &state);
-  slots = new SlotTable(map_index_memory(SlotTable::get_memory_bytes(get_cache_capacity())), get_cache_capacity());
+  slots = new SlotTable(map_index_memory(SlotTable::get_memory_bytes(get_cache_capacity())),
+                        get_cache_capacity());
   writeback_times = static_cast<std::atomic<uint32_t>*>(
       map_index_memory((get_cache_capacity() / kStripeSlotCount + 1) * sizeof(*writeback_times)));
   buffer_eviction_hook = handle_eviction;

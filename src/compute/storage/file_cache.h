@@ -7,9 +7,9 @@
 #include "compute/storage/fork_id.h"
 
 // A cache of pages in local files of total size baton.file_cache_size, between shared buffers and the page
-// servers. A page enters it when it is evicted from shared buffers, or by cache_fill.h. Every other change of a page outside
-// shared buffers, including every write, must invalidate it. No function raises an error: a failed read or
-// write and a wrong checksum are misses.
+// servers. A page enters it when it is evicted from shared buffers, or by cache_fill.h. Every other change of
+// a page outside shared buffers, including every write, must invalidate it. No function raises an error: a
+// failed read or write and a wrong checksum are misses.
 
 namespace baton::compute {
 

@@ -208,18 +208,31 @@ class DeferredPrefetches {
 
 DeferredPrefetches deferred_prefetches;
 
-/// Hashes of the pages that a reader has recently prefetched itself, in a direct-mapped table.
-std::array<uint32_t, 4096> prefetched_page_hashes;
+/// The pages that this transaction's readers have prefetched themselves and not yet read. It may forget some.
+class AnnouncedPages {
+ public:
+  void add_page(const ForkId& fork, BlockNumber block) { get_entry(fork, block) = compute_hash(fork, block); }
+  bool has_page(const ForkId& fork, BlockNumber block) {
+    return get_entry(fork, block) == compute_hash(fork, block);
+  }
+  bool take_page(const ForkId& fork, BlockNumber block) {
+    return has_page(fork, block) && std::exchange(get_entry(fork, block), 0) != 0;
+  }
+  void clear() { ++generation_; }
 
-void mark_prefetched_page(const ForkId& fork, BlockNumber block) {
-  const auto hash = static_cast<uint32_t>(fork.compute_hash() + block);
-  prefetched_page_hashes[hash % prefetched_page_hashes.size()] = hash;
-}
+ private:
+  [[nodiscard]] uint32_t compute_hash(const ForkId& fork, BlockNumber block) const {
+    return fork.compute_hash(generation_) + block;
+  }
+  uint32_t& get_entry(const ForkId& fork, BlockNumber block) {
+    return hashes_[compute_hash(fork, block) % hashes_.size()];
+  }
 
-bool take_prefetch_mark(const ForkId& fork, BlockNumber block) {
-  const auto hash = static_cast<uint32_t>(fork.compute_hash() + block);
-  return std::exchange(prefetched_page_hashes[hash % prefetched_page_hashes.size()], 0) == hash;
-}
+  std::array<uint32_t, 4096> hashes_ = {};
+  uint32_t generation_ = 0;
+};
+
+AnnouncedPages announced_pages;
 
 /// Returns the aligned group around `block` until the compute has used its budget for a cold start. An
 /// index's metapage, root and first leaves then take one round trip.
@@ -230,7 +243,8 @@ BlockRange plan_cold_read(BlockNumber block) {
 }
 
 void read_ahead(const ForkId& fork, BlockRange read, bool is_remote) {
-  BlockRange range = readahead_planner.plan_readahead(fork, read, storage_settings.readahead_blocks, take_prefetch_mark(fork, read.first));
+  BlockRange range = readahead_planner.plan_readahead(fork, read, storage_settings.readahead_blocks,
+                                                      announced_pages.take_page(fork, read.first));
   const bool is_scan = range.count > 0;
   if (!is_scan && is_remote) range = plan_cold_read(read.first);
   if (range.count == 0) return;
@@ -312,7 +326,7 @@ void prefetch_pages(const ForkId& fork, BlockRange blocks) {
   if (blocks.count > MAX_IO_COMBINE_LIMIT) return announce_scan(fork, blocks);
   for (uint32_t index = 0; index < blocks.count; ++index) {
     deferred_prefetches.add_block(fork, blocks.first + index);
-    mark_prefetched_page(fork, blocks.first + index);
+    announced_pages.add_page(fork, blocks.first + index);
   }
   deferred_prefetches.send_if_due(fork, {});
 }
@@ -321,10 +335,12 @@ void prefetch_listed_pages(const ForkId& fork, std::span<const uint32_t> blocks)
   RequestBatcher batcher(fork, true);
   for (const uint32_t block : blocks) {
     batcher.add_unless_buffered(block);
-    mark_prefetched_page(fork, block);
+    announced_pages.add_page(fork, block);
   }
   batcher.send_request();
 }
+
+bool is_page_announced(const ForkId& fork, uint32_t block) { return announced_pages.has_page(fork, block); }
 
 void prefetch_compressed_pages(const ForkId& fork, BlockRange blocks) {
   RequestBatcher batcher(fork, true, true);
@@ -347,6 +363,7 @@ bool wait_for_prefetched_page(const ForkId& fork, uint32_t block, TimePoint dead
 void announce_scan(const ForkId& fork, BlockRange blocks) { readahead_planner.announce_scan(fork, blocks); }
 
 void discard_prefetched_pages() {
+  announced_pages.clear();
   deferred_prefetches.clear();
   get_queue().clear();
 }

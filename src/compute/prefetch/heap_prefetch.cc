@@ -1,69 +1,57 @@
-#include "compute/storage/index_prefetch.h"
+// The heap pages of the next entries in a B-tree scan's leaf.
 
 #include <algorithm>
 #include <array>
 #include <span>
 
+#include "compute/prefetch/prefetch.h"
+#include "compute/prefetch/scan_hints.h"
 #include "compute/storage/page_reader.h"
 // clang-format off
-#include "compute/storage/postgres_storage_api.h"
+#include "compute/prefetch/page_loading.h"
 // clang-format on
 
 extern "C" {
 #include "access/nbtree.h"
 #include "access/relscan.h"
 #include "access/visibilitymap.h"
-#include "storage/prefetch_hooks.h"
 }
 
 namespace baton::compute {
 namespace {
 
-constexpr size_t kMaxDistanceBlocks = 128;
-constexpr size_t kMinBuffersPerLoadedBlock = 8;
-/// Limits the wait for pages that the scan may never need.
-constexpr Duration kSharedLoadTimeout = 1s;
 /// HEAPBLOCKS_PER_PAGE of PostgreSQL's visibilitymap.c.
 constexpr BlockNumber kHeapBlocksPerMapPage =
     (BLCKSZ - MAXALIGN(SizeOfPageHeaderData)) * BITS_PER_BYTE / BITS_PER_HEAPBLOCK;
 
-/// Only a hint: `scan` is never dereferenced, and may name a later scan at the same address.
 struct ScanProgress {
-  const IndexScanDescData* scan = nullptr;
   BlockNumber leaf = InvalidBlockNumber;
   BlockNumber next_leaf = InvalidBlockNumber;
   /// Positions count the leaf's matching entries in scan order.
   int position = 0;
   int prefetched_position = 0;
   uint32_t miss_count = 0;
-  uint64_t last_use = 0;
 };
-
-std::array<ScanProgress, 8> scans;
 
 /// Records a miss at `position`. A rescan, as in a nested loop, starts to count again.
 ScanProgress& record_miss(const IndexScanDescData* scan, const BTScanPosData& leaf, int position) {
-  static uint64_t use_count = 0;
-  auto* progress = std::ranges::find(scans, scan, &ScanProgress::scan);
-  if (progress == scans.end()) progress = std::ranges::min_element(scans, {}, &ScanProgress::last_use);
-  const bool is_same_leaf = leaf.currPage == progress->leaf;
-  const bool is_adjacent_leaf = ScanDirectionIsForward(leaf.dir) ? leaf.currPage == progress->next_leaf
-                                                                 : leaf.nextPage == progress->leaf;
-  if (progress->scan != scan || !(is_same_leaf ? position > progress->position : is_adjacent_leaf))
-    *progress = {.scan = scan};
-  if (!is_same_leaf) progress->prefetched_position = 0;
-  progress->leaf = leaf.currPage;
-  progress->next_leaf = leaf.nextPage;
-  progress->position = position;
-  progress->last_use = ++use_count;
-  ++progress->miss_count;
-  return *progress;
+  auto& progress = get_scan_progress<ScanProgress>(scan);
+  const bool is_same_leaf = leaf.currPage == progress.leaf;
+  const bool is_adjacent_leaf =
+      ScanDirectionIsForward(leaf.dir) ? leaf.currPage == progress.next_leaf : leaf.nextPage == progress.leaf;
+  if (!(is_same_leaf ? position > progress.position : is_adjacent_leaf)) progress = {};
+  if (!is_same_leaf) progress.prefetched_position = 0;
+  progress.leaf = leaf.currPage;
+  progress.next_leaf = leaf.nextPage;
+  progress.position = position;
+  ++progress.miss_count;
+  return progress;
 }
 
 /// Returns false instead of reading a page of the visibility map that is not in shared buffers.
 bool is_known_all_visible(Relation table, BlockNumber block, Buffer* map_buffer) {
   const ForkId map_fork = make_fork_id(table->rd_locator, VISIBILITYMAP_FORKNUM);
-  return !run_if_not_buffered(map_fork, block / kHeapBlocksPerMapPage, [] {}) &&
+  return is_page_buffered(map_fork, block / kHeapBlocksPerMapPage) &&
          VM_ALL_VISIBLE(table, block, map_buffer);
 }
 
@@ -90,12 +78,9 @@ void prefetch_heap_pages(IndexScanDescData* scan) {
   // cache serves must not wait for pages that it may not need.
   const bool is_shared = passed_block_count >= progress.miss_count && get_last_read().is_remote;
 
-  // The distance grows with the scan, so a scan that LIMIT ends requests at most three times its pages.
-  const auto distance = std::min<size_t>(
-      {2 * std::max(size_t{progress.miss_count - 1}, passed_block_count),
-       4 * static_cast<size_t>(effective_io_concurrency),
-       is_shared ? NBuffers / kMinBuffersPerLoadedBlock : kMaxDistanceBlocks, kMaxDistanceBlocks});
-  std::array<uint32_t, kMaxDistanceBlocks> blocks;
+  const size_t step_count = std::max(size_t{progress.miss_count - 1}, passed_block_count);
+  const size_t distance = is_shared ? get_load_distance(step_count) : get_prefetch_distance(step_count);
+  std::array<uint32_t, kMaxPrefetchDistance> blocks;
   size_t block_count = 0;
   Buffer map_buffer = InvalidBuffer;
   while (block_count < distance && position < leaf.lastItem - leaf.firstItem) {
@@ -106,24 +91,14 @@ void prefetch_heap_pages(IndexScanDescData* scan) {
   }
   if (map_buffer != InvalidBuffer) ReleaseBuffer(map_buffer);
   progress.prefetched_position = position;
-  prefetch_listed_pages(fork, {blocks.data(), block_count});
-  if (!is_shared) return;
   // A prefetched page is private until it is read, so each backend that reached it first would request it
   // again.
-  const TimePoint deadline = Clock::now() + kSharedLoadTimeout;
-  for (const uint32_t block : std::span(blocks.data(), block_count)) {
-    if (!run_if_not_buffered(fork, block, [] {})) continue;
-    if (!wait_for_prefetched_page(fork, block, deadline)) {
-      if (Clock::now() >= deadline) return;
-      continue;
-    }
-    if (run_if_not_buffered(fork, block, skip_next_readahead))
-      ReleaseBuffer(ReadBuffer(scan->heapRelation, block));
-  }
+  is_shared ? load_pages(scan->heapRelation, {blocks.data(), block_count})
+            : prefetch_listed_pages(fork, {blocks.data(), block_count});
 }
 
 }  // namespace
 
-void init_index_prefetch() { index_heap_read_hook = prefetch_heap_pages; }
+void init_heap_prefetch() { index_heap_read_hook = prefetch_heap_pages; }
 
 }  // namespace baton::compute
