@@ -14,6 +14,8 @@
 
 namespace baton::pageserver {
 
+class Distributor;
+
 /// What the timelines of one page server share. Thread-safe; lives until the process exits.
 /// Each kind of blocking work has its own pool, so that an object storage outage or a long compaction
 /// cannot take the threads of another kind.
@@ -26,6 +28,7 @@ struct Context {
   std::string zone;
   catalog::CatalogCache* catalog = nullptr;
   catalog::EtcdClient* etcd = nullptr;
+  Distributor* distributor = nullptr;
   /// As node::CatalogProof::check_current.
   std::function<Task<Status>()> prove_catalog;
   const std::filesystem::path timeline_directory;

@@ -5,6 +5,7 @@
 #include "node/disk_monitor.h"
 #include "node/object_storage.h"
 #include "pageserver/backup/backup_handlers.h"
+#include "pageserver/distribution/distributor.h"
 #include "pageserver/read_handlers.h"
 #include "pageserver/store/postgres_redo.h"
 #include "pageserver/stored_ends_handler.h"
@@ -34,6 +35,11 @@ class PageServer final : public node::Service {
     context_->etcd = &*node.etcd;
     context_->prove_catalog = [this, &node] { return run_on(node.executor, prove_catalog(&node)); };
     template_ = std::make_unique<TenantTemplate>(context_->storage, runtime, node.data_directory / "initdb");
+    distributor_ = std::make_unique<Distributor>(
+        *context_, node::start_event_loops("ps-feed", options_.ingest_thread_count),
+        node.secret.get_cluster_credential());
+    context_->distributor = distributor_.get();
+    distributor_->add_handler(*node.router);
     registry_ = std::make_unique<Registry>(*context_, node);
     RETURN_IF_ERROR(registry_->start());
 
@@ -83,6 +89,7 @@ class PageServer final : public node::Service {
   const node::Node* node_ = nullptr;
   std::unique_ptr<Context> context_;
   std::unique_ptr<TenantTemplate> template_;
+  std::unique_ptr<Distributor> distributor_;
   std::unique_ptr<Registry> registry_;
   std::optional<node::DiskMonitor> disk_monitor_;
   /// Created when history first expires.

@@ -5,6 +5,7 @@
 #include "pageserver/remote/restoration.h"
 #include "pageserver/timeline_handlers.h"
 #include "protocol/planned_swap.pb.h"
+#include "protocol/wal_distribution.pb.h"
 #include "wal/replication_files.h"
 #include "wal/startup/startup.h"
 
@@ -189,6 +190,14 @@ class StateHandlers {
     co_return positions;
   }
 
+  Task<StatusOr<proto::IngestedLsn>> get_ingested_lsn(proto::GetIngestedLsnRequest request) {
+    CO_ASSIGN_OR_RETURN(const ShardKey key, parse_shard(request.timeline(), request.shard()));
+    proto::IngestedLsn reply;
+    if (const TimelinePtr timeline = registry_.find_timeline(key))
+      reply.set_lsn(timeline->gate.get_ingested_lsn().value);
+    co_return reply;
+  }
+
   Task<StatusOr<proto::TimelineStatus>> flush_timeline(proto::FlushTimelineRequest request) {
     CO_ASSIGN_OR_RETURN(const ShardKey key, parse_shard(request.timeline(), request.shard()));
     proto::TimelineStatus status;
@@ -235,6 +244,8 @@ void add_state_handlers(rpc::Router& router, Context& context, Registry& registr
       std::bind_front(&StateHandlers::get_timeline_status, handlers));
   router.add_async_handler<proto::ListIngestPositionsRequest>(
       std::bind_front(&StateHandlers::list_ingest_positions, handlers));
+  router.add_async_handler<proto::GetIngestedLsnRequest>(
+      std::bind_front(&StateHandlers::get_ingested_lsn, handlers));
   router.add_async_handler<proto::FlushTimelineRequest>(
       std::bind_front(&StateHandlers::flush_timeline, handlers));
 }

@@ -27,6 +27,7 @@ extern const Target kManifestTarget;
 extern const Target kBackupBatchTarget;
 extern const Target kWalStreamTarget;
 extern const Target kWalRecordTarget;
+extern const Target kShardWalTarget;
 extern const Target kRequestRecordTarget;
 
 inline const std::map<std::string, const Target*> kTargets = {{"rpc_frame", &kRpcFrameTarget},
@@ -40,6 +41,7 @@ inline const std::map<std::string, const Target*> kTargets = {{"rpc_frame", &kRp
                                                               {"backup_batch", &kBackupBatchTarget},
                                                               {"wal_stream", &kWalStreamTarget},
                                                               {"wal_record", &kWalRecordTarget},
+                                                              {"shard_wal", &kShardWalTarget},
                                                               {"request_record", &kRequestRecordTarget}};
 
 /// Aborts unless `part` lies within `whole`.

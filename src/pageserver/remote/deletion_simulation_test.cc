@@ -118,7 +118,7 @@ class DeletionSimulation {
     run_tenant(tenant, shard_count, lsn.value);
   }
 
-  /// Sends the requests of create_branch_shard, without replaying WAL.
+  /// Sends the requests of create_branch_shards, without replaying WAL.
   Status create_branch(const ShardKey& key, const ShardKey& source, Lsn lsn) {
     const auto earlier_parent = read_active_manifest(store_.bucket, source);
     // With this bug, the replay of WAL also precedes the join.

@@ -175,7 +175,7 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
   /// Stored with the runs, so that a forced recovery can tell whether a keeper's WAL continues them.
   proto::CommittedPosition read_position;
   /// False while no keeper answers. Ingest may still advance from object storage, but seconds behind the log.
-  bool has_keeper_access = true;
+  std::atomic<bool> has_keeper_access = true;
 
   SyncState sync;
   CompactionState compaction;

@@ -95,14 +95,21 @@ void RecordEffects::apply_parameter_change() {
 }
 
 void RecordEffects::apply_baton_record() {
+  if (is_request_record()) return;
   const std::string_view data = record_.main_data;
   if (const auto payload = parse_clean_stop(data)) return apply_clean_stop(*payload);
   if (data.starts_with(view_bytes(ReplicationFileHeader()))) return apply_replication_file();
   if (data.starts_with(view_bytes(XidReservation::kHeader))) return apply_xid_reservation();
-  // A request record of 0.1.0 has no header.
-  if (find_session_key(record_)) return;
   const auto header = reader_.read_value<BatonRecordHeader>();
   if (!reader_.has_overrun() && (header.flags & BatonRecordHeader::kIgnorable) == 0) unknown_header_ = header;
+}
+
+/// A request record of 0.1.0 has no header, so only its footer identifies it.
+bool RecordEffects::is_request_record() const {
+  const std::string_view data = record_.main_data;
+  return find_session_key(record_) && !parse_clean_stop(data) &&
+         !data.starts_with(view_bytes(ReplicationFileHeader())) &&
+         !data.starts_with(view_bytes(XidReservation::kHeader));
 }
 
 void RecordEffects::apply_clean_stop(std::string_view payload) {

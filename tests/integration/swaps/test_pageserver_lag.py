@@ -12,6 +12,7 @@ import pytest
 from support.monitoring import get_http_addresses, list_metric_values
 from support.page_store import get_timeline, list_objects
 from support.processes import kill_trees
+from support.shards import separate_shards
 from support.storage import freeze_pageservers, get_value, slow_down_pageservers, slow_down_processes
 from support.waiting import wait_until
 
@@ -117,21 +118,24 @@ def test_sudden_stall_of_page_servers_leaves_a_bounded_backlog(cluster):
 
 def test_uploads_of_every_shard_stay_below_the_replay_limit_that_throttles_writers(new_cluster):
     cluster = new_cluster
-    cluster.start(node_options={"pageserver.seal_interval": "3600s"})
+    cluster.start("--pageservers", 4, node_options={"pageserver.seal_interval": "3600s", "controller.balance": "false"})
     cluster.create_tenant("wide", "--shards", "4")
     timeline = get_timeline(cluster, "wide")
-    with cluster.connect("wide", admin=True) as connection:
-        # No shard stores these 96 MiB, so only the WAL distance seals their memtables.
-        connection.execute(
-            "SELECT pg_logical_emit_message(true, 'p', repeat(md5('x'), 4096)) FROM generate_series(1, 768)"
-        )
-        min_uploaded_mib = get_position_mib(connection) - MAX_REPLAY_MIB
+    placement = separate_shards(cluster, "wide")
 
     def get_uploaded_mib(shard_index):
         keys = list_objects(cluster, f"{timeline}/shard-{shard_index}-4/layer-")
         return max((int(key.split("-")[-3], 16) for key in keys), default=0) / 2**20
 
-    wait_until(lambda: min(map(get_uploaded_mib, range(4))) > min_uploaded_mib, "the uploads of all shards")
+    with freeze_pageservers(cluster, [follower_id for _, follower_id in placement]):
+        with cluster.connect("wide", admin=True) as connection:
+            # No shard stores these 96 MiB, so only the followers' lag seals the owners' memtables.
+            connection.execute(
+                "SELECT pg_logical_emit_message(true, 'p', repeat(md5('x'), 4096)) FROM generate_series(1, 768)"
+            )
+            min_uploaded_mib = get_position_mib(connection) - MAX_REPLAY_MIB
+
+        wait_until(lambda: min(map(get_uploaded_mib, range(4))) > min_uploaded_mib, "the uploads of all shards")
 
 
 def test_lag_of_a_slow_page_server_stops_growing_during_an_object_storage_outage(cluster):
