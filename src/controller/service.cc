@@ -10,6 +10,7 @@
 #include "controller/operation/requests.h"
 #include "controller/placement/load_monitor.h"
 #include "controller/placement/placement.h"
+#include "controller/placement/split_policy.h"
 #include "controller/recovery/catalog_backup.h"
 #include "controller/recovery/catalog_restoration.h"
 #include "controller/repair/node_drain.h"
@@ -80,11 +81,13 @@ class ControllerService : public node::Service {
         compaction_interval_(settings.get_duration("etcd_compaction_interval", 5min)),
         backup_interval_(settings.get_duration("backup_interval", 5min)),
         load_window_(settings.get_duration("load_window", 5min)),
+        max_shard_bytes_(settings.get_size("max_shard_size", 128 * kGiB)),
         min_keeper_count_(settings.get_integer("min_keepers", kKeeperCount, 1, kKeeperCount)),
         etcd_endpoints_(settings.get_list("etcd")) {
     if (backup_interval_ < 1s) settings.reject("backup_interval", "the minimum is 1s");
     if (load_window_ < 3s || load_window_ > 5min)
       settings.reject("load_window", "it must be from 3s to 5min");
+    if (max_shard_bytes_ < 32 * kMiB) settings.reject("max_shard_size", "the minimum is 32MB");
     if (compaction_interval_ < 100ms) settings.reject("etcd_compaction_interval", "the minimum is 100ms");
   }
 
@@ -115,6 +118,7 @@ class ControllerService : public node::Service {
     spawn(node.executor, reconcile_operations(cluster_.get(), election_.get()));
     spawn(node.executor, back_up_catalog(cluster_.get(), election_.get()));
     spawn(node.executor, complete_restorations(cluster_.get(), election_.get()));
+    spawn(node.executor, split_large_tenants(cluster_.get(), election_.get(), max_shard_bytes_));
     spawn(node.executor, monitor_load(cluster_.get(), election_.get(), load_window_));
     spawn(node.executor, replace_lagging_owners(cluster_.get(), election_.get()));
     spawn(node.executor, replace_owners_without_object_storage(cluster_.get(), election_.get()));
@@ -149,6 +153,7 @@ class ControllerService : public node::Service {
   Duration compaction_interval_;
   Duration backup_interval_;
   Duration load_window_;
+  uint64_t max_shard_bytes_;
   int64_t min_keeper_count_;
   std::vector<std::string> etcd_endpoints_;
   std::unique_ptr<Cluster> cluster_;
