@@ -5,6 +5,7 @@
 #include "pageserver/remote/restoration.h"
 #include "pageserver/timeline_handlers.h"
 #include "protocol/planned_swap.pb.h"
+#include "protocol/shard_warming.pb.h"
 #include "protocol/wal_distribution.pb.h"
 #include "wal/replication_files.h"
 #include "wal/startup/startup.h"
@@ -14,6 +15,7 @@ namespace {
 
 constexpr Duration kFlushTimeout = 60s;
 constexpr Duration kIngesterPollInterval = 2ms;
+constexpr Duration kWarmingStartDelay = 2ms;
 
 proto::TimelineStatus get_status(const Timeline& timeline) {
   proto::TimelineStatus status;
@@ -176,6 +178,23 @@ class StateHandlers {
     co_return status;
   }
 
+  Task<StatusOr<proto::WarmingStatus>> warm_shard(proto::WarmShardRequest request) {
+    CO_ASSIGN_OR_RETURN(const ShardKey key, parse_shard(request.timeline(), request.shard()));
+    proto::WarmingStatus status;
+    CO_RETURN_IF_ERROR(co_await run_on_timeline(key, Lsn(), [&](TimelinePtr timeline) -> Task<Status> {
+      timeline->is_move_target = timeline->get_role() == Role::kUnassigned;
+      // The warming task updates is_warming once it has run.
+      timeline->changed.notify_all();
+      co_await sleep_for(kWarmingStartDelay);
+      const SyncState& sync = timeline->sync;
+      status.set_is_warm(!timeline->is_warming &&
+                         (sync.is_manifest_current || sync.is_object_storage_failing));
+      status.set_is_object_storage_failing(sync.is_object_storage_failing);
+      co_return OkStatus();
+    }));
+    co_return status;
+  }
+
   Task<StatusOr<proto::IngestPositions>> list_ingest_positions(proto::ListIngestPositionsRequest) {
     proto::IngestPositions positions;
     for (const TimelinePtr& timeline : registry_.list_timelines()) {
@@ -242,6 +261,7 @@ void add_state_handlers(rpc::Router& router, Context& context, Registry& registr
       std::bind_front(&StateHandlers::get_database_size, handlers));
   router.add_async_handler<proto::GetTimelineStatusRequest, rpc::Access::kTimeline>(
       std::bind_front(&StateHandlers::get_timeline_status, handlers));
+  router.add_async_handler<proto::WarmShardRequest>(std::bind_front(&StateHandlers::warm_shard, handlers));
   router.add_async_handler<proto::ListIngestPositionsRequest>(
       std::bind_front(&StateHandlers::list_ingest_positions, handlers));
   router.add_async_handler<proto::GetIngestedLsnRequest>(

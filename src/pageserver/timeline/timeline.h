@@ -99,6 +99,8 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
 
   [[nodiscard]] bool is_running() const { return phase == Phase::kRunning; }
   [[nodiscard]] Role get_role() const { return pageserver::get_role(*tenant, key.shard, context.node_id); }
+  /// The role by which the shard is cached.
+  [[nodiscard]] Role get_cache_role() const { return is_move_target ? Role::kFollower : get_role(); }
   /// Whether neither a writer nor a reader has been active for the idle timeout.
   [[nodiscard]] bool is_idle() const;
   /// Whether detaching would abandon data that is only in memory, an upload or a job.
@@ -180,6 +182,8 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
   SyncState sync;
   CompactionState compaction;
   bool is_warming = false;
+  /// This node is unassigned, and a controller waits for it to cache the shard.
+  bool is_move_target = false;
 
  private:
   std::function<void(IdleState)> handle_stop_;

@@ -79,7 +79,7 @@ Task<Status> download_runs(TimelinePtr timeline, RunList runs, TimePoint deadlin
     }
   }
   const bool is_keeping_up = layers.size() <= kMaxLowPriorityLayerCount;
-  const bool is_follower = timeline->get_role() == Role::kFollower;
+  const bool is_follower = timeline->get_cache_role() == Role::kFollower;
   const auto download_layer = [&](const Layer& layer, uint64_t rate_bytes) {
     const LowPriority priority(is_keeping_up);
     return context.layers.download(
@@ -115,7 +115,7 @@ Task<> run_warming(TimelinePtr timeline) {
   TimePoint refresh_time;
   while (timeline->is_running()) {
     const uint64_t sequence = timeline->layers.get_manifest().sequence();
-    const Role role = timeline->get_role();
+    const Role role = timeline->get_cache_role();
     const bool needs_heat_map = !has_heat_map || (role == Role::kFollower && Clock::now() >= refresh_time);
     timeline->is_warming = role != Role::kUnassigned && (sequence != warmed_sequence || !has_heat_map);
     if (role != Role::kUnassigned && needs_heat_map) {
