@@ -25,6 +25,8 @@ Options Options::read(Settings& settings) {
   options.total_memtable_bytes = get_size("total_memtable_size", options.total_memtable_bytes, kMiB);
   options.manifest_history_layer_count = settings.get_integer(
       "manifest_history_layers", static_cast<int64_t>(options.manifest_history_layer_count), 1, 1'000'000);
+  options.manifest_edit_layer_count = settings.get_integer(
+      "manifest_edit_layers", static_cast<int64_t>(options.manifest_edit_layer_count), 1, 1'000'000);
   options.seal_interval = settings.get_duration("seal_interval", options.seal_interval);
   options.idle_timeout = settings.get_duration("idle_timeout", options.idle_timeout);
   options.deletion_delay = settings.get_duration("deletion_delay", options.deletion_delay);

@@ -38,6 +38,8 @@ StatusOr<proto::ShardCopy> copy_shard(const node::Node& node, const proto::CopyS
   proto::Manifest& manifest = stored.manifest;
   manifest.clear_pending_runs();
   manifest.clear_unlinked_objects();
+  // The copy is stored whole.
+  manifest.clear_snapshot_key();
   ASSIGN_OR_RETURN(auto objects, backup::list_manifest_objects(*copier.source, manifest, previous));
   ASSIGN_OR_RETURN(const bool is_complete, copier.copy_objects(std::move(objects)));
   proto::ShardCopy reply;

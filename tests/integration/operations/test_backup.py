@@ -97,6 +97,7 @@ def test_new_cluster_gets_tenants_options_passwords_and_restore_points(cluster, 
 
 def test_backup_is_consistent_during_compaction_branches_and_splits(new_cluster, bucket):
     cluster, node_options = new_cluster, {**SMALL_LAYER_OPTIONS, "pageserver.manifest_history_layers": 4}
+    node_options["pageserver.manifest_edit_layers"] = 2
     url = cluster.start(node_options=node_options)
     create_items(cluster, "main", 2000)
     step_numbers, finished_steps = itertools.count(1), []
