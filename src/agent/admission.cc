@@ -66,8 +66,7 @@ bool ResourcePool::detect_memory_shortage() {
 }
 
 uint64_t ResourcePool::measure_free_memory_bytes() const {
-  if (had_memory_shortage() || is_overcommitted()) return 0;
-  return std::min(memory_budget_bytes_ - reserved_bytes_, measure_surplus_bytes());
+  return had_memory_shortage() ? 0 : measure_surplus_bytes();
 }
 
 StatusOr<std::shared_ptr<const ResourcePool::Reservation>> ResourcePool::reserve(
