@@ -15,6 +15,8 @@ an echo counts as reachable. Swaps also get start permits before resumes.
 | Prefer the shard while its archive request waits | The first backend's serial catalog reads still queue behind ingest, and only shard 0 gets that request |
 | Pause every other shard | Would stall healthy tenants at each swap of a neighbor |
 
+With ten writing tenants, the first write now came after 2.3 s, in one run on a busy machine.
+
 **Wrong guess.** The first version paused only between the slices of a chunk. Shards whose reads of 4 MiB kept timing out never got there, and their retries took the server's time. A read that times out now counts as lag, and the next one asks for 256 KiB.
 
 **Test.** `test_swap_does_not_wait_for_the_backlog_of_other_tenants` counts ingested bytes. `IngestPauseTest` checks the bounds.
