@@ -39,6 +39,8 @@ using session::Pin;
 
 /// A session that pipelines its transactions returns to the end of the run queue after this many.
 constexpr int kMaxConsecutiveTransactionCount = 16;
+/// With this many queued sessions, as after a swap, backends would contend for the locks of the statistics.
+constexpr size_t kMinBacklogSessionCount = 8;
 
 /// The number of transactions that the claimed session has started.
 int transaction_count = 0;
@@ -49,6 +51,7 @@ uint64_t command_offset = 0;
 /// Equals command_offset while that message can be canceled.
 std::atomic<uint64_t> cancelable_offset = UINT64_MAX;
 bool is_statement_cancelable = true;
+bool has_deferred_statistics = false;
 /// A statement can catch a cancel, which must not fail the next statement of its Query.
 std::atomic<bool> has_raised_cancel = false;
 
@@ -168,6 +171,8 @@ void release_session(Pin pin) {
   pq_flush();
   if (pin == Pin::kNone) {
     session::detach_session();
+    has_deferred_statistics = get_run_queue().get_size() >= kMinBacklogSessionCount;
+    if (!has_deferred_statistics) session::flush_statistics_within_budget();
     claimed_session = nullptr;
   }
   queue_event(EventKind::kReleased, static_cast<uint32_t>(pin));
@@ -199,6 +204,7 @@ void claim_session() {
     urgency = Urgency::kNone;
     index = poll_run_queue();
     if (index) break;
+    if (std::exchange(has_deferred_statistics, false)) session::flush_statistics_within_budget();
     queue_event(EventKind::kIdle);
     publish_events(get_run_queue().is_empty() ? Urgency::kImmediate : Urgency::kWithinPollInterval);
     wait_for_run_command();

@@ -74,8 +74,11 @@ class IndexQueue {
   static constexpr size_t kCapacity = 512;
 
   [[nodiscard]] uint64_t get_pop_count() const { return pop_count_.load(); }
-  /// For the writer.
-  [[nodiscard]] size_t get_size() const { return push_count_.load() - pop_count_.load(); }
+  /// May include entries that are popped during the call.
+  [[nodiscard]] size_t get_size() const {
+    const uint64_t pop_count = pop_count_.load();
+    return push_count_.load() - pop_count;
+  }
   [[nodiscard]] bool is_empty() const { return pop_count_.load() == push_count_.load(); }
 
   /// The queue must have fewer than kCapacity entries.

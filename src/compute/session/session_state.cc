@@ -133,19 +133,6 @@ std::string_view find_entry(std::span<const Entry> entries, EntryKind kind) {
   return entry != entries.end() ? entry->value : std::string_view();
 }
 
-/// A session that continues on another backend expects its counters to have been published, as does
-/// a program that has closed its connection. A busy backend publishes them at PostgreSQL's own interval.
-void flush_statistics_within_budget() {
-  constexpr TimestampTz kIntervalUs = 5000;
-  constexpr int64_t kBurstCount = 20'000;
-  static TimestampTz budget_start_time = 0;
-  const TimestampTz now = GetCurrentStatementStartTimestamp();
-  budget_start_time = std::max(budget_start_time, now - kBurstCount * kIntervalUs);
-  if (budget_start_time + kIntervalUs > now || IsTransactionOrTransactionBlock()) return;
-  budget_start_time += kIntervalUs;
-  pgstat_report_stat(/*force=*/true);
-}
-
 /// An entry that has returned to its stored value is no change for its component.
 void revert_partial_entry(std::string_view key, ChangeVisitor visit_change) {
   const StoredSession& session = *attached_session;
@@ -338,7 +325,17 @@ void detach_session() {
   detach_literal_records();
   detach_sequence_values();
   attached_session = nullptr;
-  flush_statistics_within_budget();
+}
+
+void flush_statistics_within_budget() {
+  constexpr TimestampTz kIntervalUs = 5000;
+  constexpr int64_t kBurstCount = 20'000;
+  static TimestampTz budget_start_time = 0;
+  const TimestampTz now = GetCurrentStatementStartTimestamp();
+  budget_start_time = std::max(budget_start_time, now - kBurstCount * kIntervalUs);
+  if (budget_start_time + kIntervalUs > now || IsTransactionOrTransactionBlock()) return;
+  budget_start_time += kIntervalUs;
+  pgstat_report_stat(/*force=*/true);
 }
 
 }  // namespace baton::compute::session
