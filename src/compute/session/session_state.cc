@@ -19,6 +19,7 @@
 #include "compute/session/settings.h"
 #include "compute/session/statement_definition.h"
 #include "compute/session/unnamed_statement.h"
+#include "compute/session/unnamed_statement_cache.h"
 
 extern "C" {
 #include "pgstat.h"
@@ -47,6 +48,7 @@ void prepare_backend() {
   install_named_statement_hooks();
   install_unnamed_statement_hook();
   install_literal_record_hooks();
+  install_statement_reuse_hooks();
   install_sequence_hooks();
   install_library_hooks();
   install_resource_hooks();
