@@ -7,6 +7,7 @@
 
 #include "catalog/lineage.h"
 #include "catalog/records.h"
+#include "catalog/token_key.h"
 
 namespace baton::catalog {
 namespace {
@@ -73,7 +74,7 @@ Json make_write_request(const std::string& key, const std::optional<std::string>
 }
 
 bool is_tenant_key(const std::string& key) {
-  return key.starts_with(kTenantPrefix) || key.starts_with(kDeletionPrefix);
+  return key.starts_with(kTenantPrefix) || key.starts_with(kDeletionPrefix) || key.starts_with(kTokenPrefix);
 }
 
 bool is_compaction_error(const Status& status) {

@@ -2,6 +2,8 @@
 
 #include "common/crypto.h"
 #include "console/console.h"
+#include "controller/api/audit_log.h"
+#include "controller/api/server.h"
 #include "controller/backup/backup_service.h"
 #include "controller/etcd_maintenance.h"
 #include "controller/event_collector.h"
@@ -80,6 +82,7 @@ class ControllerService : public node::Service {
       : repair_options_(read_repair_options(settings)),
         compaction_interval_(settings.get_duration("etcd_compaction_interval", 5min)),
         backup_interval_(settings.get_duration("backup_interval", 5min)),
+        audit_upload_interval_(settings.get_duration("audit_upload_interval", 10min)),
         load_window_(settings.get_duration("load_window", 5min)),
         max_shard_bytes_(settings.get_size("max_shard_size", 128 * kGiB)),
         min_keeper_count_(settings.get_integer("min_keepers", kKeeperCount, 1, kKeeperCount)),
@@ -88,6 +91,7 @@ class ControllerService : public node::Service {
     if (load_window_ < 3s || load_window_ > 5min)
       settings.reject("load_window", "it must be from 3s to 5min");
     if (max_shard_bytes_ < 32 * kMiB) settings.reject("max_shard_size", "the minimum is 32MB");
+    if (audit_upload_interval_ < 1s) settings.reject("audit_upload_interval", "the minimum is 1s");
     if (compaction_interval_ < 100ms) settings.reject("etcd_compaction_interval", "the minimum is 100ms");
   }
 
@@ -100,16 +104,14 @@ class ControllerService : public node::Service {
     node.router->add_async_handler<proto::CheckExecutorRequest>(
         std::bind_front(check_executor, cluster_.get()));
     add_operation(create_tenant);
-    add_operation(update_tenant);
     add_operation(delete_tenant);
-    add_operation(list_deleted_tenants);
     add_operation(flush_tenant);
     add_operation(split_tenant);
     add_operation(drain_node);
     add_operation(back_up_catalog_now);
     add_operation(restore_catalog);
     add_operation(recover_tenant);
-    add_operation(restore_tenant);
+    api::add_api_handlers(*cluster_);
     console::add_console_routes(node, etcd_endpoints_);
     election_ = std::make_unique<LeaderElection>(*cluster_);
     backup_ = std::make_unique<BackupService>(*cluster_, *election_, backup_interval_);
@@ -123,6 +125,7 @@ class ControllerService : public node::Service {
     spawn(node.executor, replace_lagging_owners(cluster_.get(), election_.get()));
     spawn(node.executor, replace_owners_without_object_storage(cluster_.get(), election_.get()));
     spawn(node.executor, sweep_tombstones(cluster_.get(), election_.get()));
+    spawn(node.executor, api::archive_audit_log(cluster_.get(), election_.get(), audit_upload_interval_));
     spawn(node.executor, collect_events(cluster_.get()));
     spawn(node.executor, compact_etcd_history(cluster_.get(), election_.get(), compaction_interval_));
     spawn(node.executor, repair_full_etcd(cluster_.get()));
@@ -152,6 +155,7 @@ class ControllerService : public node::Service {
   RepairOptions repair_options_;
   Duration compaction_interval_;
   Duration backup_interval_;
+  Duration audit_upload_interval_;
   Duration load_window_;
   uint64_t max_shard_bytes_;
   int64_t min_keeper_count_;

@@ -29,8 +29,10 @@ extern const Target kWalStreamTarget;
 extern const Target kWalRecordTarget;
 extern const Target kShardWalTarget;
 extern const Target kRequestRecordTarget;
+extern const Target kApiRequestTarget;
 
 inline const std::map<std::string, const Target*> kTargets = {{"rpc_frame", &kRpcFrameTarget},
+                                                              {"api_request", &kApiRequestTarget},
                                                               {"link_batch", &kLinkBatchTarget},
                                                               {"startup_packet", &kStartupPacketTarget},
                                                               {"session_message", &kSessionMessageTarget},

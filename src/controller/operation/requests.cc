@@ -21,16 +21,6 @@ Task<StatusOr<Operation>> run_operation(Cluster* cluster, std::string name, Oper
   co_return result;
 }
 
-Task<StatusOr<proto::TenantRecord>> run_and_read_tenant(Cluster* cluster, std::string name,
-                                                        Operation operation) {
-  CO_ASSIGN_OR_RETURN(operation, co_await run_operation(cluster, name, operation));
-  StatusOr<proto::TenantRecord> tenant = co_await cluster->read_active_tenant(name);
-  if (tenant.ok() ? catalog::get_tenant_id(*tenant).value != operation.tenant_id()
-                  : absl::IsNotFound(tenant.status()))
-    co_return make_error(StatusCode::kAborted, "another request has deleted tenant {}", name);
-  co_return tenant;
-}
-
 }  // namespace
 
 proto::Actor make_cluster_actor() {
@@ -51,13 +41,13 @@ Task<StatusOr<Operation>> submit_operation(Cluster* cluster, Operation operation
 Task<StatusOr<proto::TenantRecord>> create_tenant(Cluster* cluster, proto::CreateTenantRequest request) {
   Operation operation;
   *operation.mutable_creation() = request;
-  co_return co_await run_and_read_tenant(cluster, request.name(), operation);
-}
-
-Task<StatusOr<proto::TenantRecord>> update_tenant(Cluster* cluster, proto::UpdateTenantRequest request) {
-  Operation operation;
-  *operation.mutable_update() = request;
-  co_return co_await run_and_read_tenant(cluster, request.name(), operation);
+  const std::string& name = request.name();
+  CO_ASSIGN_OR_RETURN(operation, co_await run_operation(cluster, name, operation));
+  StatusOr<proto::TenantRecord> tenant = co_await cluster->read_active_tenant(name);
+  if (tenant.ok() ? catalog::get_tenant_id(*tenant).value != operation.tenant_id()
+                  : absl::IsNotFound(tenant.status()))
+    co_return make_error(StatusCode::kAborted, "another request has deleted tenant {}", name);
+  co_return tenant;
 }
 
 Task<StatusOr<proto::Empty>> delete_tenant(Cluster* cluster, proto::DeleteTenantRequest request) {
@@ -72,13 +62,6 @@ Task<StatusOr<proto::Empty>> split_tenant(Cluster* cluster, proto::SplitTenantRe
   *operation.mutable_split() = request;
   CO_RETURN_IF_ERROR((co_await run_operation(cluster, request.name(), operation)).status());
   co_return proto::Empty();
-}
-
-Task<StatusOr<proto::TenantRecovery>> restore_tenant(Cluster* cluster, proto::RestoreTenantRequest request) {
-  Operation operation;
-  *operation.mutable_restore() = request;
-  CO_ASSIGN_OR_RETURN(operation, co_await run_operation(cluster, request.point().source_name(), operation));
-  co_return operation.replacement();
 }
 
 Task<StatusOr<proto::TenantRecovery>> recover_tenant(Cluster* cluster, proto::RecoverTenantRequest request) {

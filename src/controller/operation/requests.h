@@ -14,10 +14,8 @@ proto::Actor make_cluster_actor();
 Task<StatusOr<proto::Operation>> submit_operation(Cluster* cluster, proto::Operation operation);
 
 Task<StatusOr<proto::TenantRecord>> create_tenant(Cluster* cluster, proto::CreateTenantRequest request);
-Task<StatusOr<proto::TenantRecord>> update_tenant(Cluster* cluster, proto::UpdateTenantRequest request);
 Task<StatusOr<proto::Empty>> delete_tenant(Cluster* cluster, proto::DeleteTenantRequest request);
 Task<StatusOr<proto::Empty>> split_tenant(Cluster* cluster, proto::SplitTenantRequest request);
-Task<StatusOr<proto::TenantRecovery>> restore_tenant(Cluster* cluster, proto::RestoreTenantRequest request);
 Task<StatusOr<proto::TenantRecovery>> recover_tenant(Cluster* cluster, proto::RecoverTenantRequest request);
 
 Task<StatusOr<proto::Empty>> check_executor(Cluster* cluster, proto::CheckExecutorRequest request);

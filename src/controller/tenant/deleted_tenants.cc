@@ -55,27 +55,19 @@ Task<Status> mark_name_reused(Cluster* cluster, const std::vector<DeletionState>
   co_return OkStatus();
 }
 
-Task<StatusOr<proto::DeletedTenantList>> list_deleted_tenants(Cluster* cluster,
-                                                              proto::ListDeletedTenantsRequest /*request*/) {
+Task<StatusOr<std::vector<DeletedTenant>>> list_deleted_tenants(Cluster* cluster) {
   CO_ASSIGN_OR_RETURN(const auto states, co_await list_deletions(cluster));
   std::map<uint64_t, const proto::Deletion*> deletions;
   for (const DeletionState& state : states) deletions[state.deletion.tenant().timeline()] = &state.deletion;
-  proto::DeletedTenantList list;
+  std::vector<DeletedTenant> list;
   for (const TenantRecord& tenant : select_deleted_tenants(states)) {
     const catalog::TenantPtr current = cluster->node.catalog->find_tenant(tenant.name());
     if (current && current->state() == TenantRecord::ACTIVE &&
         get_tenant_id(*current) == get_tenant_id(tenant))
       continue;
     const proto::Deletion& deletion = *deletions.at(tenant.timeline());
-    proto::DeletedTenant& entry = *list.add_tenants();
-    entry.set_id(get_tenant_id(tenant).value);
-    entry.set_name(tenant.name());
-    entry.set_deleted_at_us(tenant.history_end().time_us());
-    entry.set_retention_seconds(tenant.retention_seconds());
-    entry.set_size_bytes(tenant.size_bytes());
-    entry.set_is_archived(catalog::get_timeline_state(deletion) == proto::TIMELINE_ARCHIVED);
-    for (const std::string& node_id : list_awaited_nodes(*cluster, deletion))
-      entry.add_awaited_nodes(node_id);
+    list.push_back({tenant, catalog::get_timeline_state(deletion) == proto::TIMELINE_ARCHIVED,
+                    list_awaited_nodes(*cluster, deletion)});
   }
   co_return list;
 }

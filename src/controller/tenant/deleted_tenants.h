@@ -16,7 +16,14 @@ Task<StatusOr<proto::TenantRecord>> find_deleted_tenant(Cluster* cluster, proto:
 Task<Status> mark_name_reused(Cluster* cluster, const std::vector<DeletionState>* states,
                               proto::TenantRecord tenant);
 
-Task<StatusOr<proto::DeletedTenantList>> list_deleted_tenants(Cluster* cluster,
-                                                              proto::ListDeletedTenantsRequest request);
+struct DeletedTenant {
+  proto::TenantRecord record;
+  bool is_archived = false;
+  /// The nodes that must answer or be retired before its timeline is archived.
+  NodeIds awaited_ids;
+};
+
+/// Returns the tenants that can be undeleted.
+Task<StatusOr<std::vector<DeletedTenant>>> list_deleted_tenants(Cluster* cluster);
 
 }  // namespace baton::controller
