@@ -13,7 +13,7 @@
 
 namespace baton::catalog {
 
-/// Below /v3/, on a member of several that has no log; see cli/etcd_first_start.h.
+/// Below /v3/, on a member of several that has no log; see etcd/first_start.h.
 inline constexpr std::string_view kEmptyMemberPath = "baton/empty";
 inline constexpr std::string_view kFirstStartPath = "baton/first-start";
 /// For ClusterSecret::derive_secret.

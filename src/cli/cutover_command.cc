@@ -1,17 +1,19 @@
 #include <thread>
 
 #include "cli/commands.h"
-#include "cli/import_contents.h"
-#include "cli/import_extensions.h"
-#include "cli/import_schema.h"
-#include "cli/import_stream.h"
-#include "cli/import_views.h"
-#include "cli/interruption.h"
 #include "cli/tenant_access.h"
-#include "cli/write_block.h"
+#include "importer/contents.h"
+#include "importer/extensions.h"
+#include "importer/schema.h"
+#include "importer/stream.h"
+#include "importer/views.h"
+#include "importer/write_block.h"
+#include "sql_client/interruption.h"
 
 namespace baton::cli {
 namespace {
+
+using namespace importer;
 
 struct CutoverOptions {
   std::string name;

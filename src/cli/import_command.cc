@@ -12,19 +12,21 @@
 #include <thread>
 
 #include "cli/commands.h"
-#include "cli/import_contents.h"
-#include "cli/import_extensions.h"
-#include "cli/import_roles.h"
-#include "cli/import_stream.h"
-#include "cli/import_views.h"
-#include "cli/interruption.h"
 #include "cli/tenant_access.h"
 #include "common/crypto.h"
 #include "common/file.h"
+#include "importer/contents.h"
+#include "importer/extensions.h"
+#include "importer/roles.h"
+#include "importer/stream.h"
+#include "importer/views.h"
 #include "protocol/controller.pb.h"
+#include "sql_client/interruption.h"
 
 namespace baton::cli {
 namespace {
+
+using namespace importer;
 
 struct ImportOptions {
   std::string name;

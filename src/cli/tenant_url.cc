@@ -35,4 +35,9 @@ StatusOr<std::string> make_tenant_url(ClusterClient& cluster, const proto::Tenan
   return make_plain_url(addresses, tenant, options, has_password);
 }
 
+StatusOr<std::string> make_import_url(ClusterClient& cluster, const proto::TenantRecord& tenant) {
+  ASSIGN_OR_RETURN(const std::string url, make_tenant_url(cluster, tenant, {.is_admin = true}));
+  return url + "?options=--event_triggers%3Doff%20--statement_timeout%3D0%20--transaction_timeout%3D0";
+}
+
 }  // namespace baton::cli
