@@ -94,6 +94,8 @@ Task<Status> plan_record(Cluster* cluster, proto::CreateTenantRequest request, s
   if (creation.source && request.is_undeletion()) {
     tenant.set_id(catalog::get_tenant_id(*creation.source).value);
     tenant.set_source_name(creation.source->source_name());
+    // A tenant from a backup can be protected.
+    tenant.set_is_protected(creation.source->is_protected());
     *tenant.mutable_former_timelines() = creation.source->former_timelines();
     tenant.add_former_timelines(creation.source->timeline());
     *tenant.mutable_parent_timelines() = creation.source->parent_timelines();
