@@ -21,3 +21,4 @@ was inferred from six fields, and any two operations could interleave at every w
 **Simulation.** Its first failure was in the checker: any operation may discard the timeline that an interrupted one has left, whatever its project.
 Keepers and shards are models there. The real keepers would add a second scheduler, and the page server's shard is not a sans-I/O machine.
 Only etcd is restored from a copy.
+400 schedules missed one planted variant, in which a purge keeps its lock but ignores a `Deletion`'s revision.
