@@ -142,7 +142,7 @@ void add_tenant_options(CLI::App* command, proto::TenantOptions& options) {
 /// Only a tenant knows its time zone, which ALTER DATABASE may have set. So a time needs a UTC offset without
 /// one.
 StatusOr<std::string> resolve_point(ApiClient& api, const std::string& name, const Arguments& arguments) {
-  const std::string text = arguments.branch_point.value_or("");
+  std::string text = arguments.branch_point.value_or("");
   ClusterClient* cluster = api.get_cluster();
   if (cluster == nullptr || arguments.is_undeletion || parse_lsn(text).ok() ||
       tenant_client::parse_absolute_time_us(text).ok())
