@@ -31,3 +31,4 @@ The limit of 128 GB per shard gives the mean tenant one shard, and 23 TB 256 sha
 
 A move waited only for ingest, so draining both page servers in turn discarded every cached copy. The target now downloads the layers before the catalog names it.
 Assigning it as a third server first would survive a controller's restart, but computes would fail over to it while it is cold.
+In one run on a busy machine, with 1 GB and object storage 100 ms away, reads went from 4,951 to 3,854 a second after both drains.

@@ -32,6 +32,8 @@ Single runs of 15 s of bulk inserts, with all nodes on four cores of a busy mach
 | Received by all shards together | The same | 2.7 | 5.1 |
 | Seals for 557 MB of WAL | 1,024 on the owners, by arithmetic | 64 | |
 
+The two runs wrote 34 and 19 of the offered 40 MB/s. On three page servers, 64 shards wrote 37 MB/s, and a single shard then 32, so the machine's load decided those rates.
+
 ## Failures and wrong guesses
 
 - Every shard stores every change of a relation's size: 40 bytes per new page. At 256 shards a bulk load sends more of those than of pages.
