@@ -22,6 +22,7 @@ constexpr Duration kPlanningSlice = 20ms;
 constexpr Duration kPlanningDelay = 5ms;
 /// Covers what no event reports, such as the move of a primary.
 constexpr Duration kScanInterval = 30s;
+constexpr Duration kWatchTimeout = 1s;
 constexpr Duration kDeletionInterval = 2s;
 constexpr Duration kRetryDelay = 2s;
 constexpr size_t kMaxCleanupCount = 24;
@@ -39,6 +40,17 @@ std::string encode_node_states(const Inventory& inventory, const RepairOptions& 
         health.is_slow_for(options.failover_timeout), health.is_slow_for(options.dead_timeout));
   }
   return states;
+}
+
+/// Returns whether `current`, a later record of the tenant, shows the end of a move of `group`.
+bool has_completed_move(const Group& group, const catalog::TenantPtr& current) {
+  if (group.kind == GroupKind::kKeepers) {
+    return !current->has_keeper_change() &&
+           (group.is_changing_keepers() ||
+            current->keepers().generation() > group.tenant->keepers().generation());
+  }
+  return current->shards_size() != group.tenant->shards_size() ||
+         Group{current, group.kind, group.shard_index}.get_node_ids() != group.get_node_ids();
 }
 
 /// Makes later plans take the load of `move` into account.
@@ -250,7 +262,12 @@ Task<Status> Repairer::complete_move(Group group, std::optional<Move> move) {
   if (group.kind == GroupKind::kKeepers) {
     CO_RETURN_IF_ERROR(co_await finish_keeper_change(&cluster_, group.tenant, options_.failover_timeout));
   }
-  // The next plan then starts from the result of this move.
+  // The next plan must start from the result of this move. A refresh would make etcd count every key.
+  for (const TimePoint deadline = Clock::now() + kWatchTimeout; Clock::now() < deadline;
+       co_await sleep_for(kPlanningDelay)) {
+    const catalog::TenantPtr current = find_active_tenant(TimelineId(group.tenant->timeline()));
+    if (!current || has_completed_move(group, current)) co_return OkStatus();
+  }
   co_return co_await cluster_.refresh_catalog();
 }
 
