@@ -48,6 +48,36 @@ std::set<uint64_t> list_present_timelines(const proto::CatalogSnapshot& catalog)
   return backup::list_known_timelines(records);
 }
 
+/// Returns the position up to which this cluster has `timeline`, or 0 if no record shows that any longer.
+uint64_t find_restored_lsn(const backup::Records& records, uint64_t timeline) {
+  if (const auto record = records.find(timeline); record != records.end())
+    return record->second.has_keepers() ? UINT64_MAX : record->second.history_end().lsn();
+  for (const auto& [child, record] : records) {
+    const auto parent = record.parent_timelines().find(child);
+    if (parent != record.parent_timelines().end() && parent->second == timeline) return record.start_lsn();
+  }
+  return 0;
+}
+
+/// Fails if the backup has commits of the `present` timelines that an earlier restoration did not get.
+Status check_no_later_commits(const backup::Bucket& bucket, const proto::BackupIndex& present,
+                              const backup::Records& records) {
+  if (present.entries().empty()) return OkStatus();
+  ASSIGN_OR_RETURN(const auto tails, backup::read_wal_tails(bucket, present));
+  for (const proto::BackupEntry& entry : present.entries()) {
+    const TenantRecord& record = entry.record();
+    const uint64_t end_lsn =
+        entry.copy().is_final() ? record.history_end().lsn() : tails.at(record.timeline()).end.lsn();
+    if (end_lsn <= find_restored_lsn(records, record.timeline())) continue;
+    return make_error(
+        StatusCode::kAlreadyExists,
+        "the backup has tenant {0:?} up to {1}, and this cluster's earlier restoration of it may lack "
+        "commits: run `baton tenant delete {0} --purge` first, or select other tenants with --tenant",
+        record.name(), Lsn(end_lsn));
+  }
+  return OkStatus();
+}
+
 /// Returns the active tenants' timelines, and for each other of `names` that of its latest deleted tenant.
 std::map<std::string, uint64_t> select_undeleted_timelines(const proto::BackupIndex& index,
                                                            const std::vector<std::string>& names) {
@@ -150,9 +180,11 @@ class Restoration {
     adoptions_.clear();
     report_.Clear();
     proto::BackupIndex pinned;
+    proto::BackupIndex present;
     for (const proto::BackupEntry& entry : index_.entries()) {
       if (present_timelines.contains(entry.record().timeline())) {
         (*report_.add_entries() = backup::describe_copy(entry.record(), {})).set_state("present");
+        *present.add_entries() = entry;
         continue;
       }
       const StatusOr<TenantRecord> record = backup::decrypt_record(entry, request_.bucket().passphrase());
@@ -164,6 +196,8 @@ class Restoration {
       CO_RETURN_IF_ERROR(check_adoption(cluster_, request_, adoption));
       *pinned.add_entries() = entry;
     }
+    CO_RETURN_IF_ERROR(co_await call_bucket(
+        [&] { return check_no_later_commits(bucket_, present, backup::list_histories(catalog)); }));
     if (adoptions_.empty()) co_return OkStatus();
     co_return co_await call_bucket([&] {
       Status status = backup::pin_entries(bucket_, job_.id(), pinned);

@@ -160,13 +160,20 @@ def test_damage_on_either_side_is_reported_and_affects_no_other_tenant(cluster, 
     assert {name: get_digest(cluster, name) for name in expected_digests} == expected_digests
 
 
-def test_deleted_tenant_moves_to_another_cluster_without_a_statement(cluster, bucket):
+def test_deleted_tenant_moves_to_another_cluster_once_its_trial_copy_is_purged(cluster, bucket):
     cluster.create_tenant("depot")
+    bucket.run_backup(cluster, "create")
+    bucket.run_backup(bucket, "restore", "--tenant=depot", "--accept-data-loss")
     [(xid,)] = cluster.query("SELECT pg_current_xact_id()::text", name="depot")
     cluster.run("tenant", "delete", "depot")
     wait_until(lambda: bucket.read_report(cluster, "create")["timelines"][0]["is_final"], "the final copy")
     assert 'another tenant "main"' in bucket.run_backup(bucket, "restore", "--tenant=main", check=False).stderr
-    bucket.run_backup(bucket, "restore", "--tenant=depot")
+    assert "delete depot --purge" in bucket.run_backup(bucket, "restore", "--tenant=depot", check=False).stderr
+    bucket.run("tenant", "delete", "depot", "--purge")
+    wait_until(
+        lambda: bucket.run_backup(bucket, "restore", "--tenant=depot", check=False).returncode == 0,
+        "the end of the purge",
+    )
     rows = bucket.query("SELECT pg_xact_status(%s), baton.get_outcome('unknown')", [xid], name="depot")
     assert rows == [("committed", "aborted")]
 
