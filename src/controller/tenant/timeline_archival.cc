@@ -239,7 +239,7 @@ Task<> send_state_check(Cluster* cluster, std::string node_id, uint64_t timeline
 
 bool is_retired(const Cluster& cluster, const std::string& node_id) {
   const catalog::NodePtr record = cluster.node.catalog->find_node(node_id);
-  return !record || (record->is_draining() && !cluster.is_live(node_id));
+  return !record || (record->is_retired() && !cluster.is_live(node_id));
 }
 
 NodeIds list_awaited_nodes(const Cluster& cluster, const Deletion& deletion) {
