@@ -13,8 +13,9 @@ waited until the runs were twice the data. A miss in a full cache downloaded 256
 | A base run that keeps the layers of hardly changed ranges, and gathers their deltas in one layer | **Chosen.** Each range has its own base, in the stored format that bulk layers already had |
 | Current page images in a file, written by each read of more than two blocks | Built as commit 0ea2c519. It adds no uploads, but a page's first read stays slow, a follower and a restarted server have no images, and they add up to the data's size to the disk |
 
-The image file first produced wrong pages: a request held an image while its slot was overwritten, and combined the old bytes with
-the new LSN. Layers never change, so they have no such case.
+The image file produced wrong pages under concurrent updates, so it has no figures for them. The probable cause is a request that
+held an image while its slot was overwritten, and combined the old bytes with the new LSN. Layers never change, so they have no
+such case. The named commit has a fix for that, which has been neither compiled nor run.
 
 Two blocks per page have a price in either layout. Under uniform updates of 150 bytes they need about one page write per two updates.
 The chosen policy pays that only once the excess disk reads have cost as much, and writes at most eight bytes of images per byte of deltas.

@@ -48,7 +48,7 @@ class IoReadTest : public ShardTest, public testing::WithParamInterface<uint64_t
 TEST_P(IoReadTest, ConcurrentBatchesFromDiskAndObjectStorageMatchTheModel) {
   for (int run = 0; run < 6; ++run) write_run(10);
   const Options options{.cache_bytes = GetParam(),
-                        .page_cache_bytes = 0,
+                        .page_cache_bytes = 512 * kKiB,
                         .index_cache_bytes = 2 * kKiB,
                         .serving_thread_count = 1,
                         .ingest_thread_count = 1,
