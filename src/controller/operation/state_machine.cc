@@ -54,9 +54,11 @@ std::optional<Action> clean_up_record(const StepContext& context) {
   if (!context.tenant) return std::nullopt;
   if (has_ended_timelines(*context.tenant)) return store_ended_timelines(context);
   const Operation& operation = context.operation;
+  const bool retains_history =
+      operation.has_deletion() && !(operation.deletion().purges_history() && operation.actor().is_admin());
   const bool is_obstacle = context.tenant->state() == TenantRecord::CREATING
                                ? operation.has_creation() || operation.deletion().purges_history()
-                               : operation.has_restore() || operation.has_recovery();
+                               : operation.has_restore() || operation.has_recovery() || retains_history;
   if (find_unfinished_timeline(*context.tenant) == nullptr || !(is_obstacle || operation.has_cleanup()))
     return std::nullopt;
   if (auto action = context.require_effects({Effect::kCheckLogIsUnused})) return action;

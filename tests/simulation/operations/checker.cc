@@ -24,6 +24,9 @@ void Checker::check_transaction(const std::vector<catalog::ConditionalWrite>& wr
     for (const Deletion& deletion : deletions) fmt::print("    {}\n", deletion.ShortDebugString());
   }
   for (const Deletion& deletion : deletions) {
+    // A purge covers every timeline of its tenant.
+    if (operation.deletion().purges_history() && operation.actor().is_admin() && operation.is_committed())
+      break;
     world_.check_invariant(deletion.tenant().state() != TenantRecord::CREATING ||
                                !world_.storage.timelines[deletion.tenant().timeline()].has_own_commit,
                            "a timeline with commits was discarded as unfinished");
