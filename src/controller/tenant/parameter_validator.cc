@@ -24,9 +24,12 @@ Status check_messages(const std::string& output) {
   for (absl::string_view line : absl::StrSplit(output, '\n')) {
     const std::pair<std::string, std::string> parts = absl::StrSplit(line, absl::MaxSplits(":  ", 1));
     const auto& [severity, text] = parts;
+    // Page servers cannot replay the records of a custom resource manager.
+    const bool is_library_notice = has_loaded_libraries && severity.ends_with("LOG") &&
+                                   !absl::StrContains(text, "custom resource manager");
     if (text.empty() || absl::StrContains(text, kSentinelLibrary) || absl::StrContains(severity, "DEBUG") ||
         absl::StrContains(severity, "LOCATION") || absl::StrContains(text, "contains errors") ||
-        absl::StrContains(text, "is shut down") || (has_loaded_libraries && severity.ends_with("LOG"))) {
+        absl::StrContains(text, "is shut down") || is_library_notice) {
       continue;
     }
     messages.push_back(text.substr(0, text.find(" in file \"")));

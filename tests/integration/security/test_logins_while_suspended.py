@@ -31,7 +31,7 @@ def rotate_passwords(cluster, name):
     cluster.run("tenant", "set", name, "--rotate-passwords")
     # An unknown tenant makes the proxy read the current catalog.
     with pytest.raises(psycopg.OperationalError, match="does not exist"):
-        cluster.connect(name, dbname="absent")
+        cluster.connect(name, dbname="absent", user="absent")
 
 
 def create_roles(cluster, name, role_count):
