@@ -83,7 +83,7 @@ TEST(SimulationTest, ShortSchedulesKeepEveryInvariantUnderEveryFault) {
 
 TEST(SimulationTest, LongSchedulesKeepEveryInvariant) {
   Counters counters = run_seeds(265, 30s);
-  EXPECT_GT(counters["ready"], 750);
+  EXPECT_GT(counters["ready"], 1325);
 }
 
 TEST(SimulationTest, SameSeedGivesSameTrace) {

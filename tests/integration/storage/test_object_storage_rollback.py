@@ -41,9 +41,10 @@ def has_logged_rollback(cluster):
     return any(ROLLBACK_MESSAGE in cluster.read_log(node["id"]) for node in cluster.list_nodes("pageserver"))
 
 
-def test_pageservers_restore_the_lost_layers(new_cluster):
+@pytest.mark.parametrize("options", [{}, {"pageserver.manifest_edit_layers": 2}], ids=["whole", "edits"])
+def test_pageservers_restore_the_lost_layers(new_cluster, options):
     cluster = new_cluster
-    start_with_items(cluster, {**TRIMMING_OPTIONS, "pageserver.manifest_edit_layers": 2})
+    start_with_items(cluster, {**TRIMMING_OPTIONS, **options})
     old_digest = get_digest(cluster, TENANT)
     old_lsn = cluster.query("SELECT pg_current_wal_flush_lsn()::text", name=TENANT)[0][0]
     cluster.run("tenant", "flush", TENANT)
