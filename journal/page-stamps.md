@@ -19,6 +19,22 @@ peer's rate ([first results](soak-run.md)). That rule had replaced an exact one,
 
 The same stamps now serve requests with outside effects, which replaced the global cleanup position and its four hooks.
 
+## Results
+
+`comparison.compare --seconds 3 --warmup 1 --parcels 10000 --peer-wal-mb 2048` ran on a quiet 32-core machine, on ab0fb4be with a temporary
+switch for each stage. These are transactions/s, as the median and range of three rounds in a fixed order. All runs were correct.
+
+| Stage | Transfers, 16 clients | Transfers, 128 | ORM, 128 | sysbench, 128 |
+| --- | --- | --- | --- | --- |
+| The latest commit | 2,290 (2,170–2,320) | 10,800 (10,660–11,190) | 6,280 (6,250–6,420) | 3,040 (2,860–3,100) |
+| Transaction control waits for no flush | 2,540 (2,330–2,640) | | 6,470 (5,670–6,630) | |
+| Stamps | 4,440 (4,230–4,510) | 13,540 (13,000–13,690) | 7,090 (6,660–7,300) | 3,070 (2,980–3,100) |
+| [Reused unnamed statements](unnamed-statements.md) | 4,570 (4,120–4,880) | | 7,850 (7,050–8,180) | |
+| The peer | 4,760 (4,600–4,920) | 20,170 (19,130–20,230) | 11,770 (11,550–11,770) | 4,160 (4,000–4,240) |
+
+The target of 1.2 times the peer is missed. The guess that flushes also limit 128 clients was wrong: all three cases stop at 60,000 to 80,000
+statements/s with about 13 cores idle. No profile was taken. The relay threads, the gateway's thread and the term check are the suspects.
+
 ## The test
 
 `tests/integration/log/test_lost_commits.py` found each of these planted bugs within its two default seeds:

@@ -16,3 +16,5 @@ The parser's notices, such as that about a truncated identifier, would be missin
 `client_min_messages` applies, because the first session may suppress what the next one wants.
 
 Statements with subqueries, row-level security or several partitions reuse only their analysis.
+
+The ORM case gained 11% in the median, with overlapping ranges ([figures](page-stamps.md#results)).
