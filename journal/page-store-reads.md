@@ -13,9 +13,20 @@ waited until the runs were twice the data. A miss in a full cache downloaded 256
 | A base run that keeps the layers of hardly changed ranges, and gathers their deltas in one layer | **Chosen.** Each range has its own base, in the stored format that bulk layers already had |
 | Current page images in a file, written by each read of more than two blocks | Built as commit 0ea2c519. It adds no uploads, but a page's first read stays slow, a follower and a restarted server have no images, and they add up to the data's size to the disk |
 
-The image file produced wrong pages under concurrent updates, so it has no figures for them. The probable cause is a request that
+The image file produced wrong pages under concurrent updates, so it has no figures for them. The cause is a request that
 held an image while its slot was overwritten, and combined the old bytes with the new LSN. Layers never change, so they have no
-such case. The named commit has a fix for that, which has been neither compiled nor run.
+such case. The named commit has the fix: it verifies a held image against the slot's current checksum.
+
+To confirm the cause, that commit's reader and policy were linked into the current server, with a switch for the fix. Batch updates
+and point reads ran concurrently on 96 MB with `--skew 3`, 4 MB memtables and `baton.verify_pages`, once per row, on a busy machine.
+
+| Layout | `page_cache_size` | Held ranges that were stale | Pages verified | Result |
+| --- | --- | --- | --- | --- |
+| Image file | 1 MB | 75 | 48,568 | Redo fails within 25 s: "does not fit the page" |
+| Image file with the fix | 1 MB | 2,656, all rejected | 438,508 | No error or mismatch |
+| Chosen | 1 MB | Not counted | 422,136 | No error or mismatch |
+| Chosen | 256 MB | Not counted | 451,611 | No error or mismatch |
+| Chosen, 48 MB of disk cache, 256 kB of index cache | 1 MB | Not counted | 152,868 | No error or mismatch |
 
 Two blocks per page have a price in either layout. Under uniform updates of 150 bytes they need about one page write per two updates.
 The chosen policy pays that only once the excess disk reads have cost as much, and writes at most eight bytes of images per byte of deltas.
