@@ -48,10 +48,15 @@ std::set<uint64_t> list_present_timelines(const proto::CatalogSnapshot& catalog)
   return backup::list_known_timelines(records);
 }
 
+/// Returns a lower bound on the end of a history. Its tail can hold acknowledged commits.
+uint64_t get_min_end_lsn(const proto::HistoryEnd& end) {
+  return end.lsn() + (end.tail_wal().empty() && end.tail_key().empty() ? 0 : 1);
+}
+
 /// Returns the position up to which this cluster has `timeline`, or 0 if no record shows that any longer.
 uint64_t find_restored_lsn(const backup::Records& records, uint64_t timeline) {
   if (const auto record = records.find(timeline); record != records.end())
-    return record->second.has_keepers() ? UINT64_MAX : record->second.history_end().lsn();
+    return record->second.has_keepers() ? UINT64_MAX : get_min_end_lsn(record->second.history_end());
   for (const auto& [child, record] : records) {
     const auto parent = record.parent_timelines().find(child);
     if (parent != record.parent_timelines().end() && parent->second == timeline) return record.start_lsn();
@@ -66,8 +71,8 @@ Status check_no_later_commits(const backup::Bucket& bucket, const proto::BackupI
   ASSIGN_OR_RETURN(const auto tails, backup::read_wal_tails(bucket, present));
   for (const proto::BackupEntry& entry : present.entries()) {
     const TenantRecord& record = entry.record();
-    const uint64_t end_lsn =
-        entry.copy().is_final() ? record.history_end().lsn() : tails.at(record.timeline()).end.lsn();
+    const uint64_t end_lsn = entry.copy().is_final() ? get_min_end_lsn(record.history_end())
+                                                     : tails.at(record.timeline()).end.lsn();
     if (end_lsn <= find_restored_lsn(records, record.timeline())) continue;
     return make_error(
         StatusCode::kAlreadyExists,
