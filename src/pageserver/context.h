@@ -8,6 +8,7 @@
 #include "catalog/catalog_cache.h"
 #include "pageserver/fair_pool.h"
 #include "pageserver/options.h"
+#include "pageserver/store/image_file.h"
 #include "pageserver/store/view_reader.h"
 #include "pageserver/swap_priority.h"
 #include "runtime/metrics.h"
@@ -34,6 +35,7 @@ struct Context {
   DiskCache cache;
   LayerStore layers;
   ValueCache values;
+  ImageFile images{cache, std::min(cache.get_limits().disk_bytes / 2, 16 * kGiB) + kPageSize};
   const Storage storage;
 
   /// Redo processes, and the disk reads that no io_uring takes.

@@ -15,9 +15,9 @@ constexpr uint64_t kGrowthFactor = 6;
 /// Runs of very uneven sizes never reach that factor. Beyond this count a lower one is accepted.
 constexpr size_t kMaxRunCount = 3 * kMergeWidth;
 constexpr uint64_t kMinGrowthFactor = 3;
-constexpr uint64_t kGarbageDivisor = 4;
+constexpr uint64_t kGarbageDivisor = 1;
 /// Rewriting this many bytes is taken to cost as much as one random read.
-constexpr uint64_t kBlockReadCostBytes = 4 * kKiB;
+constexpr uint64_t kBlockReadCostBytes = 0;
 /// Reads cause a base run only if it carries over at most this many old bytes per new one.
 constexpr uint64_t kMaxCarriedFactor = 4;
 

@@ -37,6 +37,8 @@ class Redo {
 
 inline constexpr uint64_t kMaxKeptGarbagePercent = 12;
 
+class ImageFile;
+
 /// What reading and writing any timeline's layers takes. All members are thread-safe.
 struct Storage {
   LayerStore& layers;
@@ -47,6 +49,7 @@ struct Storage {
   size_t min_bulk_page_count = SIZE_MAX;
   /// A base run rewrites a layer once the garbage in its key range reaches this share of its size.
   uint64_t max_kept_garbage_percent = kMaxKeptGarbagePercent;
+  ImageFile* images = nullptr;
 };
 
 }  // namespace baton::pageserver

@@ -4,6 +4,8 @@
 #include <memory>
 #include <ranges>
 
+#include "pageserver/store/image_file.h"
+
 namespace baton::pageserver {
 namespace {
 
@@ -45,6 +47,7 @@ struct ViewReader::Chain {
     block_count = 0;
     decoded_block_count = 0;
     layer_count = 0;
+    image_count = 0;
   }
 
   /// Completes the chain with the cached value if no version can lie between the two.
@@ -120,12 +123,16 @@ struct ViewReader::Chain {
   size_t block_count = 0;
   size_t decoded_block_count = 0;
   size_t layer_count = 0;
+  size_t image_count = 0;
 };
 
 StatusOr<std::string_view> ViewReader::read_range(const LayerPtr& layer, const LayerRange& range) {
   if (!fetched_ranges_.empty()) {
     const auto entry = fetched_ranges_.find(std::tuple(layer->info.id(), range.offset, range.size_bytes));
-    if (entry != fetched_ranges_.end()) return std::string_view(entry->second.get(), range.size_bytes);
+    // A slot of the image file may have been overwritten since it was fetched.
+    if (entry != fetched_ranges_.end() &&
+        range.matches_bytes(layer->info.id(), {entry->second.get(), range.size_bytes}))
+      return std::string_view(entry->second.get(), range.size_bytes);
   }
   StatusOr<std::string_view> bytes = storage_.layers.read_range(*layer, range, mode_);
   if (is_miss(bytes.status())) missing_ranges_.push_back({range, layer});
@@ -208,6 +215,17 @@ Status ViewReader::collect_chain(const PageKey& key, Lsn lsn, Chain& chain) {
   }
   chain.reset(key, lsn);
   chain.cached = storage_.values.find(view_.timeline, key, lsn, chain.cached_value);
+  const auto slot = !chain.cached && storage_.images != nullptr && is_page_key(key)
+                        ? storage_.images->find_slot(view_.timeline, key, lsn)
+                        : std::nullopt;
+  if (slot) {
+    // A slot that has been overwritten fails its checksum, and the read uses the layers.
+    const StatusOr<std::string_view> image = read_range(storage_.images->get_layer(), slot->range);
+    chain.has_miss = is_miss(image.status());
+    if (image.ok() || chain.has_miss) chain.cached = slot->validity;
+    if (image.ok()) chain.cached_value = *image;
+    chain.image_count = 1;
+  }
   for (const MemtablePtr& memtable : std::views::reverse(view_.memtables)) {
     if (chain.complete_from_cache()) break;
     chain.source_start_lsn = std::max(memtable->get_start_lsn(), view_.runs.back()->end_lsn);
@@ -240,7 +258,7 @@ Status ViewReader::read_page(const PageKey& key, Lsn lsn, std::span<char, kPageS
   RETURN_IF_ERROR(collect_chain(key, lsn, chain));
   // The whole batch will be read again.
   if (!missing_ranges_.empty()) return make_miss();
-  block_read_count_ += chain.block_count;
+  block_read_count_ += chain.block_count + chain.image_count;
   std::vector<Version>& versions = chain.versions;
   if (versions.empty() || growths.is_obsolete(key.block, versions.front().lsn)) {
     std::ranges::fill(page, 0);
@@ -260,6 +278,9 @@ Status ViewReader::read_page(const PageKey& key, Lsn lsn, std::span<char, kPageS
       versions.size() > kMaxNonBlockingChainLength || storage_.redo.is_blocking(key, versions);
   if (is_blocking && mode_ == IoMode::kNonBlocking) return make_miss();
   RETURN_IF_ERROR(storage_.redo.rebuild_page(view_.timeline, key, versions, page));
+  if (should_cache && storage_.images != nullptr && chain.block_count + chain.image_count > 2 &&
+      has_waited_for_io())
+    storage_.images->insert_page(view_.timeline, key, {versions.back().lsn, lsn}, {page.data(), page.size()});
   if (should_cache &&
       (is_blocking || chain.decoded_block_count > 2 || versions.size() >= kMinCachedChainLength)) {
     cache_value(chain, versions.back().lsn, lsn, {page.data(), page.size()});
